@@ -10,12 +10,14 @@ a conflict, even the one that it had queued behind.
 the lock is held. Only if that finds the same document does the write commit, or its error count. The router vouches for the transaction
 meanwhile, so the search may be long, and reports it if it stalls, so that the lock does not wait out another group's election.
 
-A write may still find that each document is taken, or put further down the order, before it can lock it. Once such tries have wasted
-60 s it fails with `WriteConflict`, having changed nothing. That goes for a write without a sort too.
+A write may still find that each document is taken, or put further down the order, before it can lock it. At first it failed after
+60 s of that, which broke a promise. Now it [is given way](bug-overtaken_write_gets_a_conflict.md).
 
-**Tests.** The three `a_sorted_write_…` in `crates/router/tests/router/livelocks.rs`.
+**Tests.** The `a_sorted_write_…` in `crates/router/tests/router/livelocks.rs`.
 
 **Cost.** A busy first document is locked for the length of one search.
 
 **Independent check.** Two of the tests fail on the code before it; the third guards the answer, and passed then too. An upsert still had the
-same fault, and was [mended](bug-upsert_of_a_busy_id_never_ends.md). The time of a try whose commit was aborted by an outage counts towards the 60 s too.
+same fault, and was [mended](bug-upsert_of_a_busy_id_never_ends.md).
+A second check read `still_finds` against a retry that races its original, and against twins, and found no wrong answer: the receipt is still
+voted on last, and a twin is named by its shard key in both searches.

@@ -95,3 +95,8 @@ An independent check found it as strict: every order and count is still demanded
 
 `check_steps.go` only counted a transaction that missed a write acknowledged before it began. Promise 3 now forbids that, so it fails the run, in any of the transaction's
 reads. The example that allowed it became four that must fail, and the two examples of `no-order` now have their transactions overlap the writes, so that they are not stale as well.
+
+## `a_sorted_write_that_is_always_too_late_fails_and_changes_nothing`
+
+It demanded the `WriteConflict` that P77 forbids. Its successor overtakes the write in the same way, by plain writes and by transactions, and demands that
+[it wins](bug-overtaken_write_gets_a_conflict.md), and changes one document. Awaiting an independent check.

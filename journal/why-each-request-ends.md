@@ -6,7 +6,7 @@ why it ends, and so was each way in which a group makes a request wait. That fou
 
 | What tries again | Why it ends |
 |---|---|
-| A write that must search, outside a transaction (`write/search.rs`) | It queues with the age of its first try, and checks its search under its locks. Tries that lose their document may waste 60 s in all. |
+| A write that must search, outside a transaction (`write/search.rs`) | It queues with the age of its first try, and checks its search under its locks. Once lost tries have wasted 5 s, [later writers wait for it](bug-overtaken_write_gets_a_conflict.md). |
 | The same in a transaction | 100 tries. |
 | A write whose index entries keep changing (`write/send.rs`) | After a few refusals it runs as a transaction, which locks first. |
 | A transaction's reruns | They keep their age, and the oldest is wounded by nobody while it runs. They stop deferring, sharing and reporting mere silence. |

@@ -41,8 +41,8 @@ A sorted `findOneAndUpdate` finds the same first job for every worker. One wins,
 hundred times, and then gave `WriteConflict` to a client that had no transaction to repeat. We had reasoned that a hundred
 losses meant a document under siege. With 200 workers it is an ordinary day.
 
-Now such a write tries until it wins or its `maxTimeMS` is up; or, [since then](bug-sorted_find_and_modify_never_ends.md), until it
-has lost every document that it found for a whole minute. That alone would leave every worker searching once for
+Now such a write tries until it wins or its `maxTimeMS` is up, and [is given way](bug-overtaken_write_gets_a_conflict.md) if
+it loses for long. Trying alone would leave every worker searching once for
 every job. So after its first loss a write joins a line on its router's thread, and only the first in each line tries
 (`write/rivals.rs`). Nobody waits more than 100 ms for the write ahead, which may be stuck on an election.
 

@@ -65,7 +65,10 @@ pub enum Vote {
 }
 
 impl Vote {
-    /// The one reason that a router acts on: the transaction would be refused again, for as long as it shared.
+    /// A router acts on this reason, since trying again would not help.
+    pub const NO_SPACE: &str =
+        "its disks are nearly full, and what is left of `disk_reserve_mib` would not hold these writes";
+    /// And on this one: the transaction would be refused again, for as long as it shared.
     pub const PIN_REFUSED: &str =
         "it shared a counter with other transactions, and a document that it read has changed or is locked";
 }

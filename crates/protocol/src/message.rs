@@ -48,6 +48,17 @@ pub enum RouterMessage {
     Unanswered { term: Term },
     /// Asks a backup to pass an encoded `RouterMessage` to a member that this router cannot reach.
     Relay { to: MemberId, message: Bytes },
+    /// A hint, which may be lost. It replaces any earlier one for the same write.
+    RightOfWay(RightOfWay),
+}
+
+/// Asks that a collection's writers wait, if they began after one write that keeps losing its document to them.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RightOfWay {
+    pub collection: CollectionId,
+    pub age: Timestamp,
+    pub router: RouterId,
+    pub lasts: std::time::Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -32,7 +32,6 @@ use crate::waiting::Wait;
 const SESSIONS_COMPARED_PER_ROW: usize = 256;
 const FENCED: &str = "its status was asked for, it was settled without its router, or its session has moved on";
 const TOO_MUCH_PREPARED: &str = "it holds as many prepared writes as a new primary could take over in time";
-const NO_SPACE: &str = "its disks are nearly full, and what is left of `disk_reserve_mib` would not hold these writes";
 
 fn refused(reason: &str) -> Vote {
     Vote::Refused { reason: reason.to_owned() }
@@ -61,7 +60,7 @@ impl Shard {
             true => self.grounds_to_refuse(store, seal)?,
             false => Some("it incremented a document behind a transaction whose outcome is overdue"),
         };
-        let grounds = grounds.or((!self.has_room_to_vote(attempt)).then_some(NO_SPACE));
+        let grounds = grounds.or((!self.has_room_to_vote(attempt)).then_some(Vote::NO_SPACE));
         let rows = self.weights(seal).sum();
         let (is_prepared, is_crowded_out) = (self.must_prepare(seal, rows), self.lacks_room(seal, rows));
         if let Some(reason) = grounds.or(is_crowded_out.then_some(TOO_MUCH_PREPARED)) {

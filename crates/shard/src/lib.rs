@@ -59,6 +59,7 @@ mod read_locks;
 mod receipts;
 mod replaced;
 mod reserve;
+mod right_of_way;
 mod rota;
 mod routers;
 mod salvage;

@@ -37,6 +37,7 @@ use crate::overlay::{EntryNumber, Overlay};
 use crate::prefetch::{Cached, Parks, Prefetch, PrefetchId, Prefetches};
 use crate::rank::{convoy, rank};
 use crate::replaced::Closing;
+use crate::right_of_way::RightsOfWay;
 use crate::rota::Rota;
 use crate::routers::Routers;
 use crate::sealed::SealedTransactions;
@@ -77,6 +78,7 @@ pub struct Shard {
     pub(crate) open: OpenTransactions,
     pub(crate) sealed: SealedTransactions,
     pub(crate) locks: Locks,
+    pub(crate) rights_of_way: RightsOfWay,
     pub(crate) leases: Leases,
     pub(crate) closing: Closing,
     pub(crate) escrow: Escrow,
@@ -206,6 +208,7 @@ impl Shard {
             open: OpenTransactions::default(),
             sealed: SealedTransactions::default(),
             locks: Locks::default(),
+            rights_of_way: RightsOfWay::default(),
             leases: Leases::default(),
             closing: Closing::default(),
             escrow: Escrow::default(),
@@ -287,6 +290,7 @@ impl Shard {
             RouterMessage::Sighted(sightings) => sightings.into_iter().for_each(|it| self.sightings.note(it)),
             RouterMessage::Forget { attempt } => self.sealed.forget(&mut self.overlay, attempt),
             RouterMessage::Inspect { .. } | RouterMessage::Unanswered { .. } | RouterMessage::Relay { .. } => {}
+            RouterMessage::RightOfWay(right) => self.rights_of_way.grant(right, now.instant),
             RouterMessage::KeepLock { attempt, key } => {
                 DocumentKey::from_row(&key.0).into_iter().for_each(|key| self.keep_lock(attempt, &key));
             }
@@ -483,6 +487,9 @@ impl Shard {
     fn serve(&mut self, store: &dyn Store, cached: &dyn Store, task: &mut Task) -> Result<(Reply, Gate)> {
         if !self.compile_for(&task.request) {
             return Err(Wait::Until(self.now.instant).into());
+        }
+        if let Request::Write(write) = &task.request {
+            self.give_way(write, task.rank)?;
         }
         let progress = &mut task.progress;
         Ok(match &task.request {

@@ -70,6 +70,7 @@ impl Shard {
 
     pub(crate) fn abort_abandoned(&mut self) {
         let alive = self.routers.alive();
+        self.rights_of_way.forget_ended(self.now.instant, &alive);
         let abandoned = self.open.iter().filter_map(|(attempt, open)| {
             if alive.binary_search(&attempt.router).is_err() {
                 Some((attempt, "a group lost touch with its router"))

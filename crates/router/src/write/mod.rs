@@ -7,6 +7,7 @@ mod batch;
 mod defer;
 mod families;
 mod haul;
+mod losses;
 mod many;
 mod missing;
 mod op;

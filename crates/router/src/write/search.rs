@@ -15,9 +15,10 @@ use waybill_catalog::Route;
 use waybill_document::{Code, Filter, trusted};
 use waybill_protocol::{
     Change, Document, Failure, GroupId, Receipt, Reply, Request, Statement, StatementResult, Timestamp, TransactionId,
-    Yield,
+    Vote, Yield,
 };
 
+use super::losses::Losses;
 use super::op::id_of;
 use super::send::{LentId, Round};
 use crate::error::{Cause, Fault, is_outage, is_transient, unexpected_reply};
@@ -68,7 +69,7 @@ impl Operation {
                 return Ok(result);
             }
         }
-        Err(besieged(TRIES_MAX).into())
+        Err(besieged().into())
     }
 
     async fn search_alone(
@@ -103,8 +104,7 @@ impl Operation {
     /// With a `known` document, there is no search and no upsert.
     ///
     /// Its client has no transaction to run again, so it tries until it wins. A busy document only makes it queue, with
-    /// the age of its first try. But other writes may take away each document that it finds, for as long as they are
-    /// quicker than its search, so it gives up once it has wasted a transaction's lifetime in that way.
+    /// the age of its first try. If other writes take away each document that it finds, they are made to wait; see `losses`.
     async fn write_alone(
         &mut self,
         route: &Arc<Route>,
@@ -114,7 +114,7 @@ impl Operation {
     ) -> Result<StatementResult, Fault> {
         let (worker, age) = (self.worker.clone(), self.worker.tick());
         let contest = write.query().and_then(|query| Some((route.entry().id, query.sort.clone()?)));
-        let (mut tries, mut turn, mut wasted) = (0, None, Duration::ZERO);
+        let (mut tries, mut turn, mut losses) = (0, None, Losses::new(&worker, route.entry().id, age));
         loop {
             if let Some(contest) = contest.as_ref().filter(|it| tries > 0 || worker.0.rivals.has_line(it))
                 && turn.is_none()
@@ -122,13 +122,9 @@ impl Operation {
                 turn = Some(worker.0.rivals.wait_for_turn(&worker, contest).await);
             }
             let began = worker.now().instant;
-            let mut result = self.try_alone(route, write, home, known.as_ref(), (age, tries)).await;
-            if matches!(result, Ok(None)) && known.is_none() {
-                wasted += worker.now().instant - began;
-            }
-            let gives_up = wasted >= worker.process().config.transaction_lifetime && matches!(result, Ok(None));
-            if gives_up {
-                result = Err(besieged(tries + 1).into());
+            let result = self.try_alone(route, write, home, known.as_ref(), (age, tries)).await;
+            if let (Ok(None), Some(query)) = (&result, write.query()) {
+                losses.note(began, route.targets(trusted(&query.filter))?);
             }
             if let Ok(Some(done @ StatementResult::Done { .. })) = result {
                 return Ok(done);
@@ -142,7 +138,7 @@ impl Operation {
             }
             match result {
                 Ok(Some(StatementResult::Failed(cause))) | Err(Fault::Failed(cause))
-                    if unreachable || gives_up || !is_transient(cause.code) =>
+                    if unreachable || !is_transient(cause.code) =>
                 {
                     let home = home.filter(|_| !unreachable && cause.code != Code::OutOfDiskSpace);
                     if home.is_none() || self.fail_for_good(home, &cause, age).await? {
@@ -158,7 +154,7 @@ impl Operation {
         }
     }
 
-    /// `None` if it took no effect and should be tried again.
+    /// `None` if another write overtook it, and it took no effect.
     async fn try_alone(
         &mut self,
         route: &Arc<Route>,
@@ -200,7 +196,10 @@ impl Operation {
             other => return Ok(other),
         };
         let transaction = inner.take_transaction().ok_or_else(unexpected_reply)?;
-        Ok(self.commit_with_receipt(transaction, lent, home, &result).await?.then_some(result))
+        match self.commit_with_receipt(transaction, lent, home, &result).await? {
+            true => Ok(Some(result)),
+            false => Err(Cause::new(Code::NoSuchTransaction, "its commit was refused").into()),
+        }
     }
 
     /// Whether the search gives the same document, or none again, at the snapshot that the write has moved to. The
@@ -247,6 +246,7 @@ impl Operation {
         });
         match receiver.await.map_err(|_| unexpected_reply())? {
             Outcome::Committed => Ok(true),
+            Outcome::Aborted(reason) if reason.ends_with(Vote::NO_SPACE) => Err(Cause::new(Code::OutOfDiskSpace, reason)),
             Outcome::Aborted(_) => Ok(false),
             Outcome::Unknown(_, cause) => {
                 let message = format!("the write may or may not have been applied: {}", cause.message);
@@ -354,6 +354,6 @@ impl Operation {
     }
 }
 
-fn besieged(tries: u32) -> Cause {
-    Cause::new(Code::WriteConflict, format!("other writes took this one's document {tries} times"))
+fn besieged() -> Cause {
+    Cause::new(Code::WriteConflict, format!("other writes took this one's document {TRIES_MAX} times"))
 }

@@ -194,6 +194,10 @@ impl Cluster {
         self.groups.get_mut(&id).unwrap().shard.as_mut().unwrap().set_disk_full(full);
     }
 
+    pub(crate) fn set_room(&mut self, id: GroupId, bytes: u64) {
+        self.groups.get_mut(&id).unwrap().shard.as_mut().unwrap().set_room(bytes);
+    }
+
     pub(crate) fn begin_handover(&mut self, id: GroupId) {
         self.groups.get_mut(&id).unwrap().shard.as_mut().unwrap().set_draining(true);
     }

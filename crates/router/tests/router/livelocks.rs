@@ -2,11 +2,11 @@
 
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::Code;
-use waybill_protocol::{Image, Request, TransactionId, Write, WriteScope};
+use waybill_protocol::{Change, Image, Request, TransactionId, Write};
 use waybill_router::*;
 
 use crate::client::*;
-use crate::cluster::{Cluster, Lose};
+use crate::cluster::{Cluster, Lose, Pending};
 
 fn attempt(number: u64) -> TransactionId {
     TransactionId { number, ..id(1) }
@@ -121,11 +121,15 @@ fn a_sorted_write_neither_changes_nor_fails_on_a_document_that_is_no_longer_firs
     }
 }
 
-#[test]
-fn a_sorted_write_that_is_always_too_late_fails_and_changes_nothing() {
-    let mut cluster = Cluster::with_stock();
-    // Each of its writes is lost once, and meanwhile the document that it found is made last.
-    let is_its_own = |it: &Request| matches!(it, Request::Write(Write { scope: WriteScope::Transaction { .. }, .. }));
+/// Starts a sorted write whose every try takes a second or so, and which another client overtakes each time: the document
+/// that it found is made last. Returns once it has ended, or has made that client wait. It also gives that client's last write.
+fn overtake(cluster: &mut Cluster, in_transactions: bool) -> (Pending<Result<Applied>>, Pending<()>) {
+    let is_its_own = |it: &Request| match it {
+        Request::Write(Write { statements, .. }) => {
+            matches!(&statements[0].change, Change::Update { target, .. } if target.only.is_some())
+        }
+        _ => false,
+    };
     let mut is_lost = false;
     cluster.lose(move |_, request| {
         is_lost ^= is_its_own(request);
@@ -133,15 +137,65 @@ fn a_sorted_write_that_is_always_too_late_fails_and_changes_nothing() {
     });
     let write = update_first(rawdoc! { "count": -1, "site": 1 }, rawdoc! { "$set": { "taken": true } });
     let write = cluster.start(0, async |client| client.retryable(id(1)).write(write).await);
-    let mut sites = (0..3).cycle().take(100);
-    while !write.is_done() {
-        let (site, asked) = (sites.next().expect("it is still trying"), cluster.requests.len());
+    for (site, session) in (0..3).cycle().zip(100..200) {
+        let asked = cluster.requests.len();
         cluster.pass(500);
-        cluster.run(1, async move |client| client.write(add(site, -1)).await).unwrap();
+        let rival = cluster.start(1, async move |client| {
+            if in_transactions {
+                let worker = client.worker.clone();
+                client.in_transaction(id(session)).write(add(site, -1)).await.unwrap();
+                worker.commit_transaction(id(session), None, None).await.unwrap();
+            } else {
+                client.write(add(site, -1)).await.unwrap();
+            }
+        });
+        cluster.pass(50);
+        if write.is_done() || !rival.is_done() {
+            return (write, rival);
+        }
         cluster.pass_until(|cluster| write.is_done() || cluster.requests[asked..].iter().any(|(_, it)| is_its_own(it)));
     }
-    assert_eq!(cluster.finish(write).unwrap_err().cause.code, Code::WriteConflict);
-    assert!(cluster.run(0, async |client| client.find(find(rawdoc! { "taken": true })).await).unwrap().is_empty());
+    panic!("it is still trying");
+}
+
+#[test]
+fn a_sorted_write_that_is_always_too_late_is_given_way_and_wins() {
+    for in_transactions in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        let (write, rival) = overtake(&mut cluster, in_transactions);
+        let last = insert(rawdoc! { "site": 0, "_id": 9, "count": -99 });
+        cluster.run(2, async |client| client.write(last).await).unwrap();
+        let was_waiting = !rival.is_done();
+        cluster.finish(write).unwrap();
+        cluster.pass(30);
+        assert!(was_waiting && rival.is_done());
+        assert_eq!(cluster.run(0, async |client| client.find(find(rawdoc! { "taken": true })).await).unwrap().len(), 1);
+    }
+}
+
+#[test]
+fn a_write_that_is_stuck_or_gone_is_not_given_way_for_long() {
+    for is_gone in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        let (write, rival) = overtake(&mut cluster, false);
+        cluster.lose(|_, request| if matches!(request, Request::Write(_)) { Lose::Request } else { Lose::Nothing });
+        if is_gone {
+            cluster.kill_router(0);
+        }
+        cluster.pass(2500);
+        assert!(rival.is_done() && !write.is_done());
+    }
+}
+
+#[test]
+fn a_sorted_write_whose_vote_has_no_room_says_so() {
+    let mut cluster = Cluster::with_stock();
+    cluster.set_room(G1, 100);
+    let write = update_first(rawdoc! { "count": -1 }, rawdoc! { "$set": { "taken": true } });
+    cluster.run(0, async |client| client.write(add(0, -1)).await).unwrap();
+    cluster.run(0, async |client| client.write(add(2, -1)).await).unwrap();
+    let refusal = cluster.run(0, async |client| client.write(write).await).unwrap_err();
+    assert_eq!(refusal.cause.code, Code::OutOfDiskSpace);
 }
 
 #[test]

@@ -57,7 +57,7 @@ impl Shard {
         pauses.any(|(_, until)| self.now.instant < until)
     }
 
-    fn has_locks_in(&self, collection: CollectionId, attempt: Option<Attempt>) -> bool {
+    pub(crate) fn has_locks_in(&self, collection: CollectionId, attempt: Option<Attempt>) -> bool {
         let open = attempt.and_then(|attempt| self.open.get(attempt));
         open.is_some_and(|open| documents_in(&open.locks, collection).next().is_some())
     }

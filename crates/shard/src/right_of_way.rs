@@ -1,0 +1,52 @@
+//! A write that keeps losing the document that its search found may have the collection's later writers wait for it.
+//!
+//! No answer rests on it. Those that are older, or have locks in the collection already, go on, but they are finitely many.
+//! So do inserts, which take no document away. It ends with the write, with its router, or after the time that was asked for.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use waybill_protocol::{Change, CollectionId, Instant, RightOfWay, RouterId, Stall, Timestamp, Write, WriteScope};
+
+use crate::shard::Shard;
+use crate::waiting::Wait;
+
+const LOOK_AGAIN: Duration = Duration::from_millis(10);
+
+/// When each one lapses, oldest write first.
+#[derive(Default)]
+pub(crate) struct RightsOfWay(BTreeMap<(CollectionId, Timestamp, RouterId), Instant>);
+
+impl RightsOfWay {
+    pub(crate) fn grant(&mut self, RightOfWay { collection, age, router, lasts }: RightOfWay, now: Instant) {
+        self.0.insert((collection, age, router), now + lasts);
+    }
+
+    /// `alive` is in order.
+    pub(crate) fn forget_ended(&mut self, now: Instant, alive: &[RouterId]) {
+        self.0.retain(|(.., router), until| now < *until && alive.binary_search(router).is_ok());
+    }
+
+    fn has_any_before(&self, collection: CollectionId, rank: Timestamp, now: Instant) -> bool {
+        let rights = self.0.range((collection, Timestamp::ZERO, RouterId(0))..);
+        rights.take_while(|((id, age, _), _)| *id == collection && *age < rank).any(|(_, until)| now < *until)
+    }
+}
+
+impl Shard {
+    pub(crate) fn give_way(&mut self, write: &Write, rank: Timestamp) -> Result<(), Wait> {
+        let attempt = match write.scope {
+            WriteScope::Transaction { participation, .. } => Some(participation.attempt),
+            WriteScope::Alone { .. } => None,
+        };
+        if !self.rights_of_way.has_any_before(write.collection.id, rank, self.now.instant)
+            || self.has_locks_in(write.collection.id, attempt)
+            || write.statements.iter().all(|statement| matches!(statement.change, Change::Insert(_)))
+        {
+            return Ok(());
+        }
+        // It may hold something else that the write needs.
+        attempt.into_iter().for_each(|attempt| self.note_stall(attempt, Stall::Waiting));
+        Err(Wait::Until(self.now.instant + LOOK_AGAIN))
+    }
+}

@@ -1,0 +1,23 @@
+# A write that kept being overtaken got a write conflict
+
+**How it showed.** An independent check of [an earlier fix](bug-sorted_find_and_modify_never_ends.md) found that it had weakened P77. A write outside
+a transaction, whose search was slower than the writes that took each document it found, failed with `WriteConflict` after 60 s.
+Before that fix it never ended. A slow worker on a job queue with quick ones is enough.
+
+**Cause.** A lock can be had only on a document that has been found, and by then it was gone. Nothing kept the write's place in line.
+
+**Fix.** After three lost tries that took 5 s in all, its router asks the groups that it searches for the *right of way* (`write/losses.rs`,
+`shard/src/right_of_way.rs`). The collection's writers that began later, and have no lock in it yet, then wait. Inserts and reads do not. Those that can
+still overtake it are finitely many, so it wins; of several such writes the oldest goes first. No answer rests on any of this.
+
+The right ends with the write or its router. It also lapses after twice the write's quickest try, so that a try which meets an election or an idle
+transaction does not stop the collection for as long. That time doubles whenever it has proved too short.
+
+A refused commit is no longer counted as a loss. If the reason is a want of disk space the write says so at once, where it had tried for the 60 s.
+
+Locking every match was the other way. That has no bound, and does not hold a queue that is being filled.
+
+**Tests.** `a_sorted_write_that_is_always_too_late_is_given_way_and_wins`, `a_write_that_is_stuck_or_gone_is_not_given_way_for_long` and
+`a_sorted_write_whose_vote_has_no_room_says_so`, in `crates/router/tests/router/livelocks.rs`.
+
+**Cost.** A new message, `RouterMessage::RightOfWay`. The collection's updates and deletes wait for about one such search, in the groups that it reads.
