@@ -16,16 +16,14 @@ why it ends, and so was each way in which a group makes a request wait. That fou
 | A read whose time or page was wrong (`read/scan.rs`, `read/mod.rs`) | Each group is asked again without a trim at most once. A read starts afresh at most 8 times. |
 | Whatever met a stale route | Each try needs a strictly later route, so a move or a change of definition has ended since the last. |
 | A change to the catalog, by compare and swap | Each try that fails lost to another change of the same entry, which succeeded. |
-| A move's handover (`reshape/carry.rs`) | Its pause grows with each try, up to 2 s. After 2 s it aborts open transactions. |
+| A move's handover (`reshape/carry.rs`) | Its pause grows with each try, up to 2 s. After 2 s it aborts open transactions. If writes still outrun it, they get ever less time between pauses. |
+| A sweep of orphans, a parcel, an index build (`shard/src/deference.rs`) | Each gives way while the log is behind, but [takes a step all the same](bug-moves_give_way_for_ever.md) once its last is stored. |
 
 ## What has only a weaker reason
 
 - The stale routes and the catalog's changes show that *somebody* gets on, and not that each does. To starve one request, another client
   must change the same collection's definition without a break, faster than one round trip. The balancer's handovers are spaced.
-- **Moves give way to load, without a bound.** A sweep of orphans rests while more than a sixteenth of the primary's overlay is in use, and a
-  range cannot come back until its orphans are gone. Nor can a handover succeed while the changes that are left take over 2 s to send. With
-  the simulator's smallest overlay and turns, two moves were seen to wait for over 30 s of steady load. Neither was seen with real settings.
-  The commands that wait for moves, and a change of shard key that meets one, wait as long.
+- A handover's writes always get 20 ms between pauses of 2 s. They would have to be a hundred times quicker than its parcels to keep it from ending.
 
 ## The simulator's check
 
@@ -37,4 +35,6 @@ seed has two twins, whose clients wait (`crates/sim/src/patience.rs`):
 
 With a hang put into the second try of a write that searches, 8 of 10 seeds of each twin failed, and none of the originals.
 
-The commands that wait for moves are left out, for the reason above. Their moves must still end once the load has stopped.
+The commands that wait for moves are left out, since their time goes by the size of the range and the simulator's smallest parcels hold one document.
+Their moves must still end once the load has stopped. An independent check found that this exemption had also hidden [real hangs](bug-moves_give_way_for_ever.md).
+Those have tests of their own now, with a load that never stops.

@@ -65,7 +65,8 @@ impl Shard {
     }
 
     pub(crate) fn continue_builds(&mut self, store: &dyn Store) -> Result<(), StoreError> {
-        if self.disk_full || self.overlay.bytes() > self.config.overlay_bytes_max / 16 {
+        let mark_bytes = self.config.overlay_bytes_max / 16;
+        if self.disk_full || !self.builds_defer.may_step(&self.overlay, mark_bytes, self.now.instant) {
             return Ok(());
         }
         // There may be thousands of builds. Those that get no step now go first next time.

@@ -17,6 +17,7 @@ mod config;
 mod contention;
 mod crowding;
 mod dead_runs;
+mod deference;
 mod define;
 mod delta;
 mod describe;

@@ -14,6 +14,7 @@ use waybill_storage::{Store, StoreError};
 use crate::acknowledged::Acknowledged;
 use crate::collections::{Collections, Definitions};
 use crate::contention::Contention;
+use crate::deference::Deference;
 use crate::describe::IndexUses;
 use crate::documents::Documents;
 use crate::drain::Drain;
@@ -97,6 +98,7 @@ pub struct Shard {
     pub(crate) turns: Turns,
     pub(crate) routers: Routers,
     pub(crate) builds: Rota<(CollectionId, IndexId)>,
+    pub(crate) builds_defer: Deference,
     pub(crate) takeovers: Takeovers,
     pub(crate) index_uses: IndexUses,
     pub(crate) traffic: Traffic,
@@ -196,6 +198,7 @@ impl Shard {
             acknowledged: Acknowledged::starting_at(timeline.clock()),
             moves: Moves::load(store, &collections, now.instant)?,
             builds: collections.unbuilt_indexes().collect(),
+            builds_defer: Deference::default(),
             takeovers: Takeovers::of(&collections, now.instant),
             collections,
             documents: Documents::new(config.cache_bytes / 32 * 25),

@@ -18,8 +18,8 @@ pub const CALM_SEEDS: u64 = 20_000_000_000;
 /// Twice the limit, so that a request cannot be saved by the others' stopping, unless it was made late.
 pub(crate) const CALM_LASTS: Duration = seconds(10);
 
-/// These wait for moves, which give way to other work for as long as there is any. `Shift::check_tidy` sees that each
-/// move ends after that.
+/// These wait for moves, whose time goes by their size, and which are slow beside other work. `Shift::check_tidy` sees
+/// that each move ends.
 const MOVES: [&str; 4] = ["moveChunk", "moveRange", "moveCollection", "shardCollection"];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -17,6 +17,8 @@ const RECIPIENT_PAUSE: Duration = Duration::from_millis(50);
 /// Longer than a handover takes on sound disks. It grows with each try that fails, so that slow ones get there too.
 const FIRST_LEASE: Duration = Duration::from_millis(60);
 const LEASE_MAX: Duration = Duration::from_secs(2);
+/// If the longest lease is too short for the changes that are left, writes get half as long before the next each time, down to this.
+const RESPITE_MIN: Duration = Duration::from_millis(20);
 /// How long an open transaction may keep a range from moving before it is aborted.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// If writes outrun this many parcels of changes, they are paused all the same.
@@ -40,6 +42,14 @@ struct Carrier<'a> {
     /// Either group had live traffic during the last parcel.
     is_beside_traffic: bool,
     last_took: Duration,
+}
+
+enum Tried {
+    HandedOver(Placement),
+    /// Transactions were in the way.
+    HeldUp,
+    /// The lease ran out first.
+    Outrun,
 }
 
 /// The donor's word that it has handed a range over.
@@ -96,16 +106,24 @@ impl Carrier<'_> {
                 self.worker.sleep((due.max(self.now()) - self.now()).min(SPACING_PAUSE)).await;
             }
         }
-        let (copied_at, mut lease) = (self.now(), FIRST_LEASE);
+        let (copied_at, mut lease, mut respite) = (self.now(), FIRST_LEASE, LEASE_MAX);
+        self.catch_up().await?;
         loop {
-            self.catch_up().await?;
             let route = self.take_turn().await?;
             let paused_at = self.now();
-            if let Some(chosen) = self.try_handover(route.entry(), lease, paused_at - copied_at > PATIENCE).await? {
-                return Ok(Handover { route, chosen, paused_at });
+            match self.try_handover(route.entry(), lease, paused_at - copied_at > PATIENCE).await? {
+                Tried::HandedOver(chosen) => return Ok(Handover { route, chosen, paused_at }),
+                // Catching up would only let the writes get further ahead.
+                Tried::Outrun if lease == LEASE_MAX => {
+                    respite = (respite / 2).max(RESPITE_MIN);
+                    self.worker.sleep(respite).await;
+                }
+                Tried::Outrun | Tried::HeldUp => {
+                    self.worker.sleep((2 * lease).min(LEASE_MAX)).await;
+                    lease = (lease * 5 / 4).min(LEASE_MAX);
+                    self.catch_up().await?;
+                }
             }
-            self.worker.sleep((2 * lease).min(LEASE_MAX)).await;
-            lease = (lease * 5 / 4).min(LEASE_MAX);
         }
     }
 
@@ -158,11 +176,11 @@ impl Carrier<'_> {
         entry: &CollectionEntry,
         lease: Duration,
         evict: bool,
-    ) -> Result<Option<Placement>, Cause> {
+    ) -> Result<Tried, Cause> {
         let (worker, donor, until) = (self.worker, self.current.donor, self.now() + lease);
         let next = entry.handed_over(self.current, Timestamp::MAX)?.definition();
         if !worker.is_ready(donor, Transfer::Pause { step: self.step, lease, evict }).await? {
-            return Ok(None);
+            return Ok(Tried::HeldUp);
         }
         self.park(HoldPoint::MovePaused).await;
         loop {
@@ -170,11 +188,11 @@ impl Carrier<'_> {
                 let (step, next, floor, size) = (self.step, next.clone().into(), worker.floor(), self.size);
                 let handover = Transfer::HandOver { step, next, floor, size };
                 if let Reply::Placement(placement) = worker.transfer_reply(donor, handover).await? {
-                    return Ok(Some(placement));
+                    return Ok(Tried::HandedOver(placement));
                 }
             }
             if self.now() >= until {
-                return Ok(None);
+                return Ok(Tried::Outrun);
             }
         }
     }

@@ -1,5 +1,9 @@
 //! With no fault, each request ends, however steadily others work on its documents. Times here are simulated.
 
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::Code;
 use waybill_protocol::{Change, Image, Request, TransactionId, Write};
@@ -225,4 +229,40 @@ fn an_upsert_that_has_waited_for_a_rival_updates_what_that_inserted() {
     cluster.commit(1, id(2), None).unwrap();
     cluster.finish(second).unwrap();
     assert_eq!(cluster.counts(), [0, 0, 0, 2]);
+}
+
+#[test]
+fn a_move_ends_though_writes_to_its_range_outrun_its_parcels() {
+    let mut cluster = Cluster::with_stock();
+    let inserts = (10..400).map(|id| insert(rawdoc! { "_id": id, "site": 0, "count": 0 })).collect();
+    cluster.run(0, async |client| client.write_all(inserts, true).await).unwrap();
+    cluster.elect_with_turns_of(G0, 2);
+    let (written, stops) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(false)));
+    let writer = (written.clone(), stops.clone());
+    let writer = cluster.start(1, async move |client| {
+        for id in (10..400).cycle().take_while(|_| !writer.1.get()) {
+            let (filter, change) = (rawdoc! { "site": 0, "_id": id }, rawdoc! { "$inc": { "count": 1 } });
+            client.write(update(filter, change, false, false)).await.unwrap();
+            writer.0.set(writer.0.get() + 1);
+            client.worker.sleep(Duration::from_millis(5)).await;
+        }
+    });
+    let range = RangeChoice::Holding(bytes(rawdoc! { "site": 0 }));
+    let moving = cluster.start(0, async move |client| client.begin().await?.move_range(STOCK, range, "g1").await);
+    for _ in 0..60 {
+        let before = written.get();
+        // Its recipient is slow.
+        for _ in 0..if moving.is_done() { 0 } else { 100 } {
+            cluster.busy = Some(G1);
+            cluster.pass(28);
+            cluster.busy = None;
+            cluster.pass(2);
+        }
+        assert!(moving.is_done() || written.get() > before, "no write in three seconds");
+    }
+    assert!(moving.is_done());
+    stops.set(true);
+    cluster.finish(moving).unwrap();
+    cluster.finish(writer);
+    assert_eq!(cluster.counts().iter().sum::<i32>(), written.get());
 }

@@ -67,9 +67,10 @@ impl Shard {
         let inbound = held.custody.inbound.iter().find(is_due).ok_or_else(cut_short)?;
         let size = |shard: &Self| shard.moves.sizes.of_spare(leg.collection, &inbound.keys);
         if sequence == inbound.parcels {
+            let mark_bytes = self.config.overlay_bytes_max / 4;
             if self.disk_full {
                 return Err(fail(Code::OutOfDiskSpace, "the recipient's disks are nearly full"));
-            } else if self.overlay.bytes() > self.config.overlay_bytes_max / 4
+            } else if !self.moves.imports_defer.may_step(&self.overlay, mark_bytes, self.now.instant)
                 || !held.compile(false, &WorkMeter::start())
             {
                 return Err(Wait::Until(self.now.instant + RETRY_PAUSE).into());

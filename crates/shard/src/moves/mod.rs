@@ -32,6 +32,7 @@ use self::sizes::Sizes;
 use self::throttle::Throttle;
 use self::walk::{Limits, Stretch, Walk};
 use crate::collections::{CollectionState, Collections};
+use crate::deference::Deference;
 use crate::halt::{Result, disk_full};
 use crate::keys::{self, DocumentKey};
 use crate::outbox::Gate;
@@ -54,6 +55,8 @@ pub(crate) struct Moves {
     outbound: Outbounds,
     sweeps: Rota<CollectionId>,
     sweep_due: Instant,
+    sweeps_defer: Deference,
+    imports_defer: Deference,
     primary_since: Instant,
     sizes: Sizes,
     sent: Meter,
@@ -76,6 +79,8 @@ impl Moves {
                 .map(|held| held.id())
                 .collect(),
             sweep_due: now,
+            sweeps_defer: Deference::default(),
+            imports_defer: Deference::default(),
             primary_since: now,
             sizes: Sizes::load(store, collections)?,
             closed: store.get(Table::Records, keys::CLOSED)?.is_some(),

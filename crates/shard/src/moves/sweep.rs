@@ -31,7 +31,8 @@ impl Shard {
             return Ok(());
         }
         self.moves.sweep_due = self.now.instant + if self.is_busy() { BUSY_PAUSE } else { PAUSE };
-        if self.disk_full || self.overlay.bytes() > self.config.overlay_bytes_max / 16 {
+        let mark_bytes = self.config.overlay_bytes_max / 16;
+        if self.disk_full || !self.moves.sweeps_defer.may_step(&self.overlay, mark_bytes, self.now.instant) {
             self.moves.sweep_due = self.now.instant + BUSY_PAUSE;
             return Ok(());
         }

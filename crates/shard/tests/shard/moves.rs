@@ -5,7 +5,7 @@ use waybill_document::{Code, KeyPattern, encode_id};
 use waybill_protocol::*;
 use waybill_shard::ShardConfig;
 
-use crate::primary::{GROUP, Primary, ROUTER, bytes};
+use crate::primary::{GROUP, Primary, ROUTER, bytes, update};
 
 #[test]
 fn a_recipients_clock_is_above_the_donors_even_after_an_election() {
@@ -94,16 +94,21 @@ fn a_tally_counts_an_arriving_range_only_once_it_is_owned() {
     assert_eq!(tally(&mut primary), 20);
 }
 
-#[test]
-fn a_tally_counts_no_orphan_as_they_are_deleted_and_written_over() {
+fn pallet(id: i32, site: i32) -> Document {
+    bytes(rawdoc! { "_id": id, "site": site })
+}
+
+fn transfer(primary: &mut Primary, transfer: Transfer) -> Reply {
+    primary.call(Request::Transfer(transfer.into())).unwrap()
+}
+
+/// It has just handed over 399 of its 400 documents.
+fn with_orphans() -> Primary {
     let mut primary = sharded(GROUP);
-    let pallet = |id: i32, site: i32| bytes(rawdoc! { "_id": id, "site": site });
     (0..400).for_each(|id| drop(primary.write(Change::Insert(pallet(id, id.min(1))))));
     let start = KeyPattern::parse(&rawdoc! { "site": 1 }).unwrap().shard_key(&rawdoc! { "site": 1 }).unwrap();
     let keys = KeySpan { start: start.into(), end: None };
     let leg = Leg { collection: primary.collection.id, of: MoveId(1), number: 0 };
-    let transfer =
-        |primary: &mut Primary, transfer: Transfer| primary.call(Request::Transfer(transfer.into())).unwrap();
     let offer = Transfer::Offer { leg, keys: keys.clone(), mover: ROUTER, recipient: GroupId(1) };
     let Reply::Transferred(Transferred::Offered(term)) = transfer(&mut primary, offer) else { panic!("no offer") };
     let mut step = Step { leg, term, sequence: 0 };
@@ -120,7 +125,12 @@ fn a_tally_counts_no_orphan_as_they_are_deleted_and_written_over() {
     let next = primary.collection.clone().into();
     let handed = transfer(&mut primary, Transfer::HandOver { step, next, floor: Timestamp::ZERO, size });
     assert!(matches!(handed, Reply::Placement(_)), "{handed:?}");
+    primary
+}
 
+#[test]
+fn a_tally_counts_no_orphan_as_they_are_deleted_and_written_over() {
+    let mut primary = with_orphans();
     assert!(matches!(primary.write(Change::Insert(pallet(399, 0))), StatementResult::Done { .. }));
     assert!(primary.shard.status().counters.orphans_deleted < 300);
     for _ in 0..400 {
@@ -173,4 +183,55 @@ fn a_group_whose_build_of_an_index_has_failed_takes_no_range() {
     let receive = Transfer::Receive { leg: Leg { collection, of: MoveId(1), number: 0 }, keys: KeySpan::default() };
     let answer = primary.call(Request::Transfer(receive.into()));
     assert!(matches!(&answer, Err(Failure::Error(error)) if error.code == Code::IndexBuildAborted), "{answer:?}");
+}
+
+/// Each time that the primary looks, a client's large write is on its way to the log. Returns once `is_done`.
+fn load_steadily(primary: &mut Primary, mut is_done: impl FnMut(&mut Primary) -> bool) {
+    primary.config.overlay_bytes_max = 64 << 10;
+    primary.fail_over();
+    for round in 0..5000 {
+        let text = ["a", "b"][round % 2].repeat(20_000);
+        let write = primary.alone(update(rawdoc! { "_id": 0, "site": 0 }, rawdoc! { "$set": { "text": text } }));
+        primary.send(write);
+        primary.pass(1);
+        if is_done(primary) {
+            return;
+        }
+    }
+    panic!("it has given way for five seconds");
+}
+
+#[test]
+fn a_sweep_ends_under_steady_load() {
+    load_steadily(&mut with_orphans(), |primary| primary.shard.status().counters.orphans_deleted >= 300);
+}
+
+#[test]
+fn an_index_is_built_under_steady_load() {
+    let (mut primary, mut awaited) = (sharded(GROUP), None);
+    (0..100).for_each(|id| drop(primary.write(Change::Insert(pallet(id, 0)))));
+    let request = primary.add_index(rawdoc! { "key": { "count": 1 }, "name": "count_1" });
+    load_steadily(&mut primary, |primary| {
+        let id = *awaited.get_or_insert_with(|| primary.send(request.clone()));
+        primary.answer(id).map(Result::unwrap).is_some()
+    });
+}
+
+#[test]
+fn a_parcel_is_stored_under_steady_load() {
+    let (mut primary, mut awaited) = (with_orphans(), None);
+    primary.pass(1000);
+    let leg = Leg { collection: primary.collection.id, of: MoveId(2), number: 0 };
+    let keys = KeySpan { start: primary.collection.ownership.starts[1].0.clone(), end: None };
+    transfer(&mut primary, Transfer::Receive { leg, keys });
+    let parcel = Parcel { documents: vec![pallet(1, 1)], ..Parcel::default() };
+    let import = Request::Transfer(Transfer::Import { leg, sequence: 0, parcel }.into());
+    load_steadily(&mut primary, |primary| {
+        let id = *awaited.get_or_insert_with(|| {
+            let write = primary.alone(Change::Insert(bytes(rawdoc! { "_id": -1, "site": 0, "text": "x".repeat(20_000) })));
+            primary.send(write);
+            primary.send(import.clone())
+        });
+        primary.answer(id).map(Result::unwrap).is_some()
+    });
 }

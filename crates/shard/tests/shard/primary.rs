@@ -19,7 +19,7 @@ pub(crate) struct Primary {
     pub(crate) now: Now,
     /// What the router's pings ask to have kept.
     pub(crate) oldest_snapshot: Option<Timestamp>,
-    config: ShardConfig,
+    pub(crate) config: ShardConfig,
     term: Term,
     serial: u64,
     /// The latest time on any reply, as a router would know it.

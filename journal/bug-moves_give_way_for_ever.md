@@ -1,0 +1,17 @@
+# Moves and index builds gave way to load for ever
+
+**How it showed.** The simulator's check that each request ends had to leave out the commands that wait for moves. An independent check
+asked whether that hid a hang, and staged four, each with a steady load and no fault.
+
+**Cause.** A sweep of orphans and an index build rested while a sixteenth of the primary's overlay was in use, which is 4 MiB, and a recipient stored no parcel
+above a quarter. Nothing limited for how long. A range waits for its orphans and for builds, and so do `moveRange`, `shardCollection` and a removal.
+And a handover whose last changes took over 2 s to send let the writes run for longer than that before it tried again.
+
+**Fix.** The three still give way, but take a step after 20 ms, once the last one is stored (`shard/src/deference.rs`). So they add at most one step each to the overlay.
+A handover that is outrun at its longest pause halves the time that writes get before the next, down to 20 ms. No single pause is longer than it was.
+
+**Tests.** The three `…_under_steady_load` in `crates/shard/tests/shard/moves.rs`, and `a_move_ends_though_writes_to_its_range_outrun_its_parcels` in
+`crates/router/tests/router/livelocks.rs`. All four fail without the fix.
+
+**Cost.** While a move is being outrun, its collection's writes at the donor are paused for most of the time, 2 s at a stretch. That begins only after some
+16 handovers have failed, which takes over half a minute. Under such a load a sweep or a build is slow: at most 50 steps a second.
