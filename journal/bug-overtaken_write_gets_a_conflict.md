@@ -20,4 +20,7 @@ Locking every match was the other way. That has no bound, and does not hold a qu
 **Tests.** `a_sorted_write_that_is_always_too_late_is_given_way_and_wins`, `a_write_that_is_stuck_or_gone_is_not_given_way_for_long` and
 `a_sorted_write_whose_vote_has_no_room_says_so`, in `crates/router/tests/router/livelocks.rs`.
 
+**Measured** on a very busy machine, with four quick workers on a queue of 100,000 documents and a fifth whose sort had no index. Before, that one failed
+after 61 s. Now it won after 9 s, and four such at once after 24 to 27 s. The slowest write of a quick worker took 1.1 s, where it had taken 0.2 s.
+
 **Cost.** A new message, `RouterMessage::RightOfWay`. The collection's updates and deletes wait for about one such search, in the groups that it reads.

@@ -171,12 +171,7 @@ impl Carrier<'_> {
         }
     }
 
-    async fn try_handover(
-        &mut self,
-        entry: &CollectionEntry,
-        lease: Duration,
-        evict: bool,
-    ) -> Result<Tried, Cause> {
+    async fn try_handover(&mut self, entry: &CollectionEntry, lease: Duration, evict: bool) -> Result<Tried, Cause> {
         let (worker, donor, until) = (self.worker, self.current.donor, self.now() + lease);
         let next = entry.handed_over(self.current, Timestamp::MAX)?.definition();
         if !worker.is_ready(donor, Transfer::Pause { step: self.step, lease, evict }).await? {

@@ -246,7 +246,9 @@ impl Operation {
         });
         match receiver.await.map_err(|_| unexpected_reply())? {
             Outcome::Committed => Ok(true),
-            Outcome::Aborted(reason) if reason.ends_with(Vote::NO_SPACE) => Err(Cause::new(Code::OutOfDiskSpace, reason)),
+            Outcome::Aborted(reason) if reason.ends_with(Vote::NO_SPACE) => {
+                Err(Cause::new(Code::OutOfDiskSpace, reason))
+            }
             Outcome::Aborted(_) => Ok(false),
             Outcome::Unknown(_, cause) => {
                 let message = format!("the write may or may not have been applied: {}", cause.message);

@@ -228,7 +228,8 @@ fn a_parcel_is_stored_under_steady_load() {
     let import = Request::Transfer(Transfer::Import { leg, sequence: 0, parcel }.into());
     load_steadily(&mut primary, |primary| {
         let id = *awaited.get_or_insert_with(|| {
-            let write = primary.alone(Change::Insert(bytes(rawdoc! { "_id": -1, "site": 0, "text": "x".repeat(20_000) })));
+            let write =
+                primary.alone(Change::Insert(bytes(rawdoc! { "_id": -1, "site": 0, "text": "x".repeat(20_000) })));
             primary.send(write);
             primary.send(import.clone())
         });
