@@ -25,3 +25,7 @@ not watched here.
 
 **Cost.** A new message between members, and a byte on each of the others. About four more bytes on each request and reply. A busy primary reads its
 own figures 20 times a second. Not measured.
+
+**Independent check.** Twelve faults under requests and replies of up to 12 MiB, with killed and paused primaries and relays among them, blamed no sound
+request. Requests that did stop a primary, [with costly keys](bug-encoding_a_key_escapes_the_work_budget.md), were named. By reading, growth is that of
+the whole process, so a job that waits for the disk while other threads grow can be named wrongly; it fails only if its primary is replaced before it is answered.

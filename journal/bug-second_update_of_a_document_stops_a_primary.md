@@ -13,3 +13,6 @@ documents leaves an entry for each, and every later statement passed them all un
 the two statements' times, since the old work was counted nowhere.
 
 **Cost.** One sort of a list that is nearly in order, for each edit. Not measured.
+
+**Independent check.** By reading: every edit that has entries is made in one place, which sorts them, and a prepared one is never searched. No other list
+of a transaction's was found that a statement searches once for each entry. Nothing was changed.

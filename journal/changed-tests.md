@@ -61,6 +61,9 @@ now call `offer`, which keeps the order and the dropping that `send` had. No ass
 It counts the files that hold rows, and told them from the others, of 1,587 bytes, by a size of over 10,000. With [shorter indexes](bug-long_ids_swell_a_members_memory.md) the same four
 files have 5,865 to 9,419, so the size is now 3,000. It still fails if files are not cut. Awaiting an independent check.
 
+`relay_drops_large_messages` passed on a crowded machine while the bug was there, since its limit grows with the load. It keeps that check, and now also fails if
+any message is dropped. Awaiting an independent check.
+
 ## Checks that had been loosened before this round
 
 - **`check_tidy`** (17102c9) could wait 90 s for each late move. All its waits for moves share one 90 s again. An independent check found that stricter. The

@@ -9,16 +9,19 @@ again. By reading, large replies meet the same if the backup's link to the route
 
 It needs nft, and the right to use it.
 """
+import re
 import socket
 import struct
 import subprocess
 import time
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import bson
 import pymongo
 
 from _cluster import Cluster, run
+from _members import command_of, flag
 
 CLIENTS, QUERY_BYTES, SECONDS, PROMISED_S = 100, 15 << 20, 40, 10
 
@@ -36,6 +39,11 @@ def waits(port, message, until):
                 pass
             found.append(min(time.time(), until) - began)
     return found
+
+
+def dropped_by(node):
+    page = urllib.request.urlopen(f"http://{flag(command_of(node), '--http')}/metrics").read().decode()
+    return int(re.search(r"^waybill_dropped_messages\S* (\d+)", page, re.MULTILINE)[1])
 
 
 def finding():
@@ -56,10 +64,10 @@ def finding():
         finally:
             subprocess.run(["nft", "delete", "table", "ip", table], check=True)
         round_s, longest = CLIENTS * SECONDS / sum(map(len, clients)), [max(client) for client in clients]
-        limit = max(PROMISED_S, 4 * round_s)
-        return max(longest) > limit, (
+        limit, dropped = max(PROMISED_S, 4 * round_s), sum(map(dropped_by, cluster.nodes("g0")))
+        return max(longest) > limit or dropped > 0, (
             f"one answer for every client takes {round_s:.1f} s; {sum(wait > limit for wait in longest)} of {CLIENTS} waited "
-            f"over {limit:.0f} s, and the longest {max(longest):.0f} s")
+            f"over {limit:.0f} s, and the longest {max(longest):.0f} s; {dropped} messages were dropped")
 
 
 run(finding)

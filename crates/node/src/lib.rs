@@ -6,7 +6,7 @@
 //! 2. Pass on all the input that is ready, with the `handle_*` calls.
 //! 3. Call `flush` once, so that one entry, one sync and one send serve all of it. It also runs the timers that are due.
 //! 4. Drain `poll_effect`, and write all that is bound for one socket together.
-//! 5. Say with `handle_unsent` what the sockets would not take.
+//! 5. Say with `handle_unsent` what the sockets would not take, and go back to 4 if it asks.
 //!
 //! Call `flush` once after `open`, too.
 
@@ -14,6 +14,7 @@ mod departure;
 mod fastest_router;
 mod pace;
 mod primary;
+mod relays;
 mod tunnels;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -35,6 +36,7 @@ use waybill_storage::{LogError, LogFiles, LogJob, MarkFile, ReplicaStore, StoreE
 use crate::departure::Reason;
 use crate::fastest_router::FastestRouter;
 use crate::primary::Primary;
+use crate::relays::{News, Relays};
 use crate::tunnels::Tunnels;
 
 const WORKING_SHARE: f64 = 1.0 / 3.0;
@@ -52,6 +54,7 @@ pub struct Node<S, F: LogFiles, M> {
     /// Tunnels among them.
     links: BTreeSet<LinkId>,
     tunnels: Tunnels,
+    relays: Relays,
     /// What the links were last told, and those that are owed the news or an answer.
     announced: (Term, Option<MemberId>),
     announced_roster: u32,
@@ -117,6 +120,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
             is_retiring: false,
             links: BTreeSet::new(),
             tunnels: Tunnels::default(),
+            relays: Relays::default(),
             announced: Default::default(),
             announced_roster: 0,
             wall_clock: WallClock::default(),
@@ -137,7 +141,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         self.links.insert(link);
         match message {
             RouterMessage::Relay { .. } if Tunnels::owns(link) => return,
-            RouterMessage::Relay { to, message } => return self.replica.relay_from_router(link, to, message),
+            RouterMessage::Relay { to, message } => {
+                self.relays.hear(now.instant, link, to);
+                return self.replica.relay_from_router(link, to, message);
+            }
+            RouterMessage::RelayBacklog { unsent_bytes } => {
+                return self.tunnels.note_backlog(now.instant, link, unsent_bytes);
+            }
             RouterMessage::Unanswered { term } => return self.replica.handle_complaint(now.instant, term),
             RouterMessage::Ping { wall, reaches_catalog, .. } => {
                 self.fastest_router.hear(wall, now);
@@ -200,13 +210,30 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     }
 
     /// The links that have bytes yet to send, each with the member that it leads to unless that is a router. A primary
-    /// makes no more replies for one than it can soon send.
-    pub fn handle_unsent(&mut self, links: impl Iterator<Item = (LinkId, Option<MemberId>, usize)>) {
-        let Some(primary) = &mut self.primary else { return };
-        primary.shard.set_unsent(links.flat_map(|(link, member, bytes)| {
-            let tunnels = member.into_iter().flat_map(|member| self.tunnels.through(member));
-            tunnels.chain(member.is_none().then_some(link)).map(move |link| (link, bytes))
-        }));
+    /// makes no more replies for one than it can soon send. Returns whether there are new effects.
+    pub fn handle_unsent(&mut self, now: Now, links: &[(LinkId, Option<MemberId>, usize)]) -> bool {
+        let to_member = |member| links.iter().filter(|it| it.1 == Some(member)).map(|it| it.2).max().unwrap_or(0);
+        let to_routers = || links.iter().filter(|it| it.1.is_none()).map(|&(link, _, bytes)| (link, bytes));
+        if let Some(primary) = &mut self.primary {
+            primary.shard.set_unsent(to_routers().chain(self.tunnels.backlogs(now.instant, to_member)));
+        }
+        let to_router = |link| to_routers().find(|it| it.0 == link).map_or(0, |it| it.1);
+        let news = self.relays.review(now.instant, to_router, to_member);
+        for news in &news {
+            match *news {
+                News::ForRouter { link, is_full } => {
+                    self.postscripts.push_back((link, NodeMessage::RelayIsFull(is_full)))
+                }
+                News::ForPrimary { link, to, unsent_bytes } => {
+                    self.replica.relay_from_router(
+                        link,
+                        to,
+                        encode(&RouterMessage::RelayBacklog { unsent_bytes }).into(),
+                    );
+                }
+            }
+        }
+        !news.is_empty()
     }
 
     /// The result of `LogJob::run` for the outstanding `Effect::WriteLog`.

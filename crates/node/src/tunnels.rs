@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use waybill_protocol::{Instant, LinkId, MemberId};
+use waybill_protocol::{Instant, LinkId, MemberId, RELAY_NEWS_LIFETIME};
 use waybill_replica::Tunnel;
 
 #[derive(Default)]
@@ -16,6 +16,8 @@ struct Open {
     tunnel: Tunnel,
     since: Instant,
     heard_at: Instant,
+    /// The bytes that its relay has yet to send to the router, and when it said so.
+    backlog: (usize, Instant),
 }
 
 /// Drivers number their links from the bottom.
@@ -24,6 +26,8 @@ const FIRST_LINK: u64 = 1 << 63;
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// A router tries both backups, and keeps to one.
 const TRIAL: Duration = Duration::from_secs(1);
+/// More than any link holds, and safe to add to.
+const BACKLOG_BYTES_MAX: usize = 1 << 30;
 
 impl Tunnels {
     /// Whether it is a tunnel's, open or closed.
@@ -38,7 +42,7 @@ impl Tunnels {
         }
         self.opened += 1;
         let link = LinkId(FIRST_LINK + self.opened);
-        self.open.insert(link, Open { tunnel, since: now, heard_at: now });
+        self.open.insert(link, Open { tunnel, since: now, heard_at: now, backlog: (0, now) });
         link
     }
 
@@ -46,8 +50,20 @@ impl Tunnels {
         self.open.get(&link).map(|open| open.tunnel)
     }
 
-    pub(crate) fn through(&self, member: MemberId) -> impl Iterator<Item = LinkId> {
-        self.open.iter().filter(move |(_, open)| open.tunnel.via == member).map(|(&link, _)| link)
+    pub(crate) fn note_backlog(&mut self, now: Instant, link: LinkId, bytes: usize) {
+        self.open.get_mut(&link).into_iter().for_each(|open| open.backlog = (bytes.min(BACKLOG_BYTES_MAX), now));
+    }
+
+    /// What is unsent on both legs of each that is behind, given what is on this member's link to each other.
+    pub(crate) fn backlogs(
+        &self,
+        now: Instant,
+        to_member: impl Fn(MemberId) -> usize,
+    ) -> impl Iterator<Item = (LinkId, usize)> {
+        self.open.iter().filter_map(move |(&link, Open { tunnel, backlog: (beyond, said_at), .. })| {
+            let bytes = to_member(tunnel.via) + if now - *said_at < RELAY_NEWS_LIFETIME { *beyond } else { 0 };
+            (bytes > 0).then_some((link, bytes))
+        })
     }
 
     pub(crate) fn count_open(&self) -> usize {

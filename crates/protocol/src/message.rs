@@ -1,5 +1,7 @@
 //! The messages on a link between a router and a node. Routers dial; nodes of different groups never meet.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waybill_document::{Code, Error};
@@ -11,6 +13,8 @@ use crate::{
     SessionId, SessionPage, Sighting, SightingKey, Stall, StatementResult, Survivors, Term, Timestamp, TransactionId,
     Transfer, Transferred, Vote, Write, Written,
 };
+
+pub const RELAY_NEWS_LIFETIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RouterMessage {
@@ -50,6 +54,8 @@ pub enum RouterMessage {
     Relay { to: MemberId, message: Bytes },
     /// A hint, which may be lost. It replaces any earlier one for the same write.
     RightOfWay(RightOfWay),
+    /// From the backup that relays for this router: what it has yet to send to it. Good for `RELAY_NEWS_LIFETIME`.
+    RelayBacklog { unsent_bytes: usize },
 }
 
 /// Asks that a collection's writers wait, if they began after one write that keeps losing its document to them.
@@ -58,7 +64,7 @@ pub struct RightOfWay {
     pub collection: CollectionId,
     pub age: Timestamp,
     pub router: RouterId,
-    pub lasts: std::time::Duration,
+    pub lasts: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -222,6 +228,8 @@ pub enum NodeMessage {
     },
     /// Answers the `Ping` of a router that does not reach the catalog, if another has just said that it does.
     CatalogServes,
+    /// From a backup that relays for this router: whether large requests should wait. Good for `RELAY_NEWS_LIFETIME`.
+    RelayIsFull(bool),
 }
 
 /// Which group a node is a member of. Its name and its address do not say: both can be used again.

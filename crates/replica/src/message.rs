@@ -44,6 +44,11 @@ impl PeerMessage {
             _ => false,
         }
     }
+
+    /// Whether it carries a router's request, or the answer to one.
+    pub fn is_relayed(&self) -> bool {
+        matches!(self.body, Body::Relay { .. })
+    }
 }
 
 /// One run of one member, drawn at random when it starts.

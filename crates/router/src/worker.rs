@@ -134,6 +134,9 @@ impl Worker {
                     self.receive(now, NodeId { member, ..from }, Some(from.member), message);
                 }
             }
+            NodeMessage::RelayIsFull(is_full) => {
+                self.0.links.borrow_mut().handle_relay_fullness(now.instant, from, is_full)
+            }
             NodeMessage::Busy => self.0.links.borrow_mut().handle_busy(from),
             NodeMessage::Leadership { term, primary, clock, wall, identity } => {
                 let is_foreign = self.process().foundings.is_foreign(from.group, identity);

@@ -292,7 +292,10 @@ impl Shard {
             RouterMessage::Abandon { id } => self.abandon_open(id),
             RouterMessage::Sighted(sightings) => sightings.into_iter().for_each(|it| self.sightings.note(it)),
             RouterMessage::Forget { attempt } => self.sealed.forget(&mut self.overlay, attempt),
-            RouterMessage::Inspect { .. } | RouterMessage::Unanswered { .. } | RouterMessage::Relay { .. } => {}
+            RouterMessage::Inspect { .. }
+            | RouterMessage::Unanswered { .. }
+            | RouterMessage::Relay { .. }
+            | RouterMessage::RelayBacklog { .. } => {}
             RouterMessage::RightOfWay(right) => self.rights_of_way.grant(right, now.instant),
             RouterMessage::KeepLock { attempt, key } => {
                 DocumentKey::from_row(&key.0).into_iter().for_each(|key| self.keep_lock(attempt, &key));

@@ -3,7 +3,7 @@
 //! While no primary answers, each backup that says it has one is asked to pass a ping on. Whichever way an answer
 //! comes first is taken. The direct link is still pinged, and is taken again once it has answered steadily.
 
-use waybill_protocol::MemberId;
+use waybill_protocol::{Instant, MemberId, RELAY_NEWS_LIFETIME};
 
 /// Two seconds, so that a link which loses some of its packets is not taken and left in turn.
 const STEADY_PINGS: u32 = 8;
@@ -16,6 +16,8 @@ pub(super) struct Detour {
     /// Pings in a row that the primary has answered directly.
     direct_answers: u32,
     has_answered_directly: bool,
+    /// The backup that has said that large requests should wait, and until when.
+    full: Option<(MemberId, Instant)>,
 }
 
 impl Detour {
@@ -26,6 +28,16 @@ impl Detour {
     pub(super) fn take(&mut self, via: Option<MemberId>) {
         self.witnesses.clear();
         (self.via, self.direct_answers) = (via, 0);
+    }
+
+    pub(super) fn note_fullness(&mut self, now: Instant, backup: MemberId, is_full: bool) {
+        if self.via == Some(backup) {
+            self.full = is_full.then_some((backup, now + RELAY_NEWS_LIFETIME));
+        }
+    }
+
+    pub(super) fn is_full(&self, now: Instant) -> bool {
+        self.full.is_some_and(|(backup, until)| self.via == Some(backup) && now < until)
     }
 
     pub(super) fn note_witness(&mut self, backup: MemberId, primary: MemberId) {

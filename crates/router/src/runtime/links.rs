@@ -15,8 +15,8 @@ use rustc_hash::FxHashMap;
 use waybill_catalog::{GroupEntry, Groups};
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, Failure, GroupId, Identity, Instant, MemberId, Reply, Request, RequestId, RouterId, RouterMessage,
-    Sighting, Stall, Term, Timestamp, check_size, encode, encoded_size,
+    Attempt, Failure, GroupId, Identity, Instant, LARGE_MESSAGE_BYTES, MemberId, Reply, Request, RequestId, RouterId,
+    RouterMessage, Sighting, Stall, Term, Timestamp, check_size, encode, encoded_size,
 };
 
 use super::flights::Flights;
@@ -361,6 +361,10 @@ impl Links {
         self.groups.get_mut(&from.group).into_iter().for_each(|group| group.handle_busy(from.member));
     }
 
+    pub(crate) fn handle_relay_fullness(&mut self, now: Instant, from: NodeId, is_full: bool) {
+        self.groups.get_mut(&from.group).into_iter().for_each(|it| it.detour.note_fullness(now, from.member, is_full));
+    }
+
     pub(crate) fn handle_introduction(&mut self, now: Instant, from: NodeId, via: Option<MemberId>, new: Introduction) {
         let Some(group) = self.groups.get_mut(&from.group) else { return };
         if new.is_foreign && group.introduction(from.member).is_none_or(|old| !old.is_foreign) && via.is_none() {
@@ -615,7 +619,8 @@ impl Links {
             if !group.is_up(to.member) {
                 continue;
             }
-            if let Some((id, _)) = request.filter(|&(_, bytes)| !has_room(to, bytes)) {
+            let must_wait = |bytes| !has_room(to, bytes) || bytes >= LARGE_MESSAGE_BYTES && group.detour.is_full(now);
+            if let Some((id, _)) = request.filter(|&(_, bytes)| must_wait(bytes)) {
                 self.held_back.insert(id);
                 continue;
             }
@@ -722,5 +727,32 @@ impl Flight {
             let message = || RouterMessage::Stalled { attempt: *attempt, stall };
             outbox.extend(groups.iter().map(|&group| Outgoing::ToPrimary(group, message())));
         }
+    }
+}
+
+#[test]
+fn large_requests_wait_while_their_relay_says_that_it_is_full() {
+    let (group, start) = (GroupId(0), Instant::default());
+    let [primary, backup] = [1, 2].map(|member| NodeId { group, member: MemberId(member) });
+    let mut links = Links::new(RouterId(1), Duration::from_secs(10), 0);
+    links.add_group(start, group, &["a", "b", "c"].map(String::from));
+    links.handle_link(start, backup, true);
+    links.handle_leadership(start, primary, Some(backup.member), Term(1), Some(primary.member));
+    let relayed = |links: &mut Links, now| {
+        let mut count = 0;
+        let note = |effect: Effect<'_>| {
+            count += usize::from(matches!(effect, Effect::Send { message: RouterMessage::Relay { .. }, .. }));
+        };
+        links.drain(now, Timestamp::ZERO, |_, _| true, note);
+        count
+    };
+    let ids = vec![waybill_protocol::TransactionId { session: waybill_protocol::SessionId([7; 16]), number: 1 }; 5000];
+    for is_told_of_room in [true, false] {
+        links.handle_relay_fullness(start, backup, true);
+        links.send(start, group, Request::BarExpired(ids.clone()), None);
+        links.send(start, group, Request::RollCall, None);
+        assert_eq!([relayed(&mut links, start), relayed(&mut links, start)], [1, 0]);
+        links.handle_relay_fullness(start, backup, !is_told_of_room);
+        assert_eq!(relayed(&mut links, if is_told_of_room { start } else { start + Duration::from_secs(1) }), 1);
     }
 }

@@ -26,6 +26,8 @@ use crate::metrics::LinkMetrics;
 
 const ROOM_BYTES: usize = 8 << 20;
 const OFFERED_BYTES_MAX: usize = 64 << 20;
+/// Senders hear a little late that a relay is full, and there may be many.
+const RELAYED_BYTES_MAX: usize = 384 << 20;
 /// A last resort, far beyond what any sender that heeds its link can reach. The link is then broken.
 const UNSENT_BYTES_MAX: usize = 512 << 20;
 const MESSAGE_BYTES_MAX: usize = 1 << 30;
@@ -210,7 +212,16 @@ impl Links {
 
     /// For a message that its sender can repeat. It passes no other, and is dropped if the link is far behind.
     pub(crate) fn offer(&mut self, id: LinkId, message: &impl Serialize) {
-        if self.links.get(&id).is_some_and(|link| link.unsent_bytes() > OFFERED_BYTES_MAX) {
+        self.offer_within(id, message, OFFERED_BYTES_MAX);
+    }
+
+    /// As `offer`, for a message whose sender is told to slow down, and would take seconds to repeat it.
+    pub(crate) fn relay(&mut self, id: LinkId, message: &impl Serialize) {
+        self.offer_within(id, message, RELAYED_BYTES_MAX);
+    }
+
+    fn offer_within(&mut self, id: LinkId, message: &impl Serialize, unsent_bytes_max: usize) {
+        if self.links.get(&id).is_some_and(|link| link.unsent_bytes() > unsent_bytes_max) {
             self.metrics.dropped_messages.inc();
         } else {
             self.push(id, message, Passing::Barred);

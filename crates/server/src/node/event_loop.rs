@@ -86,6 +86,9 @@ impl EventLoop {
 
             self.core.flush(now)?;
             self.carry_out_effects();
+            while self.report_unsent(now) {
+                self.carry_out_effects();
+            }
             self.peers
                 .arrange_calls(instant, &mut lock(&self.links), self.core.roster().version(), || self.core.addresses());
             if self.core.is_retired() {
@@ -214,24 +217,31 @@ impl EventLoop {
                     self.core.store_mut().prefetch(misses, move || mailbox.post(Mail::Prefetched(id)));
                 }
                 Effect::ToRouter { link, message } => match &message {
-                    // This link cannot slow the primary that made it.
                     NodeMessage::Relayed { message: bytes, .. } if bytes.len() >= LARGE_MESSAGE_BYTES => {
-                        links.offer(link, &message);
+                        links.relay(link, &message);
                     }
                     _ => links.send(link, &message),
                 },
                 Effect::ToPeer(message) => {
-                    let (to, is_urgent, message) = (message.to, message.is_urgent(), MemberMessage::ForCore(message));
-                    for link in self.peers.links_with(to) {
-                        if is_urgent { links.send(link, &message) } else { links.offer(link, &message) }
-                    }
+                    let send = match (message.is_urgent(), message.is_relayed()) {
+                        (true, _) => Links::send,
+                        (false, true) => Links::relay,
+                        (false, false) => Links::offer,
+                    };
+                    let (to, message) = (message.to, MemberMessage::ForCore(message));
+                    self.peers.links_with(to).for_each(|link| send(&mut links, link, &message));
                 }
             }
         }
         links.flush();
-        self.core.handle_unsent(links.backlogs().map(|(link, party, bytes)| match party {
+    }
+
+    /// Returns whether the core has something to say about it.
+    fn report_unsent(&mut self, now: Now) -> bool {
+        let unsent = Vec::from_iter(lock(&self.links).backlogs().map(|(link, party, bytes)| match party {
             Party::Router => (link, None, bytes),
             Party::Node(_, member) => (link, Some(member), bytes),
         }));
+        self.core.handle_unsent(now, &unsent)
     }
 }

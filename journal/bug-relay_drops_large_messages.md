@@ -1,0 +1,17 @@
+# A relay dropped large messages
+
+**How it showed.** A router reached its primary through a backup, and 100 clients each sent queries of 15 MB. Some waited many times as long as the rest.
+Large replies met the same if the router was slow to read them.
+
+**Cause.** Each end saw only its own link to the backup. If the other link was slower, the backup dropped what did not fit in 64 MiB, and a copy that came
+seconds later could be dropped again.
+
+**Fix.** The backup tells each end about the far link (`node/src/relays.rs`). A router holds large requests back while 8 MiB are unsent there, and a primary
+counts those bytes as owed to that router. The word is repeated while it holds and forgotten after a second, so nothing hangs if it is lost.
+With 100 clients, the backups dropped 33 requests in one run and 757 replies in another. Now they drop none.
+
+**Tests.** `each_end_hears_of_the_far_link_when_it_changes_and_while_it_is_behind`, `large_requests_wait_while_their_relay_says_that_it_is_full`, and the
+script, which now also fails on any dropped message. Only the script joins the parts, and only for requests.
+
+**Cost.** Two new messages, `RelayIsFull` and `RelayBacklog`. Each router thread may send a few large requests before it hears, so a backup now holds up to
+384 MiB for a link before it drops any. Dozens of threads that all sent such requests through one backup could still reach that.
