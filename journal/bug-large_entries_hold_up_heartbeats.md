@@ -11,7 +11,11 @@ take at 80 Mbit/s and at most 5 s (`replica/src/echo.rs`).
 
 **Tests.** `a_small_message_passes_large_ones_and_none_is_dropped` and `echoes_behind_a_large_entry_are_excused_but_not_for_ever`.
 
-**Cost.** A primary with a bad link keeps the lead for up to 5 s longer after each large entry.
+**Cost.** A primary with a bad link keeps the lead for up to 5 s longer if it is sending large entries.
 
 **Not covered.** A heartbeat still waits behind what the kernel has taken, which may be 4 MiB; nothing under 200 Mbit/s was tried. Nor was the report
 that a 30 MiB commit on a slow disk caused an election.
+
+**Independent check.** Each large entry began the excuse anew, so under a bulk load a primary with a bad link never handed over. Now the oldest that is on its
+way is timed, and once one is late, none is an excuse until five seconds have passed without another late one
+(`a_stream_of_large_entries_excuses_only_links_that_carry_each_in_time`). A link that is slow to answer but carries such entries at over 80 Mbit/s is still excused.

@@ -3,6 +3,7 @@
 //! A primary times an echo from each backup at every heartbeat. If both are often late, that may be its own fault or
 //! the whole network's, so it asks them to time each other. If they are prompt, it is the one to blame.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use waybill_protocol::{Instant, LogIndex, MemberId};
@@ -16,10 +17,18 @@ pub(crate) struct Echoes {
     is_working: bool,
     /// Until then, late echoes are put down to this member's own work, which would follow the lead to any other.
     excused_until: Instant,
-    /// The latest entry that fills the links by itself, and by when a sound network would have carried it.
-    large_entry: (LogIndex, Instant),
-    /// Until then, late echoes are put down to that entry. Slow syncs are not.
-    sending_until: Instant,
+    large_entries: LargeEntries,
+}
+
+/// Late echoes are put down to entries that fill the links by themselves, unless those are late too. Slow syncs are not.
+#[derive(Default)]
+struct LargeEntries {
+    /// Those that are not yet committed, each with how long a sound network would take over it.
+    sending: VecDeque<(LogIndex, Duration)>,
+    first_began: Instant,
+    excuse_until: Instant,
+    /// One was late, so until then the next is no excuse. Or a bulk load would keep a bad link's primary for ever.
+    distrusted_until: Instant,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -49,6 +58,7 @@ const EXCUSED_FOR: Duration = Duration::from_secs(1);
 /// At 80 Mbit/s, shared by two backups. A link that takes longer is to blame after all.
 const SENDING_PER_MIB: Duration = Duration::from_millis(200);
 const SENDING_MAX: Duration = Duration::from_secs(4);
+const DISTRUSTED_FOR: Duration = Duration::from_secs(5);
 
 impl Echoes {
     pub(crate) fn new(peers: impl Iterator<Item = MemberId>) -> Self {
@@ -59,8 +69,7 @@ impl Echoes {
             due_at: Instant::default(),
             is_working: false,
             excused_until: Instant::default(),
-            large_entry: Default::default(),
-            sending_until: Instant::default(),
+            large_entries: LargeEntries::default(),
         }
     }
 
@@ -70,7 +79,7 @@ impl Echoes {
 
     pub(crate) fn note_proposal(&mut self, now: Instant, index: LogIndex, bytes: usize) {
         if bytes >> 20 > 0 {
-            self.large_entry = (index, now + SENDING_MAX.min(SENDING_PER_MIB * (bytes >> 20) as u32));
+            self.large_entries.push(now, index, SENDING_MAX.min(SENDING_PER_MIB * bytes.div_ceil(1 << 20) as u32));
         }
     }
 
@@ -79,12 +88,10 @@ impl Echoes {
         if self.is_working && overdue >= LONG_TURN {
             self.excused_until = now + EXCUSED_FOR;
         }
-        if committed < self.large_entry.0 && now < self.large_entry.1 {
-            self.sending_until = now + EXCUSED_FOR;
-        }
+        self.large_entries.review(now, committed);
         for path in &mut self.paths {
             if std::mem::replace(&mut path.is_awaited, true) && path.rounds_unheard <= ROUNDS_UNHEARD_MAX {
-                path.record(now >= self.excused_until.max(self.sending_until));
+                path.record(now >= self.excused_until.max(self.large_entries.excuse_until));
             }
             path.rounds_unheard = path.rounds_unheard.saturating_add(1);
         }
@@ -96,7 +103,9 @@ impl Echoes {
         for path in self.paths.iter_mut().filter(|path| path.peer == from) {
             path.rounds_unheard = 0;
             if round == self.round && std::mem::take(&mut path.is_awaited) {
-                path.record(now - self.due_at >= LATE && now >= self.excused_until.max(self.sending_until));
+                path.record(
+                    now - self.due_at >= LATE && now >= self.excused_until.max(self.large_entries.excuse_until),
+                );
             }
         }
     }
@@ -105,6 +114,11 @@ impl Echoes {
         for path in self.paths.iter_mut().filter(|path| is_forgotten(path.peer)) {
             *path = Path { peer: path.peer, ..Path::default() };
         }
+    }
+
+    /// When it stops leading. Its entries may never be committed, through no fault of its links.
+    pub(crate) fn forget_proposals(&mut self) {
+        self.large_entries = LargeEntries::default();
     }
 
     pub(crate) fn is_excused(&self, now: Instant) -> bool {
@@ -128,6 +142,26 @@ impl Echoes {
     pub(crate) fn are_prompt_but_for(&self, primary: MemberId) -> bool {
         let is_prompt = |path: &Path| path.samples >= PROMPT_SAMPLES_MIN && path.score <= LATE_WEIGHT;
         self.paths.iter().all(|path| path.peer == primary || is_prompt(path))
+    }
+}
+
+impl LargeEntries {
+    fn push(&mut self, now: Instant, index: LogIndex, allowance: Duration) {
+        if self.sending.is_empty() {
+            self.first_began = now;
+        }
+        self.sending.push_back((index, allowance));
+    }
+
+    fn review(&mut self, now: Instant, committed: LogIndex) {
+        while self.sending.pop_front_if(|(index, _)| *index <= committed).is_some() {
+            self.first_began = now;
+        }
+        match self.sending.front() {
+            Some(&(_, allowance)) if now - self.first_began > allowance => self.distrusted_until = now + DISTRUSTED_FOR,
+            Some(_) if now >= self.distrusted_until => self.excuse_until = now + EXCUSED_FOR,
+            _ => {}
+        }
     }
 }
 
@@ -157,5 +191,23 @@ mod tests {
         };
         assert!(!is_slow_after(20));
         assert!(is_slow_after(20));
+    }
+
+    #[test]
+    fn a_stream_of_large_entries_excuses_only_links_that_carry_each_in_time() {
+        for (rounds_each, is_slow) in [(2, false), (8, true)] {
+            let (mut echoes, mut now) = (Echoes::new([MemberId(2)].into_iter()), Instant::default());
+            echoes.note_proposal(now, LogIndex(1), 2 << 20);
+            for round in 0..40 {
+                let committed = round / rounds_each;
+                if round % rounds_each == 0 {
+                    echoes.note_proposal(now, LogIndex(committed + 2), 2 << 20);
+                }
+                now = now + 2 * LATE;
+                let round = echoes.begin_round(now, Duration::ZERO, LogIndex(committed));
+                echoes.handle_echo(now + LATE, MemberId(2), round);
+            }
+            assert_eq!(echoes.are_all_slow(), is_slow);
+        }
     }
 }

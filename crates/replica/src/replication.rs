@@ -167,6 +167,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.counters.step_downs += 1;
         self.record(crate::EventKind::SteppedDown);
         self.leading = None;
+        self.echoes.forget_proposals();
         self.confirmations.resend_at = None;
         self.heard_from_primary();
     }
