@@ -25,5 +25,5 @@ and a commit made all of its documents' without counting them.
 
 So the key is now cheap: the decimal is compared with its double as two whole numbers, and nothing is printed. Its bytes are the same, and so is its
 charge, and with that what can be stored. A commit also counts this work towards its turn. None of the thirty now takes two seconds or causes an election.
-The tests are `the_double_below_a_decimal_is_the_one_that_printing_finds`, `the_double_below_a_tiny_decimal_is_found_without_printing_it` and
+The tests are `the_double_below_a_decimal_is_the_one_that_printing_finds`, the script `costly_shard_keys_depose_a_primary` and
 `a_commit_counts_the_work_of_making_its_shard_keys`.

@@ -317,9 +317,6 @@ impl Wide {
 
 #[cfg(test)]
 mod tests {
-    use std::hint::black_box;
-    use std::time::Instant;
-
     use super::*;
 
     /// How the keys that are already stored were made.
@@ -354,19 +351,5 @@ mod tests {
         for decimal in decimals {
             assert_eq!(floor(decimal), floor_by_printing(decimal), "{decimal:?}");
         }
-    }
-
-    #[test]
-    #[allow(clippy::disallowed_methods, reason = "both ways are charged alike, so only a clock can tell them apart")]
-    fn the_double_below_a_tiny_decimal_is_found_without_printing_it() {
-        let least_time = |find: fn(Scientific) -> (f64, bool)| {
-            let time = |_| {
-                let began = Instant::now();
-                black_box(find(black_box(Scientific::new(11, -301))));
-                began.elapsed()
-            };
-            (0..500).map(time).min().unwrap()
-        };
-        assert!(4 * least_time(floor) < least_time(floor_by_printing));
     }
 }
