@@ -11,6 +11,7 @@
 //! *generation*. That is also how it changes keepers. If another group only takes one keeper's place, the new generation
 //! shares its predecessor's rows, so only that keeper's entries are copied.
 
+use aws_lc_rs::digest::{Context, SHA256};
 use bson::RawDocument;
 use bytes::Bytes;
 use serde::de::Error as _;
@@ -60,9 +61,9 @@ pub struct Posting {
     pub entry: Option<GlobalEntry>,
 }
 
-/// Names a posting within one write.
+/// Names a posting within one write. No client can make two collide, for then only one of them would be posted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct PostingDigest(pub u64);
+pub struct PostingDigest([u8; 16]);
 
 /// A blind write, with no lock and no receipt. The clock on its reply is the time that the documents must commit above.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -145,7 +146,15 @@ impl Keepers {
 
 impl Posting {
     pub fn digest(&self, collection: CollectionId) -> PostingDigest {
-        PostingDigest(xxh3_64_with_seed(&encode(self), collection.0.into()))
+        let mut hash = Context::new(&SHA256);
+        hash.update(&collection.0.to_le_bytes());
+        hash.update(&encode(self));
+        PostingDigest(*hash.finish().as_ref().first_chunk().expect("SHA-256 has 32 bytes"))
+    }
+
+    /// True of about one posting in `one_in`, for an estimate.
+    pub fn is_sampled(&self, collection: CollectionId, one_in: u64) -> bool {
+        xxh3_64_with_seed(&encode(self), collection.0.into()).is_multiple_of(one_in)
     }
 }
 

@@ -65,6 +65,32 @@ fn a_transaction_looks_for_its_own_entries_only_where_a_keeper_proves_that_it_le
 }
 
 #[test]
+fn entries_that_were_made_to_collide_in_a_fast_hash_are_both_posted() {
+    let mut cluster = with_orders();
+    let seed = cluster.requests.iter().find_map(|(_, request)| match request {
+        Request::Post(post) => Some(u64::from(post.collection.id.0)),
+        _ => None,
+    });
+    // Where its input is the same as its published secret plus its seed, xxh3 multiplies the next word by zero.
+    let word = 0x78E5_C0CC_4EE6_79CB + seed.unwrap();
+    for offset in 0..32 {
+        let key = move |last: u8| {
+            let mut day = vec![1; 160];
+            day[offset..][..9].copy_from_slice(&[&word.to_le_bytes()[..], &[last]].concat());
+            rawdoc! { "customer": 2, "day": bson::Binary { subtype: bson::spec::BinarySubtype::Generic, bytes: day } }
+        };
+        let mut order = key(2);
+        order.append(bson::raw::cstr!("site"), 0);
+        let writes =
+            vec![insert(order), update(rawdoc! { "_id": 0, "site": 0 }, rawdoc! { "$set": key(3) }, false, false)];
+        cluster.run(0, async |client| client.write_all(writes, true).await).unwrap();
+        let found = cluster.run(1, async move |client| client.find(find(key(3))).await).unwrap();
+        assert_eq!(numbers(&found, "_id"), [0], "at {offset}");
+    }
+    assert_eq!(cluster.worker(1).router().stats().reads_narrowed, 32);
+}
+
+#[test]
 fn removing_a_keeper_copies_only_its_entries_and_reads_no_document() {
     const ORDERS: i32 = 5000;
     let mut cluster = Cluster::with_balancer(6, Some(std::time::Duration::from_millis(200)));

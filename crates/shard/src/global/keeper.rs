@@ -48,7 +48,7 @@ pub(crate) fn post(
             let row = row_of(&index_prefix(id, posting.stored_as), entry)?;
             newcomers.note(&row);
             overlay.put(Table::Indexes, row, IndexEntry::Live.encode().into(), Secrecy::UntilCommitted);
-            if !posting.digest(id).0.is_multiple_of(POSTINGS_PER_SAMPLE) {
+            if !posting.is_sampled(id, POSTINGS_PER_SAMPLE) {
                 continue;
             }
         }
