@@ -17,3 +17,5 @@ groups have already written at, which would turn a wrong clock into an outage.
 **Test.** `test_a_clock_past_the_end_of_time_does_not_take_the_cluster_there`. It fails without the fix.
 
 **Cost.** None in speed or format. It does not mend a cluster that has already reached that second: back it up, and restore it into a new one.
+
+**An independent check** only read the change, and found nothing. Clocks that jump by up to 40 days were drilled as before.

@@ -20,3 +20,5 @@ reads the list of groups again before it clears a note, so one or the other reac
 where before it reached only those that ranges moved to. `addShard` copies them all, 200 to a request, and an elder's live sessions too.
 While a listed group is down or its disk is full, nothing is published, and moves carry what has expired meanwhile. The script's move takes
 0.01 s before and after. Nothing else was measured.
+
+**An independent check** only read how a bar meets live receipts, prepared transactions and a group that is joining. It found no way to apply a write twice, or to bar one that may still be retried.

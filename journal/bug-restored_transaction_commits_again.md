@@ -20,3 +20,5 @@ of the catalog, and waits for its elections. With over two million sessions, tha
 
 **Limits.** A backup of format 1 has no outcomes, so nothing can be refused by it. Until a router has next read the count, a replay that writes
 only to collections that were *not* restored can still run there; the cluster holds no earlier copy of those writes.
+
+**An independent check** ran the script, and otherwise only read the change. It found no replay that gets through. The wait for the catalog was missing from promise 5, which now states it.

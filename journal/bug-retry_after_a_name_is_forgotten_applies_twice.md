@@ -13,3 +13,5 @@ a new collection still waits for no group but its own.
 
 **Cost.** Each name that is forgotten takes a pass over the live sessions of its groups, in the background. No name is forgotten while a
 listed group is down. Not measured.
+
+**An independent check** ran the script, and otherwise only read the change. It found nothing.

@@ -45,4 +45,6 @@ group until that has lacked a primary for half a second (`a_retryable_write_wait
 - With two and with three groups, stopping one other group or the catalog failed no insert, and none took over 0.03 s. Stopping two failed none either, and
   the longest took 0.56 s.
 - The argument above holds, but it shows only that two promises conflict, and only once several groups are out at a time. A transaction meets the same conflict, and waits.
-- A status query touches no seat, so a retry after one is answered as before. That, and moving seats, were only read and drilled.
+- A retry after a status query is answered as before. Moving seats and full disks were only drilled.
+- **Parallel writes on one session fail more often.** Of 120, sent three at a time to three groups, 42 got `TransactionTooOld` and changed nothing, where none had. Drivers
+  do not support that use, and it already failed within one group. The seats cannot tell such a write from a replay of an old transaction's number.

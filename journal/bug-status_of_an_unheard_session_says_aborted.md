@@ -15,3 +15,7 @@ session, since one may have come before the fence. It is an ordinary fence, so g
 **Cost.** Such a question takes about twice the rounds, and leaves two records in place of one. A group looks for two more rows when
 it loads a session, and once more after any such question. A user who knows another's session ID before its first write or transaction
 can make chosen numbers of it fail, and can do nothing once it is in use. Not measured.
+
+**An independent check** ran the script, and read how the fence meets cached, idle and prepared sessions. It found no wrong answer, and no way to fence a number of a session that is in use.
+A real user's tag is that of `anyones` once in 2^40, as often as it is any one other user's, and comes from a key that no user has. Without logins a client can
+choose such an ID, but that only refuses numbers to IDs that share its first 88 bits, whose status it could ask for anyway.

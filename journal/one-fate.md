@@ -97,3 +97,19 @@ the author of those changes, so they are no independent check.
 
 Seed 28001 came between the two changes. It ran rerun, order, advance and others while clocks jumped and groups were added and removed. It held, and no read
 was seen to miss another driver's earlier write.
+
+**An independent check** then made these runs, on a machine at a load of 70 to 120. The first three seeds have the settings that failed at 59a52e3, and that
+commit's checker. The others add and remove groups under `rerun`, with the checker that fails a stale transaction. None found a violation.
+
+| Seed | Commit | Faults | Acknowledged | Result |
+|---|---|--:|--:|---|
+| 9206 | 188b3b3, c4a26f6 | 10, 11 | 27,337, 46,919 | holds |
+| 9239 | 188b3b3, c4a26f6 | 9, 10 | 25,963, 40,531 | holds |
+| 9201 | 188b3b3, c4a26f6, c4a26f6 | 0 | 13,123, 17,646, 19,316 | inconclusive: `rerun` held, but `many` committed 32, 42 and 46 of the 50 transactions that it needs |
+| 28101: four groups, clocks, global indexes | c78369b | 7 | 278,942 | holds |
+| 28102: three groups, full disks | 188b3b3 | 7 | 92,227 | holds |
+| 28104: two groups, clocks, global indexes | 188b3b3 | 5 | 51,735 | holds |
+| 28105: four groups, clocks, global indexes | c4a26f6 | 5 | 59,602 | holds |
+
+The last run of 9201 was made beside one of 8d0580a, which held with 28,171 operations. Two in five of those transactions failed on both. So on a starved
+machine that mix now gets about a third less done. That is one pair of runs, and takes in every change between the two commits.

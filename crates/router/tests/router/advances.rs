@@ -540,3 +540,30 @@ fn a_snapshot_covers_a_write_to_a_range_that_has_moved_to_a_group_with_a_fast_cl
         assert_eq!(count_at(&mut cluster, 0), [1]);
     }
 }
+
+#[test]
+fn a_commit_outlasts_a_failover_or_a_full_disk_between_a_vote_and_its_foretelling() {
+    for is_full in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        cluster.write_in(1, id(2), vec![add(0, 1), add(1, 1)]).unwrap();
+        cluster.lose(|_, request| if matches!(request, Request::Seal(_)) { Lose::Request } else { Lose::Nothing });
+        let commit = cluster.start(1, async |client| client.worker.commit_transaction(id(2), None, None).await);
+        cluster.pass(10);
+        cluster.set_clock_ahead(G0, std::time::Duration::from_secs(30));
+        cluster.lose(|_, request| if matches!(request, Request::Foretell(_)) { Lose::Request } else { Lose::Nothing });
+        cluster.pass_until(|cluster| cluster.statuses().filter(|status| status.prepared == 1).count() == 2);
+        if is_full {
+            cluster.set_disk_full(G1, true)
+        } else {
+            cluster.lose_primary(G1)
+        }
+        write_alone(&mut cluster, STOCK, vec![add(2, 1)]);
+        assert!(!commit.is_done());
+        cluster.heal();
+        if !is_full {
+            cluster.elect(G1);
+        }
+        cluster.finish(commit).unwrap();
+        assert_eq!(cluster.counts(), [1; 3]);
+    }
+}
