@@ -338,3 +338,32 @@ fn a_laggard_that_has_only_heard_of_writes_stops_a_group_whose_other_disks_have_
         group.settle();
     }
 }
+
+#[test]
+fn what_a_laggard_has_heard_stops_no_group_that_loses_power_or_one_disk() {
+    for (seed, lost) in (0..4).flat_map(|seed| [None, Some(0), Some(1)].map(|lost| (seed, lost))) {
+        let mut group = Group::new(seed, crate::resync::tiny);
+        group.write(10);
+        let [primary, backup, laggard] = group.roles();
+        group.isolate(laggard);
+        group.write(500);
+        group.run(2000);
+        group.members[laggard].disk.0.borrow_mut().full = true;
+        group.heal();
+        group.write_every_ms = Some(2);
+        group.run(1000 + seed * 33);
+        group.write_every_ms = None;
+        let others = [primary, backup];
+        others.into_iter().for_each(|member| group.lose_power(member));
+        if let Some(place) = lost {
+            group.members[others[place]].disk.0.replace(Image::default());
+        }
+        group.run(1000);
+        others.into_iter().for_each(|member| group.start(member));
+        group.members[laggard].disk.0.borrow_mut().full = false;
+        group.run(10_000);
+        assert!(group.primary().is_some(), "seed {seed}, with {lost:?} lost");
+        group.write(10);
+        group.settle();
+    }
+}
