@@ -27,3 +27,5 @@ So the key is now cheap: the decimal is compared with its double as two whole nu
 charge, and with that what can be stored. A commit also counts this work towards its turn. None of the thirty now takes two seconds or causes an election.
 The tests are `the_double_below_a_decimal_is_the_one_that_printing_finds`, the script `costly_shard_keys_depose_a_primary` and
 `a_commit_counts_the_work_of_making_its_shard_keys`.
+
+**Stored keys.** A later check compared the new `floor_double` with the old for three million decimals, random and beside doubles of every size. All were the same.

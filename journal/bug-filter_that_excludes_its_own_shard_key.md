@@ -15,3 +15,6 @@ receipt as one without a shard key does.
 
 **Cost.** The filter's bytes are searched once for `$expr`. A write that gives its shard key only in an item of `$and` that also has an `$expr` is searched for,
 and may need its session's receipt group.
+
+**Independent check.** By reading: a key that gives two ranges, such as null, ranges that overrun their budget, and `$expr` as a mere value. Wherever a filter has one
+owner today, every later home of its receipt is sent that owner's receipts. Nothing was found.

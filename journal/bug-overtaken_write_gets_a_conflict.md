@@ -24,3 +24,6 @@ Locking every match was the other way. That has no bound, and does not hold a qu
 after 61 s. Now it won after 9 s, and four such at once after 24 to 27 s. The slowest write of a quick worker took 1.1 s, where it had taken 0.2 s.
 
 **Cost.** A new message, `RouterMessage::RightOfWay`. The collection's updates and deletes wait for about one such search, in the groups that it reads.
+
+**Independent check.** By reading, no wrong answer and no deadlock. The right is as long as the write's own tries, though. If three lost tries were each slow, and the next
+meets an election or an idle transaction, the collection's other writers wait up to twice such a try, in healthy groups too. That was not staged.

@@ -14,3 +14,6 @@ gives it the definition of a collection up to that id, it checks its route with 
 
 **Cost.** A new field in a group's entry, which changes the format. Such a group needs the catalog whenever it lacks the current version of one of
 those collections. The views that it sponsored need the catalog until they are renewed, within half an hour.
+
+**Independent check.** By reading, for other ways in which a successor could be given a stale definition. The only other is a handover that is worked out from a donor's copy
+while the catalog is silent. That donor must have missed every `Install` since, through a later move and the recipient's loss. It was not staged.

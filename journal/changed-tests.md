@@ -102,4 +102,4 @@ reads. The example that allowed it became four that must fail, and the two examp
 ## `a_sorted_write_that_is_always_too_late_fails_and_changes_nothing`
 
 It demanded the `WriteConflict` that P77 forbids. Its successor overtakes the write in the same way, by plain writes and by transactions, and demands that
-[it wins](bug-overtaken_write_gets_a_conflict.md), and changes one document. Awaiting an independent check.
+[it wins](bug-overtaken_write_gets_a_conflict.md), and changes one document. An independent check found it as strict: it has the same bound of 100 rounds, and also demands that the rival waits and then ends.
