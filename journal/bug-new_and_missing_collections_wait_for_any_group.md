@@ -11,9 +11,12 @@ name or forgets it must replace that revision, and passes those groups' receipts
 
 **Tests.** All of `crates/router/tests/router/missing.rs`. Three fail without the fix, and the last if the entry is not revised.
 
-**Cost.** One more round trip to make a collection. During an election a miss, or the making of a collection, takes a quarter of a second more, and a
-stream of misses under one name can keep that name from being used until the election ends. A session that has missed counts as having written under
+**Cost.** One more round trip to make a collection. During an election a miss, or the making of a collection, takes a quarter of a second more.
+A session that has missed counts as having written under
 every name, so every move carries it. Not measured.
 
 **What still waits.** A write under a name whose entry lists the silent group: it held the name's last collection, or took such receipts, in the last
 hour or so. That group may have run a copy of this very write, and alone has its receipt. Any answer given without it could be false.
+
+**Independent check.** Read for a write that is told "no match" and later takes effect: against a creation, a rename onto the name, a view, forgetting, and a holder's
+removal. Each must replace the revision, and passes the receipts on after reading it. None was found. But a crowd of misses [starved the name's first use](bug-misses_keep_a_collection_from_being_made.md), which is mended.

@@ -12,6 +12,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, Route, Stage, Standing, SystemCollection, check_namespace};
@@ -21,6 +22,9 @@ use super::send::Round;
 use crate::ddl::{IfProvisional, check_not_view};
 use crate::error::{Cause, unexpected_reply};
 use crate::{Operation, Worker};
+
+/// Misses leave an entry unrevised for this long, so that whoever would use the name has time to replace it.
+const REVISION_GAP: Duration = Duration::from_millis(200);
 
 impl Operation {
     /// Returns a result for each of these statements, or none at all if the name may have been used meanwhile.
@@ -123,9 +127,14 @@ impl Worker {
                 return Ok(false);
             };
             let next = entry.with_receipts_in(holders);
+            let are_listed = next.layout == entry.layout;
+            if are_listed && first_revision.is_none() {
+                first_revision = Some(entry.revision);
+                self.sleep(REVISION_GAP).await;
+                continue;
+            }
             // Another write's revision serves as well, so a crowd of them needs only a few.
-            let is_revised =
-                entry.revision > *first_revision.get_or_insert(entry.revision) && next.layout == entry.layout;
+            let is_revised = are_listed && first_revision.is_some_and(|first| entry.revision > first);
             if is_revised || self.store_entry(&next).await? {
                 // The removal of a group that has closed may have looked at the entry already.
                 let open = self.open_groups().await?;

@@ -2,6 +2,7 @@
 
 use bson::rawdoc;
 use waybill_catalog::RangeChoice;
+use waybill_protocol::GroupId;
 use waybill_router::*;
 
 use crate::client::*;
@@ -95,4 +96,24 @@ fn a_miss_stops_a_collection_that_was_about_to_be_made_without_its_receipt() {
         fill(&mut cluster);
         assert_eq!(cluster.run(2, retryable_add).unwrap().matched, 0, "after {steps} steps");
     }
+}
+
+#[test]
+fn a_crowd_of_misses_does_not_keep_the_collection_from_being_made() {
+    let mut cluster = Cluster::new(3);
+    // With its usual small turns, the catalog could not keep up with them.
+    cluster.elect_with_turns_of(GroupId::CATALOG, 10_000);
+    cluster.lose_primary(G2);
+    let mut sessions = 1..;
+    let mut miss_for = |cluster: &mut Cluster, milliseconds| {
+        for session in sessions.by_ref().take(milliseconds) {
+            cluster.start(0, async move |client| client.retryable(id(session)).write(add(0, 1)).await);
+            cluster.pass(1);
+        }
+    };
+    miss_for(&mut cluster, 400);
+    let making = cluster.start(1, async |client| client.write(insert(rawdoc! { "_id": 1 })).await);
+    miss_for(&mut cluster, 1000);
+    assert!(making.is_done());
+    cluster.finish(making).unwrap();
 }
