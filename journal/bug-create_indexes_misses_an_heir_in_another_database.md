@@ -13,3 +13,5 @@ the same index no longer makes it so.
 `an_index_of_another_collection_casts_no_doubt_on_a_build_that_was_dropped`, in `crates/router/tests/router/changes.rs`.
 
 **Cost.** One more field in each entry, which changes the format. An aborted build has the catalog's group scan every entry once.
+
+**Independent check.** By reading only. An heir that is wrongly found only makes the outcome unknown.

@@ -12,3 +12,5 @@ list [may take 1 MiB](../docs/security.md#limits), which is over 10,000 moves wi
 
 **Cost.** The entry and the definition grow by about 80 bytes for each move past the 256th, and each move writes both a few times. So a
 collection that has had thousands of moves in two days moves more slowly. That was not measured.
+
+**Independent check.** By reading only. What is forgotten depends on the entry alone, so the donor and the catalog agree on it, and a read from before it fails.

@@ -11,3 +11,6 @@ from a tenth of a second, and goes on as soon as the collection has left or the 
 
 **Cost.** A new field in the catalog's entry, and one more read of the catalog for each rename. During a drain, a collection that is renamed again and again may
 wait until it has moved.
+
+**Independent check.** By reading. The wait stores nothing. It has no bound but the drain's end, though: while a drain is stuck for some other reason, the tenth rename of a
+collection waits 51 s, and the twentieth over 14 hours. `balancerStop` ends the wait.

@@ -13,3 +13,5 @@ outage it stays announced, the command says that its outcome is unknown, and its
 `sharding_is_not_refused_once_another_router_has_begun_its_index_again`, in `crates/router/tests/router/changes.rs`.
 
 **Cost.** While the outage lasts, the collection is still unsharded and already refuses an array in the key.
+
+**Independent check.** By reading only, for a key that is withdrawn after its index was begun. Nothing was found.

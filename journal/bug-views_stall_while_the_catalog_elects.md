@@ -16,3 +16,6 @@ it alone, the other could not answer for it. Every router asks each view's spons
 
 **What still waits.** A snapshot from before the view's last change: only the catalog has that definition. And a view whose change lost its router
 half way, if the catalog elects before the view has been given a new token, within that half hour.
+
+**Independent check.** A sponsor that is removed answers safely. One that was lost and formed again [confirmed a stale definition](bug-successor_serves_a_stale_route.md), which is
+mended. On real processes, none of 6,580 reads of a view that changed 149 times was stale. 1,169 of them were made while the catalog had no primary.

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::{Code, trusted};
-use waybill_protocol::Document;
+use waybill_protocol::{Document, Request};
 use waybill_router::*;
 
 use crate::client::*;
-use crate::cluster::{Cluster, SESSION_TIMEOUT};
+use crate::cluster::{Cluster, Lose, SESSION_TIMEOUT};
 
 const A: &str = "freight.a";
 const B: &str = "freight.b";
@@ -731,6 +731,35 @@ fn a_collection_that_anyone_has_written_to_outlasts_the_transaction_that_made_it
         cluster.elect(G0);
         assert!(!take(&mut cluster));
         assert_eq!(contents(&mut cluster)[A], [2]);
+    }
+}
+
+#[test]
+fn a_collection_that_a_transaction_made_outlasts_its_documents_and_its_primary() {
+    for take in TAKERS {
+        let mut cluster = Cluster::new(1);
+        put_in_transaction(&mut cluster, 1, &[A]);
+        cluster.commit(0, id(1), None).unwrap();
+        let delete = WriteOp::Delete { query: query(rawdoc! {}), multi: true, image: false };
+        on(&mut cluster, 2, async |it| it.write(A, vec![delete], true).await).unwrap();
+        cluster.elect(G0);
+        assert!(!take(&mut cluster));
+    }
+}
+
+#[test]
+fn an_acknowledged_commit_keeps_its_new_collections_if_its_router_and_their_primaries_die_at_once() {
+    for take in TAKERS {
+        let mut cluster = Cluster::new(2);
+        put_in_transaction(&mut cluster, 1, &[A, B]);
+        cluster
+            .lose(|_, request| if matches!(request, Request::Decide { .. }) { Lose::Request } else { Lose::Nothing });
+        cluster.commit(0, id(1), None).unwrap();
+        cluster.kill_router(0);
+        cluster.heal();
+        [G0, G1].into_iter().for_each(|group| cluster.elect(group));
+        assert!(!take(&mut cluster));
+        assert!([A, B].iter().all(|name| contents(&mut cluster)[*name] == [1]));
     }
 }
 
