@@ -21,7 +21,6 @@ Now every reader gets 21 to 24 answers in 45 s, the longest read waits 3 s, and 
 On a busy link a large read is run twice, or at most three times.
 
 A backup that relays for a router [came later](bug-relay_drops_large_messages.md).
-of 100 clients with queries of 15 MB, 63 waited over 10 s. It needs the far end of a tunnel to acknowledge what it has taken, which is a new message.
 
 **Independent check.** Transfers, aborts, timeouts, counters and sums, with requests and replies of up to 12 MiB, ran through twelve faults: killed and paused
 primaries, a paused router and backup, and relays. No answer was wrong, and no request hung. Nothing was found that relies on a link's order for safety,

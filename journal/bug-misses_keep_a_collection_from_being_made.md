@@ -12,3 +12,5 @@ however many there are, and through whatever routers, they leave gaps of that le
 **Test.** `a_crowd_of_misses_does_not_keep_the_collection_from_being_made`, in `crates/router/tests/router/missing.rs`. It fails without the fix.
 
 **Cost.** During an election, a miss takes 200 ms more. A creation or a rename whose own steps always take longer than the gap can still be held up.
+
+**Independent check.** By reading. A miss still returns only after a revision that is later than its receipt. Nothing was found.

@@ -15,3 +15,5 @@ script, which now also fails on any dropped message. Only the script joins the p
 
 **Cost.** Two new messages, `RelayIsFull` and `RelayBacklog`. Each router thread may send a few large requests before it hears, so a backup now holds up to
 384 MiB for a link before it drops any. Dozens of threads that all sent such requests through one backup could still reach that.
+
+**Independent check.** By reading, for a node that reports to itself without end, and for a request that is held for good. Nothing was found.

@@ -62,7 +62,7 @@ It counts the files that hold rows, and told them from the others, of 1,587 byte
 files have 5,865 to 9,419, so the size is now 3,000. It still fails if files are not cut. Awaiting an independent check.
 
 `relay_drops_large_messages` passed on a crowded machine while the bug was there, since its limit grows with the load. It keeps that check, and now also fails if
-any message is dropped. Awaiting an independent check.
+any message is dropped. An independent check read it, and found it stricter: the old condition is unchanged, and either fails it.
 
 ## Checks that had been loosened before this round
 
