@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_protocol::{GroupId, Request, SessionId, TransactionId};
-use waybill_router::{Batching, Status, WriteOp};
+use waybill_router::{Batching, RangeChoice, Status, WriteOp};
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose, Pending};
@@ -262,5 +262,64 @@ fn a_join_is_fresh_in_a_group_that_has_not_answered_for_its_whole_collection() {
         cluster.paused = None;
         let join = start_join(&mut cluster, 1, by_union);
         assert_eq!(cluster.finish(join), [7]);
+    }
+}
+
+/// What it has let go of is written again by its session's next number, and then meets one more event.
+#[test]
+fn a_commit_that_has_gone_round_an_increment_is_whole_whatever_happens_next() {
+    let invoice = || rawdoc! { "site": -1, "_id": 9 };
+    let next = TransactionId { number: 2, ..id(3) };
+    for (event, fails_over) in ["move", "index", "drop"].into_iter().flat_map(|event| [(event, false), (event, true)]) {
+        let mut cluster = Cluster::with_stock();
+        let middle = bytes(rawdoc! { "site": 0 });
+        cluster.run(0, async |client| client.begin().await?.split(STOCK, middle).await).unwrap();
+        cluster.write_in(0, id(2), vec![add(1, -1)]).unwrap();
+        cluster.run(0, async |client| client.write(add(0, 5)).await).unwrap();
+        cluster.write_in(0, id(2), vec![add(0, 1)]).unwrap();
+        cluster.lose(|to, it| {
+            if to == G1 && matches!(it, Request::Seal(_) | Request::Poll { .. }) {
+                Lose::Request
+            } else {
+                Lose::Nothing
+            }
+        });
+        let stuck = cluster.start(0, async |client| client.worker.commit_transaction(id(2), None, None).await);
+        cluster.pass(150);
+        cluster.write_in(0, id(3), vec![add(2, 1), insert(invoice()), add(0, 1)]).unwrap();
+        cluster.commit(0, id(3), None).unwrap();
+        cluster.pass(200);
+        assert!(cluster.statuses().any(|status| status.counters.commits_around_increments == 1));
+        cluster.write_in(0, next, vec![update(invoice(), rawdoc! { "$inc": { "count": 3 } }, false, false)]).unwrap();
+        cluster.commit(0, next, None).unwrap();
+
+        let change = cluster.start(1, async move |client| {
+            let mut operation = client.begin().await?;
+            match event {
+                "move" => operation.move_range(STOCK, RangeChoice::Holding(bytes(rawdoc! { "site": -1 })), "g2").await,
+                "index" => {
+                    let spec = rawdoc! { "key": { "site": 1, "count": 1 }, "name": "counts", "unique": true };
+                    operation.create_indexes(STOCK, vec![bytes(spec)]).await.map(drop)
+                }
+                _ => operation.drop_collection(STOCK).await.map(drop),
+            }
+        });
+        cluster.pass(500);
+        assert!(!stuck.is_done() && (event != "move" || change.is_done()));
+        if fails_over {
+            cluster.elect(G0);
+        }
+        assert_eq!([id(3), next].map(|id| cluster.status(2, id)), [Status::Committed; 2]);
+        cluster.heal();
+        let committed = i32::from(cluster.finish(stuck).is_ok());
+        cluster.finish(change).unwrap();
+        cluster.pass_until(Cluster::is_quiet);
+        assert_eq!([id(3), next].map(|id| cluster.status(2, id)), [Status::Committed; 2]);
+        let expected = if event == "drop" { Vec::new() } else { vec![6 + committed, -committed, 1, 3] };
+        assert_eq!(cluster.counts(), expected, "{event}");
+        if event == "index" {
+            let found = find(rawdoc! { "site": 0, "count": 6 + committed });
+            assert_eq!(cluster.run(2, async |client| client.find(found).await).unwrap().len(), 1);
+        }
     }
 }
