@@ -17,3 +17,6 @@ every application, and the catalog is promised to be off the data path.
 
 **Cost.** A router that alone is cut off for 15 minutes gives its clients errors, and drivers do not leave it by themselves.
 **Format:** `Ping` has the field `reaches_catalog`, and `NodeMessage::CatalogServes` is new.
+
+**Independent check.** Read only, for a refusal during the catalog's own outage, and for a limit that is never lifted. Neither was found. It counts only while the router's pings say that
+it has no catalog primary, so a catalog that answers those and fails every read is not noticed.

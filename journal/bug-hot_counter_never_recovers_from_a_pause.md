@@ -19,6 +19,14 @@ The script was run once before the fix, and showed the bug. It was run four time
 machine's capacity had halved during the run: one of those had caught up, and the other was 12 s behind, with no more capacity than it was
 offered. It has yet to be run on a quiet machine.
 
+**Independent check.** `Totals` was read against the old rule for guards and overflow, and no difference was found. The script was run twice more, on 32 cores that others were using. Both passed,
+with no move failed and no backlog at the end.
+
+| Load average | Capacity before, after | Offered | Committed 30 to 50 s after the pause | Reruns |
+|--:|--:|--:|--:|--:|
+| 71 to 75 | 1,524, 2,720 | 761 | 762 | 1,633 |
+| 37 to 40 | 4,728, 5,335 | 2,364 | 2,334 | 8,205 |
+
 **Dismissed.** `review_waiter` was suspected of going through every holder for every waiter. Only the first eight writers do, it counts as
 effort, and readers do not. With `prepared_increments_freeze_the_new_primary` raised to 10,000 prepared increments and 7,000 readers, the
 group went 0.6 s without a write after its primary was killed.

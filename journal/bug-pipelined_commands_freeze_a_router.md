@@ -22,3 +22,6 @@ transaction committed. The test is `one_clients_many_connections_take_turns_with
 
 Twenty users, which one database's owner can make, still held a find up for 6 s. So all the users of one database have a larger share together, which
 `one_databases_many_users_take_turns_with_other_databases` (router) shows. They can still hold up each other, as can clients at one address without `auth`.
+
+A second check read the turns for a lost wake-up, and found none: a task that is put off stays marked as queued, even if its slot is used again, and the thread does not sleep while any is. A round ends
+because each tenant has one share of it. A task that is put off keeps its locks and its memory for that round, which is at most one long step for each busy tenant.

@@ -23,3 +23,7 @@ seeds seldom wait so long.
 **Independent check.** Read for a pause or a failover between any two steps, a second decision, and a move of a document that has been
 let go. Both tests fail on the code before it. The simulator took the path once in 300 seeds, so the hasty seeds were added: 300 of them took it
 115 times, and passed.
+
+A second check staged such a commit, its session's next number on a document that it had let go, and then a move of that document, the build of a unique index or a drop, each with and
+without a failover and with status queries: `a_commit_that_has_gone_round_an_increment_is_whole_whatever_happens_next`, in `outages.rs`. All held. So did 400 more hasty seeds, which took the path 162 times.
+Backups were only read for: 60 hasty backup seeds passed, but took it once. Counting a collection's size still waits for the increment.

@@ -18,3 +18,5 @@ assign at most 64 fields of 4 KiB. Nor can one pass the limit on depth, which ap
 passed before the fix too.
 
 **Cost.** One more pass over the document for each shared increment.
+
+**Independent check.** Read only, with the search that rules out a shared document. Both ask `Roles::may_change`, which goes by a path's first field, and an increment can name no deeper one. Nothing was found.
