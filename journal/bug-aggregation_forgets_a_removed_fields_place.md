@@ -16,8 +16,7 @@ excuses the order of fields.
 
 **What is left.** Of 8,000 random pipelines that were made to remove and set fields, 27 still differed from MongoDB 6.0.5. In seven, MongoDB had
 left out a field that no stage needed, which moves it. In the rest an expression had copied a document, or a bare inclusion had found a field empty:
-`tests/bugs/copied_document_forgets_a_removed_fields_place.py`. Mending that means that every operator must pass over holes, and one
-that did not would give a wrong value in place of a wrong order.
+[that has since been mended in part](bug-copied_document_forgets_a_removed_fields_place.md).
 
 **Seeds 7001 to 7016 of the comparison**, 16,000 cases, do not give the same cases from run to run. The last run left 7 unexcused, all of kinds that
 [what differs](../docs/query-language.md#what-differs) or the list of what is missing admits to: four `$dateFromString` refused with 238, an expression with two faults, one with a null

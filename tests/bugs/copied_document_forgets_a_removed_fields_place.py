@@ -1,8 +1,8 @@
-"""A field that one stage removes and a later one sets goes last, if an expression has copied its document in between.
-MongoDB 6.0.5, on one server, returns it to its old place. The last case is a field that a bare inclusion found empty.
+"""A field that one stage removes and a later one sets goes last, if `$group`, `$facet` or an inclusion has copied its document in
+between, or if `$setField` sets it. MongoDB 6.0.5, on one server, returns it to its old place. The first case is fixed.
 
-Cause: stages pass on the holes that removed fields leave (crates/document/src/pipeline/holes.rs), but no expression sees
-one, so a value that an expression gives has none. In MongoDB any value may.
+Cause: stages and expressions pass on the holes that removed fields leave (crates/document/src/pipeline/holes.rs), but those three
+do not, and no value may depend on one, as `$setField`'s would. See journal/bug-copied_document_forgets_a_removed_fields_place.md.
 """
 from _answers import Case, aggregate, compare
 from _cluster import run
@@ -16,4 +16,12 @@ run(compare([
     Case("$group", CRATE, [aggregate(REMOVE, {"$group": {"_id": 1, "size": {"$first": "$size"}}}, SET)], IN_PLACE),
     Case("an inclusion", [{"_id": 1, "b": [], "c": 3, "z": 1}],
          [aggregate({"$set": {"b.b": "$c"}}, {"$project": {"c.a": 1, "z": 1}}, {"$set": {"c": 7}})], [{"_id": 1, "c": 7, "z": 1}]),
+    Case("an included document", CRATE, [aggregate(REMOVE, {"$project": {"size": 1}}, SET)], IN_PLACE),
+    Case("$facet", CRATE,
+         [aggregate(REMOVE, {"$facet": {"x": [{"$limit": 1}]}}, {"$unwind": "$x"}, {"$replaceWith": "$x"}, SET)], IN_PLACE),
+    Case("$setField", CRATE,
+         [aggregate(REMOVE, {"$set": {"size": {"$setField": {"input": "$size", "field": "width", "value": 5}}}})], IN_PLACE),
+    Case("a copy that is also measured", CRATE,
+         [aggregate(REMOVE, {"$replaceWith": {"size": "$size", "bytes": {"$bsonSize": "$size"}}}, SET)],
+         [{"size": {"width": 5, "height": 2}, "bytes": 17}]),
 ]))

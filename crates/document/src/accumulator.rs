@@ -4,7 +4,7 @@ use std::{cmp::Ordering, collections::BTreeMap};
 
 use crate::{
     Result, key,
-    value::{ArrayWriter, Decimal, Number, Sum, Value, ValueBuf},
+    value::{ArrayWriter, Decimal, Kind, Number, Sum, Value, ValueBuf, Writer},
     work,
 };
 
@@ -91,7 +91,8 @@ impl Accumulator {
                     "$mergeObjects requires object inputs, but input {value} is of type {}",
                     value.kind
                 );
-                return Ok(value.fields().map(|(name, value)| merged.set(name, value)).sum());
+                let fields = value.fields().filter(|(_, value)| !value.is_missing());
+                return Ok(fields.map(|(name, value)| merged.set(name, value)).sum());
             }
             _ => {}
         }
@@ -175,6 +176,12 @@ impl Merged {
     }
 
     pub(crate) fn finish(self) -> ValueBuf {
-        ValueBuf::document(self.fields.iter().map(|(name, value)| (&**name, value.view())))
+        self.finish_leaving_holes(false)
+    }
+
+    pub(crate) fn finish_leaving_holes(self, leaves_holes: bool) -> ValueBuf {
+        let mut document = Writer::new().leaving_holes(leaves_holes);
+        self.fields.iter().for_each(|(name, value)| document.field(&**name, value.view()));
+        document.into_value(Kind::Document)
     }
 }

@@ -92,11 +92,13 @@ pub(crate) struct Scope<'a> {
     pub root: Value<'a>,
     now: Option<bson::DateTime>,
     innermost: Option<(&'a [Value<'a>], &'a Scope<'a>)>,
+    /// Only for the second evaluation in `Expression::evaluate_with_holes`.
+    leaves_holes: bool,
 }
 
 impl<'a> Scope<'a> {
     pub(crate) fn new(root: Value<'a>, now: Option<bson::DateTime>) -> Self {
-        Self { root, now, innermost: None }
+        Self { root, now, innermost: None, leaves_holes: false }
     }
 
     /// Gives values to variables, in the order that the parser was told their names.
@@ -120,6 +122,35 @@ impl Expression {
         self.compute(scope)
     }
 
+    /// As `evaluate`, with the holes that it makes, or copies from `root`, which is the scope's with its holes.
+    ///
+    /// Operators do not expect holes, so what they make of `root` is believed only if it is the true value but for holes.
+    pub(crate) fn evaluate_with_holes(&self, scope: &Scope, root: Value) -> Result<ValueBuf> {
+        let meter = work::WorkMeter::start();
+        let value = self.evaluate(scope)?;
+        let allowed = 2 * meter.read() + root.bytes.len() + 64 * work::STEP_WORK;
+        let has_holes = root.bytes.len() > scope.root.bytes.len();
+        if !value.view().is_container() || !has_holes && !self.may_leave_holes() {
+            return Ok(value);
+        }
+        let second = work::within(allowed, || self.evaluate(&Scope { root, leaves_holes: true, ..*scope }));
+        let is_true = |second: &ValueBuf| {
+            second.kind() == value.kind() && second.view().without_holes().as_bytes() == value.view().bytes
+        };
+        Ok(second.ok().filter(is_true).unwrap_or(value))
+    }
+
+    /// Whether it may make a hole where its input has none.
+    pub(crate) fn may_leave_holes(&self) -> bool {
+        work::charge(work::STEP_WORK / 4);
+        match self {
+            Self::Constant(_) | Self::Pattern(..) | Self::Path(..) => false,
+            Self::Document(_) => true,
+            Self::Call(operator, _) if matches!(operator.name, "$setField" | "$unsetField") => true,
+            Self::Array(parts) | Self::Call(_, parts) => parts.iter().any(Self::may_leave_holes),
+        }
+    }
+
     fn compute(&self, scope: &Scope) -> Result<ValueBuf> {
         let result = match self {
             Self::Constant(value) | Self::Pattern(value, _) => return Ok(value.clone()),
@@ -135,7 +166,7 @@ impl Expression {
             }
             Self::Array(items) => collect(items.iter().map(|item| item.evaluate(scope)))?,
             Self::Document(fields) => {
-                let mut document = Writer::new();
+                let mut document = Writer::new().leaving_holes(scope.leaves_holes);
                 for (name, field) in fields {
                     document.field(&**name, field.evaluate(scope)?.view());
                     check_size(document.len())?;

@@ -16,7 +16,7 @@ pub(super) const OPERATORS: &[Operator] = &[
     Operator::new("$objectToArray", Exactly(1), |call| {
         let document = or_null!(document(call, 0, 40390)?);
         let pair = |(name, value)| Ok(ValueBuf::document([("k", ValueBuf::from(name).view()), ("v", value)]));
-        collect(document.view().fields().map(pair))
+        collect(document.view().fields().filter(|(_, value)| !value.is_missing()).map(pair))
     }),
     Operator::new("$arrayToObject", Exactly(1), from_pairs),
     Operator::new("$bsonSize", Exactly(1), |call| {
@@ -106,5 +106,5 @@ fn set(call: &Call) -> Result<ValueBuf> {
         merged.set(name, value);
     }
     merged.set(name.view().str().unwrap_or_default(), call.get(2)?.view());
-    Ok(merged.finish())
+    Ok(merged.finish_leaving_holes(call.scope.leaves_holes))
 }

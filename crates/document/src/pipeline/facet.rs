@@ -106,7 +106,7 @@ impl Stage for Facet {
 
     fn holes(&self) -> Option<Touched<'_>> {
         let fills = self.branches.iter().flat_map(|branch| &branch.fills).map(String::as_str).collect();
-        Some(Touched { leaves: Vec::new(), fills })
+        Some(Touched { fills, ..Touched::default() })
     }
 
     fn expect_holes(&mut self) {

@@ -2,7 +2,7 @@
 //! have a *hole* there: see `Writer::leaving_holes`.
 //!
 //! Invariant: a document with holes is not BSON, so it goes only to stages that expect it, and never leaves its process.
-//! No expression or filter sees a hole.
+//! No filter sees a hole, and no value depends on one: see `Expression::evaluate_with_holes`.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -13,13 +13,18 @@ use super::{
     Host, Task,
     chain::{Locality, Reads, Stage, Step},
 };
-use crate::{Result, value::Value};
+use crate::{Result, expression::Expression, path, value::Value};
+
+/// In place of a field's name, stands for all.
+pub(super) const ANY: &str = "$$ROOT";
 
 /// The top-level fields in or beneath which a stage may leave a hole, and fill one.
 #[derive(Default)]
 pub(super) struct Touched<'a> {
     pub(super) leaves: Vec<&'a str>,
     pub(super) fills: Vec<&'a str>,
+    /// The expressions that may bring holes along, each with the field that takes its value.
+    pub(super) copies: Vec<(&'a str, &'a Expression)>,
 }
 
 /// What a stage's expressions are to read.
@@ -29,7 +34,7 @@ pub(super) fn visible(document: &RawDocument, has_holes: bool) -> Cow<'_, RawDoc
 
 /// Most pipelines have no hole that could be filled, and are left as they are.
 pub(super) fn keep(mut stages: Vec<Box<dyn Stage>>) -> Vec<Box<dyn Stage>> {
-    let passes_holes = passing(&stages);
+    let passes_holes = passing(&stages).0;
     let mut kept = Vec::with_capacity(stages.len());
     for run in passes_holes.split_inclusive(|passes| !passes) {
         if run.len() == 1 {
@@ -53,7 +58,7 @@ pub(super) fn keep(mut stages: Vec<Box<dyn Stage>>) -> Vec<Box<dyn Stage>> {
 
 /// The names of the holes in their input that these stages could fill.
 pub(super) fn filled_by(stages: &[Box<dyn Stage>]) -> Vec<String> {
-    stages.iter().map_while(|stage| stage.holes()).flat_map(|touched| touched.fills).map(str::to_owned).collect()
+    passing(stages).1.by_name.into_keys().map(str::to_owned).collect()
 }
 
 /// As `keep`. If they `fill` any, their input may have holes.
@@ -73,7 +78,7 @@ impl Stage for Inlet {
     }
 
     fn holes(&self) -> Option<Touched<'_>> {
-        Some(Touched { leaves: self.0.iter().map(String::as_str).collect(), fills: Vec::new() })
+        Some(Touched { leaves: self.0.iter().map(String::as_str).collect(), ..Touched::default() })
     }
 
     fn reads<'a>(&'a self, _: &mut dyn FnMut(&'a str)) -> Reads {
@@ -81,22 +86,46 @@ impl Stage for Inlet {
     }
 }
 
-/// Whether each stage must pass holes on to the next.
-fn passing(stages: &[Box<dyn Stage>]) -> Vec<bool> {
-    let (mut passes, mut first_left) = (vec![false; stages.len()], BTreeMap::new());
-    for (place, stage) in stages.iter().enumerate() {
-        let Some(Touched { leaves, fills }) = stage.holes() else {
-            first_left.clear();
+/// Whether each stage must pass holes on to the next, and which holes in the first one's input could be filled.
+fn passing(stages: &[Box<dyn Stage>]) -> (Vec<bool>, Wanted<'_>) {
+    let (mut passes, mut wanted) = (vec![false; stages.len()], Wanted::default());
+    for (place, stage) in stages.iter().enumerate().rev() {
+        let Some(Touched { leaves, fills, copies }) = stage.holes() else {
+            wanted = Wanted::default();
             continue;
         };
-        if let Some(&start) = fills.iter().filter_map(|name| first_left.get(name)).min() {
-            passes[start..place].fill(true);
+        if let Some(end) = leaves.iter().filter_map(|name| wanted.until(name)).max() {
+            passes[place..end].fill(true);
         }
-        for name in leaves {
-            first_left.entry(name).or_insert(place);
+        let copies: Vec<_> =
+            copies.into_iter().filter_map(|(name, value)| Some((value, wanted.until(name)?))).collect();
+        for (value, end) in copies {
+            if !value.paths(&mut |path| wanted.add(path::split(path).0, end)) {
+                wanted.add(ANY, end);
+            }
         }
+        fills.into_iter().for_each(|name| wanted.add(name, place));
     }
-    passes
+    (passes, wanted)
+}
+
+/// For each top-level field, the last stage that could fill a hole from in or beneath it.
+#[derive(Default)]
+struct Wanted<'a> {
+    by_name: BTreeMap<&'a str, usize>,
+    last: Option<usize>,
+}
+
+impl<'a> Wanted<'a> {
+    fn add(&mut self, name: &'a str, place: usize) {
+        let known = self.by_name.entry(name).or_default();
+        *known = place.max(*known);
+        self.last = self.last.max(Some(place));
+    }
+
+    fn until(&self, name: &str) -> Option<usize> {
+        if name == ANY { self.last } else { self.by_name.get(name).max(self.by_name.get(ANY)).copied() }
+    }
 }
 
 /// One of a run of stages that keep holes. The last takes them out.

@@ -208,7 +208,7 @@ impl Stage for Lookup {
     }
 
     fn holes(&self) -> Option<Touched<'_>> {
-        Some(Touched { leaves: Vec::new(), fills: vec![path::split(&self.target).0] })
+        Some(Touched { fills: vec![path::split(&self.target).0], ..Touched::default() })
     }
 
     fn expect_holes(&mut self) {

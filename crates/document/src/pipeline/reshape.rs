@@ -5,7 +5,7 @@ use bson::RawDocumentBuf;
 use super::{
     Context,
     chain::{Locality, Reads, Stage},
-    holes::{Touched, visible},
+    holes::{ANY, Touched, visible},
     stages,
 };
 use crate::{
@@ -78,12 +78,11 @@ impl Reshape {
         let (mut current, mut with_holes) = (crate::trusted(document.bytes).to_owned(), None);
         for stage in stages {
             let scope = Scope::new((&current).into(), Some(now));
-            (current, with_holes) = match stage {
-                Self::Project(projection) if stages.len() > 1 => {
-                    let next = projection.apply_with_holes(with_holes.as_ref().unwrap_or(&current).into(), &scope)?;
-                    (Value::from(&next).without_holes(), Some(next))
-                }
-                _ => (stage.apply(&scope)?, None),
+            (current, with_holes) = if stages.len() > 1 {
+                let next = stage.apply_with_holes(with_holes.as_ref().unwrap_or(&current).into(), &scope)?;
+                (Value::from(&next).without_holes(), Some(next))
+            } else {
+                (stage.apply(&scope)?, None)
             };
         }
         Ok(current)
@@ -92,15 +91,28 @@ impl Reshape {
     fn apply(&self, scope: &Scope) -> Result<RawDocumentBuf> {
         match self {
             Self::Project(projection) => projection.apply_in(scope, &Filter::default()),
+            Self::Replace(expression) => new_root(expression.evaluate(scope)?),
+        }
+    }
+
+    /// `scope` has the same document without its holes.
+    fn apply_with_holes(&self, document: Value, scope: &Scope) -> Result<RawDocumentBuf> {
+        match self {
+            Self::Project(projection) => projection.apply_with_holes(document, scope),
+            // The error is made afresh, so that it shows no hole.
             Self::Replace(expression) => {
-                let root = expression.evaluate(scope)?;
-                let document = root.view().document().map(ToOwned::to_owned);
-                document.ok_or_else(|| {
-                    error!(40228, "'newRoot' expression must evaluate to an object, but resulting value was: {root}")
-                })
+                let root = expression.evaluate_with_holes(scope, document)?;
+                if root.view().is_document() { new_root(root) } else { self.apply(scope) }
             }
         }
     }
+}
+
+fn new_root(root: ValueBuf) -> Result<RawDocumentBuf> {
+    let document = root.view().document().map(ToOwned::to_owned);
+    document.ok_or_else(|| {
+        error!(40228, "'newRoot' expression must evaluate to an object, but resulting value was: {root}")
+    })
 }
 
 fn exclusions(paths: Value) -> Result<ValueBuf> {
@@ -129,17 +141,27 @@ impl Stage for Reshaping {
     fn push(&mut self, document: RawDocumentBuf) -> Result<Option<RawDocumentBuf>> {
         let input = visible(&document, self.has_holes);
         let scope = Scope::new((&*input).into(), None);
-        Ok(Some(match &self.reshape {
-            Reshape::Project(projection) if self.has_holes => {
-                projection.apply_with_holes((&document).into(), &scope)?
-            }
-            reshape => reshape.apply(&scope)?,
-        }))
+        if self.has_holes {
+            self.reshape.apply_with_holes((&document).into(), &scope)
+        } else {
+            self.reshape.apply(&scope)
+        }
+        .map(Some)
     }
 
     fn holes(&self) -> Option<Touched<'_>> {
-        let Reshape::Project(projection) = &self.reshape else { return None };
-        Some(Touched { leaves: projection.changed_names().collect(), fills: projection.set_names().collect() })
+        Some(match &self.reshape {
+            Reshape::Project(projection) => Touched {
+                leaves: projection.changed_names().collect(),
+                fills: projection.set_names().collect(),
+                copies: projection.expressions(),
+            },
+            Reshape::Replace(expression) => Touched {
+                leaves: Vec::from_iter(expression.may_leave_holes().then_some(ANY)),
+                fills: Vec::new(),
+                copies: vec![(ANY, expression)],
+            },
+        })
     }
 
     fn expect_holes(&mut self) {

@@ -118,7 +118,11 @@ impl Stage for Unwind {
 
     fn holes(&self) -> Option<Touched<'_>> {
         let leaves = Vec::from_iter(self.preserves.then(|| path::split(&self.path).0));
-        Some(Touched { leaves, fills: self.index_path.iter().map(|path| path::split(path).0).collect() })
+        Some(Touched {
+            leaves,
+            fills: self.index_path.iter().map(|path| path::split(path).0).collect(),
+            copies: Vec::new(),
+        })
     }
 
     fn expect_holes(&mut self) {

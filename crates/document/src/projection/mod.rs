@@ -51,6 +51,22 @@ enum Rule {
     ItemMatch(Filter),
 }
 
+/// What a projection's expressions read.
+struct Input<'a> {
+    scope: &'a Scope<'a>,
+    /// The scope's document with its holes, if the result is to have holes.
+    with_holes: Option<Value<'a>>,
+}
+
+impl Input<'_> {
+    fn evaluate(&self, expression: &Expression) -> Result<ValueBuf> {
+        match self.with_holes {
+            Some(root) => expression.evaluate_with_holes(self.scope, root),
+            None => expression.evaluate(self.scope),
+        }
+    }
+}
+
 impl Projection {
     pub fn parse(projection: &RawDocument) -> Result<Self> {
         work::bounded(|| Self::parse_as(projection.into(), Dialect::Find))
@@ -75,12 +91,13 @@ impl Projection {
                 narrow(scope.root, path, position, &mut narrowed).map(|()| narrowed.finish())
             })
             .transpose()?;
-        self.reshape(narrowed.as_ref().map_or(scope.root, Value::from), scope, false)
+        self.reshape(narrowed.as_ref().map_or(scope.root, Value::from), &Input { scope, with_holes: None })
     }
 
     /// `scope` has the same document without its holes. Only a projection that keeps other fields keeps those.
     pub(crate) fn apply_with_holes(&self, document: Value, scope: &Scope) -> Result<RawDocumentBuf> {
-        self.reshape(if self.keeps_others { document } else { scope.root }, scope, self.leaves_holes())
+        let input = Input { scope, with_holes: self.leaves_holes().then_some(document) };
+        self.reshape(if self.keeps_others { document } else { scope.root }, &input)
     }
 
     /// MongoDB mostly runs a bare inclusion on stored BSON, which can have none.
@@ -103,8 +120,22 @@ impl Projection {
         self.root.rules.iter().filter(|(_, rule)| self.keeps_others && rule.computes()).map(|(name, _)| &**name)
     }
 
-    /// Expressions read `scope`, and not `document`, which may have holes if it `leaves_holes` itself.
-    fn reshape(&self, document: Value, scope: &Scope, leaves_holes: bool) -> Result<RawDocumentBuf> {
+    /// Each expression, with the top-level field in or beneath which its value goes.
+    pub(crate) fn expressions(&self) -> Vec<(&str, &Expression)> {
+        let mut found = Vec::new();
+        let mut rules: Vec<_> = self.root.rules.iter().map(|(name, rule)| (&**name, rule)).collect();
+        while let Some((name, rule)) = rules.pop() {
+            match rule {
+                Rule::Computed(expression) => found.push((name, expression)),
+                Rule::Nested(level) => rules.extend(level.rules.iter().map(|(_, rule)| (name, rule))),
+                _ => {}
+            }
+        }
+        found
+    }
+
+    fn reshape(&self, document: Value, input: &Input) -> Result<RawDocumentBuf> {
+        let leaves_holes = input.with_holes.is_some();
         let capacity = if self.keeps_others { document.bytes.len() } else { 128 };
         let mut selected = Writer::with_capacity(capacity).leaving_holes(leaves_holes);
         self.select_fields(&self.root, document, &mut selected)?;
@@ -113,7 +144,7 @@ impl Projection {
         }
         let selected = selected.finish();
         let mut computed = Writer::with_capacity(selected.as_bytes().len() + 64).leaving_holes(leaves_holes);
-        self.root.compute_fields((&selected).into(), scope, &mut computed)?;
+        self.root.compute_fields((&selected).into(), input, &mut computed)?;
         let computed = computed.finish_tight();
         check_computed_depth((&computed).into())?;
         Ok(computed)
@@ -202,35 +233,35 @@ impl Level {
         place
     }
 
-    fn compute_fields(&self, document: Value, scope: &Scope, out: &mut Writer) -> Result<()> {
+    fn compute_fields(&self, document: Value, input: &Input, out: &mut Writer) -> Result<()> {
         // MongoDB's second pass visits every nested rule, and leaves a hole for one that finds nothing.
         let leaves_holes = out.leaves_holes();
         let is_visited = |rule: &Rule| rule.computes() || leaves_holes && matches!(rule, Rule::Nested(_));
         for element in document.elements() {
             match self.rule(element.name).filter(|rule| is_visited(rule)) {
-                Some(rule) => rule.compute(element.name, element.value, scope, out)?,
+                Some(rule) => rule.compute(element.name, element.value, input, out)?,
                 None => out.raw(element.raw),
             }
         }
         work::charge(self.rules.len());
         let has_place = |name: &str| document.elements().any(|element| element.name == name.as_bytes());
         for (name, rule) in self.rules.iter().filter(|(name, rule)| is_visited(rule) && !has_place(name)) {
-            rule.compute(name.as_bytes(), Value::MISSING, scope, out)?;
+            rule.compute(name.as_bytes(), Value::MISSING, input, out)?;
         }
         Ok(())
     }
 
     /// Computes in a document, in each item of an array, or in a new document in place of anything else.
-    fn compute(&self, name: &[u8], value: Value, scope: &Scope, out: &mut Writer) -> Result<()> {
+    fn compute(&self, name: &[u8], value: Value, input: &Input, out: &mut Writer) -> Result<()> {
         if !self.computes && !value.is_container() {
             out.field(name, value);
             return Ok(());
         }
         let open = out.open(name, if value.is_array() { Kind::Array } else { Kind::Document });
         if value.is_array() {
-            value.elements().try_for_each(|item| self.compute(item.name, item.value, scope, out))?;
+            value.elements().try_for_each(|item| self.compute(item.name, item.value, input, out))?;
         } else {
-            self.compute_fields(value, scope, out)?;
+            self.compute_fields(value, input, out)?;
         }
         out.close(open);
         Ok(())
@@ -250,13 +281,13 @@ impl Rule {
         matches!(self, Self::Computed(_) | Self::ItemMatch(_) | Self::Nested(Level { computes: true, .. }))
     }
 
-    fn compute(&self, name: &[u8], value: Value, scope: &Scope, out: &mut Writer) -> Result<()> {
+    fn compute(&self, name: &[u8], value: Value, input: &Input, out: &mut Writer) -> Result<()> {
         match self {
-            Self::Nested(level) => level.compute(name, value, scope, out)?,
-            Self::Computed(expression) => out.field(name, expression.evaluate(scope)?.view()),
+            Self::Nested(level) => level.compute(name, value, input, out)?,
+            Self::Computed(expression) => out.field(name, input.evaluate(expression)?.view()),
             Self::ItemMatch(filter) => {
-                if let Some(position) = filter.position(scope.root, Positional::InProjection)? {
-                    out.field(name, ValueBuf::array([scope.root.get(name).item(position)]).view());
+                if let Some(position) = filter.position(input.scope.root, Positional::InProjection)? {
+                    out.field(name, ValueBuf::array([input.scope.root.get(name).item(position)]).view());
                 }
             }
             _ => out.field(name, value),
