@@ -6,7 +6,7 @@ effect. There was no fault. No stock driver uses a number twice.
 **Cause.** Only transactions claimed their IDs, and only the group that applied a retryable write knew its number.
 
 **Fix.** A retryable write claims its number from the session's [seats](one-fate.md) before it runs, once, as if it were committing. All its copies claim as one
-attempt, so a retry is granted on any router. If a seat has given the number to a transaction, or has seen a higher one, the write gets `TransactionTooOld`. A
+attempt, so a retry is granted on any router. If a seat has given the number to a transaction, or a higher one, the write gets `TransactionTooOld`. A
 transaction that comes second is refused as it would be by another transaction (`claim_for_write` in `router/src/transaction/claim.rs`).
 
 **What remains, and why no fix exists.** The write goes on without three rulings if those seats' groups are short of room, or for half a second have
@@ -34,9 +34,9 @@ guards promise 5. The model's `an_id_has_one_fate` has a write that hears from a
 
 - While three of a session's seats are silent, each write waits up to half a second, until its router has known them to lack a primary for that long.
 - Each session that ever makes one leaves five rows of about 40 bytes, for good.
-- A write that is overtaken by its session's next number is now refused whichever group it is for, as on a MongoDB replica set.
+- A write that is overtaken by a later transaction of its session is now refused whichever group it is for, as on a MongoDB replica set.
 
-No message or row has changed its form.
+A seat's row has one more field.
 
 **An independent check** had both take effect with no outage at all, three times in three, by sending the write to a router that had just started. Its links
 had not yet been answered, and it took that for groups without a primary. A link that broke for a moment did the same. A write now waits for a
@@ -46,5 +46,6 @@ group until that has lacked a primary for half a second (`a_retryable_write_wait
   the longest took 0.56 s.
 - The argument above holds, but it shows only that two promises conflict, and only once several groups are out at a time. A transaction meets the same conflict, and waits.
 - A retry after a status query is answered as before. Moving seats and full disks were only drilled.
-- **Parallel writes on one session fail more often.** Of 120, sent three at a time to three groups, 42 got `TransactionTooOld` and changed nothing, where none had. Drivers
-  do not support that use, and it already failed within one group. The seats cannot tell such a write from a replay of an old transaction's number.
+- **Parallel writes on one session failed more often.** Of 120, sent three at a time to three groups, 42 got `TransactionTooOld` and changed nothing, where none had. The seats
+  could not tell such a write from a replay of an old transaction's number. Each now also keeps the highest number that it has granted to a transaction, and grants a write any above that.
+  The test is `a_retryable_write_may_be_overtaken_by_another_in_another_group_but_not_by_a_transaction`, which fails without it. The model does not have this rule.

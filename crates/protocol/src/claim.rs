@@ -48,6 +48,8 @@ pub enum Ruling {
 pub struct ClaimRow {
     number: u64,
     grant: Grant,
+    /// The highest that it has granted to anything but a retryable write.
+    last_transaction: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,19 +92,23 @@ impl Seat {
 }
 
 impl Claim {
-    /// A seat's ruling, and what its row must first become. Only the highest number is kept, since no lower is granted.
+    /// A seat's ruling, and what its row must first become. Only the highest number is kept, since no lower is granted,
+    /// except to a retryable write that only others have overtaken. A group refuses that itself, if it has had those.
     pub fn rule(&self, row: Option<ClaimRow>) -> (Ruling, ClaimRow) {
         let (number, attempt) = (self.id.number, self.attempt);
         let asked = if self.is_committing { Grant::Committing(attempt) } else { Grant::Begun(attempt) };
+        let is_write = attempt == Attempt::ANY_WRITE;
         let Some(row) = row.filter(|row| row.number >= number) else {
-            return (Ruling::Granted, ClaimRow { number, grant: asked });
+            let last_transaction = if is_write { row.and_then(|row| row.last_transaction) } else { Some(number) };
+            return (Ruling::Granted, ClaimRow { number, grant: asked, last_transaction });
         };
         match row.grant {
+            _ if is_write && row.last_transaction < Some(number) => (Ruling::Granted, row),
             _ if row.number > number => (Ruling::Passed, row),
-            Grant::Begun(holder) if holder == attempt => (Ruling::Granted, ClaimRow { number, grant: asked }),
+            Grant::Begun(holder) if holder == attempt => (Ruling::Granted, ClaimRow { grant: asked, ..row }),
             Grant::Committing(holder) if holder == attempt => (Ruling::Granted, row),
             Grant::Committing(_) => (Ruling::Committing, row),
-            Grant::Begun(_) | Grant::Refused => (Ruling::Refused, ClaimRow { number, grant: Grant::Refused }),
+            Grant::Begun(_) | Grant::Refused => (Ruling::Refused, ClaimRow { grant: Grant::Refused, ..row }),
         }
     }
 }

@@ -133,6 +133,23 @@ fn a_number_names_one_run_whichever_groups_and_routers_it_reaches() {
     assert_eq!(cluster.counts(), [1, 1, 0]);
 }
 
+/// As when an application sends several at once in one session.
+#[test]
+fn a_retryable_write_may_be_overtaken_by_another_in_another_group_but_not_by_a_transaction() {
+    let mut cluster = Cluster::with_stock();
+    let write = |cluster: &mut Cluster, number, site| {
+        let id = TransactionId { number, ..id(1) };
+        let written = cluster.run(site as usize, async move |it| it.retryable(id).write(add(site, 1)).await);
+        written.map(drop).map_err(|it| it.cause.code)
+    };
+    run(&mut cluster, 0, TransactionId { number: 2, ..id(1) }, vec![add(0, 1)]).unwrap();
+    assert_eq!(write(&mut cluster, 4, 0), Ok(()));
+    let overtaken = [1, 2, 3].map(|number| write(&mut cluster, number, 1));
+    assert_eq!(overtaken, [Err(Code::TransactionTooOld), Err(Code::TransactionTooOld), Ok(())]);
+    run(&mut cluster, 2, TransactionId { number: 3, ..id(1) }, vec![add(2, 1)]).unwrap_err();
+    assert_eq!(cluster.counts(), [2, 1, 0]);
+}
+
 /// As they also are in a router that has just started.
 #[test]
 fn a_retryable_write_waits_for_seats_whose_links_have_only_just_gone_down() {
