@@ -114,6 +114,9 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [An independent check of the promises](independent-check.md)
 - [The same check, repeated on the round of fixes](checks-of-the-last-round.md)
 - [A coverage count that was wrong](a-coverage-count-that-was-wrong.md), and [other tests that were changed](changed-tests.md)
+- [Suspect: a successor reads documents on its own thread](suspect-inherit-reads-on-the-thread.md)
+- [Limits that were thought unavoidable](unavoidable.md)
+- [Why each request ends](why-each-request-ends.md)
 
 **The round of fixes: one page for each bug.** Those that are still open are in [the README](../README.md#known-issues).
 - [One deep update destroyed a group](bug-one_deep_update_destroys_a_group.md)
@@ -236,3 +239,93 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [A validator that named `$$NOW` refused every document](bug-validator-that-names-now.md)
 - [A catalog that was vouched for on old disks gave out collection ids again](bug-vouched-catalog-reuses-collection-ids.md)
 - [Writes that MongoDB refuses were carried out](bug-writes-that-mongodb-refuses.md)
+- [One clock past the year 2106 used up cluster time](bug-a_clock_past_2106_uses_up_cluster_time.md)
+- [An aborted transaction left its collection behind](bug-aborted_transaction_leaves_its_collection.md)
+- [Aborted transactions kept huge errors](bug-aborted_transactions_keep_huge_errors.md)
+- [An aggregation put a removed field last](bug-aggregation_forgets_a_removed_fields_place.md)
+- [Three expressions answered as MongoDB 6.0, to clients that were told 8.0](bug-announces-8-and-follows-6.md)
+- [An election in the catalog stalled healthy groups](bug-catalog_election_stalls_healthy_groups.md)
+- [A clock that jumped behind a new cut hid a write from a transaction](bug-clock_jump_behind_a_cut_hides_a_write.md)
+- [Two entries of a global index that collided hid a document](bug-colliding_entries_hide_a_document.md)
+- [Commits used up the disk reserve, and then reads stopped](bug-commits_overrun_the_disk_reserve.md)
+- [A copied document forgot a removed field's place](bug-copied_document_forgets_a_removed_fields_place.md)
+- [Ten costly partial indexes kept a group electing](bug-costly_partial_indexes_depose_every_primary.md)
+- [Costly TTL indexes froze every router](bug-costly_ttl_indexes_freeze_every_router.md)
+- [Costly validators made every election last for 20 s](bug-costly_validators_prolong_every_election.md)
+- [One `createIndexes` froze a router](bug-create_indexes_freezes_a_router.md)
+- [`createIndexes` was told that it had failed, though its index lived on in another database](bug-create_indexes_misses_an_heir_in_another_database.md)
+- [A cursor died after 256 moves](bug-cursor_dies_after_256_moves.md)
+- [A cursor outlived its user's roles](bug-cursor_outlives_its_users_roles.md)
+- [A router that was cut off from the catalog honoured revoked roles for ever](bug-cut_off_router_honours_revoked_roles.md)
+- [`dbAdmin` was shown documents](bug-db_admin_is_shown_documents.md)
+- [A deep comment hid a router from `killOp`](bug-deep_comment_hides_a_router_from_kill_op.md)
+- [`dropDatabase` kept a write and removed a later one](bug-drop_database_keeps_an_earlier_write.md)
+- [A find that gave no hint was told that its hint was bad](bug-dropped-index-blamed-on-a-hint.md)
+- [A dropped user kept a user's allowance](bug-dropped_user_keeps_a_users_allowance.md)
+- [Making a key escaped the work budget](bug-encoding_a_key_escapes_the_work_budget.md)
+- [Every session that had ever written made moves slower](bug-expired_sessions_slow_every_move.md)
+- [Failed multi-updates filled a router](bug-failed_multi_updates_fill_a_router.md)
+- [A filter that excluded its own shard key lost its receipt](bug-filter_that_excludes_its_own_shard_key.md)
+- [A router's first read of a view waited for the catalog](bug-first_read_of_a_view_waits_for_the_catalog.md)
+- [A group with full disks could not be removed, nor freed by a drop](bug-full_group_cannot_be_removed.md)
+- [A full router left documents locked](bug-full_router_leaves_documents_locked.md)
+- [A group that was left joining was needed, unlisted and could not be removed](bug-group-left-joining.md)
+- [A busy counter never caught up after a pause](bug-hot_counter_never_recovers_from_a_pause.md)
+- [A join waited for a group that it did not read](bug-join_waits_for_unrelated_group.md)
+- [A laggard that knew of lost writes kept quiet about them](bug-laggard_keeps_quiet_about_lost_writes.md)
+- [A member that had been away had no room to resync](bug-lagging_member_has_no_room_to_resync.md)
+- [Large entries held up heartbeats](bug-large_entries_hold_up_heartbeats.md)
+- [Large replies starved other requests](bug-large_replies_starve_other_requests.md)
+- [Large validators filled every router](bug-large_validators_fill_every_router.md)
+- [Long `_id`s swelled a member's memory](bug-long_ids_swell_a_members_memory.md)
+- [Long index keys stayed in every member's memory](bug-long_index_keys_stay_in_every_members_memory.md)
+- [A machine restored with its memory loses writes (open)](bug-machine_restored_with_its_memory.md)
+- [Writes that found no collection kept it from being made](bug-misses_keep_a_collection_from_being_made.md)
+- [A range could move to a group whose build of an index had failed](bug-move-to-a-failed-index.md)
+- [A move and a rename starved each other](bug-move_and_rename_starve_each_other.md)
+- [A range move changed which twin a read or a write by `_id` met](bug-move_changes_which_twin_is_read.md)
+- [Moves and index builds gave way to load for ever](bug-moves_give_way_for_ever.md)
+- [New and missing collections waited for any group](bug-new_and_missing_collections_wait_for_any_group.md)
+- [A new client got errors from a restart](bug-new_client_gets_errors_from_a_restart.md)
+- [One backup's full disk filled the other two with log](bug-one_full_disk_fills_the_other_two.md)
+- [One insert logged its collection's definition 63 times](bug-one_insert_logs_its_definition_for_each_index.md)
+- [Open transactions filled a primary's memory](bug-open_transactions_fill_a_primary.md)
+- [A write that kept being overtaken got a write conflict](bug-overtaken_write_gets_a_conflict.md)
+- [Pipelined commands froze a router](bug-pipelined_commands_freeze_a_router.md)
+- [A primary whose store could write nothing kept the lead](bug-primary_with_a_stuck_store_keeps_the_lead.md)
+- [A backup that was cut off still passed `/ready`](bug-ready_outlasts_a_backups_use.md)
+- [`/ready` told a stranger why](bug-ready_tells_a_stranger_why.md)
+- [A relay dropped large messages](bug-relay_drops_large_messages.md)
+- [A request that stopped one primary was given to the next](bug-relayed_request_stops_two_primaries.md)
+- [A rename spread one group's outage to the others](bug-rename_spreads_an_outage.md)
+- [Renames kept a drain from ending](bug-renames_starve_a_drain.md)
+- [Replacing a well member could leave a write on one disk](bug-replacing_a_well_member_leaves_one_copy.md)
+- [A restore compared counts, and not contents](bug-restore-compared-only-counts.md)
+- [A restored transaction committed again](bug-restored_transaction_commits_again.md)
+- [A resync copied the same rot for ever](bug-resync_copies_the_same_rot_for_ever.md)
+- [A retry applied again once its dropped name was forgotten](bug-retry_after_a_name_is_forgotten_applies_twice.md)
+- [A retryable write took a transaction's number](bug-retryable_write_takes_a_transactions_number.md)
+- [Rot could gather unseen in a quiet group's logs](bug-rot_gathers_unseen_in_quiet_logs.md)
+- [A transaction's second update of a document stopped its primary](bug-second_update_of_a_document_stops_a_primary.md)
+- [A `shardCollection` that met an outage left its index behind](bug-sharding_in_an_outage_leaves_its_index.md)
+- [A shared counter spread an outage to other documents](bug-shared_counter_spreads_an_outage.md)
+- [A shared increment could change a shard key that was being given](bug-shared_increment_changes_a_coming_shard_key.md)
+- [Transactions that shared a counter never committed](bug-sharing_transactions_never_commit.md)
+- [A slow router that had just started stamped dates that expire at once](bug-slow-router-stamps-before-it-has-heard.md)
+- [A transaction with one slow batch was wounded for ever](bug-slow_statement_is_wounded_for_ever.md)
+- [Small validators filled every primary](bug-small_validators_fill_every_primary.md)
+- [A sorted findAndModify never returned while its first document was busy](bug-sorted_find_and_modify_never_ends.md)
+- [A session that nobody had heard of was `aborted`, and then committed](bug-status_of_an_unheard_session_says_aborted.md)
+- [A store never resumed after a quota](bug-store_never_resumes_after_a_quota.md)
+- [A stranger pinned a router's memory](bug-stranger_pins_router_memory.md)
+- [A prepared increment held up searches for other documents](bug-stuck_increment_blocks_other_documents.md)
+- [A group that replaced a lost one served routes and views that were stale](bug-successor_serves_a_stale_route.md)
+- [One database's owner could end any user's transactions](bug-tenant_kills_any_users_sessions.md)
+- [A twin's change of shard key failed or not, by where ranges lived](bug-twins_fail_a_copy_or_a_new_shard_key.md)
+- [An upsert never returned if its new `_id` or unique key belonged to a busy document](bug-upsert_of_a_busy_id_never_ends.md)
+- [A group told of all its collections in one message](bug-usage-unpaged.md)
+- [No view could be read while the catalog elected](bug-views_stall_while_the_catalog_elects.md)
+- [Scans that waited for one group blocked reads of the others](bug-waiting_scans_block_reads_in_healthy_groups.md)
+- [A web page could vouch for a node](bug-web_page_vouches_for_a_node.md)
+- [A write to a twin stopped an `updateMany`, which then reported no change](bug-write_to_a_twin_stops_update_many.md)
+- [Two kinds of write needed a group that they did not touch](bug-writes_need_an_unrelated_group.md)
