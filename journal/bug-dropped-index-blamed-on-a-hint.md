@@ -11,3 +11,6 @@ the group noticed that the cursor's index had gone.
 **Test.** `nor_on_one_that_its_hint_named_and_that_has_been_dropped`, which fails without the fix.
 
 **The cost.** None.
+
+**Independent check.** The build that failed passes the seed with this change alone. A later page is planned from the same query and the indexes that its first considered,
+so only a lost index can make that fail, and no other error is hidden.

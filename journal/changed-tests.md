@@ -59,7 +59,8 @@ now call `offer`, which keeps the order and the dropping that `send` had. No ass
 ## `long_keys_stay_out_of_memory_and_are_spread_over_files`
 
 It counts the files that hold rows, and told them from the others, of 1,587 bytes, by a size of over 10,000. With [shorter indexes](bug-long_ids_swell_a_members_memory.md) the same four
-files have 5,865 to 9,419, so the size is now 3,000. It still fails if files are not cut. Awaiting an independent check.
+files have 5,865 to 9,419, so the size is now 3,000. It still fails if files are not cut. An independent check found it as strict: it saw those sizes,
+and with the cutting taken out, one file of 29,430 bytes and a failure.
 
 `relay_drops_large_messages` passed on a crowded machine while the bug was there, since its limit grows with the load. It keeps that check, and now also fails if
 any message is dropped. An independent check read it, and found it stricter: the old condition is unchanged, and either fails it.

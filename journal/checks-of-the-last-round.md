@@ -1,8 +1,8 @@
 # The independent check of the round of fixes
 
 Someone who wrote none of the server ran [the promises](../docs/promises.md) against the fixes as they arrived, with every node as its own process.
-These are all of those runs, failures included. [The last section](#repeated-after-the-last-fix) repeats the check on the final server. Until then the machine had 32 cores and a load of 50 to 225 for all but the last two drills, so other timings here mean little.
-A commit marked * was built with the optimised `dev` profile, and the others for release. **None before the last section is the round's final server.**
+These are all of those runs, failures included. [One section](#repeated-after-the-last-fix) repeats the check on what was then the final server, and [the next](#repeated-on-the-fixes-since-8d0580a) on later fixes. Until then the machine had 32 cores and a load of 50 to 225 for all but the last two drills, so other timings here mean little.
+A commit marked * was built with the optimised `dev` profile, and the others for release. **None before those sections is a final server.**
 
 ## What it found
 
@@ -119,3 +119,53 @@ The `promises` drill, with the same defaults as above. The longest that a group 
 **What this does not show.** Each run was made once, and the simulator got no new seeds. The scripts of open bugs were left to CI, and those bugs still break their promises:
 this random load did not meet them. The three drills were not tried again at the loads at which they failed above, so `long-partition`'s failure at 480c09b
 has been neither traced nor compared with 59a52e3.
+
+## Repeated on the fixes since 8d0580a
+
+Someone who wrote none of the server ran the check on release builds, without link-time optimisation, as the fixes arrived. All seeds were new. These are all of the runs.
+The earlier ones shared 16 cores with other work, so a load of 120 was severe; the later ones had 10 to themselves. **None lost data or returned a wrong document.**
+
+1. **A find that gave no hint was told that its hint was bad**: simulator seed 483010164, at 662845d and 308314d. It [has been fixed](bug-dropped-index-blamed-on-a-hint.md).
+   308314d passes that seed with the fix alone added, and so does d55c8b9.
+2. **Eleven of 70 patient and calm twins of `SILENT_SEEDS` fail**, such as 10093010004 and 20093010001. Their limits for an answer, 40 s and 5 s, are less than the 60 s for which a silent
+   client may keep its locks. With a limit of 400 s, tried once and not kept, all 70 pass. So that pairing asks for more than is promised; `make test` does not run it.
+3. **`one_decision_deposes_every_primary` was inconclusive** at 308314d, at a load of 76 to 90: its group changed primary before the commit, with no fault. The script keeps no logs, so **the cause
+   is not known**. Run once more at d55c8b9, to get logs, it saw no election and passed.
+4. **The chaos drill would have passed an errand that stopped working for good**, since any fault on its group excuses the whole of a silence. Each must now succeed in the second half of the load, as in all the runs below.
+   The rule is otherwise fair, but lenient: errands do not run with `--reshape`, and a transaction is excused whenever two groups are struck, as in most rounds,
+   although from four data groups on it is promised to outlast that.
+
+The `promises` drill gained the workloads [births, twins and bulky](../drills/promises/README.md). Their checks fail on hand-made histories; they were not run against an older server.
+No process died unprompted, and the longest that a group took no write after a single fault was 1.3 s. From 30014 on, a transaction must be fresh too.
+
+| Seed | Commit | Workloads and flags | Kinds of fault | Load | Faults | Acknowledged | Result |
+|---|---|---|---|--:|--:|--:|---|
+| 30001 | 662845d | all, escrow, skew, lookup, NEW, cursors, move; logins | all | 49 to 75 | 24 | 485,521 | holds |
+| 30002 | 662845d | all, NEW, cursors, births, twins, move, build; `--ranged`; clocks | nasty-old-mark, storm, swap-group-kills, rolling-restart, each replace-\* | 29 to 47 | 7 | 444,647 | holds |
+| 30003 | 308314d | rerun, split, status, move; 4 groups, 3 routers | both storms, both swaps, late-router, kill-all, full-primary, full-group | 47 to 130 | 8 | 61,511 | holds |
+| 30004 | 308314d | names, expiry, restore, cursors | late-router, slow-clock, fast-clock, storm | 122 | 4 | 12,301 | inconclusive: 31 renames and 16 restores, of 50 wanted; no violation |
+| 30005 | 308314d | bank, escrow, pages, order, split, backup, move; 2 groups; `--weak` | storm, swap-group, pause-router, nasty-empty | 76 to 103 | 4 | 98,299 | holds |
+| 30011 | 662845d | births, twins, bulky, move | storm, kill-primary, late-router | 55 | 3 | 9,253 | inconclusive: bulky's first draft joined a view, which is refused by name; no violation |
+| 30012 | 662845d | births, twins, bulky, availability, move | storm-cuts, kill-group, full-primary, full-group, replace-live, swap-group-kills | 14 to 49 | 6 | 36,310 | holds |
+| 30013 | 308314d | as 30004, and births; 280 s | as 30004 | 71 to 104 | 15 | 114,337 | holds |
+| 30014 | d55c8b9 | all, pages, indexed, order, advance, births, twins, bulky, move; clocks | both storms, swap-group-kills, replace-live, full-primary, cut-from-routers | 63 to 75 | 6 | 222,270 | holds |
+
+| Run | Commit | Result |
+|---|---|---|
+| `chaos --backups --global-indexes`, seed 30008, 120 s | 662845d | holds: 23 faults, 104,784 operations |
+| `chaos --reshape`, seed 30009, 150 s | 308314d | holds: 28 faults, 40,859 operations |
+| `chaos --grey --pipelines --restores 2`, seed 30010, 120 s | 308314d | holds: 43 faults, 77,335 operations |
+| `chaos`, seed 30015, 120 s | d55c8b9 | holds: 30 faults, 89,310 operations |
+| `power-cut` on ext4 and xfs, seeds 30006 and 30007 | 308314d | 4,612 and 10,918 acknowledged writes survived four rounds |
+| `prepared-failover` | d55c8b9 | passes: with 3,007 prepared, a write after 336 ms; 2.6 s with a hot document |
+| `coordinator-loss` | d55c8b9 | passes: 10,000 settled in 1.5 s |
+| `long-partition` | d55c8b9 | passes: 11,618 operations rolled back; then 2.36 GB resynced in 37 s with 99% of the rate kept. The main job saw no error, and its longest gap was 1.2 s |
+| Simulator: 200 seeds from 33,010,001 into each of 18 families | 662845d | 3,599 pass. **483010164 fails**: finding 1 |
+| The patient twins of the first 50 of each, and the calm twins of the first 20 | 662845d | 1,249 pass. **11 fail**: finding 2 |
+| 200 seeds from 34,010,001 into each | 308314d | 3,600 pass |
+| 100 seeds from 35,010,001 into each | d55c8b9 | 1,800 pass |
+| `bugs`: the 137 scripts that the list called fixed at d55c8b9, each once | 72 at 662845d, 54 at 308314d, 11 at d55c8b9 | 136 are gone. One was **inconclusive**: finding 3 |
+| `bugs`: the four more that it called fixed at 717d9ec | 717d9ec | all are gone |
+
+**What this does not show.** No commit got all of these runs, and fixes landed after the last of them. The chaos runs were shorter than the default, so none met every kind of fault.
+The scripts of open bugs were left to CI, and those bugs still break their promises. Views and joins under elections were judged for their answers by bulky, and for their waits only by the errands.
