@@ -14,3 +14,6 @@ wait until it has moved.
 
 **Independent check.** By reading. The wait stores nothing. It has no bound but the drain's end, though: while a drain is stuck for some other reason, the tenth rename of a
 collection waits 51 s, and the twentieth over 14 hours. `balancerStop` ends the wait.
+
+So a rename now waits for 30 s at most, and is then refused with `ConflictingOperationInProgress`, having changed nothing and left the move alone. The test is
+`a_rename_does_not_wait_for_ever_for_a_drain_that_is_stuck`, which fails without it.

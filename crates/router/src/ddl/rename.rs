@@ -16,6 +16,7 @@ use crate::{Operation, Result, Worker};
 /// Two renames that want each other's names cancel each other, so they try again at different times.
 const RETRY_PAUSE_MAX: Duration = Duration::from_millis(20);
 const DRAIN_PAUSE: Duration = Duration::from_millis(100);
+const DRAIN_WAIT_MAX: Duration = Duration::from_secs(30);
 
 impl Operation {
     /// Atomic: every request finds the collection under one name or the other, and never finds the target missing.
@@ -58,7 +59,15 @@ impl Worker {
             }
             check(source, Some(target).filter(|target| target.stage != Stage::Dropped))?;
             let is_being_drained = self.is_being_drained(source).await?;
-            if is_being_drained && self.now().instant - began < time_for_drain(source.moves.renames_in_drain) {
+            let waited = self.now().instant - began;
+            if is_being_drained && waited < time_for_drain(source.moves.renames_in_drain) {
+                if waited >= DRAIN_WAIT_MAX {
+                    let message = format!(
+                        "renames have kept {from} from leaving a group that is being removed; \
+                         rename it once it has left, or stop the balancer"
+                    );
+                    return Err(Cause::new(Code::ConflictingOperationInProgress, message));
+                }
                 self.sleep(DRAIN_PAUSE).await;
                 continue;
             }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Document, Request};
+use waybill_protocol::{Document, Request, Transfer};
 use waybill_router::*;
 
 use crate::client::*;
@@ -182,6 +182,28 @@ fn a_drain_ends_beside_a_collection_that_is_renamed_without_pause() {
     is_removed.set(true);
     cluster.finish(renaming);
     assert_eq!(on(&mut cluster, 1, async |it| it.count(A, query(rawdoc! {}), 0, None).await), Ok(2000));
+}
+
+#[test]
+fn a_rename_does_not_wait_for_ever_for_a_drain_that_is_stuck() {
+    let mut cluster = Cluster::with_balancer(2, Some(BALANCER_PERIOD));
+    put(&mut cluster, 1, A, rawdoc! { "_id": 1 }).unwrap();
+    on(&mut cluster, 1, async |it| it.move_range(A, RangeChoice::Everything, "g1").await).unwrap();
+    cluster.lose(|_, request| match request {
+        Request::Transfer(it) if matches!(**it, Transfer::Import { .. }) => Lose::Request,
+        _ => Lose::Nothing,
+    });
+    on(&mut cluster, 1, async |it| it.remove_group("g1").await).unwrap();
+    let mut rename = |(from, to)| {
+        let renamed = on(&mut cluster, 2, async move |it| it.rename_collection(from, to, false).await);
+        renamed.err().map(|code| (from, code))
+    };
+    let (name, code) = [(A, B), (B, A)].into_iter().cycle().take(20).find_map(&mut rename).unwrap();
+    assert_eq!(code, Code::ConflictingOperationInProgress);
+
+    cluster.heal();
+    remove(&mut cluster, "g1");
+    on(&mut cluster, 2, async move |it| it.rename_collection(name, C, false).await).unwrap();
 }
 
 async fn replace_b(operation: &mut Operation) -> Result<()> {
