@@ -42,3 +42,6 @@ about twice the work of the first, from the same budget, so one that used a thir
 - `$setField` of a removed field, and a copy whose expression also compares or measures a document with holes. The second result then differs from the
   first, so it cannot be checked. That needs every operator to pass over holes, and one that did not would give a wrong value in place of a wrong order.
 - Holes in `$facet`'s results, and within a document that a `$project` includes. Not attempted.
+
+**Independent check.** Read for a hole that outlives its run, in a branch of `$facet` too; none was found, and nothing was staged. An error in the second evaluation leaves the first
+result. A panic there would fail its request, though none is known, and so does spending the whole budget, as the cost says.

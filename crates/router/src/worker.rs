@@ -141,6 +141,7 @@ impl Worker {
             NodeMessage::Leadership { term, primary, clock, wall, identity } => {
                 let is_foreign = self.process().foundings.is_foreign(from.group, identity);
                 let mut links = self.0.links.borrow_mut();
+                links.note_listing(from.group, self.process().foundings.of(from.group));
                 links.handle_introduction(now.instant, from, via, Introduction { identity, is_foreign });
                 if !is_foreign {
                     self.process().clock.observe(clock, now);

@@ -27,6 +27,7 @@ impl Worker {
             self.dial_new_groups();
         }
         if let Request::Install(install) = &mut request {
+            self.0.links.borrow_mut().note_listing(group, self.process().foundings.of(group));
             install.floor = self.floor();
             if let Some(copy) = &mut install.copy {
                 let is_known = self.process().routes.has(&install.collection.namespace, install.collection.id);

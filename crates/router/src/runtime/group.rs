@@ -35,6 +35,8 @@ pub(super) struct Group {
     pub(super) introductions: Vec<Option<Introduction>>,
     /// The one whose terms it is counting.
     founding: Option<Founding>,
+    /// The one that the definitions on their way to it were meant for.
+    pub(super) listed: Option<Founding>,
     /// The latest in which some member is known to have led.
     pub(super) term: Term,
     /// Kept while it is merely silent, since it may still hear us.
@@ -64,6 +66,7 @@ impl Group {
             up: vec![false; addresses.len()],
             introductions: vec![None; addresses.len()],
             founding: None,
+            listed: None,
             term: Term(0),
             primary: None,
             detour: Detour::default(),

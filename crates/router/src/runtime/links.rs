@@ -15,8 +15,8 @@ use rustc_hash::FxHashMap;
 use waybill_catalog::{GroupEntry, Groups};
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, Failure, GroupId, Identity, Instant, LARGE_MESSAGE_BYTES, MemberId, Reply, Request, RequestId, RouterId,
-    RouterMessage, Sighting, Stall, Term, Timestamp, check_size, encode, encoded_size,
+    Attempt, Failure, Founding, GroupId, Identity, Instant, LARGE_MESSAGE_BYTES, MemberId, Reply, Request, RequestId,
+    RouterId, RouterMessage, Sighting, Stall, Term, Timestamp, check_size, encode, encoded_size,
 };
 
 use super::flights::Flights;
@@ -374,6 +374,21 @@ impl Links {
         group.handle_introduction(now, from.member, via, new);
     }
 
+    /// Comes before a definition is sent, and before a node is believed. No definition goes on to a lost group's successor,
+    /// which could not tell a stale one, and would serve by it.
+    pub(crate) fn note_listing(&mut self, group: GroupId, founding: Option<Founding>) {
+        let before = self.groups.get_mut(&group).and_then(|group| std::mem::replace(&mut group.listed, founding));
+        if before.is_none() || before == founding {
+            return;
+        }
+        for id in self.flights.unanswered_by(group) {
+            if self.flights.get(id).is_some_and(Flight::is_live_definition) {
+                let message = format!("group {} was lost and replaced meanwhile", GroupEntry::name_of(group));
+                self.answer(id, Err(Cause::new(Code::HostUnreachable, message).into()));
+            }
+        }
+    }
+
     /// The node on that link has said who it is, and is not foreign.
     pub(crate) fn is_trusted(&self, node: NodeId) -> bool {
         self.groups.get(&node.group).and_then(|group| group.introduction(node.member)).is_some_and(|it| !it.is_foreign)
@@ -687,6 +702,10 @@ impl Flight {
 
     fn is_statement(&self) -> bool {
         matches!(self.message, RouterMessage::Request { request: Request::Read(_) | Request::Write(_), .. })
+    }
+
+    fn is_live_definition(&self) -> bool {
+        matches!(&self.message, RouterMessage::Request { request: Request::Install(it), .. } if !it.collection.dropped)
     }
 
     pub(super) fn writer(&self) -> Option<Attempt> {

@@ -1,5 +1,7 @@
 //! Groups that have been wiped and formed again under their old names and addresses.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bson::rawdoc;
@@ -87,6 +89,30 @@ fn a_successor_does_not_serve_a_route_that_its_predecessor_knew_to_be_stale() {
         cluster.run(1, async |client| client.write(insert(rawdoc! { "_id": 10 })).await).unwrap();
         assert_eq!([0, 1, 2].map(|router| found(&mut cluster, router).unwrap()), [11; 3]);
     }
+}
+
+#[test]
+fn nor_is_it_given_a_definition_that_a_paused_router_had_for_its_predecessor() {
+    let mut cluster = Cluster::new(1);
+    cluster.add_group(1);
+    cluster.lose_primary(G1);
+    let is_sent = Rc::new(Cell::new(false));
+    let noting = is_sent.clone();
+    cluster.lose(move |group, request| match request {
+        Request::Install(_) if group == G0 && !noting.replace(true) => Lose::Request,
+        _ => Lose::Nothing,
+    });
+    let writing = cluster.start(1, async |client| client.write(insert(rawdoc! { "_id": 10 })).await);
+    cluster.pass_until(|_| is_sent.get());
+    cluster.paused = Some(1);
+    cluster.elect(G1);
+    fill(&mut cluster);
+    cluster.run(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await).unwrap();
+    replace_with_successor(&mut cluster, G0);
+
+    cluster.paused = None;
+    let acknowledged = usize::from(cluster.finish(writing).is_ok());
+    assert_eq!([0, 1, 2].map(|router| found(&mut cluster, router).unwrap()), [10 + acknowledged; 3]);
 }
 
 #[test]
