@@ -14,7 +14,4 @@ fetches that as it does a route, and uses it only when the sponsor has confirmed
 **What still waits.** A first read of a view whose router died between storing it and telling its sponsor, until the view is next changed.
 
 **Independent check.** By reading: a token that arrives after its drop, or at a successor or an heir; a snapshot from before the copy was sent; and what a group's closing,
-the balancer and the forgetting of ids make of a token. No stale definition was found.
-
-**Independent check.** Read for a stale definition: a token that is installed after its drop, two changes at once, renewal, a sponsor's removal or loss, and the time from which a copy
-serves snapshots. Read too for whatever walks a group's collections: closing, the balancer, salvage and `DropAllBut`. Nothing was found, and nothing was staged.
+the balancer and the forgetting of ids make of a token. No stale definition was found. A second reading, of two changes at once, renewal and salvage too, found none either.

@@ -15,10 +15,10 @@ gives it the definition of a collection up to that id, it checks its route with 
 **Cost.** A new field in a group's entry, which changes the format. Such a group needs the catalog whenever it lacks the current version of one of
 those collections. The views that it sponsored need the catalog until they are renewed, within half an hour.
 
-**Independent check.** By reading, for other ways in which a successor could be given a stale definition. The only other is a handover that is worked out from a donor's copy
+**Independent check.** By reading, for other ways in which a successor could be given a stale definition. It found one: a handover that is worked out from a donor's copy
 while the catalog is silent. That donor must have missed every `Install` since, through a later move and the recipient's loss. It was not staged.
 
-**An independent check** lost an acknowledged insert all the same. A router was paused while it sent `g0` a new collection's definition. When it went on, after the
+**A second check** lost an acknowledged insert all the same. A router was paused while it sent `g0` a new collection's definition. When it went on, after the
 move and the loss, it sent that again, to the successor, which then served its stale route. Now a definition that was meant for one founding of a group is never sent to another
 (`Links::note_listing`), and whatever waited for it gets `HostUnreachable`. The test is `nor_is_it_given_a_definition_that_a_paused_router_had_for_its_predecessor`, which fails without that.
 
