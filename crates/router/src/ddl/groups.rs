@@ -203,10 +203,27 @@ impl Worker {
         self.walk_catalog(SystemCollection::Collections, rawdoc! { "stage": { "$ne": "dropped" } }, write_off).await
     }
 
+    /// Comes before a successor is listed, which would say of each handover that it had not happened.
+    async fn settle_turns_of(&self, lost: &GroupEntry) -> Result<(), Cause> {
+        let settle = async |document: Document| {
+            let entry = CollectionEntry::from_document(trusted(&document))?;
+            if let Some(current) = entry.moves.handing_over().filter(|current| current.donor == lost.id)
+                // Or the turn may be the successor's own.
+                && self.load_groups().await?.iter().any(|it| (it.id, it.founding) == (lost.id, lost.founding))
+                && !self.0.links.borrow().is_usurped(current.recipient)
+            {
+                self.settle_turn_without_donor(&entry, current).await?;
+            }
+            Ok(())
+        };
+        self.walk_catalog(SystemCollection::Collections, rawdoc! { "stage": "ready" }, settle).await
+    }
+
     /// Lists the group that is now at the entry's addresses in its place, if that is another. Says whether it is.
     async fn adopt_successor(&self, entry: &GroupEntry) -> Result<bool, Cause> {
         let founding = self.identify(entry.id, &entry.addresses).await?;
         if founding != entry.founding {
+            self.settle_turns_of(entry).await?;
             self.write_off(entry.id, false).await?;
             let filter = rawdoc! { "_id": i64::from(entry.id.0), "founding": entry.founding.0.cast_signed() };
             let fields = rawdoc! {

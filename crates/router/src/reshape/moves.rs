@@ -220,7 +220,7 @@ impl Worker {
             let Some(current) = entry.moves.handing_over() else { return Ok(()) };
             let chosen = match chosen {
                 Some(chosen) => chosen,
-                None => self.ask_donor(entry, current).await?,
+                None => self.ask_for_choice(entry, current.donor).await?,
             };
             let mut next = entry.finish_turn(current, &chosen)?;
             if self.share_choice(entry, current, &chosen)?.is_none() {
@@ -248,7 +248,7 @@ impl Worker {
     /// What the entry will be once its turn is settled. Needs no catalog.
     pub(crate) async fn foresee_turn(&self, entry: &CollectionEntry) -> Result<Option<CollectionEntry>, Cause> {
         let Some(current) = entry.moves.handing_over() else { return Ok(None) };
-        self.share_choice(entry, current, &self.ask_donor(entry, current).await?)
+        self.share_choice(entry, current, &self.ask_for_choice(entry, current.donor).await?)
     }
 
     /// The donor's choice is final, so routers may go by it even if the catalog is down. It claims no new revision, since
@@ -267,9 +267,17 @@ impl Worker {
         Ok(Some(choice))
     }
 
-    async fn ask_donor(&self, entry: &CollectionEntry, current: &Move) -> Result<Placement, Cause> {
+    /// For a turn whose donor has been lost, and whose successor is not listed yet. The recipient may have been given the
+    /// donor's choice, and have taken writes by it, so its word stands.
+    pub(crate) async fn settle_turn_without_donor(&self, entry: &CollectionEntry, current: &Move) -> Result<(), Cause> {
+        let chosen = self.ask_for_choice(entry, current.recipient).await?;
+        self.settle_turn(entry, Some(chosen)).await
+    }
+
+    /// The turn is missed, unless the group has its handover already.
+    async fn ask_for_choice(&self, entry: &CollectionEntry, group: GroupId) -> Result<Placement, Cause> {
         let missed = Install::of(entry.turn_missed().definition());
-        match self.call(current.donor, Request::Install(missed), None).await.reply()? {
+        match self.call(group, Request::Install(missed), None).await.reply()? {
             Reply::Placement(chosen) => Ok(chosen),
             _ => Err(unexpected_reply()),
         }

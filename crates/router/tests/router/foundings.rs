@@ -266,3 +266,52 @@ fn a_group_that_was_left_joining_is_listed_and_can_be_removed() {
     cluster.lose_primary(G1);
     cluster.run(0, async |client| client.begin().await?.hold_snapshot().await).unwrap();
 }
+
+#[test]
+fn a_handover_that_only_its_recipient_knows_of_outlives_the_loss_of_its_donor() {
+    let mut cluster = Cluster::new(1);
+    fill(&mut cluster);
+    cluster.add_group(1);
+    cluster.run(1, async |client| client.begin().await?.list_groups().await).unwrap();
+    assert_eq!(found(&mut cluster, 1).unwrap(), 10);
+    let mover = cluster.worker(0).router().clone();
+    mover.hold(HoldPoint::MoveHandedOver, None).unwrap();
+    cluster.start(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await);
+    cluster.pass_until(|_| mover.parked(HoldPoint::MoveHandedOver) == 1);
+    cluster.lose_primary(GroupId::CATALOG);
+    mover.lift(HoldPoint::MoveHandedOver);
+    cluster.run(1, async |client| client.write(insert(rawdoc! { "_id": 10 })).await).unwrap();
+    cluster.kill_router(0);
+    cluster.form_again(G0);
+    cluster.elect(GroupId::CATALOG);
+
+    cluster.run(2, async |it| it.begin().await?.add_group_again("g0", vec!["g0".into()]).await).unwrap();
+    cluster.run(1, async |client| client.write(insert(rawdoc! { "_id": 11 })).await).unwrap();
+    cluster.run(2, async |client| client.write(insert(rawdoc! { "_id": 12 })).await).unwrap();
+    assert_eq!([1, 2].map(|router| found(&mut cluster, router).unwrap()), [13; 2]);
+}
+
+#[test]
+fn routers_agree_wherever_a_move_loses_its_donor_its_router_and_the_catalog() {
+    for steps in 0.. {
+        let mut cluster = Cluster::new(1);
+        fill(&mut cluster);
+        cluster.add_group(1);
+        let moving =
+            cluster.start(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await);
+        cluster.pass(steps);
+        if moving.is_done() {
+            return;
+        }
+        cluster.lose_primary(GroupId::CATALOG);
+        cluster.pass(2);
+        cluster.kill_router(0);
+        cluster.form_again(G0);
+        cluster.elect(GroupId::CATALOG);
+        cluster.run(2, async |it| it.begin().await?.add_group_again("g0", vec!["g0".into()]).await).unwrap();
+        cluster.run(1, async |client| client.write(insert(rawdoc! { "_id": 10 })).await).unwrap();
+        cluster.run(2, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await).unwrap();
+        let counts = [1, 2].map(|router| found(&mut cluster, router).unwrap());
+        assert!(counts == [1; 2] || counts == [11; 2], "{counts:?} after {steps} steps");
+    }
+}
