@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex};
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, Forgotten, Route, Stage, SystemCollection};
 use waybill_document::trusted;
-use waybill_protocol::{CollectionId, GroupId, Instant, Request, Survivors, Term, Timestamp};
+use waybill_protocol::{CollectionId, GroupId, Instant, Request, Survivors, Timestamp};
 
 use super::IfProvisional;
 use crate::Worker;
@@ -152,7 +152,7 @@ impl Worker {
         };
         let in_use = rawdoc! { "$or": [{ "stage": { "$ne": "dropped" } }, { "sponsor": { "$exists": true } }] };
         self.walk_catalog(SystemCollection::Collections, in_use, add).await?;
-        if self.0.links.borrow().term(GroupId::CATALOG).was_vouched_since(Term(0)) {
+        if self.may_catalog_have_forgotten() {
             return Ok(());
         }
         // A group that misses it is told the next time.

@@ -2,6 +2,9 @@
 //!
 //! Invariant: a group's copy of an entry is one that any router might have cached. So it may be stale, and is checked as
 //! a cached route is: by the groups that it leads to. It never stands in for the catalog in a change to the catalog.
+//!
+//! No group can tell that a catalog which was vouched for has forgotten a collection or a view. From then on, a copy is
+//! taken only for a later version of a collection that the router knows already.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -10,7 +13,7 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use waybill_catalog::{CollectionEntry, Route};
 use waybill_document::trusted;
-use waybill_protocol::{CollectionRef, GroupId, NameHash, Reply, Request, Timestamp};
+use waybill_protocol::{CollectionRef, GroupId, NameHash, Reply, Request, Term, Timestamp};
 
 use crate::Worker;
 use crate::error::Cause;
@@ -45,6 +48,11 @@ impl Worker {
         }
     }
 
+    /// Whether it has ever been vouched for.
+    pub(crate) fn may_catalog_have_forgotten(&self) -> bool {
+        self.0.links.borrow().term(GroupId::CATALOG).was_vouched_since(Term(0))
+    }
+
     /// A route that is cached, or that some group has kept. It is later than `stale`. A view's has been confirmed, `at` that time too.
     pub(crate) async fn route_from_groups(
         &self,
@@ -63,6 +71,7 @@ impl Worker {
             return Some(route);
         }
         let known = stale.map(|stale| CollectionRef { id: stale.id, version: stale.version });
+        let may_be_forgotten = |id| self.may_catalog_have_forgotten() && known.is_none_or(|known| known.id != id);
         let request = Request::FetchCopy { name: NameHash::of(namespace), known };
         let mut calls = self.call_each(&self.process().directory.groups(), |_| request.clone());
         while let Some((group, answer)) = calls.next().await {
@@ -70,6 +79,7 @@ impl Worker {
                 && let Ok(entry) = CollectionEntry::from_document(trusted(&copy.entry))
                 // A copy keeps its old name until a rename has ended.
                 && entry.namespace == namespace
+                && !may_be_forgotten(entry.id)
                 && let Ok(copied) = self.cache_copy(entry, Some(&copy)).await
             {
                 // The group is ahead of its own copy if it has handed a range over, and the move's router has died.

@@ -315,3 +315,22 @@ fn routers_agree_wherever_a_move_loses_its_donor_its_router_and_the_catalog() {
         assert!(counts == [1; 2] || counts == [11; 2], "{counts:?} after {steps} steps");
     }
 }
+
+#[test]
+fn a_collection_that_a_vouched_catalog_has_forgotten_does_not_come_back_in_its_elections() {
+    let mut cluster = Cluster::new(1);
+    let old = cluster.store_of(GroupId::CATALOG);
+    fill(&mut cluster);
+    let index = bytes(rawdoc! { "key": { "count": 1 }, "name": "count" });
+    cluster.run(0, async |it| it.begin().await?.create_indexes(STOCK, vec![index]).await).unwrap();
+    cluster.vouch_for(GroupId::CATALOG, old);
+    cluster.kill_router(0);
+    cluster.run(1, async |client| client.write(insert(rawdoc! { "_id": 10 })).await).unwrap();
+
+    cluster.lose_primary(GroupId::CATALOG);
+    let writing = cluster.start(2, async |client| client.write(insert(rawdoc! { "_id": 11 })).await);
+    cluster.pass(1500);
+    cluster.elect(GroupId::CATALOG);
+    cluster.finish(writing).unwrap();
+    assert_eq!([1, 2].map(|router| found(&mut cluster, router).unwrap()), [2; 2]);
+}
