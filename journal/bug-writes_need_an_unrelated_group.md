@@ -29,3 +29,7 @@ vote, and a router that is asked to repeat the commit without a token's groups p
 [did lose its receipt](bug-filter_that_excludes_its_own_shard_key.md), which is mended.
 It also committed 90 transactions that matched nothing, before, during and after a group's removal, and repeated each commit on another router after
 a failover, with and without its token. Each kept its answer. Four that outlived the removal were aborted (251), as a driver reruns.
+
+A second check found that the witness for a missing collection could be a group that was still joining, and had not been given the fences. A transaction that had been
+reported aborted then committed, though with no change to any document. Only a group that has joined is named now. The test is
+`a_transaction_that_was_reported_aborted_finds_no_witness_in_a_joining_group`, which fails without that.

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use waybill_catalog::{Route, Standing};
+use waybill_catalog::Route;
 use waybill_document::{Code, Origin, WorkMeter, field, trusted};
 use waybill_protocol::{Change, Statement, StatementResult, TransactionId};
 
@@ -166,10 +166,8 @@ impl Operation {
                 let searched = last.and_then(|write| route.targets(trusted(&write.query()?.filter)).ok());
                 searched.unwrap_or_else(|| route.groups().into())
             }
-            None => {
-                let groups = self.worker.load_groups().await?;
-                groups.iter().filter(|group| group.standing == Standing::Active).map(|group| group.id).collect()
-            }
+            // One that is joining may not know yet that this ID has been reported aborted.
+            None => self.worker.active_groups().await?.into(),
         };
         if let Some(transaction) = self.transaction_mut() {
             transaction.witnesses = witnesses;

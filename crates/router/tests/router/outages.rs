@@ -323,3 +323,34 @@ fn a_commit_that_has_gone_round_an_increment_is_whole_whatever_happens_next() {
         }
     }
 }
+
+/// A group that is joining has not been told yet which IDs were reported aborted.
+#[test]
+fn a_transaction_that_was_reported_aborted_finds_no_witness_in_a_joining_group() {
+    let mut cluster = Cluster::with_stock();
+    for id in sessions() {
+        cluster.run(0, async move |client| client.in_transaction(id).find(find(rawdoc! {})).await).unwrap();
+        assert_eq!(cluster.status(1, id), Status::Aborted);
+    }
+    cluster.lose(
+        |to, it| {
+            if to == GroupId(3) && matches!(it, Request::Poll { .. }) { Lose::Request } else { Lose::Nothing }
+        },
+    );
+    cluster.start_group(GroupId(3));
+    let adding = cluster.start(2, async |client| client.begin().await?.add_group("g3", vec!["g3".into()]).await);
+    cluster.pass(500);
+    for id in sessions() {
+        cluster.run(0, async move |client| {
+            let mut operation = client.in_transaction(id).begin().await.unwrap();
+            let clear = WriteOp::Delete { query: query(rawdoc! {}), multi: true, image: false };
+            operation.write("freight.missing", vec![clear], true).await.unwrap();
+            operation.succeed()
+        });
+        assert!(cluster.commit(0, id, None).is_err());
+    }
+    assert!(!adding.is_done());
+    cluster.heal();
+    cluster.finish(adding).unwrap();
+    assert!(sessions().all(|id| cluster.status(1, id) == Status::Aborted));
+}
