@@ -11,3 +11,7 @@ or dropped.
 **Test.** `test_a_users_collection_is_kept_though_it_is_named_like_one_of_outs` in `tests/test_tools_lose_nothing.py`.
 
 **Cost.** One more field in the catalog's entries.
+
+**Independent check.** Staged. Such collections with old ObjectIds, one of them a `$out`'s own target, outlasted later `$out`s.
+They went through a backup and a restore, and through an export and an import as BSON, JSON and compressed JSON, and came back
+byte for byte.

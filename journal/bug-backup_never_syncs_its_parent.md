@@ -11,3 +11,6 @@ take the whole of it after the command had exited 0. An export synced no directo
 with strace.
 
 **Cost.** A few syncs for a backup, and for each file of an export. Not measured.
+
+**Independent check.** Read, and found sound: the syncs follow the last rename, and reach every directory above. A backup into
+four new directories was run; no power cut was staged.

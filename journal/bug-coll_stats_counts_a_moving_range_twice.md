@@ -15,3 +15,7 @@ of a move; its collection is one that the old code would have read.
 
 **Cost.** The rows of sizes and custody and three messages of a move changed, and there is a new request. While a group has such a range, each
 write to the collection works out its shard keys once more. Not measured. Collections are no longer read at ten times the usual limit during a move.
+
+**Independent check.** Staged, lightly, and the code was not read. 38 `collStats` of 30,000 documents, through two routers during
+six moves, updates and a failover, all gave the exact count and one size. No collection of a million documents was tried, so this
+is a weak check.

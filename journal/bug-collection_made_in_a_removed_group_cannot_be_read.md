@@ -14,3 +14,6 @@ The two routes no longer count as placing keys alike, or the read would have gon
 `crates/router/tests/router/changes.rs`.
 
 **Cost.** None. A write that meets the closed group before its router knows of the removal still gets a retryable error.
+
+**Independent check.** Only read. The router acts only when the group has closed or been removed, and loads the entry again before
+it changes it. Nothing was found.

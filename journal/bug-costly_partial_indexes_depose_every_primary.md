@@ -18,3 +18,11 @@ costly indexes. No definition is refused that was accepted before, so every back
 
 **Cost.** A collection's first request after an election or a change to its definition waits for the compiling. Each use of a
 validator or a partial index takes an uncontended lock; not measured.
+
+**Independent check.** Staged, on two groups. Collections with 8 and 16 such indexes went through a transaction, `explain`, a
+move, `validate`, `collMod`, a rename and `shardCollection`. There was no election, and another database's writes waited 1.7 s at
+most. A `$out` into the one with 16 was refused as too much work.
+
+To make the cache thrash, ten collections whose filters count for 300 MiB together were written to at once after an election. All
+ended within 8 s. A partial filter cannot hold a pattern, in `$in` or `$all`, so one collection cannot outgrow the cache. [With
+lifetimes](bug-costly_ttl_indexes_freeze_every_router.md), such indexes can still keep a group busy.

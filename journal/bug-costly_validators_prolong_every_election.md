@@ -12,3 +12,10 @@ use](bug-costly_partial_indexes_depose_every_primary.md).
 `crates/shard/tests/shard/definitions.rs`.
 
 **Cost.** See there.
+
+**Independent check.** Staged. With 40 such collections, a killed primary was replaced within a second. A costly validator that
+names `$$NOW`, and so is parsed for each document, went through batches, `updateMany`, transactions, `validate` and `$out`, and
+another refused 200 documents in a batch. There was no election, and others waited 1.4 s at most.
+
+Writing to all 40 at once after the election held up another database's write for 5.6 s. Thirty costly queries at once did the
+same, and [nothing limits those](../docs/security.md).

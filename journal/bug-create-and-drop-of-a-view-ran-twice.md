@@ -11,3 +11,6 @@ collection it was created again, and if they defined the view again it was dropp
 `a_view_that_others_have_made_again_is_not_dropped_again`, in `crates/router/tests/router/changes.rs`.
 
 **Cost.** None.
+
+**Independent check.** The pause was only read, and the fix found sound. Staged, 25 times: six different views of one name were
+created at once through two routers. One succeeded and was the one kept, and six drops at once removed it.

@@ -13,3 +13,6 @@ specification's last filter is compiled, and those of existing indexes are not.
 `a_repeated_partial_filter_is_compiled_once` in `crates/document/tests/cost.rs`.
 
 **Cost.** A longer list is refused. A collection can have only 64.
+
+**Independent check.** Staged: 1,000 costly specifications, alike and different, 1,001 plain ones, and a `dropIndexes` of 300,000
+names. The first three were refused, and no ping waited over 0.4 s.

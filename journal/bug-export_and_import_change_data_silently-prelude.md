@@ -10,3 +10,7 @@ collection if it has metadata.
 **Test.** `test_no_name_and_no_empty_timestamp_is_lost_on_the_way` in `tests/test_tools_lose_nothing.py`.
 
 **Cost.** None.
+
+**Independent check.** Staged. Collections named `prelude`, `oplog`, `prelude.json`, `oplog.bson`, `x.metadata.json`, `a.gz`,
+`a/b` and `a%2Fb`, also in databases named `prelude` and `oplog`, went through a backup and a restore, and through an export and
+an import as BSON, JSON and compressed JSON. Their documents had the fields of mongodump's note. All came back byte for byte.

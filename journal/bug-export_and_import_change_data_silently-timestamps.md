@@ -9,3 +9,6 @@
 **Test.** `test_no_name_and_no_empty_timestamp_is_lost_on_the_way` in `tests/test_tools_lose_nothing.py`.
 
 **Cost.** A version of MongoDB that lacks the option refuses that batch, and the import fails.
+
+**Independent check.** Staged. Empty timestamps in the first and last of 2,500 documents, nested, and as an `_id`, went through a
+backup and a restore, and through an export and an import as BSON, JSON and compressed JSON. None changed.

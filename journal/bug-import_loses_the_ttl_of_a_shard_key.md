@@ -9,3 +9,6 @@
 **Test.** `test_a_collection_sharded_on_its_ttl_field_is_imported_with_its_ttl` in `tests/test_tools_lose_nothing.py`.
 
 **Cost.** Documents of such a collection whose time is up expire during the import, and not just after it.
+
+**Independent check.** Staged. Such an index with a name of its own, and a unique one, went through a backup and a restore, and
+through an export and an import as BSON, JSON and compressed JSON. The indexes and shard keys were the same.

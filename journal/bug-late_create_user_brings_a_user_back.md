@@ -13,3 +13,7 @@ turn.
 
 **Cost.** Three more round trips to the catalog for `createUser`. A router that dies in between leaves a vacancy of a few
 bytes, until that name is used.
+
+**Independent check.** The late write was only read: every reader of users leaves vacancies out, and a vacancy's random id lets it
+be replaced once. Staged, 25 times: six `createUser`s of one name raced through two routers, and then six `dropUser`s. One of each
+succeeded, and the user was the winner's.

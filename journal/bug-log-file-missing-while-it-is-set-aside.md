@@ -9,3 +9,6 @@
 **Test.** That one, which met the gap only by chance. No test makes it certain.
 
 **Cost.** None.
+
+**Independent check.** Only read. A crash between the link and the rename leaves two names for one file, which the next rotation
+mends. Without hard links the gap remains, as the code says.

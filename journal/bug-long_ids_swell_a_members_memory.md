@@ -13,3 +13,7 @@ level-0 file that it reads, and the files that are flushed, or merged within lev
 
 **Cost.** Where keys have 64 KiB in common, a block stands for 4 MiB of rows, and takes up to about 1 MiB. Keys with under 64 bytes in common end blocks as before.
 Each key is copied once more as a file is written; not measured. Files keep their format.
+
+**Independent check.** Staged, with `cache_mib=128`: 40,000 `_id`s of 3 KB, and 1,200 that are documents with 60,000 zero bytes.
+Members reached 245 and 531 MiB. After a failover each was read backwards in order, and 100 of each were found by `_id`. One of
+250 KB is refused.

@@ -12,3 +12,5 @@ limit](bug-one_validator_stops_all_backups.md).
 `customData`.
 
 **Cost.** Nothing more.
+
+**Independent check.** Staged, [with the other deep definitions](bug-one_validator_stops_all_backups.md). Nothing was found.

@@ -10,3 +10,7 @@
 `crates/shard/tests/shard/definitions.rs`.
 
 **Cost.** The stored format changes. A new primary reads one more row for each index.
+
+**Independent check.** Staged, with a 6 MiB definition: 63 indexes were built over 3,000 documents, and then given their first
+arrays by a transaction and by `updateMany`. No member passed 220 MiB, and there was no election. After a failover all 63 still
+answered as multikey. So did one that was dropped and made again, and `validate` found nothing.

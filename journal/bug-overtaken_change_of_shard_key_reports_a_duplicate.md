@@ -10,3 +10,7 @@ was then moved to that other group. The insert met the copy, and the client was 
 **Test.** `a_document_that_arrived_after_the_snapshot_is_a_conflict_and_not_a_duplicate`, in `crates/shard/tests/shard/moves.rs`.
 
 **Cost.** A true duplicate in such a range is reported only when the transaction is run again.
+
+**Independent check.** Read: the fix only turns a duplicate into a conflict, in a transaction, so it lets no insert through.
+[Changes of shard key during moves](bug-shard-key-change-fails-after-an-old-move.md) were staged, and gave no duplicate, but the
+lost lock was not forced.

@@ -10,3 +10,6 @@ backup.
 **Test.** `test_a_replaced_user_keeps_nothing_that_the_backup_lacks` in `tests/test_tools_lose_nothing.py`.
 
 **Cost.** One more argument in the protocol, and one more command for each user.
+
+**Independent check.** Staged, with a user who had no `customData`, one whose was empty, and the restore's own user. Each was as
+in the backup afterwards.

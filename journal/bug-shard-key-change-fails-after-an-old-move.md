@@ -12,3 +12,6 @@ was sent to did not. The insert gave up where any other write would have fetched
 without the fix.
 
 **Cost.** None is expected. Not measured.
+
+**Independent check.** Read, and staged: 2,589 changes of shard key through two routers, during 98 moves among three groups and a
+failover. None failed, and each document was there once at the end.

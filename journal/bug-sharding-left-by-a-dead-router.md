@@ -15,3 +15,7 @@ success.
 
 **Cost.** The balancer cannot tell a dead router from a slow one, so a collection that takes over ten seconds to check is read by
 both; that was not measured. The entry's `comingShardKey` has a new shape.
+
+**Independent check.** Staged, with 300,000 documents and a unique key, and the router killed after it had announced the key.
+Within 16 s the collection was sharded, with a unique index. With one duplicate, the key was withdrawn, no index was left, and
+arrays were accepted again.

@@ -11,3 +11,6 @@ The member then catches up from the others.
 `a_stored_term_below_the_last_entrys_is_damage`.
 
 **The cost.** None.
+
+**Independent check.** Only read. A log that is wrongly called damaged is caught up from the others, as any damaged one is.
+Nothing was found.

@@ -9,3 +9,7 @@
 **Test.** Cases in `tests/differential/cases/found.jsonl`.
 
 **Cost.** None.
+
+**Independent check.** Staged, on two groups: `$topN`, `$bottomN`, `$top` and `$bottom` over arrays, scalars and a missing field.
+They took arrays whole, but for an empty one, which goes first on purpose, and agreed with each other. They were not compared with
+MongoDB.

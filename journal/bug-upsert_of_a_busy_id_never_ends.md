@@ -13,3 +13,6 @@ insert commits, or its error counts, only if that still finds nothing.
 that two upserts of one `_id` still make one document.
 
 **Cost.** None: the second search replaces a whole second try.
+
+**Independent check.** Staged, on three groups with a failover: 3,762 upserts by `update` and `findAndModify`, of an `_id` that
+two clients kept updating. Each was told of the duplicate, and there was one document at the end.

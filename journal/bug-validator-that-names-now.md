@@ -9,3 +9,7 @@
 **Test.** `test_a_validator_knows_the_time` in `tests/test_same_answers.py`.
 
 **Cost.** Such a rule is parsed again for each document; not measured.
+
+**Independent check.** Staged. Past dates were accepted by inserts, `updateMany`, transactions, `$out` and `validate`, and a
+future one was refused. With a rule that takes nearly a whole budget to parse, each document cost about 0.15 s, and the primary
+kept its lead.

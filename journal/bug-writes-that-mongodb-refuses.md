@@ -12,3 +12,7 @@ delete. A read still fails only if a document reaches the part.
 `tests/differential/cases/found.jsonl`.
 
 **Cost.** A write with `$expr` parses it once more; not measured.
+
+**Independent check.** Staged, on two groups. All four were refused and changed nothing, and so was the constant under `$or` in an
+update, and in `findAndModify`. Sound uses of `let`, `$$NOW`, `$map` and a guarded `$divide` were not refused. They were not
+compared with MongoDB.

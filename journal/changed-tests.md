@@ -51,6 +51,7 @@ was never one, and is unchanged.
 
 `Rig::run_for`, in `wire/tests/frontend.rs`, ran its worker exactly twice, and so demanded that 32 queued frames be answered in one turn, which was
 [the bug](bug-pipelined_commands_freeze_a_router.md). It now also runs it whenever `poll_timeout` is within a microsecond, as a server does. No assertion changed.
+An independent check found it as strict: every order and count is still demanded, and no timer of a millisecond or more can fire early.
 
 In `server/src/net/tests.rs`, `messages_of_any_size_arrive_in_order_from_the_callers_own_address` and `a_node_that_does_not_read_costs_messages_and_not_memory`
 now call `offer`, which keeps the order and the dropping that `send` had. No assertion changed. Dropping in `send` was
@@ -93,14 +94,20 @@ Two tests in `test_tools_lose_nothing.py` demanded that a restore leave out what
 a validator, which is now restorable, so it spoils a partial filter, with the same assertions. For the same reason, one case of
 `test_the_check_finds_what_a_restore_would_refuse` became two: a validator that is no object, and such a filter.
 An independent check accepted all four. The first two demand more than they did, still cover `--skip-validator`, and fail at 8d0580a. The other two keep their assertions, and pass there too.
-An independent check found it as strict: every order and count is still demanded, and no timer of a millisecond or more can fire early.
 
 ## Stale transactions in the `promises` drill
 
 `check_steps.go` only counted a transaction that missed a write acknowledged before it began. Promise 3 now forbids that, so it fails the run, in any of the transaction's
 reads. The example that allowed it became four that must fail, and the two examples of `no-order` now have their transactions overlap the writes, so that they are not stale as well.
+An independent check read it, and found it stricter: every history that failed still does, and only a snapshot session's later reads are still excused.
 
 ## `a_sorted_write_that_is_always_too_late_fails_and_changes_nothing`
 
 It demanded the `WriteConflict` that P77 forbids. Its successor overtakes the write in the same way, by plain writes and by transactions, and demands that
 [it wins](bug-overtaken_write_gets_a_conflict.md), and changes one document. An independent check found it as strict: it has the same bound of 100 rounds, and also demands that the rival waits and then ends.
+
+## Errands that stop for good
+
+308314d fails a chaos run in which some errand never succeeds in the second half of the load. An independent check read it, and
+found it stricter and fair. It only adds a way to fail. The load goes on for 10.5 s after the last fault's excuse, so a sound
+cluster has time to pass. It does not catch an errand that stops in the second half, or through only one router.
