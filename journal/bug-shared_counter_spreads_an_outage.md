@@ -26,4 +26,7 @@ let go. Both tests fail on the code before it. The simulator took the path once 
 
 A second check staged such a commit, its session's next number on a document that it had let go, and then a move of that document, the build of a unique index or a drop, each with and
 without a failover and with status queries: `a_commit_that_has_gone_round_an_increment_is_whole_whatever_happens_next`, in `outages.rs`. All held. So did 400 more hasty seeds, which took the path 162 times.
-Backups were only read for: 60 hasty backup seeds passed, but took it once. Counting a collection's size still waits for the increment.
+Backups were only read for: 60 hasty backup seeds passed, but took it once. Counting the size of the counter's collection still waits for the increment.
+
+A third check found that so did counting the size of any other collection that the commit had written. That is mended, and
+`a_commit_that_has_gone_round_an_increment_holds_up_no_tally_of_its_other_collections` fails without it.

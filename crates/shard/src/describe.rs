@@ -48,7 +48,7 @@ impl Shard {
     /// `arrived`, and no mere part of any other.
     pub(crate) fn await_whole_commits(&mut self, id: CollectionId, arrived: Timestamp) -> Result<(), Wait> {
         self.effort += (self.sealed.prepared() + self.sealed.outcomes()) / KEYS_PER_ROW;
-        let mut writers = self.sealed.iter().filter(|sealed| sealed.collections.contains(&id));
+        let mut writers = self.sealed.iter().filter(|sealed| sealed.is_writing_to(id));
         if writers.any(|sealed| sealed.prepared_at <= arrived || sealed.staged.is_some()) {
             return Err(Wait::Until(self.now.instant + LOOK_AGAIN));
         }

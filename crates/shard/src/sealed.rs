@@ -180,6 +180,14 @@ impl Sealed {
         self.staged.as_ref().is_some_and(|staged| staged.includes(key))
     }
 
+    /// One that has gone round increments has finished with every collection but theirs.
+    pub(crate) fn is_writing_to(&self, collection: CollectionId) -> bool {
+        match &self.staged {
+            Some(Staged { reach: Reach::Unlocked, .. }) => self.shares.iter().any(|key| key.collection() == collection),
+            _ => self.collections.contains(&collection),
+        }
+    }
+
     /// Whether it holds more than its turn and one document to increment.
     pub(crate) fn may_hold_up_others(&self) -> bool {
         self.locks.len() > 2

@@ -354,3 +354,38 @@ fn a_transaction_that_was_reported_aborted_finds_no_witness_in_a_joining_group()
     cluster.finish(adding).unwrap();
     assert!(sessions().all(|id| cluster.status(1, id) == Status::Aborted));
 }
+
+#[test]
+fn a_commit_that_has_gone_round_an_increment_holds_up_no_tally_of_its_other_collections() {
+    const INVOICES: &str = "billing.invoices";
+    let mut cluster = Cluster::with_stock();
+    cluster.run(0, async |client| client.begin().await?.create_collection(INVOICES).await).unwrap();
+    cluster.run(0, async |client| client.begin().await?.move_unsharded("billing", "g0").await).unwrap();
+    cluster.write_in(0, id(2), vec![add(1, -1)]).unwrap();
+    cluster.run(0, async |client| client.write(add(0, 5)).await).unwrap();
+    cluster.write_in(0, id(2), vec![add(0, 1)]).unwrap();
+    cluster.lose_primary(G1);
+    cluster.start(0, async |client| client.worker.commit_transaction(id(2), None, None).await);
+    cluster.pass(150);
+
+    cluster.write_in(0, id(3), vec![add(0, 1)]).unwrap();
+    cluster.run(0, async |client| {
+        let mut operation = client.in_transaction(id(3)).begin().await.unwrap();
+        operation.write(INVOICES, vec![insert(rawdoc! { "_id": 9 })], true).await.unwrap();
+        operation.succeed()
+    });
+    cluster.commit(0, id(3), None).unwrap();
+    for fails_over in [false, true] {
+        if fails_over {
+            cluster.elect(G0);
+        }
+        let sizes = cluster.start(1, async |client| {
+            let mut operation = client.begin().await.unwrap();
+            let invoices = operation.describe_collection(INVOICES).await.unwrap().unwrap();
+            operation.tally(&invoices).await.unwrap()
+        });
+        cluster.pass(400);
+        assert!(sizes.is_done() && cluster.statuses().any(|status| status.prepared == 2));
+        assert_eq!(cluster.finish(sizes)[0].tally.documents, 1);
+    }
+}
