@@ -27,3 +27,8 @@ after 61 s. Now it won after 9 s, and four such at once after 24 to 27 s. The sl
 
 **Independent check.** By reading, no wrong answer and no deadlock. The right is as long as the write's own tries, though. If three lost tries were each slow, and the next
 meets an election or an idle transaction, the collection's other writers wait up to twice such a try, in healthy groups too. That was not staged.
+
+A second check staged it: after three tries that each waited 1.9 s for a transaction, one group's election stopped the collection's writers in the others. So the
+router now gives the right back as soon as it knows that a group which it searches has no primary, and asks again after its next loss.
+`a_write_whose_tries_were_slow_is_not_given_way_during_an_election` fails without that. An idle transaction on the document still holds the others up for as long as the right lasts,
+and that doubles with each such transaction that outlasts it and then takes the document away. So does a prepared one that waits for a group which the write does not search.

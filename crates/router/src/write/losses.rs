@@ -1,6 +1,7 @@
 //! A write that must search may find that each document is taken, or put further down its order, before it can lock it.
 //! Once it has lost for long, it asks the groups for the right of way, so that the collection's later writers wait for it.
 
+use std::pin::Pin;
 use std::time::Duration;
 
 use waybill_catalog::Groups;
@@ -11,6 +12,7 @@ use crate::Worker;
 /// It holds up others only after this many lost tries, which have taken this long together.
 const LOSSES_BORNE: (u32, Duration) = (3, Duration::from_secs(5));
 const SPELL_MIN: Duration = Duration::from_millis(50);
+const LOOK_AGAIN: Duration = Duration::from_millis(100);
 
 /// Of one write. Dropping it gives the right of way back.
 pub(super) struct Losses {
@@ -23,7 +25,7 @@ pub(super) struct Losses {
     spell: Option<Spell>,
 }
 
-/// It is not much longer than a try should be, so that one which meets an outage or an idle transaction spreads neither.
+/// It is not much longer than a try has been, so that one which meets an idle transaction holds others up no longer.
 struct Spell {
     groups: Groups,
     lasts: Duration,
@@ -53,6 +55,25 @@ impl Losses {
         self.spell = Some(Spell { groups, lasts, until: now + lasts });
     }
 
+    /// Waits for a try. The right is given back if one of the groups has no primary, or the others would wait for it too.
+    pub(super) async fn await_try<F: Future>(&mut self, mut work: Pin<&mut F>) -> F::Output {
+        while let Some(spell) = self.spell.as_ref().filter(|spell| self.worker.now().instant < spell.until) {
+            if spell.groups.iter().any(|&group| self.worker.0.links.borrow().is_troubled(group)) {
+                self.give_back();
+            } else if let Some(output) = self.worker.until(self.worker.now().instant + LOOK_AGAIN, work.as_mut()).await
+            {
+                return output;
+            }
+        }
+        work.await
+    }
+
+    fn give_back(&mut self) {
+        if let Some(spell) = self.spell.take() {
+            self.ask(&spell.groups, Duration::ZERO);
+        }
+    }
+
     fn ask(&self, groups: &Groups, lasts: Duration) {
         let right = RightOfWay { collection: self.collection, age: self.age, router: self.worker.process().id, lasts };
         groups.iter().for_each(|&group| self.worker.tell(group, RouterMessage::RightOfWay(right)));
@@ -61,6 +82,6 @@ impl Losses {
 
 impl Drop for Losses {
     fn drop(&mut self) {
-        self.spell.iter().for_each(|spell| self.ask(&spell.groups, Duration::ZERO));
+        self.give_back();
     }
 }

@@ -5,6 +5,7 @@
 //! different document. Each runs as a transaction of the router's own that also stores the client's receipt, in a
 //! group that both routers agree on, and that group lets only one of them commit.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -122,7 +123,7 @@ impl Operation {
                 turn = Some(worker.0.rivals.wait_for_turn(&worker, contest).await);
             }
             let began = worker.now().instant;
-            let result = self.try_alone(route, write, home, known.as_ref(), (age, tries)).await;
+            let result = losses.await_try(pin!(self.try_alone(route, write, home, known.as_ref(), (age, tries)))).await;
             if let (Ok(None), Some(query)) = (&result, write.query()) {
                 losses.note(began, route.targets(trusted(&query.filter))?);
             }
