@@ -139,6 +139,9 @@ impl Operation {
                     break;
                 }
             }
+            if self.worker.may_be_successor_since(group, route.entry().id, time) {
+                self.worker.check_listed_at(group, time).await?;
+            }
             Ok(gathered)
         })
     }

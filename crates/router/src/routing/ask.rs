@@ -14,7 +14,12 @@ use crate::runtime::Answer;
 impl Operation {
     pub(crate) async fn ask_read(&self, route: &Arc<Route>, group: GroupId, read: Read) -> Result<Page, Fault> {
         match self.ask(route, group, Request::Read(read)).await? {
-            (_, Reply::Page(page)) => Ok(page),
+            (_, Reply::Page(page)) => {
+                if self.worker.may_be_successor_since(group, route.entry().id, page.time) {
+                    Box::pin(self.worker.check_listed_at(group, page.time)).await?;
+                }
+                Ok(page)
+            }
             _ => Err(unexpected_reply().into()),
         }
     }

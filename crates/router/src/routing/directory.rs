@@ -44,7 +44,7 @@ impl Worker {
         let entries = documents.iter().map(|document| GroupEntry::from_document(trusted(document)));
         let mut entries = entries.collect::<Result<Vec<_>, _>>()?;
         for entry in &mut entries {
-            if self.process().foundings.list(entry) {
+            if self.process().foundings.list(entry, self.floor()) {
                 self.forget_roster(entry.id);
             }
             self.correct_addresses(entry);

@@ -4,18 +4,28 @@
 //! only to one founding of the catalog. A group that has been formed again knows nothing of the old one's ranges, and
 //! would answer for them as if they were empty. Once it is listed in the old one's place, it still does not know what
 //! that had given away or dropped. So its silence proves nothing of a cached route or view from before then.
+//! Nor can it answer for an earlier time.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
+use bson::rawdoc;
 use waybill_catalog::{GroupEntry, SystemCollection};
-use waybill_protocol::{CollectionId, Founding, GroupId, Identity};
+use waybill_document::{Code, trusted};
+use waybill_protocol::{CollectionId, Founding, GroupId, Identity, Timestamp};
 
+use crate::Worker;
+use crate::error::Cause;
 use crate::runtime::lock;
 
 /// Of the catalog, and of the groups that it lists or has removed.
 #[derive(Default)]
-pub(crate) struct Foundings(Mutex<BTreeMap<GroupId, Listed>>);
+pub(crate) struct Foundings {
+    listed: Mutex<BTreeMap<GroupId, Listed>>,
+    /// A time by which every successor among them had been listed.
+    successors_listed_by: AtomicU64,
+}
 
 struct Listed {
     founding: Founding,
@@ -24,28 +34,53 @@ struct Listed {
 
 impl Foundings {
     pub(crate) fn of(&self, group: GroupId) -> Option<Founding> {
-        lock(&self.0).get(&group).map(|listed| listed.founding)
+        lock(&self.listed).get(&group).map(|listed| listed.founding)
     }
 
     /// Whether this is news.
-    pub(super) fn list(&self, entry: &GroupEntry) -> bool {
+    pub(super) fn list(&self, entry: &GroupEntry, now: Timestamp) -> bool {
         let GroupEntry { id, founding, forgot_through, .. } = *entry;
-        lock(&self.0).insert(id, Listed { founding, forgot_through }).is_none_or(|was| was.founding != founding)
+        let mut listed = lock(&self.listed);
+        let is_news = listed.insert(id, Listed { founding, forgot_through }).is_none_or(|was| was.founding != founding);
+        if is_news && forgot_through != CollectionId::default() {
+            self.successors_listed_by.fetch_max(now.0, SeqCst);
+        }
+        is_news
     }
 
     /// Whether the group has replaced one that may have known more of this collection, or this view's token.
     pub(crate) fn may_have_forgotten(&self, group: GroupId, id: CollectionId) -> bool {
-        id.0 > SystemCollection::ID_MAX && lock(&self.0).get(&group).is_some_and(|listed| id <= listed.forgot_through)
+        id.0 > SystemCollection::ID_MAX
+            && lock(&self.listed).get(&group).is_some_and(|listed| id <= listed.forgot_through)
     }
 
     /// Whether a node that says this of itself is a stranger. The catalog is the first whose primary is heard from.
     pub(crate) fn is_foreign(&self, group: GroupId, identity: Identity) -> bool {
-        let mut known = lock(&self.0);
+        let mut known = lock(&self.listed);
         if let Some(founding) = identity.founding.filter(|_| identity.is_primary && group == GroupId::CATALOG) {
             known.entry(group).or_insert(Listed { founding, forgot_through: CollectionId::default() });
         }
         let differs =
             |group, said: Option<Founding>| known.get(&group).zip(said).is_some_and(|(own, said)| own.founding != said);
         differs(group, identity.founding) || differs(GroupId::CATALOG, identity.cluster)
+    }
+}
+
+impl Worker {
+    /// Whether the group that has just answered for this time may have replaced another since.
+    pub(crate) fn may_be_successor_since(&self, group: GroupId, id: CollectionId, time: Timestamp) -> bool {
+        let foundings = &self.process().foundings;
+        time.0 < foundings.successors_listed_by.load(SeqCst) && foundings.may_have_forgotten(group, id)
+    }
+
+    pub(crate) async fn check_listed_at(&self, group: GroupId, time: Timestamp) -> Result<(), Cause> {
+        let then = self.read_catalog_at(SystemCollection::Groups, rawdoc! { "_id": i64::from(group.0) }, time).await?;
+        let then = then.first().map(|entry| GroupEntry::from_document(trusted(entry))).transpose()?;
+        if then.is_some_and(|entry| Some(entry.founding) != self.process().foundings.of(group)) {
+            let name = GroupEntry::name_of(group);
+            let message = format!("group {name} has been lost and formed again since this snapshot was taken");
+            return Err(Cause::new(Code::SnapshotUnavailable, message));
+        }
+        Ok(())
     }
 }

@@ -8,7 +8,7 @@ use bson::rawdoc;
 use waybill_catalog::View;
 use waybill_document::Code;
 use waybill_protocol::{GroupId, Request};
-use waybill_router::{HoldPoint, RangeChoice, RemovalState, Result, ViewChange};
+use waybill_router::{HoldPoint, Mode, RangeChoice, RemovalState, Result, ViewChange};
 use waybill_storage::Table;
 
 use crate::client::*;
@@ -333,4 +333,29 @@ fn a_collection_that_a_vouched_catalog_has_forgotten_does_not_come_back_in_its_e
     cluster.elect(GroupId::CATALOG);
     cluster.finish(writing).unwrap();
     assert_eq!([1, 2].map(|router| found(&mut cluster, router).unwrap()), [2; 2]);
+}
+
+#[test]
+fn a_successor_does_not_answer_for_a_time_before_its_predecessor_gave_a_range_away() {
+    let mut cluster = Cluster::new(1);
+    fill(&mut cluster);
+    cluster.add_group(1);
+    let at = Some(cluster.run(1, async |it| it.begin().await?.hold_snapshot().await).unwrap());
+    cluster.run(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await).unwrap();
+    replace_with_successor(&mut cluster, G0);
+    let read = |cluster: &mut Cluster, router, at| {
+        let then = move |client: Client| client.in_mode(id(1).session, Mode::Snapshot { at });
+        let found = cluster.run(router, async move |it| then(it).find(find(rawdoc! {})).await);
+        let page = cluster.run(router, async move |it| then(it).begin().await?.read_snapshot(STOCK, "g0", None).await);
+        [found, page.map(|page| page.documents)].map(|it| it.map(|found| found.len()).map_err(|it| it.cause.code))
+    };
+    assert_eq!(read(&mut cluster, 0, at), [Err(Code::SnapshotUnavailable); 2]);
+
+    // It does for a later time, even to a router that heard of it only afterwards.
+    cluster.paused = Some(2);
+    cluster.run(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g0").await).unwrap();
+    let later = Some(cluster.run(0, async |it| it.begin().await?.hold_snapshot().await).unwrap());
+    cluster.pass(10);
+    cluster.paused = None;
+    assert_eq!(read(&mut cluster, 2, later), [Ok(10); 2]);
 }
