@@ -265,6 +265,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Making a key escaped the work budget](bug-encoding_a_key_escapes_the_work_budget.md)
 - [Every session that had ever written made moves slower](bug-expired_sessions_slow_every_move.md)
 - [Failed multi-updates filled a router](bug-failed_multi_updates_fill_a_router.md)
+- [A transaction that was reported aborted committed in a lost group's successor](bug-aborted_transaction_commits_in_a_successor.md)
 - [A filter that excluded its own shard key lost its receipt](bug-filter_that_excludes_its_own_shard_key.md)
 - [A router's first read of a view waited for the catalog](bug-first_read_of_a_view_waits_for_the_catalog.md)
 - [A group with full disks could not be removed, nor freed by a drop](bug-full_group_cannot_be_removed.md)

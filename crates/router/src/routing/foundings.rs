@@ -30,6 +30,7 @@ pub(crate) struct Foundings {
 struct Listed {
     founding: Founding,
     forgot_through: CollectionId,
+    is_joining: bool,
 }
 
 impl Foundings {
@@ -39,9 +40,11 @@ impl Foundings {
 
     /// Whether this is news.
     pub(super) fn list(&self, entry: &GroupEntry, now: Timestamp) -> bool {
-        let GroupEntry { id, founding, forgot_through, .. } = *entry;
+        let GroupEntry { id, founding, forgot_through, joining: is_joining, .. } = *entry;
         let mut listed = lock(&self.listed);
-        let is_news = listed.insert(id, Listed { founding, forgot_through }).is_none_or(|was| was.founding != founding);
+        let is_news = listed
+            .insert(id, Listed { founding, forgot_through, is_joining })
+            .is_none_or(|was| was.founding != founding);
         if is_news && forgot_through != CollectionId::default() {
             self.successors_listed_by.fetch_max(now.0, SeqCst);
         }
@@ -54,11 +57,20 @@ impl Foundings {
             && lock(&self.listed).get(&group).is_some_and(|listed| id <= listed.forgot_through)
     }
 
+    /// Whether the group may serve its predecessor's ranges, though it has not been told yet which IDs were reported aborted.
+    pub(crate) fn may_lack_fences(&self, group: GroupId) -> bool {
+        lock(&self.listed).get(&group).is_some_and(|it| it.is_joining && it.forgot_through != CollectionId::default())
+    }
+
     /// Whether a node that says this of itself is a stranger. The catalog is the first whose primary is heard from.
     pub(crate) fn is_foreign(&self, group: GroupId, identity: Identity) -> bool {
         let mut known = lock(&self.listed);
         if let Some(founding) = identity.founding.filter(|_| identity.is_primary && group == GroupId::CATALOG) {
-            known.entry(group).or_insert(Listed { founding, forgot_through: CollectionId::default() });
+            known.entry(group).or_insert(Listed {
+                founding,
+                forgot_through: CollectionId::default(),
+                is_joining: false,
+            });
         }
         let differs =
             |group, said: Option<Founding>| known.get(&group).zip(said).is_some_and(|(own, said)| own.founding != said);

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a status is "aborted" only when the ID can commit nowhere. So every group must refuse it, including those
 //! that do not exist yet: the ID is written to the catalog before the list of groups is read, and a new group is listed
-//! before it is given those IDs.
+//! before it is given those IDs. Until then it has nothing to vote on, or if it replaces a lost one, routers check for it.
 //! Such a *fence* lasts as long as the promise, which is for good. So it is one bit, as in the groups' own ledgers.
 
 use std::collections::VecDeque;
@@ -10,11 +10,12 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bson::spec::BinarySubtype;
-use bson::{Binary, rawdoc};
+use bson::{Binary, RawDocumentBuf, rawdoc};
 use waybill_catalog::SystemCollection;
-use waybill_document::trusted;
+use waybill_document::{Code, trusted};
 use waybill_protocol::{Decision, Document, GroupId, Request, TransactionId, Vote, decode, encode};
 
+use super::Transaction;
 use super::session::Stage;
 use super::settle::vote_of;
 use crate::error::{Cause, is_outage, unexpected_reply};
@@ -120,11 +121,26 @@ impl Worker {
     }
 
     async fn add_fence(&self, id: TransactionId) -> Result<(), Cause> {
-        let place = id.number % FENCES_PER_DOCUMENT;
-        let first = TransactionId { number: id.number - place, ..id };
-        let filter = rawdoc! { "_id": Binary { subtype: BinarySubtype::Generic, bytes: encode(&first) } };
-        let change = rawdoc! { "$bit": { "numbers": { "or": 1_i64 << place } } };
+        let (filter, bit) = fence_of(id);
+        let change = rawdoc! { "$bit": { "numbers": { "or": bit } } };
         self.upsert_in_catalog(SystemCollection::Fences, filter, change).await
+    }
+
+    /// Looks at the fences on behalf of any voter that may not have them yet. An error is the reason why it must abort.
+    pub(super) async fn check_fences(&self, transaction: &Transaction) -> Result<(), Cause> {
+        let (id, voters) = (transaction.id, transaction.voters());
+        if !voters.iter().chain(&transaction.witnesses).any(|&group| self.process().foundings.may_lack_fences(group)) {
+            return Ok(());
+        }
+        for session in [id.session, id.session.anyones()] {
+            let (filter, bit) = fence_of(TransactionId { session, ..id });
+            for fences in Box::pin(self.read_catalog(SystemCollection::Fences, filter)).await? {
+                if trusted(&fences).get_i64("numbers")? & bit != 0 {
+                    return Err(Cause::new(Code::NoSuchTransaction, "its status was asked for"));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Makes a new group refuse every ID that was reported aborted before it was listed.
@@ -150,4 +166,11 @@ impl Worker {
         }
         Ok(())
     }
+}
+
+/// The filter that finds its document, and its bit there.
+fn fence_of(id: TransactionId) -> (RawDocumentBuf, i64) {
+    let place = id.number % FENCES_PER_DOCUMENT;
+    let first = TransactionId { number: id.number - place, ..id };
+    (rawdoc! { "_id": Binary { subtype: BinarySubtype::Generic, bytes: encode(&first) } }, 1 << place)
 }

@@ -8,7 +8,7 @@ use bson::rawdoc;
 use waybill_catalog::View;
 use waybill_document::Code;
 use waybill_protocol::{GroupId, Request};
-use waybill_router::{HoldPoint, Mode, RangeChoice, RemovalState, Result, ViewChange};
+use waybill_router::{HoldPoint, Mode, RangeChoice, RemovalState, Result, Status, ViewChange};
 use waybill_storage::Table;
 
 use crate::client::*;
@@ -358,4 +358,26 @@ fn a_successor_does_not_answer_for_a_time_before_its_predecessor_gave_a_range_aw
     cluster.pass(10);
     cluster.paused = None;
     assert_eq!(read(&mut cluster, 2, later), [Ok(10); 2]);
+}
+
+/// It serves its ranges from the moment that it is listed, and is told only later which IDs were reported aborted.
+#[test]
+fn a_transaction_that_was_reported_aborted_does_not_commit_in_a_successor_that_is_joining() {
+    let mut cluster = Cluster::with_stock();
+    cluster.run(0, async |it| it.in_transaction(id(1)).find(find(rawdoc! { "site": 0 })).await).unwrap();
+    assert_eq!(cluster.status(1, id(1)), Status::Aborted);
+    cluster.form_again(G2);
+    cluster.lose(|to, it| if to == G2 && matches!(it, Request::Poll { .. }) { Lose::Request } else { Lose::Nothing });
+    let adding = cluster.start(2, async |it| it.begin().await?.add_group_again("g2", vec!["g2".into()]).await);
+    cluster.pass(3000);
+    let committed = [1, 2].map(|session| {
+        let document = rawdoc! { "_id": 10 + session, "site": 2, "count": session };
+        cluster.write_in(0, id(session as u32), vec![insert(document)]).unwrap();
+        cluster.commit(0, id(session as u32), None).is_ok()
+    });
+    assert_eq!(committed, [false, true]);
+    assert!(!adding.is_done());
+    cluster.heal();
+    cluster.finish(adding).unwrap();
+    assert_eq!((cluster.status(1, id(1)), cluster.counts()), (Status::Aborted, vec![0, 0, 2]));
 }
