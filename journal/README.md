@@ -322,6 +322,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [A prepared increment held up searches for other documents](bug-stuck_increment_blocks_other_documents.md)
 - [A group that replaced a lost one served routes and views that were stale](bug-successor_serves_a_stale_route.md)
 - [A handover was undone when its donor was lost](bug-handover-lost-with-its-donor.md)
+- [A stalled change gave a lost group's successor a stale definition](bug-stalled_change_misleads_a_successor.md)
 - [A group that replaced a lost one answered for times before it was formed](bug-successor-answers-for-an-earlier-time.md)
 - [A collection that the catalog had forgotten came back in its elections](bug-forgotten-collection-comes-back.md)
 - [One database's owner could end any user's transactions](bug-tenant_kills_any_users_sessions.md)

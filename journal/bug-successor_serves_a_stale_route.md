@@ -22,6 +22,4 @@ while the catalog is silent. That donor must have missed every `Install` since, 
 move and the loss, it sent that again, to the successor, which then served its stale route. Now a definition that was meant for one founding of a group is never sent to another
 (`Links::note_listing`), and whatever waited for it gets `HostUnreachable`. The test is `nor_is_it_given_a_definition_that_a_paused_router_had_for_its_predecessor`, which fails without that.
 
-**What is left.** A task that read an entry before the loss, and sends it only after its router has learnt of the successor: `tests/bugs/stalled_change_misleads_a_successor.py`, which
-stalls a move with a hold point. Two fixes are left to try. Each router could confirm each route from before the loss with the catalog before its first use at the successor, and not only when
-that lacks the definition. Or an entry could carry the time at which it was read, and the successor refuse one from before it was listed.
+A task that had stalled could still send one, which was [mended later](bug-stalled_change_misleads_a_successor.md).

@@ -6,7 +6,6 @@ use waybill_catalog::Route;
 use waybill_document::Code;
 use waybill_protocol::{Failure, GroupId, Page, Post, Read, ReadTime, Reply, Request, Write, Written};
 
-use super::routes::replaces;
 use crate::Operation;
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::runtime::Answer;
@@ -43,7 +42,7 @@ impl Operation {
         group: GroupId,
         request: Request,
     ) -> Result<(Request, Reply), Fault> {
-        match self.call(group, request).await {
+        match self.call_by(route, group, request).await? {
             Answer { request, result: Ok(reply) } => Ok((request, reply)),
             answer => Box::pin(self.ask_again(route.clone(), group, answer)).await,
         }
@@ -62,9 +61,6 @@ impl Operation {
                 let is_out_already =
                     async || worker.route_from_groups(&stale.namespace, Some(stale), None).await.map(drop);
                 worker.with_stand_in(worker.take_out_of(group, &stale.namespace), is_out_already).await?;
-                result = Err(Failure::StaleRouting);
-            } else if matches!(result, Err(Failure::UnknownCollection)) && self.is_stale_unawares(group, &route).await?
-            {
                 result = Err(Failure::StaleRouting);
             }
             match result {
@@ -89,7 +85,7 @@ impl Operation {
                     }
                 }
             }
-            answer = self.call(group, request).await;
+            answer = self.call_by(&route, group, request).await?;
         }
     }
 
@@ -102,11 +98,21 @@ impl Operation {
         }
     }
 
-    /// Whether the route is stale, although the group cannot tell, having replaced the one that could.
-    async fn is_stale_unawares(&self, group: GroupId, route: &Route) -> Result<bool, Cause> {
-        let entry = route.entry();
-        Ok(self.worker.process().foundings.may_have_forgotten(group, entry.id)
-            && self.worker.load_route(&entry.namespace).await?.is_none_or(|now| replaces(&now, Some(entry))))
+    /// A group that has replaced a lost one cannot tell that a route is stale, so the catalog does in its place.
+    async fn call_by(&self, route: &Route, group: GroupId, request: Request) -> Result<Answer, Cause> {
+        let (foundings, entry) = (&self.worker.process().foundings, route.entry());
+        if foundings.is_unconfirmed(group, entry) && !Box::pin(self.worker.confirm_route(entry)).await? {
+            return Ok(Answer { request, result: Err(Failure::StaleRouting) });
+        }
+        let mut answer = self.call(group, request).await;
+        // The router may have heard of the successor only since.
+        if foundings.is_unconfirmed(group, entry) && !Box::pin(self.worker.confirm_route(entry)).await? {
+            if !matches!(answer.result, Err(Failure::UnknownCollection | Failure::StaleRouting)) {
+                return Err(Cause::new(Code::HostUnreachable, "a group was lost and replaced meanwhile"));
+            }
+            answer.result = Err(Failure::StaleRouting);
+        }
+        Ok(answer)
     }
 
     /// Whether a request that was planned by one route is right for a later one.

@@ -4,17 +4,19 @@
 //! only to one founding of the catalog. A group that has been formed again knows nothing of the old one's ranges, and
 //! would answer for them as if they were empty. Once it is listed in the old one's place, it still does not know what
 //! that had given away or dropped. So its silence proves nothing of a cached route or view from before then.
-//! Nor can it answer for an earlier time.
+//! Nor can it answer for an earlier time. And a change that had stalled may give it a stale definition, so a router uses a
+//! route there only if the catalog has confirmed it, or an earlier one, since.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use bson::rawdoc;
-use waybill_catalog::{GroupEntry, SystemCollection};
+use waybill_catalog::{CollectionEntry, GroupEntry, SystemCollection};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{CollectionId, Founding, GroupId, Identity, Timestamp};
 
+use super::routes::replaces;
 use crate::Worker;
 use crate::error::Cause;
 use crate::runtime::lock;
@@ -25,6 +27,8 @@ pub(crate) struct Foundings {
     listed: Mutex<BTreeMap<GroupId, Listed>>,
     /// A time by which every successor among them had been listed.
     successors_listed_by: AtomicU64,
+    /// For a collection: what `successors_listed_by` was, and a version that the catalog had not replaced after that.
+    confirmed: Mutex<BTreeMap<CollectionId, (u64, u64)>>,
 }
 
 struct Listed {
@@ -46,7 +50,7 @@ impl Foundings {
             .insert(id, Listed { founding, forgot_through, is_joining })
             .is_none_or(|was| was.founding != founding);
         if is_news && forgot_through != CollectionId::default() {
-            self.successors_listed_by.fetch_max(now.0, SeqCst);
+            self.successors_listed_by.store(now.0.max(self.successors_listed_by.load(SeqCst) + 1), SeqCst);
         }
         is_news
     }
@@ -60,6 +64,15 @@ impl Foundings {
     /// Whether the group may serve its predecessor's ranges, though it has not been told yet which IDs were reported aborted.
     pub(crate) fn may_lack_fences(&self, group: GroupId) -> bool {
         lock(&self.listed).get(&group).is_some_and(|it| it.is_joining && it.forgot_through != CollectionId::default())
+    }
+
+    /// Whether the route may be stale although the group takes it.
+    pub(super) fn is_unconfirmed(&self, group: GroupId, entry: &CollectionEntry) -> bool {
+        let listed_by = self.successors_listed_by.load(SeqCst);
+        let is_too_early = |&(since, version): &(u64, u64)| since != listed_by || entry.version < version;
+        listed_by > 0
+            && self.may_have_forgotten(group, entry.id)
+            && lock(&self.confirmed).get(&entry.id).is_none_or(is_too_early)
     }
 
     /// Whether a node that says this of itself is a stranger. The catalog is the first whose primary is heard from.
@@ -79,6 +92,21 @@ impl Foundings {
 }
 
 impl Worker {
+    /// False if the catalog has a later one.
+    pub(super) async fn confirm_route(&self, entry: &CollectionEntry) -> Result<bool, Cause> {
+        let foundings = &self.process().foundings;
+        let listed_by = foundings.successors_listed_by.load(SeqCst);
+        let is_current = self.load_route(&entry.namespace).await?.is_some_and(|now| !replaces(&now, Some(entry)));
+        if is_current {
+            let mut confirmed = lock(&foundings.confirmed);
+            let known = confirmed.entry(entry.id).or_insert((listed_by, entry.version));
+            if known.0 < listed_by || known.0 == listed_by && entry.version < known.1 {
+                *known = (listed_by, entry.version);
+            }
+        }
+        Ok(is_current)
+    }
+
     /// Whether the group that has just answered for this time may have replaced another since.
     pub(crate) fn may_be_successor_since(&self, group: GroupId, id: CollectionId, time: Timestamp) -> bool {
         let foundings = &self.process().foundings;

@@ -381,3 +381,27 @@ fn a_transaction_that_was_reported_aborted_does_not_commit_in_a_successor_that_i
     cluster.finish(adding).unwrap();
     assert_eq!((cluster.status(1, id(1)), cluster.counts()), (Status::Aborted, vec![0, 0, 2]));
 }
+
+#[test]
+fn a_stale_definition_that_a_stalled_move_gives_a_successor_misleads_no_router() {
+    let move_to = |to| async move |it: Client| it.begin().await?.move_range(STOCK, RangeChoice::Everything, to).await;
+    let mut cluster = Cluster::new(1);
+    fill(&mut cluster);
+    cluster.add_group(1);
+    let mover = cluster.worker(1).router().clone();
+    mover.hold(HoldPoint::MoveHandedOver, None).unwrap();
+    let moving = cluster.start(1, move_to("g1"));
+    cluster.pass_until(|_| mover.parked(HoldPoint::MoveHandedOver) == 1);
+    assert_eq!([0, 2].map(|router| found(&mut cluster, router).unwrap()), [10; 2]);
+    cluster.run(0, move_to("g0")).unwrap();
+    replace_with_successor(&mut cluster, G1);
+    for router in [1, 2] {
+        cluster.run(router, async |client| client.begin().await?.list_groups().await).unwrap();
+    }
+    cluster.pass(2000);
+
+    mover.lift(HoldPoint::MoveHandedOver);
+    cluster.finish(moving).ok();
+    cluster.run(2, async |client| client.write(insert(rawdoc! { "_id": 10 })).await).unwrap();
+    assert_eq!([0, 2].map(|router| found(&mut cluster, router).unwrap()), [11; 2]);
+}
