@@ -334,3 +334,4 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [A web page could vouch for a node](bug-web_page_vouches_for_a_node.md)
 - [A write to a twin stopped an `updateMany`, which then reported no change](bug-write_to_a_twin_stops_update_many.md)
 - [Two kinds of write needed a group that they did not touch](bug-writes_need_an_unrelated_group.md)
+- [The right of way made a whole collection wait for idle transactions](bug-right_of_way_waits_for_idle_transactions.md)

@@ -30,6 +30,7 @@ meets an election or an idle transaction, the collection's other writers wait up
 
 A second check staged it: after three tries that each waited 1.9 s for a transaction, one group's election stopped the collection's writers in the others. So the
 router now gives the right back as soon as it knows that a group which it searches has no primary, and asks again after its next loss.
-`a_write_whose_tries_were_slow_is_not_given_way_during_an_election` fails without that. An idle transaction on the document still holds the others up for as long as the right lasts,
-and that doubles with each such transaction that outlasts it and then takes the document away. Behind a run of transactions that each sat on the first document for 29 s, an update of another
+`a_write_whose_tries_were_slow_is_not_given_way_during_an_election` fails without that. An idle transaction on the document still held the others up for as long as the right lasted,
+and that doubled with each such transaction that outlasts it and then takes the document away. Behind a run of transactions that each sat on the first document for 29 s, an update of another
 document waited 3, 7, 13, 27 and then 29 s, from the fourth on. By reading, a prepared transaction that waits for a group which the write does not search holds them up too.
+That was [mended too](bug-right_of_way_waits_for_idle_transactions.md), where the write is queued for a lock.

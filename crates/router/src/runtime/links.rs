@@ -16,7 +16,7 @@ use waybill_catalog::{GroupEntry, Groups};
 use waybill_document::Code;
 use waybill_protocol::{
     Attempt, Failure, Founding, GroupId, Identity, Instant, LARGE_MESSAGE_BYTES, MemberId, Reply, Request, RequestId,
-    RouterId, RouterMessage, Sighting, Stall, Term, Timestamp, check_size, encode, encoded_size,
+    RouterId, RouterMessage, Sighting, Stall, Term, Timestamp, Write, WriteScope, check_size, encode, encoded_size,
 };
 
 use super::flights::Flights;
@@ -484,6 +484,15 @@ impl Links {
             }
             result => self.answer(id, result),
         }
+    }
+
+    /// Whether the group has said that a write of a transaction of this age is waiting for a lock.
+    pub(crate) fn has_queued_write(&self, group: GroupId, of_age: Timestamp) -> bool {
+        let is_its = |write: &Write| matches!(write.scope, WriteScope::Transaction { age, .. } if age == of_age);
+        self.flights.unanswered_by(group).into_iter().filter_map(|id| self.flights.get(id)).any(|flight| {
+            flight.queued != Stall::Running
+                && matches!(&flight.message, RouterMessage::Request { request: Request::Write(it), .. } if is_its(it))
+        })
     }
 
     pub(crate) fn handle_queued(&mut self, now: Instant, from: NodeId, id: RequestId, stall: Stall) {

@@ -25,7 +25,7 @@ pub(super) struct Losses {
     spell: Option<Spell>,
 }
 
-/// It is not much longer than a try has been, so that one which meets an idle transaction holds others up no longer.
+/// It is not much longer than a try has been, in case no word comes of what holds the next one up.
 struct Spell {
     groups: Groups,
     lasts: Duration,
@@ -55,10 +55,15 @@ impl Losses {
         self.spell = Some(Spell { groups, lasts, until: now + lasts });
     }
 
-    /// Waits for a try. The right is given back if one of the groups has no primary, or the others would wait for it too.
+    /// Waits for a try. The right is given back if one of the groups has no primary, or the write is queued for a lock.
+    /// Otherwise the collection's writers would all wait for that election, or for that lock's holder.
     pub(super) async fn await_try<F: Future>(&mut self, mut work: Pin<&mut F>) -> F::Output {
         while let Some(spell) = self.spell.as_ref().filter(|spell| self.worker.now().instant < spell.until) {
-            if spell.groups.iter().any(|&group| self.worker.0.links.borrow().is_troubled(group)) {
+            let holds_it_up = |&group| {
+                let links = self.worker.0.links.borrow();
+                links.is_troubled(group) || links.has_queued_write(group, self.age)
+            };
+            if spell.groups.iter().any(holds_it_up) {
                 self.give_back();
             } else if let Some(output) = self.worker.until(self.worker.now().instant + LOOK_AGAIN, work.as_mut()).await
             {

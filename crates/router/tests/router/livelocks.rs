@@ -217,6 +217,25 @@ fn a_write_whose_tries_were_slow_is_not_given_way_during_an_election() {
 }
 
 #[test]
+fn nor_while_it_waits_for_a_transaction() {
+    let mut cluster = Cluster::with_stock();
+    cluster.write_in(1, id(10), vec![add(0, -1)]).unwrap();
+    let write = update_first(rawdoc! { "count": -1, "site": 1 }, rawdoc! { "$set": { "taken": true } });
+    let write = cluster.start(0, async |client| client.retryable(id(1)).write(write).await);
+    for (session, next_site) in [(10, 1), (11, 2), (12, 0)] {
+        cluster.pass(1900);
+        cluster.write_in(1, id(session + 1), vec![add(next_site, -1)]).unwrap();
+        cluster.commit(1, id(session), None).unwrap();
+    }
+    cluster.pass(50);
+    let bystander = cluster.start(2, async |client| client.write(add(1, -1)).await);
+    cluster.pass(500);
+    assert_eq!((bystander.is_done(), write.is_done()), (true, false));
+    cluster.commit(1, id(13), None).unwrap();
+    cluster.finish(write).unwrap();
+}
+
+#[test]
 fn a_sorted_write_whose_vote_has_no_room_says_so() {
     let mut cluster = Cluster::with_stock();
     cluster.set_room(G1, 100);

@@ -1,0 +1,14 @@
+# The right of way made a whole collection wait for idle transactions
+
+**How it showed.** Twelve open transactions held the first jobs of a queue, and one committed every 4 s. A sorted `findAndModify` lost each in turn,
+and an update of a job that nobody wanted waited for 32 s. [The fix that gave such a write the right of way](bug-overtaken_write_gets_a_conflict.md) had caused it.
+
+**Cause.** The write kept the right while it waited for a lock, and asked for twice as long each time.
+
+**Fix.** Its router gives the right back once a group says that the write is queued for a lock, which it looks at ten times a second (`Losses::await_try`).
+
+**Test.** `nor_while_it_waits_for_a_transaction`, in `crates/router/tests/router/livelocks.rs`, which fails without the fix. No independent check has tried it yet.
+
+**Cost.** A new transaction can lock the next document meanwhile. So an unbroken run of them, each lasting over a tenth of a second, starves the write, as it did before there was a right of way.
+That harms one request and not a collection, and is open as [`sorted_write_starves_behind_long_transactions`](../tests/bugs/sorted_write_starves_behind_long_transactions.py). What is left to try is to hold
+back only the writers of documents that the write's filter matches.
