@@ -1,7 +1,7 @@
 # The independent check of the round of fixes
 
 Someone who wrote none of the server ran [the promises](../docs/promises.md) against the fixes as they arrived, with every node as its own process.
-These are all of those runs, failures included. [One section](#repeated-after-the-last-fix) repeats the check on what was then the final server, and [the next](#repeated-on-the-fixes-since-8d0580a) on later fixes. Until then the machine had 32 cores and a load of 50 to 225 for all but the last two drills, so other timings here mean little.
+These are all of those runs, failures included. [One section](#repeated-after-the-last-fix) repeats the check on what was then the final server, [the next](#repeated-on-the-fixes-since-8d0580a) on later fixes, and [the last](#repeated-on-2798367) on 2798367. Until then the machine had 32 cores and a load of 50 to 225 for all but the last two drills, so other timings here mean little.
 A commit marked * was built with the optimised `dev` profile, and the others for release. **None before those sections is a final server.**
 
 ## What it found
@@ -169,3 +169,41 @@ No process died unprompted, and the longest that a group took no write after a s
 
 **What this does not show.** No commit got all of these runs, and fixes landed after the last of them. The chaos runs were shorter than the default, so none met every kind of fault.
 The scripts of open bugs were left to CI, and those bugs still break their promises. Views and joins under elections were judged for their answers by bulky, and for their waits only by the errands.
+
+## Repeated on 2798367
+
+Someone who wrote none of the server repeated the check on the release build of **2798367**, without link-time optimisation. Three clusters at a time and the simulator shared 10 cores,
+while the full CI had the others; the machine's load was 14 to 60. These are all of the runs. Each was made once, and no check or limit was changed.
+**None showed lost data or a wrong answer, but all three drills failed.**
+
+They ran side by side, with their defaults. In each, primaries handed over unprompted (`late_answers`), as [they did before](#the-three-drills) when starved of processor time.
+That starvation is the cause here too is likely, and not shown: they were neither run alone nor compared with an older build. **Their last pass is at d55c8b9**, where they ran one at a time.
+
+| Drill | Handovers | Result |
+|---|--:|---|
+| `prepared-failover` | 11 | **fails**. It got through its first kill, with 3,034 prepared. A handover then aborted transactions that were being staged for the second |
+| `coordinator-loss` | 5 | **fails** before its fault: a handover aborted transactions that were being staged |
+| `long-partition` | 51 | **fails**. One old primary rolled back 9,339 operations, the other resynced, and the main job's audit passed. But that job saw 11,179 timeouts, 3,549 write conflicts and 474 aborts, and never started 399,769 operations. The ballast was so slow to write that the second cut lasted about seven minutes |
+
+In the `promises` drill no process died unprompted, and the longest that a group took no write after a single fault was 1.3 s.
+
+| Seed | Workloads and flags | Kinds of fault | Faults | Acknowledged | Result |
+|---|---|---|--:|--:|---|
+| 40001 | all, escrow, skew, lookup, NEW, cursors, births, twins, bulky, move; logins | all | 24 | 342,634 | holds |
+| 40002 | all, NEW, cursors, births, twins, move, build; `--ranged`; clocks | nasty-old-mark, storm, swap-group-kills, rolling-restart, each replace-\* | 7 | 258,512 | holds |
+| 40003 | rerun, split, status, move; 4 groups, 3 routers | both storms, both swaps, late-router, kill-all, full-primary, full-group | 8 | 84,229 | holds |
+| 40004 | names, expiry, restore, cursors, births; 140 s | late-router, slow-clock, fast-clock, storm | 8 | 59,651 | holds |
+| 40005 | bank, escrow, pages, order, split, backup, move; 2 groups; `--weak` | storm, swap-group, pause-router, nasty-empty | 4 | 83,999 | holds |
+| 40006 | births, twins, bulky, availability, queue, move | storm-cuts, kill-group, full-primary, full-group, replace-live, swap-group-kills | 6 | 35,421 | holds |
+| 9201 | as when it failed | none | 0 | 34,695 | holds: `many` committed 118 of the transactions of which it needs 50 |
+
+| Run | Result |
+|---|---|
+| `chaos`, seed 40007 | holds: 47 faults, 94,730 operations |
+| `chaos --reshape`, seed 40008 | holds: 42 faults, 104,583 operations |
+| `power-cut` on ext4 and xfs, seeds 40009 and 40010 | 11,928 and 12,409 acknowledged writes survived four rounds |
+| Simulator: 300 seeds from 35,010,001 into each of the first three families, and 100 from 35,010,101 into the other 15 | 2,400 pass. 2,100 are new; the rest had been run at d55c8b9 |
+| `bugs`: 81 of the 142 scripts that the list calls fixed | 81 are gone. They include `one_decision_deposes_every_primary`, `hot_counter_never_recovers_from_a_pause`, `stalled_change_misleads_a_successor`, and those of removed groups, vouching, routes and sorted writes |
+
+**Not run:** the other 61 fixed scripts, for want of time; 9206 and 9239; the fault cut-90s and `--shard-late`; `chaos` with `--grey`, `--backups`, `--global-indexes`, `--pipelines` or `--restores`;
+and the simulator's patient and calm twins. The five scripts of open bugs were left to CI, and those bugs still break their promises.
