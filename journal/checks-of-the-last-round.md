@@ -207,3 +207,15 @@ In the `promises` drill no process died unprompted, and the longest that a group
 
 **Not run:** the other 61 fixed scripts, for want of time; 9206 and 9239; the fault cut-90s and `--shard-late`; `chaos` with `--grey`, `--backups`, `--global-indexes`, `--pipelines` or `--restores`;
 and the simulator's patient and calm twins. The five scripts of open bugs were left to CI, and those bugs still break their promises.
+
+## At a200c8f, one at a time
+
+The three drills and one `promises` run were then made on the next commit of the server, **a200c8f**, without link-time optimisation. Each ran once, alone on eight cores, with its defaults.
+That they pass alone fits starvation as the cause above, and does not show it.
+
+| Run | Machine's load | Result |
+|---|--:|---|
+| `coordinator-loss` | 4 to 18 | passes: 10,000 transactions settled in 1.6 s |
+| `prepared-failover` | 17 to 27 | passes: 3,003 prepared, and a write after 396 ms |
+| `long-partition` | 10 to 14 | passes: 10,926 operations rolled back, and 2.36 GB copied in 37 s while the main job kept 99% of its rate |
+| `promises`, seed 50001, without the rerun, backup, clock and reshaping runs | 10 to 19 | holds: 24 faults, 880,122 acknowledged, and at most 1.4 s without a write |
