@@ -24,7 +24,17 @@ validator until `--skip-validator` named it. A partial index that no longer pars
 **Cost.** An update of a deep document fails unless it leaves it within 180 levels. Whoever may bypass validation can store such a document, and
 anyone can put such a scope in a partial filter or `customData`. The catalog's entries and users may now hold a packed field, which is a change of format.
 
-**Left.** A collection that loses its shard key *and* has two documents with one `_id` cannot be loaded.
+## Twins, and a shard key that no longer works
+
+**How it showed.** A collection that lost its shard key in that way, and had two documents with one `_id`, could not be loaded. Its restore failed, so nothing came back.
+
+**Fix.** Such a collection keeps its key, and its unique indexes. The documents that cannot have the key go, byte for byte, to `NAME.set_aside.N`, as many as their
+own twins need (`backup/src/backup/misfits.rs`). Those become entries of the manifest before the rehearsal, so they are checked, resumed and published as any other.
+Admitting such a key instead would let a database's owner hold up a group again. No `_id` can be a misfit: 64 KiB of the costliest decimals take 70% of a budget.
+
+**Test.** `test_twins_of_the_first_release_come_back_though_some_document_cannot_have_the_shard_key`.
+
+**Cost.** A restore of a backup of format 1 reads each sharded collection once more, and twice if it has a misfit.
 
 ## Independent check
 

@@ -409,8 +409,8 @@ def altered_first_backup(tmp_path):
     (backup / "SHA256SUMS").write_text("".join(f"{hashlib.sha256((backup / name).read_bytes()).hexdigest()}  {name}\n" for name in names))
 
 
-def add_documents(tmp_path, collection, documents):
-    file = collection["files"][0]
+def add_documents(tmp_path, collection, documents, place=0):
+    file = collection["files"][place]
     path = tmp_path / "backup" / file["path"]
     path.write_bytes(zstd.compress(zstd.decompress(path.read_bytes()) + b"".join(documents)))
     file["documents"] += len(documents)
@@ -481,6 +481,31 @@ def test_an_index_of_the_first_release_that_no_longer_works_costs_no_document(ow
     assert re.findall("the index (.*) of shop.scans is left out: ", said) == ["capitals", "unfit"]
     assert "the shard key of shop.invoices is left out" in said and client.shop.invoices.count_documents({}) == 21
     assert client.shop.scans.count_documents({}) == 4 and set(client.shop.scans.index_information()) == {"_id_", "at_1"}
+
+
+def test_twins_of_the_first_release_come_back_though_some_document_cannot_have_the_shard_key(own, client, tmp_path):
+    def costly(id, count):
+        return bson.encode({"_id": id, "number": {"a": [bson.Decimal128("1.1E-300")] * count}})
+
+    twins = [bson.encode({"_id": "twin", "number": number}) for number in (100, 101)]
+    misfits = [costly("twin", 6000), costly("alone", 6001), costly("twin", 6002)]
+    # Nearly the longest that an `_id` may be, and of what is costliest.
+    costliest_id = bson.encode({"_id": {"a": [bson.Decimal128("1.1E+308")] * 2500}, "number": 102})
+    with altered_first_backup(tmp_path) as collections:
+        add_documents(tmp_path, collections["invoices"], [twins[0], *misfits[:2], costliest_id])
+        add_documents(tmp_path, collections["invoices"], [misfits[2], twins[1]], place=-1)
+        collections["scans"]["name"] = "invoices.set_aside.1"
+    shop = client.shop
+    for arguments in [["--check"], ["--uri", own.uri]]:
+        said = waybill("restore", "--from", tmp_path / "backup", *arguments, succeeds=False)
+        assert re.findall("set aside in shop.invoices.(.*)", said) == ["set_aside.2", "set_aside.3"] and "left out" not in said
+    assert STAGING not in client.list_database_names()
+    assert shop.invoices.count_documents({}) == 23 and {*twins, costliest_id} < set(contents(shop.invoices))
+    assert sorted([*contents(shop.invoices.set_aside["2"]), *contents(shop.invoices.set_aside["3"])]) == sorted(misfits)
+    assert shop.invoices.set_aside["1"].count_documents({}) == 3
+    with fails(11000):
+        shop.invoices.insert_one({"number": 7})
+    round_trip(own, client, tmp_path / "new")
 
 
 def test_what_is_too_deep_in_the_first_releases_backup_is_restored(own, client, tmp_path):

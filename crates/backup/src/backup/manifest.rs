@@ -1,5 +1,6 @@
 //! What a backup holds.
 
+use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::path::Path;
 
@@ -48,6 +49,15 @@ pub(super) struct DataFile {
     pub(super) documents: u64,
     /// Before compression.
     pub(super) bytes: u64,
+    #[serde(skip)]
+    pub(super) selection: Selection,
+}
+
+/// Which of a file's documents belong to the collection that lists it, by their places.
+#[derive(Clone, PartialEq)]
+pub(super) enum Selection {
+    AllBut(BTreeSet<u64>),
+    Only(BTreeSet<u64>),
 }
 
 /// A document that is kept as Extended JSON, or as its bytes if that would change it or be too deep.
@@ -113,7 +123,7 @@ impl Manifest {
     }
 
     pub(super) fn summary(&self) -> String {
-        let documents: u64 = self.files().map(|file| file.documents).sum();
+        let documents: u64 = self.collections.iter().map(Collection::documents).sum();
         let time = bson::DateTime::from_millis(i64::from(self.time.0) * 1000).try_to_rfc3339_string();
         let (collections, users, time) = (self.collections.len(), self.users.len(), time.unwrap_or_default());
         format!("{documents} documents in {collections} collections and {users} users, as of {time}")
@@ -137,7 +147,7 @@ impl Collection {
     }
 
     pub(super) fn documents(&self) -> u64 {
-        self.files.iter().map(|file| file.documents).sum()
+        self.files.iter().map(|file| file.selection.count_among(file.documents)).sum()
     }
 
     pub(super) fn definition(&self) -> Definition {
@@ -149,6 +159,28 @@ impl Collection {
             shard_key: self.shard_key.as_ref().map(|key| (&key.0).try_into().expect("it has been validated")),
             ..Definition::default()
         }
+    }
+}
+
+impl Selection {
+    pub(super) fn has(&self, place: u64) -> bool {
+        match self {
+            Self::AllBut(places) => !places.contains(&place),
+            Self::Only(places) => places.contains(&place),
+        }
+    }
+
+    fn count_among(&self, documents: u64) -> u64 {
+        match self {
+            Self::AllBut(places) => documents - places.len() as u64,
+            Self::Only(places) => places.len() as u64,
+        }
+    }
+}
+
+impl Default for Selection {
+    fn default() -> Self {
+        Self::AllBut(BTreeSet::new())
     }
 }
 

@@ -10,6 +10,7 @@
 mod checksums;
 mod comparison;
 mod manifest;
+mod misfits;
 mod omissions;
 mod outcomes;
 mod rehearsal;

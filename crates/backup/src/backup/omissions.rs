@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use waybill_document::Error;
 
-use super::manifest::Manifest;
+use super::manifest::{Collection, Manifest};
 
 #[derive(Default)]
 pub(super) struct Omissions {
@@ -43,6 +43,13 @@ impl Omissions {
             eprintln!("{name} of {namespace} is left out: {}", refusal.message);
         }
         Ok(())
+    }
+
+    /// The shard key of `namespace` stays, but refuses the neighbour's documents.
+    pub(super) fn note_set_aside(&self, namespace: &str, neighbour: &Collection) {
+        let (count, name) = (neighbour.documents(), neighbour.definition().namespace());
+        eprintln!("{count} of the documents of {namespace} cannot have its shard key, and are set aside in {name}");
+        self.parts.lock().insert((name, Omitted::ShardKey));
     }
 
     pub(super) fn take_out_of(&self, manifest: &mut Manifest) {

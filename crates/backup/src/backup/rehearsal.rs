@@ -35,7 +35,7 @@ struct Rules {
 }
 
 /// Digests of the unique keys met so far, of those that fall to this pass.
-struct Seen {
+pub(super) struct Seen {
     digests: Mutex<HashSet<u128>>,
     pass: u64,
     passes: u64,
@@ -54,13 +54,11 @@ pub(super) fn rehearse(
     let rehearse_one = |collection: &Collection| {
         let rules = Rules::of(&collection.definition(), omissions)?;
         let unique_indexes = 1 + rules.indexes.iter().filter(|index| index.is_unique()).count() as u64;
-        let passes = collection.documents().saturating_mul(unique_indexes).div_ceil(KEYS_PER_PASS).max(1);
-        (0..passes).try_for_each(|pass| {
-            let seen = Seen { digests: Mutex::default(), pass, passes };
+        Seen::passes(collection.documents().saturating_mul(unique_indexes)).try_for_each(|seen| {
             let check = |_: &mut (), file: &DataFile, failure: &Failure| {
                 let mut digest = Digest::default();
                 read_file(directory, sums, file, |document| {
-                    if pass == 0 {
+                    if seen.pass == 0 {
                         digest.add(&document);
                         progress.add(1, document.as_bytes().len() as u64);
                     }
@@ -168,7 +166,13 @@ impl Rules {
 }
 
 impl Seen {
-    fn is_first(&self, index: u8, key: &[u8]) -> bool {
+    /// One for each time that so many keys must be gone through.
+    pub(super) fn passes(keys: u64) -> impl Iterator<Item = Self> {
+        let passes = keys.div_ceil(KEYS_PER_PASS).max(1);
+        (0..passes).map(move |pass| Self { digests: Mutex::default(), pass, passes })
+    }
+
+    pub(super) fn is_first(&self, index: u8, key: &[u8]) -> bool {
         let mut digest = digest::Context::new(&SHA256);
         digest.update(&[index]);
         digest.update(key);

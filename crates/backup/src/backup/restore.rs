@@ -19,6 +19,7 @@ use waybill_document::Digest;
 use super::checksums::Sums;
 use super::comparison::Holdings;
 use super::manifest::{Collection, DataFile, MANIFEST, Manifest, plain};
+use super::misfits::set_misfits_aside;
 use super::omissions::Omissions;
 use super::outcomes::restore_outcomes;
 use super::rehearsal::rehearse;
@@ -94,18 +95,21 @@ impl RestoreArgs {
         let mut manifest = Manifest::read(&self.from, &sums).with_context(refused)?;
         self.skip_validator.iter().try_for_each(|namespace| manifest.remove_validator(namespace))?;
         let omissions = Omissions::allowed_in(&manifest);
+        if manifest.is_of_first_release() {
+            set_misfits_aside(&self.from, &sums, &mut manifest, &omissions, self.jobs).with_context(refused)?;
+        }
         let digests = rehearse(&self.from, &sums, &manifest, &omissions, self.jobs).with_context(refused)?;
         omissions.take_out_of(&mut manifest);
         let summary = manifest.summary();
         if self.check {
-            omissions.verdict("A restore would leave them out, and restore all the rest")?;
+            omissions.verdict("A restore would bring back every document, and all the rest")?;
             println!("The backup is whole: {summary}");
             return Ok(());
         }
         let deployment = self.target.connect()?;
         let client = Client::new(&deployment, 0)?;
         Restore { args: &self, client, deployment, manifest: &manifest, sums, digests }.run()?;
-        omissions.verdict("All the rest has been restored, and the restore is finished")?;
+        omissions.verdict("Every document and all the rest has been restored, and the restore is finished")?;
         println!("Restored {summary}");
         Ok(())
     }

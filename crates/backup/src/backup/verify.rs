@@ -25,7 +25,7 @@ pub(super) fn verify_contents(directory: &Path, sums: &Sums, manifest: &Manifest
     progress.show_during("Verifying checksums", || share(&files, jobs, |_| Ok(()), verify)).map(drop)
 }
 
-/// An error may come after some documents have been passed on.
+/// Visits the selected documents. An error may come after some have been passed on.
 pub(super) fn read_file(
     directory: &Path,
     sums: &Sums,
@@ -39,7 +39,10 @@ pub(super) fn read_file(
     let mut records = Records::new(BufReader::new(zstd::Decoder::new(&mut input)?), Format::Bson).storable_or_not();
     let mut count = 0;
     for (position, document) in &mut records {
-        visit(document.with_context(|| position.to_string()).with_context(damaged)?)?;
+        let document = document.with_context(|| position.to_string()).with_context(damaged)?;
+        if file.selection.has(count) {
+            visit(document)?;
+        }
         count += 1;
     }
     let found = (count, records.offset());
