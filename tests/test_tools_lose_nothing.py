@@ -508,6 +508,13 @@ def test_twins_of_the_first_release_come_back_though_some_document_cannot_have_t
     round_trip(own, client, tmp_path / "new")
 
 
+def test_indexes_that_are_too_much_work_for_one_command_are_restored(own, client, tmp_path):
+    for number in range(40):
+        rule = {"a": {"$eq": [bson.Decimal128("1.5") if number % 2 else 1.5] * 2000 + [number]}}
+        client.shop.picky.create_index("b", name=f"b{number}", partialFilterExpression=rule)
+    round_trip(own, client, tmp_path)
+
+
 def test_what_is_too_deep_in_the_first_releases_backup_is_restored(own, client, tmp_path):
     """59a52e3 made this too. Each `scope` is JavaScript that is 185 deep, and the others use what is now refused."""
     with tarfile.open(Path(__file__).parent / "backup_59a52e3_refused.tar.gz") as archive:

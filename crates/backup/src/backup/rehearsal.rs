@@ -123,16 +123,20 @@ impl Rules {
             shard_key = Some(Layout::parse_shard_key(&key).map_err(plainly)?);
         }
         let mut indexes = Vec::new();
+        // One at a time, as a restore makes them: one command's indexes share a budget of work.
         for index in definition.secondary_indexes() {
-            match IndexSpec::parse(index) {
-                Ok(spec) => indexes.push(spec),
+            let begin =
+                |spec: IndexSpec| entry.begin_indexes(std::slice::from_ref(&spec)).map(|(next, _)| (spec, next));
+            match IndexSpec::parse(index).and_then(begin) {
+                Ok((spec, next)) => {
+                    entry = next.with_context(|| format!("its index {} repeats another", spec.name()))?;
+                    indexes.push(spec);
+                }
                 Err(refusal) => omissions
                     .excuse(&definition.namespace(), Omitted::Index(index.get_str("name")?.into()), refusal)
                     .map_err(plainly)?,
             }
         }
-        let (_, ids) = entry.begin_indexes(&indexes).map_err(plainly)?;
-        ensure!(ids.len() == indexes.len(), "it has a second index on _id");
         Ok(Self { namespace: definition.namespace(), shard_key, indexes })
     }
 
