@@ -337,5 +337,5 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [The right of way made a whole collection wait for idle transactions](bug-right_of_way_waits_for_idle_transactions.md)
 - [Shard keys of tiny decimals deposed a primary](bug-costly_shard_keys_depose_a_primary.md)
 - [Costly TTL indexes in many databases keep a group busy (open)](bug-costly_ttl_indexes_keep_a_group_busy.md)
-- [Accepting one group's loss aborts an acknowledged transaction in another (open)](bug-lost_group_aborts_an_acknowledged_transaction.md)
+- [Accepting one group's loss aborted an acknowledged transaction in another](bug-lost_group_aborts_an_acknowledged_transaction.md)
 - [A retryable write can take a transaction's number while its seats are down (open)](bug-retryable_write_takes_a_number_without_its_seats.md)

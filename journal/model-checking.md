@@ -35,6 +35,8 @@ tail survives, open transactions are lost, the old primary goes on answering); `
 | replicating an outcome before acknowledging it | it is rolled back after the others have forgotten |
 | confirming before acknowledging an unknown attempt | a deposed primary lets the others forget |
 | confirming before `Superseded` | a deposed primary shows a committed transaction as aborted |
+| every group's refusal before an abort is reported | a group is lost, and the others commit what was called aborted |
+| writing a lost group off before its successor is listed; aborting what is open then; ignoring other decisions afterwards | the groups that are left abort what was acknowledged |
 | the restart gate; hearing every peer; adopting their term; not voting in it | two primaries in one term |
 | the floor | a primary is elected without an acknowledged entry |
 | either claim; a rival's hearing a majority, or spoiling the row | two attempts run, or one commits without a statement that failed |

@@ -48,6 +48,11 @@ impl GroupEntry {
         !self.joining && self.standing == Standing::Active
     }
 
+    /// Whether it has taken the place of a lost group that may have held anything.
+    pub fn is_successor(&self) -> bool {
+        self.forgot_through != CollectionId::default()
+    }
+
     pub fn name_of(id: GroupId) -> String {
         if id == GroupId::CATALOG { "catalog".to_owned() } else { format!("g{id}") }
     }

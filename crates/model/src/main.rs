@@ -5,6 +5,7 @@
 //! coordinators. `escrow` assumes that in turn, and checks increments that share a document, as
 //! `read_locks` checks updates that a router answers by itself. `replacement` checks that a member's place can pass to a new node.
 //! `claims` checks that only one attempt at an ID gets as far as `commit`, and `seats` that its arbiters can move.
+//! `loss` checks what becomes of a commit when one of its groups is lost for good.
 //!
 //! `cargo test` checks small bounds, and that each rule is needed. `cargo run --release` checks larger ones.
 
@@ -12,6 +13,7 @@ mod claims;
 mod commit;
 mod escrow;
 mod group;
+mod loss;
 mod read_locks;
 mod replacement;
 mod seats;
@@ -27,6 +29,7 @@ fn main() {
     report(seats::Seats { groups: 3, moves_max: 4, claims_max: 3, without: None });
     report(commit::Commit { groups: 2, elections_max: 3, without: None });
     report(commit::Commit { groups: 3, elections_max: 2, without: None });
+    report(loss::Loss { groups: 4, without: None });
     report(escrow::Escrow { transactions: 4, other_writers: false, without: None });
     report(escrow::Escrow { transactions: 4, other_writers: true, without: None });
     report(read_locks::ReadLocks { without: None });
@@ -56,6 +59,7 @@ impl Checkable for claims::Claims {}
 impl Checkable for commit::Commit {}
 impl Checkable for escrow::Escrow {}
 impl Checkable for group::Group {}
+impl Checkable for loss::Loss {}
 impl Checkable for read_locks::ReadLocks {}
 impl Checkable for replacement::Replacement {}
 impl Checkable for seats::Seats {}

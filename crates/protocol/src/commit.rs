@@ -4,6 +4,8 @@
 //! and its time is then the highest of theirs. Each group votes once, by a prepare or a refusal, whichever its log
 //! has first. So anyone who collects the votes reaches the same decision, and no coordinator keeps a record.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -62,6 +64,19 @@ pub enum Vote {
     Refused {
         reason: String,
     },
+    /// It is prepared, and some group on its ballot has been lost.
+    Bereft(Box<Bereft>),
+}
+
+/// Only `DecideWithout` these groups can end the attempt.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bereft {
+    pub ballot: Ballot,
+    pub lost: BTreeSet<GroupId>,
+    /// The earliest at which it can still commit here.
+    pub time: Timestamp,
+    /// It has more than pins and a receipt here.
+    pub has_writes: bool,
 }
 
 impl Vote {

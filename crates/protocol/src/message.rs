@@ -1,5 +1,6 @@
 //! The messages on a link between a router and a node. Routers dial; nodes of different groups never meet.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,11 +8,11 @@ use serde::{Deserialize, Serialize};
 use waybill_document::{Code, Error};
 
 use crate::{
-    Attempt, Claim, CollectionId, CollectionRef, Decision, Entries, EntryCopy, Footprint, Founding, GroupId, InDoubt,
-    IndexId, IndexTraffic, Install, Lead, LiveSession, Lookup, MemberId, NameHash, Occupancy, Page, Participation, Pin,
-    Placement, Post, Probe, Read, RequestId, Roster, RouterId, Ruling, SEATS_PER_BUCKET, Seal, SessionCursor,
-    SessionId, SessionPage, Sighting, SightingKey, Stall, StatementResult, Survivors, Term, Timestamp, TransactionId,
-    Transfer, Transferred, Vote, Write, Written,
+    Attempt, Ballot, Claim, CollectionId, CollectionRef, Decision, Entries, EntryCopy, Footprint, Founding, GroupId,
+    InDoubt, IndexId, IndexTraffic, Install, Lead, LiveSession, Lookup, MemberId, NameHash, Occupancy, Page,
+    Participation, Pin, Placement, Post, Probe, Read, RequestId, Roster, RouterId, Ruling, SEATS_PER_BUCKET, Seal,
+    SessionCursor, SessionId, SessionPage, Sighting, SightingKey, Stall, StatementResult, Survivors, Term, Timestamp,
+    TransactionId, Transfer, Transferred, Vote, Write, Written,
 };
 
 pub const RELAY_NEWS_LIFETIME: Duration = Duration::from_secs(1);
@@ -87,7 +88,8 @@ pub enum Request {
     /// Changes nothing.
     /// Answered with `Namesakes`.
     Namesakes(SessionId),
-    /// Answered with `Done`, once the outcome is majority-committed. Locks are released at once.
+    /// Answered with `Done`, once the outcome is majority-committed. Locks are released at once. If the attempt is
+    /// `Bereft`, that `Vote` is the answer, and nothing is done.
     Decide { attempt: Attempt, decision: Decision },
     /// Drops an attempt that was never sealed, and its locks. Its snapshot will never pass `floor`. Answered with `Done`.
     Release { attempt: Attempt, floor: Timestamp },
@@ -149,6 +151,13 @@ pub enum Request {
     /// A transaction that is prepared here is about to be acknowledged, with this commit time. Answered with `Done`, once
     /// any later primary's answer to a `RollCall` would cover it too.
     Foretell(Timestamp),
+    /// That founding of another group has been lost. Every open transaction aborts, and each prepared one that names the
+    /// group is `Bereft` from now on. Answered with their `Ballots`.
+    WriteOff { lost: GroupId, founding: Founding },
+    /// As `Poll`, but a prepared attempt is first made `Bereft` of these groups.
+    PollWithout { id: TransactionId, attempt: Attempt, lost: BTreeSet<GroupId> },
+    /// As `Decide`, for an attempt that is `Bereft` of exactly these groups.
+    DecideWithout { attempt: Attempt, decision: Decision, lost: BTreeSet<GroupId> },
 }
 
 impl Request {
@@ -278,6 +287,7 @@ pub enum Reply {
     },
     /// No write here that had been acknowledged when the request arrived is later than this.
     Acknowledged(Timestamp),
+    Ballots(Vec<Ballot>),
 }
 
 /// Why a request was not served. It speaks of this copy of the request only: an earlier copy may have taken effect.

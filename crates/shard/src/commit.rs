@@ -161,12 +161,15 @@ impl Shard {
         attempt: Option<Attempt>,
     ) -> Result<Option<Vote>, StoreError> {
         if let Some(sealed) = self.sealed.attempt_of(id).and_then(|held| self.sealed.get(held)) {
-            return Ok(Some(match sealed.committed_at {
+            let begun_at = sealed.staged.as_ref().map(|staged| staged.commit_time);
+            return Ok(Some(match sealed.committed_at.or(begun_at) {
                 _ if attempt.is_some_and(|asked| asked != sealed.ballot.attempt) => {
                     refused("its number had already been used")
                 }
                 Some(time) => Vote::Committed { time: Some(time) },
-                None => Vote::Prepared { ballot: sealed.ballot.clone(), time: sealed.prepared_at },
+                None => self
+                    .bereft_vote(sealed.ballot.attempt)
+                    .unwrap_or_else(|| Vote::Prepared { ballot: sealed.ballot.clone(), time: sealed.prepared_at }),
             }));
         }
         Ok(match self.sessions.fate(self.overlay.view(store), id)? {

@@ -135,6 +135,11 @@ impl Escrow {
         crate::keys::in_collection(&self.pools, collection)
     }
 
+    /// Of an increment that is waiting for its turn.
+    pub(crate) fn commit_time(&self, key: &DocumentKey, attempt: Attempt) -> Option<Timestamp> {
+        self.pools.get(key)?.shares.get(&attempt)?.commits_at
+    }
+
     fn share_mut(&mut self, key: &DocumentKey, attempt: Attempt) -> &mut Share {
         self.pools.get_mut(key).and_then(|pool| pool.shares.get_mut(&attempt)).expect(ONLY_ITS_OWN)
     }

@@ -11,6 +11,7 @@
 //!            c, collection                            its definition
 //!            d, time, document                        a deletion whose versions await removal
 //!            e, collection                            when it was dropped, while its documents await removal
+//!            f                                        the groups that have been lost, and the transactions that name them
 //!            g                                        the cluster that has enrolled the group
 //!            h                                        the horizon
 //!            i, collection, index                     how far the index is built, and whether it has met an array
@@ -44,6 +45,7 @@ use waybill_document::{Error, encode_id};
 use waybill_protocol::{CollectionId, IndexId, MoveId, Seat, SessionId, Timestamp};
 
 pub(crate) const SURVIVORS: &[u8] = b"a";
+pub(crate) const LOSSES: &[u8] = b"f";
 pub(crate) const ENROLMENT: &[u8] = b"g";
 pub(crate) const CEILING: &[u8] = b"t";
 pub(crate) const SEATS: &[u8] = b"v";

@@ -45,6 +45,7 @@ mod lingering;
 mod live_sessions;
 mod load;
 mod locks;
+mod losses;
 mod moves;
 mod open;
 mod outbox;

@@ -176,6 +176,11 @@ impl Sealed {
         self.unwritten = keys.into_iter().rev().filter(|key| !self.has_staged(key)).cloned().collect();
     }
 
+    /// Nothing of its commit has been logged.
+    pub(crate) fn is_undecided(&self) -> bool {
+        self.committed_at.is_none() && self.staged.is_none()
+    }
+
     pub(crate) fn has_staged(&self, key: &DocumentKey) -> bool {
         self.staged.as_ref().is_some_and(|staged| staged.includes(key))
     }

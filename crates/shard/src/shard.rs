@@ -31,6 +31,7 @@ use crate::leases::Leases;
 use crate::live_sessions::Retirement;
 use crate::load::Load;
 use crate::locks::Locks;
+use crate::losses::Losses;
 use crate::moves::Moves;
 use crate::open::{OpenTransactions, aborted};
 use crate::outbox::{Gate, Outbox, Round};
@@ -107,6 +108,7 @@ pub struct Shard {
     pub(crate) moves: Moves,
     pub(crate) marks: Marks,
     enrolment: Enrolment,
+    pub(crate) losses: Losses,
     pub(crate) counters: ShardCounters,
     pub(crate) disk_full: bool,
     /// See `reserve`.
@@ -204,6 +206,7 @@ impl Shard {
             documents: Documents::new(config.cache_bytes / 32 * 25),
             filters: ParsedFilters::default(),
             kept_pages: KeptPages::new(config.cache_bytes / 32, timeline.clock()),
+            losses: Losses::load(store, timeline.clock())?,
             timeline,
             sessions: Sessions::new(config.cache_bytes / 8),
             seats: Seats::load(store, group)?,
@@ -451,7 +454,9 @@ impl Shard {
             // These settle transactions. A successor has no open one, so it repeats none of the work of sealing it.
             Request::Seal(_)
             | Request::Poll { .. }
+            | Request::PollWithout { .. }
             | Request::Decide { .. }
+            | Request::DecideWithout { .. }
             | Request::Release { .. }
             | Request::Advance { .. }
             | Request::Claim(_) => ("a vote or a decision", None),
@@ -567,7 +572,23 @@ impl Shard {
             Request::Namesakes(session) => {
                 (Reply::Namesakes(self.namesakes(store, *session)?), self.confirmed_if(true, self.gate_on_all()))
             }
-            Request::Decide { attempt, decision } => {
+            Request::WriteOff { lost, founding } => {
+                (Reply::Ballots(self.write_off(*lost, *founding)), self.gate_on_all())
+            }
+            Request::PollWithout { id, attempt, lost } => {
+                self.bereave(*attempt, lost);
+                (Reply::Vote(self.poll(store, *id, Some(*attempt))?), self.gate_on_all())
+            }
+            Request::Decide { attempt, .. } if let Some(vote) = self.bereft_vote(*attempt) => {
+                (Reply::Vote(vote), self.gate_on_all())
+            }
+            Request::DecideWithout { attempt, lost, .. }
+                if let Some(Vote::Bereft(bereft)) = self.bereft_vote(*attempt)
+                    && bereft.lost != *lost =>
+            {
+                (Reply::Vote(Vote::Bereft(bereft)), self.gate_on_all())
+            }
+            Request::Decide { attempt, decision } | Request::DecideWithout { attempt, decision, .. } => {
                 let known = self.decide(store, *attempt, *decision, progress)?;
                 (Reply::Done, self.confirmed_if(!known, Gate { patient: true, ..self.gate_on_all() }))
             }

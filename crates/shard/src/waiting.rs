@@ -281,7 +281,7 @@ impl Shard {
         // A vote gives up on a write that it follows, if that is overdue, and a decision goes round an increment.
         let goes_on = match task.request {
             Request::Seal(_) => self.is_stuck(key),
-            Request::Decide { attempt, .. } => {
+            Request::Decide { attempt, .. } | Request::DecideWithout { attempt, .. } => {
                 task.progress.first_blocked.is_some_and(|since| self.has_waited_long(attempt, since))
             }
             _ => false,

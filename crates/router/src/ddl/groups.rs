@@ -223,6 +223,7 @@ impl Worker {
     async fn adopt_successor(&self, entry: &GroupEntry) -> Result<bool, Cause> {
         let founding = self.identify(entry.id, &entry.addresses).await?;
         if founding != entry.founding {
+            self.write_off_votes_of(entry).await?;
             self.settle_turns_of(entry).await?;
             self.write_off(entry.id, false).await?;
             let filter = rawdoc! { "_id": i64::from(entry.id.0), "founding": entry.founding.0.cast_signed() };

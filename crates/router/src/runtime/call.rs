@@ -26,8 +26,10 @@ impl Worker {
         if !self.0.links.borrow().knows(group) {
             self.dial_new_groups();
         }
-        if let Request::Install(install) = &mut request {
+        if matches!(request, Request::Install(_) | Request::WriteOff { .. }) {
             self.0.links.borrow_mut().note_listing(group, self.process().foundings.of(group));
+        }
+        if let Request::Install(install) = &mut request {
             install.floor = self.floor();
             if let Some(copy) = &mut install.copy {
                 let is_known = self.process().routes.has(&install.collection.namespace, install.collection.id);

@@ -375,14 +375,14 @@ impl Links {
     }
 
     /// Comes before a definition is sent, and before a node is believed. No definition goes on to a lost group's successor,
-    /// which could not tell a stale one, and would serve by it.
+    /// which could not tell a stale one, and would serve by it. Nor does the news of another loss, which may be as stale.
     pub(crate) fn note_listing(&mut self, group: GroupId, founding: Option<Founding>) {
         let before = self.groups.get_mut(&group).and_then(|group| std::mem::replace(&mut group.listed, founding));
         if before.is_none() || before == founding {
             return;
         }
         for id in self.flights.unanswered_by(group) {
-            if self.flights.get(id).is_some_and(Flight::is_live_definition) {
+            if self.flights.get(id).is_some_and(Flight::may_mislead_successor) {
                 let message = format!("group {} was lost and replaced meanwhile", GroupEntry::name_of(group));
                 self.answer(id, Err(Cause::new(Code::HostUnreachable, message).into()));
             }
@@ -713,8 +713,11 @@ impl Flight {
         matches!(self.message, RouterMessage::Request { request: Request::Read(_) | Request::Write(_), .. })
     }
 
-    fn is_live_definition(&self) -> bool {
-        matches!(&self.message, RouterMessage::Request { request: Request::Install(it), .. } if !it.collection.dropped)
+    fn may_mislead_successor(&self) -> bool {
+        match &self.message {
+            RouterMessage::Request { request: Request::Install(install), .. } => !install.collection.dropped,
+            message => matches!(message, RouterMessage::Request { request: Request::WriteOff { .. }, .. }),
+        }
     }
 
     pub(super) fn writer(&self) -> Option<Attempt> {

@@ -1,6 +1,6 @@
 //! The coordinator. It keeps no record: the votes are the decision, and anyone can collect them again.
 //!
-//! Invariant: once a `Seal` has been sent, the attempt is reported aborted only on a listed group's refusal.
+//! Invariant: once a `Seal` has been sent, the attempt is reported aborted only when every listed group has refused it.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -94,6 +94,15 @@ impl Commit {
         if self.groups.len() > 1 && self.is_held(HoldPoint::AfterFirstDecide) {
             worker.call(self.groups[0], Request::Decide { attempt, decision: tally.decision }, None).await;
             self.park(HoldPoint::AfterFirstDecide).await;
+        }
+        if let Some(reason) =
+            tally.refusal.as_ref().filter(|_| self.groups.len() > 1 && Rule::AbortOnlyOnRefusal.holds())
+        {
+            return report(match Box::pin(worker.spread_refusal(&ballot())).await {
+                Ok(Decision::Abort) => Outcome::Aborted(reason.clone()),
+                Ok(Decision::Commit(_) | Decision::Superseded) => Outcome::Committed,
+                Err(cause) => Outcome::Unknown(ballot(), cause),
+            });
         }
         report(tally.refusal.map_or(Outcome::Committed, Outcome::Aborted));
         // A lone group's vote is its commit, unless an increment must wait its turn or the transaction is large.

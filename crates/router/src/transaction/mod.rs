@@ -5,6 +5,7 @@
 //! reported as unknown.
 
 mod advance;
+mod bereft;
 mod claim;
 mod commit;
 mod copies;

@@ -2,7 +2,8 @@
 //! query and a primary's call for help all come through here, so they cannot disagree.
 //!
 //! Invariant: outcomes are forgotten only after every listed group has stored its own. And nobody learns of a
-//! commit until every listed group knows its time, which a `roll_call` relies on.
+//! commit until every listed group knows its time, which a `roll_call` relies on. Nor of an abort until every one has refused,
+//! which `bereft` relies on.
 
 use smallvec::SmallVec;
 use waybill_catalog::{GroupEntry, Groups};
@@ -38,14 +39,46 @@ impl Worker {
         }
     }
 
-    /// Returns once the decision is known. The groups are told afterwards.
+    /// Returns once the decision may be reported. The groups are told of a commit afterwards.
     pub(super) async fn settle(&self, ballot: Ballot) -> Result<Decision, Cause> {
-        let decision = self.poll(&ballot).await?;
+        let decision = match self.poll(&ballot).await? {
+            Decision::Abort if ballot.groups.len() > 1 => return self.spread_refusal(&ballot).await,
+            decision => decision,
+        };
         self.start_chore(Chore::Settle(ballot.attempt), async move |worker| {
             worker.announce(ballot.attempt, &ballot.groups, decision).await;
             Ok(())
         });
         Ok(decision)
+    }
+
+    /// One group's refusal could be lost with it, and the others would then commit. So it is not reported until it is
+    /// theirs too. The decision is to abort, unless just that has happened, or the refusal was a successor's.
+    pub(super) async fn spread_refusal(&self, ballot: &Ballot) -> Result<Decision, Cause> {
+        let (id, attempt, groups) = (ballot.id, ballot.attempt, &ballot.groups);
+        'again: loop {
+            let aborts = self.call_each(groups, |_| Request::Decide { attempt, decision: Decision::Abort });
+            let mut polls = self.call_each(groups, |_| Request::Poll { id, attempt: Some(attempt) });
+            let (mut is_prepared, mut has_committed) = (false, false);
+            while let Some((_, answer)) = polls.next().await {
+                match vote_of(answer)? {
+                    Vote::Refused { .. } => {}
+                    Vote::Prepared { .. } => is_prepared = true,
+                    Vote::Committed { time: None } => has_committed = true,
+                    Vote::Committed { time: Some(time) } => return Ok(Decision::Commit(time)),
+                    Vote::Bereft(bereft) => match self.settle_bereft(*bereft).await? {
+                        Decision::Abort => continue 'again,
+                        decision => return Ok(decision),
+                    },
+                }
+            }
+            if !is_prepared {
+                // Unless a group has been lost, what committed was another use of the number.
+                let is_this_attempt = has_committed && self.has_successor(groups).await?;
+                return Ok(if is_this_attempt { Decision::Superseded } else { Decision::Abort });
+            }
+            aborts.all().await?;
+        }
     }
 
     async fn poll(&self, ballot: &Ballot) -> Result<Decision, Cause> {
@@ -78,6 +111,11 @@ impl Worker {
                     let refusal = Some(format!("group {} refused it: {reason}", GroupEntry::name_of(group)));
                     return Ok(Tally { decision: Decision::Abort, refusal, is_prepared });
                 }
+                Ok(Vote::Bereft(bereft)) => {
+                    let decision = Box::pin(self.settle_bereft(*bereft)).await?;
+                    let refusal = (decision == Decision::Abort).then(|| "one of its groups has been lost".to_owned());
+                    return Ok(Tally { decision, refusal, is_prepared: true });
+                }
                 // An error is no vote: an earlier copy of the seal may have been taken.
                 Err(cause) if sealing && !is_outage(cause.code) => {
                     votes.push(group, self.call(group, Request::Poll { id, attempt: Some(attempt) }, None));
@@ -100,7 +138,14 @@ impl Worker {
 
     /// If a group cannot be reached, the others keep the outcome, and report it in doubt until it can.
     pub(super) async fn announce(&self, attempt: Attempt, groups: &[GroupId], decision: Decision) {
-        if self.call_each(groups, |_| Request::Decide { attempt, decision }).all().await.is_ok() {
+        let (mut calls, mut is_stored) = (self.call_each(groups, |_| Request::Decide { attempt, decision }), true);
+        while let Some((_, answer)) = calls.next().await {
+            is_stored &= match answer.reply() {
+                Ok(Reply::Vote(Vote::Bereft(bereft))) => Box::pin(self.settle_bereft(*bereft)).await.is_ok(),
+                reply => reply.is_ok(),
+            };
+        }
+        if is_stored {
             groups.iter().for_each(|&group| self.0.links.borrow_mut().forget(group, attempt));
         }
     }

@@ -93,25 +93,25 @@ impl Worker {
     }
 
     /// Whether any of the groups has committed the ID, or has prepared an attempt that commits. Those that have not
-    /// voted refuse it from now on. If they are `all_voters`, one that cannot commit speaks for all.
+    /// voted refuse it from now on. If they are `all_voters`, an aborted ballot speaks for all. One refusal does not: its
+    /// group could be lost while the others are prepared.
     async fn canvass(&self, id: TransactionId, groups: &[GroupId], all_voters: bool) -> Result<bool, Cause> {
         let mut polls = self.call_each(groups, |_| Request::Poll { id, attempt: None });
         let mut missing = None;
         while let Some((_, answer)) = polls.next().await {
-            match vote_of(answer) {
+            let ballot = match vote_of(answer) {
                 Ok(Vote::Committed { .. }) => return Ok(true),
-                Ok(Vote::Prepared { ballot, .. }) => {
-                    if self.settle(ballot).await? != Decision::Abort {
-                        return Ok(true);
-                    }
-                }
-                Ok(Vote::Refused { .. }) => {}
+                Ok(Vote::Prepared { ballot, .. }) => ballot,
+                Ok(Vote::Bereft(bereft)) => bereft.ballot,
+                Ok(Vote::Refused { .. }) => continue,
                 Err(cause) => {
                     missing = Some(cause);
                     continue;
                 }
-            }
-            if all_voters {
+            };
+            if self.settle(ballot).await? != Decision::Abort {
+                return Ok(true);
+            } else if all_voters {
                 // The others' refusals still matter, in that they free its locks.
                 polls.detach();
                 return Ok(false);

@@ -14,6 +14,7 @@ mod foundings;
 mod global;
 mod livelocks;
 mod lookups;
+mod losses;
 mod medley;
 mod memory;
 mod missing;

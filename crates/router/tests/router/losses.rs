@@ -1,0 +1,137 @@
+//! Transactions that are committing when one of their groups is lost.
+
+use bson::rawdoc;
+use waybill_protocol::{Decision, GroupId, Request};
+use waybill_router::{Advice, Mode, RecoveryToken, Status};
+
+use crate::client::*;
+use crate::cluster::{Cluster, Lose};
+
+/// Through router 0, it adds one at every site.
+fn with_open_transaction() -> (Cluster, RecoveryToken) {
+    let mut cluster = Cluster::with_stock();
+    let token = cluster.write_in(0, id(1), (0..3).map(|site| add(site, 1)).collect()).unwrap();
+    (cluster, token)
+}
+
+fn lose_decisions(cluster: &mut Cluster) {
+    cluster.lose(|_, it| if matches!(it, Request::Decide { .. }) { Lose::Request } else { Lose::Nothing });
+}
+
+fn accept_loss_of(cluster: &mut Cluster, group: GroupId) {
+    let name = format!("g{}", group.0);
+    cluster.run(1, async move |it| it.begin().await?.add_group_again(&name, vec![name.clone()]).await).unwrap();
+}
+
+#[test]
+fn an_acknowledged_transaction_commits_in_the_groups_that_are_left() {
+    for (lost, fails_over) in [(&[G2][..], false), (&[G2], true), (&[G2, G1], false)] {
+        let (mut cluster, token) = with_open_transaction();
+        lose_decisions(&mut cluster);
+        cluster.commit(0, id(1), None).unwrap();
+        cluster.kill_router(0);
+        lost.iter().for_each(|&group| cluster.form_again(group));
+        cluster.pass(10);
+        cluster.heal();
+        for &group in lost {
+            fails_over.then(|| cluster.elect(G0));
+            accept_loss_of(&mut cluster, group);
+            fails_over.then(|| cluster.elect(G1));
+        }
+        cluster.commit(2, id(1), Some(token)).unwrap();
+        assert_eq!(cluster.counts(), vec![1; 3 - lost.len()]);
+        cluster.pass_until(Cluster::is_quiet);
+        assert_eq!(cluster.status(1, id(1)), Status::Committed);
+    }
+}
+
+#[test]
+fn a_refusal_is_not_reported_while_it_could_be_lost_with_its_group() {
+    let (mut cluster, token) = with_open_transaction();
+    cluster.deliver_again(G2, Request::Poll { id: id(1), attempt: None });
+    lose_decisions(&mut cluster);
+    let first = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+    cluster.pass(50);
+    let repeat = cluster.start(2, async |it| it.worker.commit_transaction(id(1), Some(token), None).await);
+    cluster.pass(500);
+    assert!(!first.is_done() && !repeat.is_done());
+    cluster.heal();
+    assert_eq!([first, repeat].map(|it| cluster.finish(it).unwrap_err().advice), [Advice::RerunTransaction; 2]);
+    assert_eq!(cluster.counts(), [0; 3]);
+}
+
+/// The router holds whatever votes it had by then, and acts on them once the loss has been accepted.
+#[test]
+fn a_paused_router_agrees_with_the_others_wherever_its_commit_loses_a_group() {
+    for (is_refused, settles_first) in [(false, false), (false, true), (true, false), (true, true)] {
+        for steps in 0..8 {
+            let (mut cluster, _) = with_open_transaction();
+            is_refused.then(|| cluster.deliver_again(G2, Request::Poll { id: id(1), attempt: None }));
+            let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+            cluster.pass(steps);
+            cluster.paused = Some(0);
+            cluster.form_again(G2);
+            accept_loss_of(&mut cluster, G2);
+            if settles_first {
+                cluster.pass_until(Cluster::is_quiet);
+            }
+            cluster.paused = None;
+            let outcome = cluster.finish(committing).map_err(|it| it.advice);
+            let expected = match outcome {
+                Ok(()) => (vec![1, 1], Status::Committed),
+                Err(Advice::RerunTransaction) => (vec![0, 0], Status::Aborted),
+                Err(advice) => panic!("{advice:?}"),
+            };
+            assert_eq!((cluster.counts(), cluster.status(1, id(1))), expected, "after {steps} steps");
+            cluster.pass_until(Cluster::is_quiet);
+        }
+    }
+}
+
+#[test]
+fn a_late_abort_does_not_reach_just_one_of_the_groups_that_are_left() {
+    let (mut cluster, _) = with_open_transaction();
+    cluster.deliver_again(G2, Request::Poll { id: id(1), attempt: None });
+    lose_decisions(&mut cluster);
+    cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+    cluster.pass(50);
+    cluster.kill_router(0);
+    cluster.form_again(G2);
+    let is_held_up = |it: &Request| matches!(it, Request::Decide { .. } | Request::DecideWithout { .. });
+    cluster.lose(move |to, it| if to == G1 && is_held_up(it) { Lose::Request } else { Lose::Nothing });
+    accept_loss_of(&mut cluster, G2);
+    let decided = |cluster: &Cluster| {
+        cluster.requests.iter().find_map(|(_, it)| match it {
+            Request::DecideWithout { attempt, .. } => Some(*attempt),
+            _ => None,
+        })
+    };
+    cluster.pass_until(|cluster| decided(cluster).is_some());
+    cluster.deliver_again(G1, Request::Decide { attempt: decided(&cluster).unwrap(), decision: Decision::Abort });
+    cluster.heal();
+    assert_eq!(cluster.counts(), [1, 1]);
+}
+
+/// The lost group had the latest vote, so the true commit time is later than any that is left.
+#[test]
+fn the_groups_that_are_left_commit_at_one_time() {
+    let (mut cluster, _) = with_open_transaction();
+    let before = cluster.run(1, async |it| it.begin().await?.hold_snapshot().await).unwrap();
+    cluster.set_clock_ahead(G2, std::time::Duration::from_millis(300));
+    lose_decisions(&mut cluster);
+    cluster.commit(0, id(1), None).unwrap();
+    cluster.kill_router(0);
+    cluster.form_again(G2);
+    cluster.elect(G1);
+    cluster.heal();
+    accept_loss_of(&mut cluster, G2);
+    assert_eq!(cluster.counts(), [1, 1]);
+    for later_ms in (0..3000).step_by(100) {
+        let at = Some(before.after(std::time::Duration::from_millis(later_ms)));
+        cluster.pass(100);
+        let left = find(rawdoc! { "site": { "$lt": 2 } });
+        let found = cluster.run(2, async move |it| it.in_mode(id(2).session, Mode::Snapshot { at }).find(left).await);
+        let counts = numbers(&found.unwrap(), "count");
+        assert!(counts == [0, 0] || counts == [1, 1] && later_ms > 0, "{counts:?} at {later_ms} ms");
+    }
+}

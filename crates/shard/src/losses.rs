@@ -1,0 +1,87 @@
+//! Prepared transactions that name a group which has been lost, and its vote with it.
+//!
+//! Invariant: once one is *bereft*, it takes only a decision that was reached without exactly the groups that it is bereft
+//! of. A router may still hold the lost vote, or take the successor's silence for one, and its decision could reach some
+//! of the other groups and not the rest.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use waybill_protocol::{Attempt, Ballot, Bereft, Founding, GroupId, Timestamp, Vote};
+use waybill_storage::{Store, StoreError};
+
+use crate::keys;
+use crate::overlay::Overlay;
+use crate::shard::Shard;
+
+pub(crate) struct Losses {
+    row: LossesRow,
+    /// Where this primary's clock began.
+    term_began: Timestamp,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct LossesRow {
+    written_off: BTreeSet<(GroupId, Founding)>,
+    /// Some may have been decided since.
+    bereft: BTreeMap<Attempt, Bereavement>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Bereavement {
+    lost: BTreeSet<GroupId>,
+    time: Timestamp,
+}
+
+impl Losses {
+    pub(crate) fn load(store: &dyn Store, term_began: Timestamp) -> Result<Self, StoreError> {
+        Ok(Self { row: Overlay::default().view(store).record(keys::LOSSES)?.unwrap_or_default(), term_began })
+    }
+}
+
+impl Shard {
+    /// Returns the ballots that name the group. A repeat changes nothing, since it may come after the successor is listed.
+    pub(crate) fn write_off(&mut self, lost: GroupId, founding: Founding) -> Vec<Ballot> {
+        let naming = self.sealed.iter().filter(|it| it.is_undecided() && it.ballot.groups.contains(&lost));
+        let mut ballots: Vec<_> = naming.map(|sealed| sealed.ballot.clone()).collect();
+        ballots.sort_by_key(|ballot| ballot.attempt);
+        if self.losses.row.written_off.insert((lost, founding)) {
+            // The lost group may have voted for any of these, whose `Seal` is still on its way here.
+            for attempt in self.open.iter().map(|(attempt, _)| attempt).collect::<BTreeSet<_>>() {
+                self.abort_open(attempt, "the loss of another group was accepted");
+            }
+            self.losses.row.bereft.retain(|&attempt, _| self.sealed.get(attempt).is_some());
+            for ballot in &ballots {
+                self.note_bereft(ballot.attempt, &BTreeSet::from([lost]));
+            }
+            self.overlay.log_record(keys::LOSSES, &self.losses.row);
+        }
+        ballots
+    }
+
+    /// Does nothing unless the attempt is prepared here.
+    pub(crate) fn bereave(&mut self, attempt: Attempt, lost: &BTreeSet<GroupId>) {
+        if self.note_bereft(attempt, lost) {
+            self.overlay.log_record(keys::LOSSES, &self.losses.row);
+        }
+    }
+
+    /// Whether this is news.
+    fn note_bereft(&mut self, attempt: Attempt, lost: &BTreeSet<GroupId>) -> bool {
+        let Some(sealed) = self.sealed.get(attempt).filter(|sealed| sealed.is_undecided()) else { return false };
+        // A primary that hears the commit time lets earlier reads and increments pass, before it has logged that.
+        let heard = sealed.shares.first().and_then(|key| self.escrow.commit_time(key, attempt));
+        let time = heard.unwrap_or(sealed.prepared_at.max(self.losses.term_began));
+        let known = self.losses.row.bereft.entry(attempt).or_insert(Bereavement { lost: BTreeSet::new(), time });
+        let is_news = !known.lost.is_superset(lost);
+        known.lost.extend(lost);
+        is_news
+    }
+
+    pub(crate) fn bereft_vote(&self, attempt: Attempt) -> Option<Vote> {
+        let Bereavement { lost, time } = self.losses.row.bereft.get(&attempt)?;
+        let sealed = self.sealed.get(attempt).filter(|sealed| sealed.is_undecided())?;
+        let (ballot, has_writes) = (sealed.ballot.clone(), !sealed.collections.is_empty());
+        Some(Vote::Bereft(Box::new(Bereft { ballot, lost: lost.clone(), time: *time, has_writes })))
+    }
+}
