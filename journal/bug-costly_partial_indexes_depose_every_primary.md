@@ -25,4 +25,4 @@ most. A `$out` into the one with 16 was refused as too much work.
 
 To make the cache thrash, ten collections whose filters count for 300 MiB together were written to at once after an election. All
 ended within 8 s. A partial filter cannot hold a pattern, in `$in` or `$all`, so one collection cannot outgrow the cache. [With
-lifetimes](bug-costly_ttl_indexes_freeze_every_router.md), such indexes can still keep a group busy.
+lifetimes](bug-costly_ttl_indexes_freeze_every_router.md), such indexes could still keep a group busy, which has been fixed since.

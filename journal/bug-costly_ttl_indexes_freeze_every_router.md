@@ -14,11 +14,7 @@ seconds. Going through the list pauses as other long work does.
 **Cost.** Documents of such collections expire later, the more of them their database has. Ordinary collections do not wait for them.
 
 **Independent check.** Staged. With 12 such indexes on one collection, or one in each of 20 databases, no router's ping waited
-over 0.3 s, so routers no longer freeze. The 12 had not expired a due document after 12 s; that was not followed up.
+over 0.3 s, so routers no longer freeze. The 12 had not expired a due document after 12 s.
 
-**But the work still reaches the group, and [that is open](../tests/bugs/costly_ttl_indexes_keep_a_group_busy.py).** Each pass
-sends the filter in its query, and the primary parses it again. Passes take turns only within a database, so with 20 databases
-another's writes waited up to 15 s, and there were elections, on a loaded machine. With 40 they waited 21 s. By reading, many
-routers would do the same with one database. Taking turns across databases would let one's backlog, or one group's outage, delay
-the others' expiry, and would not help with many routers. The query should name the index and not repeat its filter; that was not
-tried.
+But the work still reached the group, whose primary parsed each pass's filter again. [That has been fixed since](bug-costly_ttl_indexes_keep_a_group_busy.md),
+and with it the 12.

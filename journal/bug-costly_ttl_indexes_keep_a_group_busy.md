@@ -1,10 +1,16 @@
-# Costly TTL indexes in many databases keep a group busy (open)
+# Costly TTL indexes in many databases kept a group busy
 
-**How it shows.** With one TTL index whose partial filter is costly in each of 40 databases, another database's writes waited for 20.7 s, with their owner gone.
-An independent check of [the fix for routers](bug-costly_ttl_indexes_freeze_every_router.md) found it.
+**How it showed.** With one TTL index whose partial filter is costly in each of 40 databases, another database's writes waited for 20.7 s, with their owner gone.
+An independent check of [the fix for routers](bug-costly_ttl_indexes_freeze_every_router.md) found it. A collection with 12 such indexes had not expired a document after 12 s.
 
-**Cause.** Each pass sends the filter as part of its query, and the primary parses it afresh. Passes take turns only within one database and one router.
+**Cause.** Each pass sent the filter as part of its query, and the primary parsed it afresh. Passes took turns only within one database and one router.
 
-**No fix has been tried yet.** Turns across databases would let one outage or backlog delay everyone's expiry. A pass could name its index instead, whose filter the primary has compiled.
+**Fix.** A pass names its index, and asks only for the dates, so one that finds nothing compiles nothing. Each delete still carries the whole filter, so what is
+deleted does not rest on the index. A primary counts the work of all of expiry's requests, and holds it to a fifth of its time (`shard/src/expiry.rs`). Collections
+whose filters or documents are costly share another fifth, so that ordinary ones do not wait for them.
 
-**Test.** The script, which is expected to fail.
+**Tests.** `an_expiry_pass_scans_its_index_and_compiles_nothing_until_a_document_is_due` and
+`costly_expiry_rests_between_requests_and_holds_up_nothing_else`, in `crates/shard/tests/shard/definitions.rs`. Each failed without its half of the fix.
+
+**Cost.** Costly collections delay each other's expiry, whoever owns them. One whose documents alone are costly delays ordinary expiry once in a term, for five times its first costly request.
+A pass no longer leaves out the groups that a partial filter on the shard key rules out. **Format:** a query's `hint` may be `{expiring, costly}`.

@@ -47,7 +47,7 @@ pub use ids::{
 pub use message::{Failure, Identity, NodeMessage, RELAY_NEWS_LIFETIME, Reply, Request, RightOfWay, RouterMessage};
 pub use ownership::{Handovers, KeySpan, MovesBegun, Ownership, PastMove};
 pub use place::{Lead, Place};
-pub use read::{Page, Pin, Query, Read, ReadTime, Sighting, SightingKey, Yield};
+pub use read::{Expiry, Page, Pin, Query, Read, ReadTime, Sighting, SightingKey, Yield};
 pub use roster::{Replacement, Roster};
 pub use rule::Rule;
 pub use session::{LiveSession, NameFilter, NameHash, Outcomes, SessionCursor, SessionPage};

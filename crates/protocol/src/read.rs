@@ -1,9 +1,11 @@
 //! Reads. A group keeps no cursor: each page says where the next begins, so a scan outlives a failover.
 
+use bson::rawdoc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use waybill_document::trusted;
 
-use crate::{CollectionRef, Document, GroupId, Participation, Timestamp};
+use crate::{CollectionRef, Document, GroupId, IndexId, Participation, Timestamp};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Query {
@@ -12,9 +14,31 @@ pub struct Query {
     #[serde(deserialize_with = "crate::well_formed")]
     pub sort: Option<Document>,
     /// `{hint: <index name or key pattern>, min?, max?}`. A router may add `from` and `until`, which are encoded keys of
-    /// that index, to leave out the matches beyond them.
+    /// that index, to leave out the matches beyond them. Or else it is an `Expiry`.
     #[serde(deserialize_with = "crate::well_formed")]
     pub hint: Option<Document>,
+}
+
+/// Marks a query that a router makes to expire documents, and that no client waits for.
+#[derive(Clone, Copy, Debug)]
+pub struct Expiry {
+    /// A read scans this, even if it is hidden, so it need not repeat a partial index's filter. But while the index is not
+    /// ready, the read finds the documents outside it too.
+    pub index: IndexId,
+    /// The collection's filters are known to take long to compile.
+    pub is_costly: bool,
+}
+
+impl Expiry {
+    pub fn of(query: &Query) -> Option<Self> {
+        let hint = trusted(query.hint.as_ref()?);
+        let index = IndexId(hint.get_i32("expiring").ok()?.cast_unsigned());
+        Some(Self { index, is_costly: hint.get_bool("costly").ok()? })
+    }
+
+    pub fn to_hint(self) -> Document {
+        rawdoc! { "expiring": self.index.0.cast_signed(), "costly": self.is_costly }.into_bytes().into()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

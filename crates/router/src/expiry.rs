@@ -3,6 +3,8 @@
 //! A router does it, with the requests that any client's delete would send. So expiry is replicated, follows ranges,
 //! and needs nothing of a new primary; and it waits for a transaction's lock, then tests the date again.
 //!
+//! A pass names its index, so one that finds nothing compiles no filter. Primaries give all expiry a bounded share of their time.
+//!
 //! Every router takes part and none is in charge. One that finds its documents already gone leaves the rest to
 //! whichever is ahead of it.
 
@@ -19,8 +21,8 @@ use rustc_hash::FxBuildHasher;
 use waybill_catalog::{CollectionEntry, Route, database_of};
 use waybill_document::{Code, IndexSpec};
 use waybill_protocol::{
-    Change, CollectionId, Document, GroupId, Instant, Query, Reply, Request, Rule, Statement, StatementResult, Target,
-    Timestamp, Yield,
+    Change, CollectionId, Document, Expiry, GroupId, Instant, Query, Reply, Request, Rule, Statement, StatementResult,
+    Target, Timestamp, Yield,
 };
 
 use crate::Worker;
@@ -80,7 +82,7 @@ impl StoppedExpiry {
 
 impl Worker {
     /// Starts a pass over each collection that has a TTL index. Those whose definitions are large or costly take turns
-    /// within their database, since each pass holds the definition, and has its groups parse the indexes' filters.
+    /// within their database, since each pass holds the definition.
     pub(crate) async fn start_expiry(&self) -> Result<(), Cause> {
         let with_lifetime = rawdoc! { "indexes.spec.expireAfterSeconds": { "$exists": true } };
         let entries = self.read_entries(None, with_lifetime).await?;
@@ -137,25 +139,33 @@ impl Worker {
         };
         let Some(route) = route else { return Ok(()) };
         self.resume_index_builds(route.entry());
+        let is_costly = !route.entry().has_cheap_indexes();
         for index in route.entry().indexes.iter().filter(|index| !index.building) {
-            if let Some(filter) = expired(&index.parsed()?, now)? {
-                let query = Query { filter: filter.into_bytes().into(), sort: None, hint: None };
-                Fault::unless_moved(self.delete_gently(&route, query).await)?;
-            }
+            let spec = index.parsed()?;
+            let Some(overdue) = overdue(&spec, now)? else { continue };
+            let expired = match spec.partial_filter() {
+                Some(partial) => rawdoc! { "$and": [overdue.clone(), partial.to_owned()] },
+                None => overdue.clone(),
+            };
+            let hint = Some(Expiry { index: index.id, is_costly }.to_hint());
+            let [search, test] =
+                [overdue, expired].map(|it| Query { filter: shared(it), sort: None, hint: hint.clone() });
+            Fault::unless_moved(self.delete_gently(&route, search, test).await)?;
         }
         Ok(())
     }
 
-    async fn delete_gently(&self, route: &Arc<Route>, query: Query) -> Result<(), Fault> {
+    /// `search` may find too much. Only what passes `test` is deleted.
+    async fn delete_gently(&self, route: &Arc<Route>, search: Query, test: Query) -> Result<(), Fault> {
         let mut operation = self.operation(Scope::Plain);
-        let mut scan = Scan::open(&mut operation, route.clone(), ScanPlan::whole(query.clone(), Yield::Ids)).await?;
+        let mut scan = Scan::open(&mut operation, route.clone(), ScanPlan::whole(search, Yield::Ids)).await?;
         let deadline = self.now().instant + PASS_MAX;
         while self.now().instant < deadline {
             let mut deletes = Vec::new();
             while deletes.len() < DELETES_AT_ONCE
                 && let Some((group, id)) = scan.next(&operation).await?
             {
-                deletes.push(self.delete_if_due(route, group, &query, id));
+                deletes.push(self.delete_if_due(route, group, &test, id));
             }
             let began = self.now().instant;
             let found = join_all(deletes).await.into_iter().collect::<Result<Vec<_>, _>>()?;
@@ -193,15 +203,12 @@ impl Worker {
     }
 }
 
-/// The filter for the documents that this index has expired, if it is a TTL index. Only dates compare with a date,
+/// The filter for the dates that this index has expired, if it is a TTL index. Only dates compare with a date,
 /// and any one in an array will do.
-fn expired(index: &IndexSpec, now: Timestamp) -> Result<Option<RawDocumentBuf>, Cause> {
+fn overdue(index: &IndexSpec, now: Timestamp) -> Result<Option<RawDocumentBuf>, Cause> {
     let Some((lifetime, path)) = index.lifetime().zip(index.pattern().paths().next()) else { return Ok(None) };
     let cutoff = bson::DateTime::from_millis(now.to_unix().as_millis() as i64 - lifetime.as_millis() as i64);
     let mut filter = RawDocumentBuf::new();
     filter.append(<&CStr>::try_from(path)?, rawdoc! { "$lt": cutoff });
-    Ok(Some(match index.partial_filter() {
-        Some(partial) => rawdoc! { "$and": [filter, partial.to_owned()] },
-        None => filter,
-    }))
+    Ok(Some(filter))
 }

@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use waybill_document::WorkMeter;
-use waybill_protocol::{Instant, ReadTime, Request, WriteScope};
+use waybill_protocol::{Expiry, Instant, ReadTime, Request, WriteScope};
 use waybill_storage::{Store, StoreError};
 
 use crate::shard::{Shard, Task};
@@ -54,6 +54,8 @@ impl Shard {
     /// Compiles the filters that the request may use. False if it must give way first, and then ask again.
     pub(crate) fn compile_for(&self, request: &Request) -> bool {
         let (collection, with_validator) = match request {
+            // It needs one at most, and only if some document is due.
+            Request::Read(read) if Expiry::of(&read.query).is_some() => return true,
             Request::Read(read) => (read.collection, false),
             Request::Write(write) => (write.collection, !write.unvalidated),
             // Routers defer no write to a collection whose indexes are costly to compile.

@@ -29,6 +29,7 @@ mod effort;
 mod enrolment;
 mod entries;
 mod escrow;
+mod expiry;
 mod filters;
 mod foresight;
 mod format_samples;

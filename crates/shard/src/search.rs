@@ -11,7 +11,7 @@ use smallvec::{SmallVec, smallvec};
 use waybill_document::{
     Candidate, Code, Filter, IndexSpec, KeyRange, Plan, Sort, Union, WorkMeter, encode_id, field, plan, trusted,
 };
-use waybill_protocol::{Document, IndexId, Query, Rule, Timestamp};
+use waybill_protocol::{Document, Expiry, IndexId, Query, Rule, Timestamp};
 use waybill_storage::{Scan, StoreError, Table, versions_end};
 
 use crate::collections::{Build, CollectionState, Index};
@@ -137,6 +137,7 @@ impl Search {
         let filter = Arc::new(Filter::parse(trusted(&query.filter))?);
         let sort = query.sort.as_ref().map(|sort| Sort::parse(trusted(sort))).transpose()?;
         let [hint, min, max] = ["hint", "min", "max"].map(|name| field(trusted(query.hint.as_ref()?), name));
+        let expiring = Expiry::of(query).map(|expiry| expiry.index);
         let usable: SmallVec<[(&Index, bool); 4]> = match bookmark {
             Some(bookmark) => bookmark
                 .considered
@@ -145,12 +146,14 @@ impl Search {
                 .filter(|(index, _)| index.is_ready_at(time))
                 .collect(),
             None => {
-                let ready = |index: &&Index| index.is_ready_at(time) && !index.spec.is_hidden();
+                let is_offered = |index: &Index| expiring.map_or(!index.spec.is_hidden(), |id| id == index.id);
+                let ready = |index: &&Index| index.is_ready_at(time) && is_offered(index);
                 collection.indexes.iter().filter(ready).map(|index| (index, index.state.multikey)).collect()
             }
         };
         let candidates: SmallVec<[_; 4]> =
             usable.iter().map(|&(index, multikey)| Candidate { spec: &index.spec, multikey }).collect();
+        let hint = expiring.map_or(hint, |_| usable.first().map(|&(index, _)| index.spec.name().into()));
         let killed = || fail(Code::QueryPlanKilled, "the index that the cursor was using has been dropped");
         let has_lost_an_index = bookmark.is_some_and(|bookmark| usable.len() < bookmark.considered.len());
         let mut plan = plan(&filter, sort.as_ref(), hint, &candidates)

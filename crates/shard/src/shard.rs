@@ -21,6 +21,7 @@ use crate::drain::Drain;
 use crate::effort::ROWS_PER_STATEMENT;
 use crate::enrolment::Enrolment;
 use crate::escrow::Escrow;
+use crate::expiry::ExpiryShare;
 use crate::filters::ParsedFilters;
 use crate::global::{Newcomers, Traffic, keeper};
 use crate::halt::{Halt, Result, disk_full, fail};
@@ -97,6 +98,7 @@ pub struct Shard {
     pub(crate) prefetches: Prefetches,
     sightings: Sightings,
     pub(crate) turns: Turns,
+    expiry: ExpiryShare,
     pub(crate) routers: Routers,
     pub(crate) builds: Rota<(CollectionId, IndexId)>,
     pub(crate) builds_defer: Deference,
@@ -227,6 +229,7 @@ impl Shard {
             prefetches: Prefetches::new(term),
             sightings: Sightings::new(config.cache_bytes / 16),
             turns: Turns::new(config.rows_per_turn),
+            expiry: ExpiryShare::default(),
             routers: Routers::default(),
             index_uses: IndexUses::new(now.wall),
             traffic: Traffic::default(),
@@ -472,12 +475,20 @@ impl Shard {
             self.park(task, Wait::Link(Need::Run));
             return Ok(());
         }
+        if let Some(end) = self.expiry.rest_before(&task.request, self.now.instant) {
+            self.park(task, Wait::Until(end));
+            return Ok(());
+        }
         self.overlay.take_seen();
         self.show_activity(task.id, &task.request);
         let cached = Cached::for_request(store, &task.request, &mut task.progress.parks);
         let in_memory = cached.as_ref().map_or(store, |cached| cached);
         let effort_before = self.effort;
-        let mut outcome = self.metered(|shard, _| shard.serve(store, in_memory, &mut task));
+        let mut outcome = self.metered(|shard, meter| {
+            let outcome = shard.serve(store, in_memory, &mut task);
+            shard.expiry.charge(&task.request, meter.read(), shard.now.instant);
+            outcome
+        });
         if let (Err(Halt::Store(StoreError::Miss)), Some(cached)) = (&outcome, cached) {
             let misses = cached.into_misses();
             task.progress.parks.note(&misses);

@@ -107,3 +107,60 @@ fn a_change_to_an_indexs_state_does_not_log_the_definition_and_outlasts_an_elect
     let found = page(primary.call(Request::Read(read)));
     assert_eq!((found.documents.len(), found.index), (1, Some(primary.collection.indexes[1].id)));
 }
+
+/// A primary whose collection has a costly, hidden TTL index, and documents 0 to 3 inside it and 9 outside.
+fn primary_with_expiry() -> (Primary, RawDocumentBuf, usize) {
+    let (mut primary, (filter, work)) = (Primary::new(ShardConfig::default()), costly_filter());
+    let spec = rawdoc! { "key": { "at": 1 }, "hidden": true, "partialFilterExpression": filter.clone() };
+    let built = primary.add_index(spec);
+    primary.call(built).unwrap();
+    for (id, a) in [(0, 1.5), (1, 1.5), (2, 1.5), (3, 1.5), (9, 0.0)] {
+        primary.write(insert(rawdoc! { "_id": id, "a": a, "at": 5 }));
+    }
+    (primary, filter, work)
+}
+
+fn expiring(primary: &Primary, filter: RawDocumentBuf, is_costly: bool) -> Query {
+    Query { hint: Some(Expiry { index: primary.collection.indexes[0].id, is_costly }.to_hint()), ..query(filter) }
+}
+
+#[test]
+fn an_expiry_pass_scans_its_index_and_compiles_nothing_until_a_document_is_due() {
+    let (mut primary, _, work) = primary_with_expiry();
+    primary.fail_over();
+    let mut due_before = |at: i32| {
+        let query = expiring(&primary, rawdoc! { "at": { "$lt": at } }, true);
+        let read = primary.read_request(query, ReadTime::Fresh { floor: Timestamp::ZERO }, None);
+        primary.read(read).0.len()
+    };
+    let meter = WorkMeter::start();
+    assert_eq!(due_before(5), 0);
+    assert!(meter.read() < work);
+    assert_eq!(due_before(6), 4);
+}
+
+#[test]
+fn costly_expiry_rests_between_requests_and_holds_up_nothing_else() {
+    let (mut primary, filter, work) = primary_with_expiry();
+    let costly = primary.collection.clone();
+    primary.collection.id.0 += 1;
+    primary.install();
+    let other = std::mem::replace(&mut primary.collection, costly).reference();
+    let meter = WorkMeter::start();
+    let deletes = [0, 1, 2].map(|id| {
+        // Each differs, as those of different passes do.
+        let query = expiring(&primary, rawdoc! { "$and": [{ "at": { "$lt": 6 + id } }, filter.clone()] }, true);
+        let target = Target { query, only: Some(bytes(rawdoc! { "_id": id })) };
+        let request = primary.alone(Change::Delete { target, image: false });
+        primary.send(request)
+    });
+    let ordinary = expiring(&primary, rawdoc! { "at": { "$lt": 0 } }, false);
+    let mut ordinary = primary.read_request(ordinary, ReadTime::Fresh { floor: Timestamp::ZERO }, None);
+    ordinary.collection = other;
+    primary.call(Request::Read(ordinary)).unwrap();
+    assert_eq!(code(primary.write(update(rawdoc! { "_id": 9 }, rawdoc! { "$inc": { "n": 1 } }))), None);
+    assert!(meter.read() < 2 * work, "more than one went ahead of other requests");
+    for delete in deletes {
+        assert!(matches!(result(primary.await_answer(delete)), StatementResult::Done { matched: true, .. }));
+    }
+}
