@@ -18,5 +18,7 @@ every application, and the catalog is promised to be off the data path.
 **Cost.** A router that alone is cut off for 15 minutes gives its clients errors, and drivers do not leave it by themselves.
 **Format:** `Ping` has the field `reaches_catalog`, and `NodeMessage::CatalogServes` is new.
 
-**Independent check.** Read only, for a refusal during the catalog's own outage, and for a limit that is never lifted. Neither was found. It counts only while the router's pings say that
-it has no catalog primary, so a catalog that answers those and fails every read is not noticed.
+**Independent check.** Read only, for a refusal during the catalog's own outage, and for a limit that is never lifted. Neither was found.
+
+But a catalog that answered a router's pings and failed its reads was not noticed. Now a router says that it reaches the catalog only if it has read users there in the last two seconds,
+so one with `auth` reads four times a second even if it knows nobody. `a_router_whose_reads_of_the_catalog_fail_says_that_it_is_cut_off` (router) failed without that.

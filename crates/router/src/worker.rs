@@ -206,7 +206,7 @@ impl Worker {
             self.keep_house();
             self.keep_accounts_current();
             self.dial_new_groups();
-            self.0.links.borrow_mut().ping(now.instant, self.process().pins.oldest());
+            self.0.links.borrow_mut().ping(now.instant, self.process().pins.oldest(), self.reads_users());
             self.0.inspections.borrow_mut().review_alarms(self.0.links.borrow().is_cut_off());
         }
         self.0.links.borrow_mut().handle_timeout(now.instant);

@@ -98,9 +98,8 @@ impl Worker {
 
     pub(crate) fn keep_accounts_current(&self) {
         let (accounts, now) = (&self.process().accounts, self.now().instant);
-        let awaits_admin = self.process().config.access.is_enforced && !accounts.has_seen_users.load(Relaxed);
         let mut due = lock(&accounts.refresh_due);
-        if now >= *due && (awaits_admin || !lock(&accounts.known).is_empty()) {
+        if now >= *due && (self.process().config.access.is_enforced || !lock(&accounts.known).is_empty()) {
             *due = now + REFRESH_EVERY;
             self.start_chore(Chore::RefreshAccounts, async |worker| {
                 worker.create_first_user().await?;
@@ -113,14 +112,15 @@ impl Worker {
         let accounts = &self.process().accounts;
         let mut known: Vec<_> = lock(&accounts.known).values().cloned().collect();
         known.sort_by(|one, other| one.name.cmp(&other.name));
-        for known in known.chunks(REFRESHED_AT_ONCE) {
+        // Even if it knows nobody, since other routers go by whether this one could read.
+        for known in known.chunks(REFRESHED_AT_ONCE).chain(known.is_empty().then_some(&[][..])) {
             let keys: RawArrayBuf = known.iter().map(|account| account.name.key()).collect();
             let read = accounts.reads.increment();
             let found = self.read_users(rawdoc! { "_id": { "$in": keys } }).await?;
             let mut found: FxHashMap<_, _> = found.into_iter().map(|user| (user.name.clone(), user)).collect();
             known.iter().for_each(|account| self.update_account(account, read, found.remove(&account.name)));
         }
-        accounts.staleness.clear();
+        accounts.staleness.clear(self.now().instant);
         Ok(())
     }
 

@@ -2,6 +2,8 @@
 //!
 //! Invariant: an outage of the catalog refuses nobody, however long it lasts, since nothing can change meanwhile. Only
 //! time in which other routers reach it counts. Nodes pass that on from their pings, as `CatalogServes`.
+//!
+//! To reach the catalog is to read users from it. One that answers a router's pings may still fail its reads.
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -20,9 +22,12 @@ use crate::{Advice, Error, Mode, Result, Worker};
 const STALE_WAIT: Duration = Duration::from_secs(2);
 /// A longer silence between two reports is not counted, since the catalog may have served nobody then.
 const GAP_MAX: Duration = Duration::from_secs(2);
+/// For so long after a refresh, a router may say that it reaches the catalog.
+const REACH_LIFETIME: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Staleness {
+    refreshed_at: Mutex<Option<Instant>>,
     /// Since the last refresh: for how long the catalog has served others, and when that was last reported.
     missed: Mutex<Option<(Duration, Instant)>>,
     is_over_limit: AtomicBool,
@@ -40,7 +45,8 @@ impl Staleness {
         self.is_over_limit.store(*span >= limit, Relaxed);
     }
 
-    pub(super) fn clear(&self) {
+    pub(super) fn clear(&self, now: Instant) {
+        *lock(&self.refreshed_at) = Some(now);
         let mut missed = lock(&self.missed);
         *missed = None;
         self.is_over_limit.store(false, Relaxed);
@@ -48,6 +54,13 @@ impl Staleness {
 }
 
 impl Worker {
+    /// Whether its last refresh is recent, if it makes any.
+    pub(crate) fn reads_users(&self) -> bool {
+        let refreshed_at = *lock(&self.process().accounts.staleness.refreshed_at);
+        !self.process().config.access.is_enforced
+            || refreshed_at.is_some_and(|at| self.now().instant < at + REACH_LIFETIME)
+    }
+
     pub(crate) fn handle_catalog_serves(&self) {
         if let Some(limit) = self.process().config.access.stale_roles_max {
             self.process().accounts.staleness.note_report(self.now().instant, limit);
@@ -83,6 +96,6 @@ fn only_time_in_which_the_catalog_serves_others_counts() {
         staleness.is_over_limit.load(Relaxed)
     };
     assert_eq!([0, 1, 9000, 9001, 9002].map(is_stale_at), [false, false, false, false, true]);
-    staleness.clear();
+    staleness.clear(Instant::default());
     assert!(!is_stale_at(9003));
 }

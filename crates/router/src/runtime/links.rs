@@ -98,6 +98,7 @@ pub(crate) struct Links {
     router: RouterId,
     election_wait: Duration,
     oldest_snapshot: Option<Timestamp>,
+    reads_users: bool,
     groups: FxHashMap<GroupId, Group>,
     removed: BTreeSet<GroupId>,
     flights: Flights,
@@ -157,6 +158,7 @@ impl Links {
             router,
             election_wait,
             oldest_snapshot: None,
+            reads_users: false,
             groups: FxHashMap::default(),
             removed: BTreeSet::new(),
             flights: Flights::default(),
@@ -518,8 +520,8 @@ impl Links {
         }
     }
 
-    pub(crate) fn ping(&mut self, now: Instant, oldest_snapshot: Option<Timestamp>) {
-        self.oldest_snapshot = oldest_snapshot;
+    pub(crate) fn ping(&mut self, now: Instant, oldest_snapshot: Option<Timestamp>, reads_users: bool) {
+        (self.oldest_snapshot, self.reads_users) = (oldest_snapshot, reads_users);
         for (&id, group) in &mut self.groups {
             self.outbox.extend(group.ping(now).map(|member| Outgoing::Ping(NodeId { group: id, member })));
             for (member, primary) in group.detour.ping(group.primary) {
@@ -603,7 +605,7 @@ impl Links {
             });
             self.outbox.extend(std::mem::take(&mut self.held_back).into_iter().map(Outgoing::Request));
         }
-        let reaches_catalog = self.serving_term(GroupId::CATALOG).is_some();
+        let reaches_catalog = self.reads_users && self.serving_term(GroupId::CATALOG).is_some();
         let ping =
             RouterMessage::Ping { router: self.router, oldest_snapshot: self.oldest_snapshot, wall, reaches_catalog };
         for outgoing in self.outbox.drain(..) {

@@ -43,6 +43,8 @@ pub(crate) struct Cluster {
     doomed_replies: Vec<(usize, RequestId)>,
     /// Every request delivered to a group other than the catalog.
     pub(crate) requests: Vec<(GroupId, Request)>,
+    /// By the last ping of any router.
+    pub(crate) reaches_catalog: bool,
     /// The most that any router has asked of the query engine without giving its thread back.
     pub(crate) unbroken_work: usize,
 }
@@ -89,6 +91,7 @@ impl Cluster {
             loss: Box::new(|_, _| Lose::Nothing),
             doomed_replies: Vec::new(),
             requests: Vec::new(),
+            reaches_catalog: false,
             unbroken_work: 0,
         };
         cluster.start_group(GroupId::CATALOG);
@@ -307,7 +310,10 @@ impl Cluster {
             let (now, leadership) = (group.local(self.now), group.leadership());
             let Some(shard) = &mut group.shard else { continue };
             match &message {
-                RouterMessage::Ping { .. } => worker.handle_message(self.now, node(to), leadership),
+                RouterMessage::Ping { reaches_catalog, .. } => {
+                    self.reaches_catalog = *reaches_catalog;
+                    worker.handle_message(self.now, node(to), leadership);
+                }
                 RouterMessage::Request { id, request } => {
                     match (self.loss)(to, request) {
                         Lose::Request => continue,

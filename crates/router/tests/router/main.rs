@@ -27,5 +27,6 @@ mod replays;
 mod reruns;
 mod snapshots;
 mod transactions;
+mod users;
 mod wide;
 mod writes;
