@@ -79,6 +79,20 @@ def test_a_restart_refuses_to_stop_what_is_needed_and_can_be_interrupted(own):
     wait_until_healthy(own)
 
 
+def test_a_restart_waits_for_a_backup_that_has_stalled(own):
+    wait_until_healthy(own)
+    stalled, other = (it for it in own.processes() if it.get("group") == "g0" and it["state"] == "backup")
+    os.kill(stalled["pid"], signal.SIGSTOP)
+    with by_hand([WAYBILL, "cluster", "restart", "--dir", own.directory, other["name"]]) as command:
+        try:
+            assert f"must wait, because {stalled['name']}" in command.stderr.readline()
+            assert own.process(other["name"])["pid"] == other["pid"]
+        finally:
+            os.kill(stalled["pid"], signal.SIGCONT)
+        assert command.wait(120) == 0
+    assert own.process(other["name"])["pid"] != other["pid"]
+
+
 def test_primaries_spread_over_zones_after_an_outage_and_then_stay():
     with Cluster.running(groups=6) as cluster:
         cluster.run("down")

@@ -15,6 +15,7 @@ use super::{launch, up};
 
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 const REPORT_EVERY: Duration = Duration::from_secs(2);
+const STALL_MAX: Duration = Duration::from_secs(60);
 /// A backup says that it has caught up one heartbeat before its primary knows.
 const HEARTBEATS: Duration = Duration::from_millis(300);
 
@@ -24,7 +25,7 @@ pub(crate) fn run(dir: &Path, names: &[String], settings: &[Setting]) -> anyhow:
     let _lock = Layout::lock(dir)?;
     let mut layout = Layout::load(dir)?;
     let order = order(&layout, names)?;
-    order.iter().try_for_each(|process| check_spare(&layout, process))?;
+    order.iter().try_for_each(|process| wait_until_spare(&layout, process, &interrupted))?;
     layout.settings.extend(settings.iter().map(|setting| (setting.key.clone(), setting.value.clone())));
     Settings::from_table(layout.settings.clone())?;
     layout.save()?;
@@ -39,7 +40,7 @@ pub(crate) fn run(dir: &Path, names: &[String], settings: &[Setting]) -> anyhow:
         let left = estimate(started.elapsed(), &order[..done], &order[done..]).map(|left| left.as_secs() + 1);
         let estimate = left.map(|seconds| format!(", about {seconds} s left")).unwrap_or_default();
         eprintln!("restarting {} ({} of {}{estimate})", process.name, done + 1, order.len());
-        check_spare(&layout, process)?;
+        wait_until_spare(&layout, process, &interrupted)?;
         launch::drain(&layout, process)?;
         launch::start(&layout, process, launch::Start::Again)?;
         wait_until_back(&layout, process, &interrupted)?;
@@ -66,20 +67,27 @@ fn order(layout: &Layout, names: &[String]) -> anyhow::Result<Vec<Process>> {
     Ok(statuses.into_iter().map(|status| status.process).collect())
 }
 
-/// Refuses to stop a member that a majority needs, or the last router that is up.
-fn check_spare(layout: &Layout, process: &Process) -> anyhow::Result<()> {
-    let name = &process.name;
-    let others = layout.processes().into_iter().filter(|other| other.group() == process.group() && other.name != *name);
-    let (well, unwell): (Vec<_>, Vec<_>) =
-        others.map(|other| ProcessStatus::ask(layout, other)).partition(ProcessStatus::is_healthy);
-    match unwell.first().filter(|_| launch::pid(layout, process).is_some()) {
-        Some(other) if process.group().is_some() => {
-            bail!("{name} was not restarted: a majority needs it, because {}", other.complaint())
+/// Refuses to stop a member that a majority needs, or the last router that is up. Others that are running may only have
+/// stalled, so it waits for them first.
+fn wait_until_spare(layout: &Layout, process: &Process, interrupted: &AtomicBool) -> anyhow::Result<()> {
+    let (name, began, mut report_at) = (&process.name, Instant::now(), Instant::now());
+    loop {
+        let others =
+            layout.processes().into_iter().filter(|other| other.group() == process.group() && other.name != *name);
+        let (well, unwell): (Vec<_>, Vec<_>) =
+            others.map(|other| ProcessStatus::ask(layout, other)).partition(ProcessStatus::is_healthy);
+        let (other, need) = match unwell.first().filter(|_| launch::pid(layout, process).is_some()) {
+            Some(other) if process.group().is_some() => (other, "a majority needs it"),
+            Some(other) if well.is_empty() => (other, "clients need it"),
+            _ => return Ok(()),
+        };
+        let may_recover = other.pid.is_some() && began.elapsed() < STALL_MAX && !interrupted.load(Ordering::Relaxed);
+        ensure!(may_recover, "{name} was not restarted: {need}, because {}", other.complaint());
+        if Instant::now() >= report_at {
+            eprintln!("{name} must wait, because {}", other.complaint());
+            report_at = Instant::now() + REPORT_EVERY;
         }
-        Some(other) if well.is_empty() => {
-            bail!("{name} was not restarted: clients need it, because {}", other.complaint())
-        }
-        _ => Ok(()),
+        std::thread::sleep(CHECK_EVERY);
     }
 }
 
