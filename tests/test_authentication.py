@@ -582,3 +582,20 @@ def test_a_reader_can_export_all_but_keys_and_reserved_collections(cluster, db, 
 def test_the_machines_other_users_cannot_read_the_data(cluster):
     for name in ("catalog-a", "g0-a"):
         assert stat.S_IMODE(os.stat(cluster.process(name)["data_dir"]).st_mode) == 0o700
+
+
+def test_a_databases_owner_may_make_only_so_much_of_users(user, db):
+    own, data = user("dbOwner")[db.name], {"note": "x" * 65_000}
+
+    def create(number):
+        return own.command("createUser", f"u{number}", pwd=PASSWORD, roles=[], customData=data, check=False)
+
+    with ThreadPoolExecutor(20) as threads:
+        made = [number for number, reply in enumerate(threads.map(create, range(70))) if reply["ok"]]
+    assert len(made) == 64
+    own.command("createUser", "small", pwd=PASSWORD, roles=[])
+    with fails(2, mentioning="4194304 bytes in all"):
+        own.command("updateUser", "small", customData=data)
+    own.command("updateUser", f"u{made[0]}", customData=data)
+    db.command("createUser", "by root", pwd=PASSWORD, roles=[], customData=data)
+    db.command("dropAllUsersFromDatabase")

@@ -28,7 +28,7 @@ mod transaction;
 mod worker;
 mod write;
 
-pub use access::{AccessConfig, Account, Asker, Grounds, OPERATOR, Owner, Right, Signature};
+pub use access::{AccessConfig, Account, Asker, Grounds, OPERATOR, Owner, Right, Signature, UserRoom};
 pub use ddl::{CollectionInfo, GroupInfo, IndexesCreated, RangeInfo, ViewChange};
 pub use error::{Advice, Error, Result};
 pub use inspect::{GroupPlan, GroupSize, Validation};

@@ -15,6 +15,7 @@ use waybill_protocol::{Instant, SessionId};
 use waybill_scram::Verifier;
 
 use super::grounds::LOST_A_RIGHT;
+use super::room::Growing;
 use super::stale::Staleness;
 use super::{Grounds, OPERATOR, Owner};
 use crate::error::Cause;
@@ -44,6 +45,7 @@ pub(crate) struct Accounts {
     refresh_due: Mutex<Instant>,
     has_seen_users: AtomicBool,
     pub(super) staleness: Staleness,
+    pub(super) growing: Growing,
 }
 
 impl Account {
@@ -128,7 +130,9 @@ impl Worker {
         let mut current = lock(&account.user);
         let Some(old) = current.1.as_ref().filter(|_| current.0 < read) else { return };
         let new = found.filter(|new| new.id == old.id);
-        let has_lost_a_role = new.as_ref().is_none_or(|new| old.roles.iter().any(|role| !new.roles.contains(role)));
+        let has_lost_a_role = new
+            .as_ref()
+            .is_none_or(|new| old.roles != new.roles && old.roles.iter().any(|role| !new.roles.contains(role)));
         if new.is_none() {
             lock(&self.process().accounts.known).remove(&account.name);
         }

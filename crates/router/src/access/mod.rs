@@ -4,6 +4,7 @@ mod accounts;
 mod grounds;
 mod key;
 mod owner;
+mod room;
 mod stale;
 mod times;
 mod users;
@@ -13,6 +14,7 @@ pub(crate) use accounts::Accounts;
 pub use grounds::{Grounds, Right};
 pub(crate) use key::{Secrets, Signer};
 pub use owner::{Asker, Owner};
+pub use room::UserRoom;
 pub use times::Signature;
 pub(crate) use users::without_vacancies;
 

@@ -7,7 +7,7 @@ use bson::{RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_catalog::{Action, Role, User, UserName};
 use waybill_document::{Code, Error, Filter, trusted};
 use waybill_protocol::Document;
-use waybill_router::{Operation, Result};
+use waybill_router::{Operation, Result, UserRoom};
 use waybill_scram::{MECHANISM, Verifier};
 
 use super::collections::matching;
@@ -22,7 +22,22 @@ pub(super) async fn create_user(call: &mut Call<'_>, operation: &mut Operation) 
     let custom_data = custom_data(call)?;
     let verifier = verifier(call)?.ok_or_else(|| bad_value("Must provide a 'pwd' field for all user documents"))?;
     call.finish_arguments()?;
-    operation.create_user(User { roles, custom_data, ..call.worker().new_user(name, verifier) }).await
+    let user = User { roles, custom_data, ..call.worker().new_user(name, verifier) };
+    let _room = reserve_room(call, operation, &user.name, user.to_document().as_bytes().len()).await?;
+    operation.create_user(user).await
+}
+
+/// There is no limit for one who could become `root`, as a restore can.
+async fn reserve_room(
+    call: &Call<'_>,
+    operation: &mut Operation,
+    name: &UserName,
+    bytes: usize,
+) -> Result<Option<UserRoom>> {
+    if call.user_may(|user| user.may_on_any_database(Action::ManageUsers)) {
+        return Ok(None);
+    }
+    operation.reserve_user_room(name, bytes).await.map(Some)
 }
 
 pub(super) async fn update_user(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
@@ -34,6 +49,10 @@ pub(super) async fn update_user(call: &mut Call<'_>, operation: &mut Operation) 
     if roles.is_none() && !sets_custom_data && verifier.is_none() {
         return Err(bad_value("Must specify at least one field to update in updateUser").into());
     }
+    let _room = match &custom_data {
+        Some(data) => reserve_room(call, operation, &name, data.len()).await?,
+        None => None,
+    };
     let change = |user: &mut User| {
         if roles.is_some() || verifier.is_some() {
             require_control(call, &user.roles)?;
