@@ -30,6 +30,16 @@ pub enum ViewChange {
     Replace,
 }
 
+/// What a name stands for, through any number of views.
+#[derive(PartialEq)]
+pub(crate) struct Resolved {
+    /// The collection beneath them.
+    pub(crate) source: String,
+    pub(crate) stages: Vec<Document>,
+    /// Each view, and the revision of its entry.
+    views: Vec<(String, u64)>,
+}
+
 impl Operation {
     pub async fn define_view(&mut self, namespace: &str, view: View, change: ViewChange) -> Result<()> {
         perform!(self, async {
@@ -91,30 +101,37 @@ impl Worker {
         if sources.keys().copied().any(is_too_deep) { Err(too_deep()) } else { Ok(()) }
     }
 
-    /// The collection beneath any number of views, and the stages that lead from it to `namespace`.
-    pub(crate) async fn resolve_view(
-        &self,
-        namespace: &str,
-        at: Option<Timestamp>,
-    ) -> Result<(String, Vec<Document>), Cause> {
-        let (mut namespace, mut stages) = (namespace.to_owned(), Vec::new());
+    pub(crate) async fn resolve_view(&self, namespace: &str, at: Option<Timestamp>) -> Result<Resolved, Cause> {
+        let (mut source, mut stages, mut views) = (namespace.to_owned(), Vec::new(), Vec::new());
         for _ in 0..=DEPTH_MAX {
             let without_catalog = async || {
                 // If this is a collection's route, and stale, the read that follows finds that out.
-                let route = self.route_from_groups(&namespace, None, at).await?;
-                let view = route.entry().view();
+                let route = self.route_from_groups(&source, None, at).await?;
+                let view = revised_view(route.entry());
                 (view.is_some() || at.is_none_or(|time| route.entry().placed_at <= time)).then_some(view)
             };
-            let view = self.with_stand_in(self.view_in_catalog(&namespace, at), without_catalog).await?;
-            let Some(view) = view else { return Ok((namespace, stages)) };
+            let found = self.with_stand_in(self.view_in_catalog(&source, at), without_catalog).await?;
+            let Some((view, revision)) = found else { return Ok(Resolved { source, stages, views }) };
             stages.splice(..0, view.stages);
-            namespace = format!("{}.{}", database_of(&namespace), view.source);
+            let beneath = format!("{}.{}", database_of(&source), view.source);
+            views.push((std::mem::replace(&mut source, beneath), revision));
         }
         Err(too_deep())
     }
 
-    pub(crate) async fn view_at(&self, namespace: &str, time: Timestamp) -> Result<Option<View>, Cause> {
-        let confirmed = async || Some(self.confirmed_view(namespace, Some(time)).await?.entry().view());
+    /// Whether none of the views has changed between its being resolved and `time`, even to change back.
+    pub(crate) async fn has_held_until(&self, resolved: &Resolved, time: Timestamp) -> Result<bool, Cause> {
+        for (namespace, revision) in &resolved.views {
+            if self.view_at(namespace, time).await?.is_none_or(|(_, then)| then != *revision) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// With the revision of its entry.
+    pub(crate) async fn view_at(&self, namespace: &str, time: Timestamp) -> Result<Option<(View, u64)>, Cause> {
+        let confirmed = async || Some(revised_view(self.confirmed_view(namespace, Some(time)).await?.entry()));
         self.with_stand_in(self.view_in_catalog(namespace, Some(time)), confirmed).await
     }
 
@@ -176,11 +193,11 @@ impl Worker {
         Ok(if is_unsure { Occupancy::Dropped } else { said })
     }
 
-    async fn view_in_catalog(&self, namespace: &str, at: Option<Timestamp>) -> Result<Option<View>, Cause> {
-        let Some(time) = at else { return Ok(self.load_view(namespace).await?.and_then(|entry| entry.view())) };
+    async fn view_in_catalog(&self, namespace: &str, at: Option<Timestamp>) -> Result<Option<(View, u64)>, Cause> {
+        let Some(time) = at else { return Ok(self.load_view(namespace).await?.as_ref().and_then(revised_view)) };
         let found = self.read_catalog_at(SystemCollection::Collections, rawdoc! { "_id": namespace }, time).await?;
         let entry = found.first().map(|found| CollectionEntry::from_document(trusted(found))).transpose()?;
-        let view = entry.as_ref().and_then(CollectionEntry::view);
+        let view = entry.as_ref().and_then(revised_view);
         if let Some(entry) = entry.filter(|_| view.is_some()) {
             self.cache_entry(entry).await?;
         }
@@ -212,6 +229,10 @@ pub(crate) fn check_not_view(entry: &CollectionEntry) -> Result<(), Cause> {
     let message =
         format!("Namespace {} is a view, not a collection: it can only be queried, and not by a join", entry.namespace);
     Err(Cause::new(Code::CommandNotSupportedOnView, message))
+}
+
+fn revised_view(entry: &CollectionEntry) -> Option<(View, u64)> {
+    Some((entry.view()?, entry.revision))
 }
 
 fn too_deep() -> Cause {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bson::{RawArrayBuf, RawDocumentBuf, rawdoc};
 use waybill_document::{
-    Access, Code, Environment, Feed, Host, Pipeline, Sorter, Source, Task, Variables, namespaces, trusted,
+    Access, Code, Destination, Environment, Feed, Host, Pipeline, Sorter, Source, Task, Variables, namespaces, trusted,
 };
 use waybill_protocol::{Document, Query, Timestamp};
 
@@ -31,6 +31,12 @@ pub(crate) enum Aggregation {
         time: Option<(Timestamp, Pin)>,
     },
     Finished(Box<Sorter>),
+}
+
+/// A pipeline that has neither shown nor written a result.
+pub(super) struct Started {
+    aggregation: Aggregation,
+    destination: Option<Destination>,
 }
 
 pub(super) enum Start {
@@ -62,7 +68,7 @@ impl Operation {
         perform_read!(
             self,
             Box::pin(async {
-                match self.run_pipeline(namespace, namespace, stages, hint.clone(), BTreeMap::new(), batching).await {
+                match self.run_pipeline(namespace, stages, hint.clone(), BTreeMap::new(), batching).await {
                     // Not if it may have written something: the view is then one that it joins or writes to.
                     Err(cause) if cause.code == Code::CommandNotSupportedOnView && self.read_only => {
                         self.aggregate_view(namespace, stages, hint.clone(), batching).await
@@ -81,19 +87,29 @@ impl Operation {
         stages: &[Document],
         batching: Batching,
     ) -> Result<Batch> {
-        perform!(self, Box::pin(self.run_pipeline(namespace, namespace, stages, None, given, batching)))
+        perform!(self, Box::pin(self.run_pipeline(namespace, stages, None, given, batching)))
     }
 
-    /// The cursor bears the name that the client used, which may be a view's.
-    pub(super) async fn run_pipeline(
+    async fn run_pipeline(
         &mut self,
-        cursor_namespace: &str,
         namespace: &str,
         stages: &[Document],
         hint: Option<Document>,
         given: BTreeMap<String, Vec<RawDocumentBuf>>,
         batching: Batching,
     ) -> Result<Batch, Cause> {
+        let started = self.start_pipeline(namespace, stages, hint, given).await?;
+        self.finish_pipeline(namespace, started, batching).await
+    }
+
+    /// Goes as far as to settle `read_time`.
+    pub(super) async fn start_pipeline(
+        &mut self,
+        namespace: &str,
+        stages: &[Document],
+        hint: Option<Document>,
+        given: BTreeMap<String, Vec<RawDocumentBuf>>,
+    ) -> Result<Started, Cause> {
         let (database, collection) = namespace.split_once('.').unwrap_or((namespace, NO_COLLECTION));
         let (variables, mut bound) = (Variables::new(None, self.time())?, RawArrayBuf::new());
         for stage in stages {
@@ -133,6 +149,16 @@ impl Operation {
                 Aggregation::Finished(results)
             }
         };
+        Ok(Started { aggregation, destination })
+    }
+
+    /// The cursor bears the name that the client used, which may be a view's.
+    pub(super) async fn finish_pipeline(
+        &mut self,
+        cursor_namespace: &str,
+        Started { aggregation, destination }: Started,
+        batching: Batching,
+    ) -> Result<Batch, Cause> {
         match destination {
             Some(destination) => {
                 self.write_results(aggregation, destination).await?;

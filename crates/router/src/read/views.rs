@@ -1,6 +1,8 @@
 //! Reading a view: the query becomes stages, after the view's own, over the collection beneath it.
 //!
 //! A read is tried as one of a collection first, and comes here when that is refused, so others pay nothing for views.
+//!
+//! Invariant: the definitions that a read goes by are those that held at its time.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +12,6 @@ use waybill_protocol::{Document, Query};
 
 use super::results::shared;
 use crate::error::Cause;
-use crate::operation::Scope;
 use crate::routing::replaced;
 use crate::{Batch, Batching, Find, Operation};
 
@@ -23,24 +24,23 @@ impl Operation {
         batching: Batching,
     ) -> Result<Batch, Cause> {
         let resolved = self.worker.resolve_view(namespace, self.snapshot()).await?;
-        let all = [&resolved.1, stages].concat();
-        let batch = self.run_pipeline(namespace, &resolved.0, &all, hint, BTreeMap::new(), batching).await;
+        let all = [&resolved.stages, stages].concat();
+        let started = self.start_pipeline(&resolved.source, &all, hint, BTreeMap::new()).await;
         // What was taken for the collection beneath it may have become a view.
-        if batch.as_ref().is_err_and(|cause| cause.code == Code::CommandNotSupportedOnView)
+        if started.as_ref().is_err_and(|cause| cause.code == Code::CommandNotSupportedOnView)
             && self.worker.resolve_view(namespace, self.snapshot()).await? != resolved
         {
             return Err(replaced(namespace));
         }
-        let batch = batch?;
-        // A session's first read has only now found its time.
-        if let Scope::Snapshot(None) = self.scope {
-            let then = self.worker.resolve_view(namespace, Some(self.read_time)).await;
-            if then.as_ref() != Ok(&resolved) {
-                batch.cursor.into_iter().for_each(|cursor| _ = self.worker.kill_cursor(cursor));
-                return then.and(Err(replaced(namespace)));
+        let started = started?;
+        // It has only now found its time. Nothing has been shown or written, so it can start again.
+        if self.snapshot().is_none() {
+            let _pin = self.worker.process().pins.pin(self.read_time);
+            if !self.worker.has_held_until(&resolved, self.read_time).await? {
+                return Err(replaced(namespace));
             }
         }
-        Ok(batch)
+        self.finish_pipeline(namespace, started, batching).await
     }
 
     pub(super) async fn find_in_view(

@@ -99,3 +99,39 @@ fn so_do_reads_on_either_side_of_a_change_that_was_paused() {
         }
     }
 }
+
+/// Gives `RATES` a full collection to show, and then drops the one that it showed.
+async fn switch_source(client: Client, from: &str, to: &str) -> Result<()> {
+    let mut operation = client.begin().await?;
+    operation.write(&format!("freight.{to}"), vec![insert(rawdoc! {})], true).await?;
+    let change = if from.is_empty() { ViewChange::Create } else { ViewChange::Replace };
+    operation.define_view(RATES, View { source: to.into(), stages: Vec::new() }, change).await?;
+    operation.drop_collection(&format!("freight.{from}")).await.map(drop)
+}
+
+#[test]
+fn an_ordinary_read_of_a_view_uses_the_definition_that_held_at_its_time() {
+    const COPY: &str = "freight.copy";
+    let count = async |client: Client, copies: bool| {
+        let mut operation = client.begin().await?;
+        if copies {
+            operation.aggregate(RATES, &[bytes(rawdoc! { "$out": "copy" })], None, Batching::default()).await?;
+        }
+        operation.count(if copies { COPY } else { RATES }, query(rawdoc! {}), 0, None).await
+    };
+    for copies in [false, true] {
+        // The reader is paused twice, and the second time the view becomes again what it was.
+        for (steps, more_steps) in (0..6).flat_map(|steps| (0..6).map(move |more| (steps, more))) {
+            let mut cluster = Cluster::new(1);
+            cluster.run(1, async |client| switch_source(client, "", "blue").await).unwrap();
+            let reading = cluster.start(0, async move |client| count(client, copies).await);
+            for (steps, from, to) in [(steps, "blue", "green"), (more_steps, "green", "blue")] {
+                cluster.pass(steps);
+                cluster.paused = Some(0);
+                cluster.run(1, async move |client| switch_source(client, from, to).await).unwrap();
+                cluster.paused = None;
+            }
+            assert_eq!(cluster.finish(reading), Ok(1), "after {steps} and {more_steps} steps");
+        }
+    }
+}
