@@ -223,7 +223,7 @@ impl Worker {
                 None => self.ask_for_choice(entry, current.donor).await?,
             };
             let mut next = entry.finish_turn(current, &chosen)?;
-            if self.share_choice(entry, current, &chosen)?.is_none() {
+            if !self.is_choice_a_guess(current) && self.share_choice(entry, current, &chosen)?.is_none() {
                 return Ok(());
             }
             while !self.store_entry(&next).await? {
@@ -248,7 +248,14 @@ impl Worker {
     /// What the entry will be once its turn is settled. Needs no catalog.
     pub(crate) async fn foresee_turn(&self, entry: &CollectionEntry) -> Result<Option<CollectionEntry>, Cause> {
         let Some(current) = entry.moves.handing_over() else { return Ok(None) };
-        self.share_choice(entry, current, &self.ask_for_choice(entry, current.donor).await?)
+        let chosen = self.ask_for_choice(entry, current.donor).await?;
+        if self.is_choice_a_guess(current) { Ok(None) } else { self.share_choice(entry, current, &chosen) }
+    }
+
+    /// What stands in for a removed donor says that it kept the range. That is true only if the catalog still shows the turn,
+    /// since every handover of the donor's was stored before it was removed.
+    fn is_choice_a_guess(&self, current: &Move) -> bool {
+        self.process().directory.is_removed(current.donor)
     }
 
     /// The donor's choice is final, so routers may go by it even if the catalog is down. It claims no new revision, since

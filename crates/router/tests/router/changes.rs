@@ -992,3 +992,35 @@ fn a_view_does_not_hold_up_the_removal_of_its_sponsor() {
         assert_eq!(count_views(&mut cluster), 0);
     }
 }
+
+#[test]
+fn a_paused_router_takes_no_choice_from_a_donor_that_has_been_removed() {
+    let mut cluster = Cluster::with_balancer(2, Some(BALANCER_PERIOD));
+    put(&mut cluster, 1, A, rawdoc! { "_id": 1 }).unwrap();
+    on(&mut cluster, 1, async |it| it.move_range(A, RangeChoice::Everything, "g1").await).unwrap();
+    cluster.pass(10);
+    let mover = cluster.worker(1).router().clone();
+    mover.hold(HoldPoint::MoveHandedOver, None).unwrap();
+    let moving = cluster.start(1, async |it| it.begin().await?.move_range(A, RangeChoice::Everything, "g0").await);
+    cluster.pass_until(|_| mover.parked(HoldPoint::MoveHandedOver) > 0);
+
+    // The last router asks the donor for its choice, and is paused before it has an answer.
+    cluster.lose(|_, request| if matches!(request, Request::Install(_)) { Lose::Request } else { Lose::Nothing });
+    let aborting = cluster.start(2, async |it| it.begin().await?.abort_move(A).await);
+    cluster.pass(10);
+    cluster.paused = Some(2);
+    // The mover records the handover, and every word of it to the recipient is held up until the donor has gone.
+    mover.lift(HoldPoint::MoveHandedOver);
+    cluster.finish(moving).unwrap();
+    cluster.lose(|_, request| match request {
+        Request::Install(install) if install.collection.ownership.includes(G0) => Lose::Request,
+        _ => Lose::Nothing,
+    });
+    remove(&mut cluster, "g1");
+    cluster.lose_primary(G1);
+    cluster.paused = None;
+    assert_eq!(cluster.finish(aborting), Ok(false));
+    cluster.pass(10);
+    cluster.heal();
+    assert_eq!(on(&mut cluster, 0, async |it| it.count(A, query(rawdoc! {}), 0, None).await), Ok(1));
+}

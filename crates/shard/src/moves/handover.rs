@@ -96,6 +96,8 @@ impl Shard {
         floor: Timestamp,
         size: Tally,
     ) -> Result<Option<Placement>> {
+        // Once it has been removed, nobody could learn of the choice.
+        self.check_not_closed()?;
         let (collection, outbound) = (self.moving(step.leg)?, self.outbound(step)?);
         // Another router has ended this move's turn.
         if next.id != collection.id() || next.version.checked_sub(1) != Some(collection.definition.version) {
