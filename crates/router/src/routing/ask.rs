@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use waybill_catalog::Route;
+use waybill_catalog::{CollectionEntry, Route};
 use waybill_document::Code;
 use waybill_protocol::{Failure, GroupId, Page, Post, Read, ReadTime, Reply, Request, Write, Written};
 
 use crate::Operation;
 use crate::error::{Cause, Fault, unexpected_reply};
-use crate::runtime::Answer;
+use crate::runtime::{Answer, replaced_meanwhile};
 
 impl Operation {
     pub(crate) async fn ask_read(&self, route: &Arc<Route>, group: GroupId, read: Read) -> Result<Page, Fault> {
@@ -99,20 +99,50 @@ impl Operation {
     }
 
     /// A group that has replaced a lost one cannot tell that a route is stale, so the catalog does in its place.
-    async fn call_by(&self, route: &Route, group: GroupId, request: Request) -> Result<Answer, Cause> {
+    async fn call_by(&self, route: &Route, group: GroupId, mut request: Request) -> Result<Answer, Cause> {
         let (foundings, entry) = (&self.worker.process().foundings, route.entry());
-        if foundings.is_unconfirmed(group, entry) && !Box::pin(self.worker.confirm_route(entry)).await? {
-            return Ok(Answer { request, result: Err(Failure::StaleRouting) });
-        }
-        let mut answer = self.call(group, request).await;
-        // The router may have heard of the successor only since.
-        if foundings.is_unconfirmed(group, entry) && !Box::pin(self.worker.confirm_route(entry)).await? {
+        let is_write = matches!(request, Request::Write(_));
+        let mut answer = loop {
+            if foundings.has_successors() && !Box::pin(self.check_for_successor(entry, group, is_write)).await? {
+                return Ok(Answer { request, result: Err(Failure::StaleRouting) });
+            }
+            let answer = self.call(group, request).await;
+            match &answer.result {
+                Err(Failure::Error(cause)) if *cause == replaced_meanwhile() => request = answer.request,
+                _ => break answer,
+            }
+        };
+        // Anything but a write may have gone on to a successor that the router has heard of only since.
+        if !is_write && foundings.is_unconfirmed(group, entry) && !Box::pin(self.worker.confirm_route(entry)).await? {
             if !matches!(answer.result, Err(Failure::UnknownCollection | Failure::StaleRouting)) {
-                return Err(Cause::new(Code::HostUnreachable, "a group was lost and replaced meanwhile"));
+                return Err(replaced_meanwhile());
             }
             answer.result = Err(Failure::StaleRouting);
         }
         Ok(answer)
+    }
+
+    /// False if the route is stale. Otherwise a write that is sent at once goes to the founding that was checked, or to none.
+    async fn check_for_successor(
+        &self,
+        entry: &CollectionEntry,
+        group: GroupId,
+        is_write: bool,
+    ) -> Result<bool, Cause> {
+        let (worker, foundings) = (&self.worker, &self.worker.process().foundings);
+        loop {
+            let founding = foundings.of(group);
+            worker.0.links.borrow_mut().note_listing(group, founding);
+            if foundings.is_unconfirmed(group, entry) && !worker.confirm_route(entry).await? {
+                return Ok(false);
+            }
+            if let Some(id) = self.retryable_id().filter(|_| is_write && foundings.may_lack_fences(group)) {
+                worker.check_fence(id).await?;
+            }
+            if foundings.of(group) == founding {
+                return Ok(true);
+            }
+        }
     }
 
     /// Whether a request that was planned by one route is right for a later one.

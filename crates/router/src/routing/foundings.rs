@@ -49,10 +49,14 @@ impl Foundings {
         let is_news = listed
             .insert(id, Listed { founding, forgot_through, is_joining })
             .is_none_or(|was| was.founding != founding);
-        if is_news && forgot_through != CollectionId::default() {
+        if is_news && entry.is_successor() {
             self.successors_listed_by.store(now.0.max(self.successors_listed_by.load(SeqCst) + 1), SeqCst);
         }
         is_news
+    }
+
+    pub(crate) fn has_successors(&self) -> bool {
+        self.successors_listed_by.load(SeqCst) > 0
     }
 
     /// Whether the group has replaced one that may have known more of this collection, or this view's token.
@@ -63,7 +67,10 @@ impl Foundings {
 
     /// Whether the group may serve its predecessor's ranges, though it has not been told yet which IDs were reported aborted.
     pub(crate) fn may_lack_fences(&self, group: GroupId) -> bool {
-        lock(&self.listed).get(&group).is_some_and(|it| it.is_joining && it.forgot_through != CollectionId::default())
+        self.has_successors()
+            && lock(&self.listed)
+                .get(&group)
+                .is_some_and(|it| it.is_joining && it.forgot_through != CollectionId::default())
     }
 
     /// Whether the route may be stale although the group takes it.

@@ -376,18 +376,25 @@ impl Links {
         group.handle_introduction(now, from.member, via, new);
     }
 
-    /// Comes before a definition is sent, and before a node is believed. No definition goes on to a lost group's successor,
-    /// which could not tell a stale one, and would serve by it. Nor does the news of another loss, which may be as stale.
+    /// Comes before a node is believed. A lost group's successor cannot tell a stale definition or route, nor at first an ID
+    /// that was called aborted. So nothing that rests on those goes on to it, if it was meant for its predecessor.
     pub(crate) fn note_listing(&mut self, group: GroupId, founding: Option<Founding>) {
         let before = self.groups.get_mut(&group).and_then(|group| std::mem::replace(&mut group.listed, founding));
         if before.is_none() || before == founding {
             return;
         }
         for id in self.flights.unanswered_by(group) {
-            if self.flights.get(id).is_some_and(Flight::may_mislead_successor) {
-                let message = format!("group {} was lost and replaced meanwhile", GroupEntry::name_of(group));
-                self.answer(id, Err(Cause::new(Code::HostUnreachable, message).into()));
-            }
+            let Some(Flight { message: RouterMessage::Request { request, .. }, .. }) = self.flights.get(id) else {
+                continue;
+            };
+            let cause = match request {
+                Request::Install(install) if !install.collection.dropped => replaced_meanwhile(),
+                Request::Write(_) | Request::WriteOff { .. } => replaced_meanwhile(),
+                // This is no outage, so the group is polled in its place.
+                Request::Seal(_) => Cause::new(Code::NoSuchTransaction, replaced_meanwhile().message),
+                _ => continue,
+            };
+            self.answer(id, Err(cause.into()));
         }
     }
 
@@ -691,6 +698,10 @@ fn relay(to: MemberId, message: &RouterMessage) -> RouterMessage {
     RouterMessage::Relay { to, message: encode(message).into() }
 }
 
+pub(crate) fn replaced_meanwhile() -> Cause {
+    Cause::new(Code::HostUnreachable, "a group was lost and replaced meanwhile")
+}
+
 pub(crate) fn usurped(group: GroupId) -> String {
     let remedy = match group {
         GroupId::CATALOG => "restart this router",
@@ -713,13 +724,6 @@ impl Flight {
 
     fn is_statement(&self) -> bool {
         matches!(self.message, RouterMessage::Request { request: Request::Read(_) | Request::Write(_), .. })
-    }
-
-    fn may_mislead_successor(&self) -> bool {
-        match &self.message {
-            RouterMessage::Request { request: Request::Install(install), .. } => !install.collection.dropped,
-            message => matches!(message, RouterMessage::Request { request: Request::WriteOff { .. }, .. }),
-        }
     }
 
     pub(super) fn writer(&self) -> Option<Attempt> {

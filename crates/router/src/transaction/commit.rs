@@ -77,7 +77,7 @@ impl Commit {
             let name = GroupEntry::name_of(group);
             return report(Outcome::Aborted(format!("group {name} lost the primary that held its writes")));
         }
-        if let Err(cause) = self.await_silent_groups().await {
+        if let Err(cause) = self.check_groups().await {
             worker.discard(&self.transaction);
             return report(Outcome::Aborted(cause.message));
         }
@@ -129,6 +129,16 @@ impl Commit {
                 (None, _) => self.groups.len() > 1,
             }
         })
+    }
+
+    /// Nothing may be awaited between this and the seals, or one could go to a successor that was not known here.
+    async fn check_groups(&self) -> Result<(), Cause> {
+        self.await_silent_groups().await?;
+        if self.groups.iter().any(|&group| self.worker.process().foundings.may_lack_fences(group)) {
+            let id = self.receipt.as_ref().map_or(self.transaction.id, |(_, receipt)| receipt.id);
+            Box::pin(self.worker.check_fence(id)).await?;
+        }
+        Ok(())
     }
 
     /// A group that may have paused is asked whether it still has the transaction, before any is prepared. Until then

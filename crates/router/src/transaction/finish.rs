@@ -193,10 +193,7 @@ impl Worker {
         };
         let worker = self.clone();
         self.spawn(async move {
-            let leave = match worker.check_fences(&transaction).await {
-                Ok(()) if Rule::ClaimToCommit.holds() => worker.claim_to_commit(&transaction).await,
-                checked => checked.map_err(|cause| cause.message),
-            };
+            let leave = if Rule::ClaimToCommit.holds() { worker.claim_to_commit(&transaction).await } else { Ok(()) };
             match leave {
                 Ok(()) => worker.commit(transaction, None, report),
                 Err(reason) => {

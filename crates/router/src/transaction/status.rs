@@ -15,7 +15,6 @@ use waybill_catalog::SystemCollection;
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Decision, Document, GroupId, Request, TransactionId, Vote, decode, encode};
 
-use super::Transaction;
 use super::session::Stage;
 use super::settle::vote_of;
 use crate::error::{Cause, is_outage, unexpected_reply};
@@ -23,6 +22,7 @@ use crate::{RecoveryToken, Result, Worker};
 
 /// Long enough for most elections to end.
 const PENDING_AFTER: Duration = Duration::from_millis(1500);
+pub(crate) const FENCED: &str = "the status of its number has been asked for";
 const FENCES_PER_DOCUMENT: u64 = i64::BITS as u64;
 const FENCES_IN_FLIGHT_MAX: usize = 1000;
 
@@ -83,13 +83,15 @@ impl Worker {
         }
         // The groups known already come first, so that a commit is found even while the catalog elects.
         let known = self.process().directory.groups();
+        let founding_of = |group| (group, self.process().foundings.of(group));
+        let asked: Vec<_> = known.iter().copied().map(founding_of).collect();
         if self.canvass(id, &known, false).await? {
             return Ok(true);
         }
         self.add_fence(id).await?;
         self.load_groups().await?;
         let listed = self.process().directory.groups().into_iter();
-        self.canvass(id, &listed.filter(|group| !known.contains(group)).collect::<Vec<_>>(), false).await
+        self.canvass(id, &listed.filter(|&group| !asked.contains(&founding_of(group))).collect::<Vec<_>>(), false).await
     }
 
     /// Whether any of the groups has committed the ID, or has prepared an attempt that commits. Those that have not
@@ -126,17 +128,13 @@ impl Worker {
         self.upsert_in_catalog(SystemCollection::Fences, filter, change).await
     }
 
-    /// Looks at the fences on behalf of any voter that may not have them yet. An error is the reason why it must abort.
-    pub(super) async fn check_fences(&self, transaction: &Transaction) -> Result<(), Cause> {
-        let (id, voters) = (transaction.id, transaction.voters());
-        if !voters.iter().chain(&transaction.witnesses).any(|&group| self.process().foundings.may_lack_fences(group)) {
-            return Ok(());
-        }
+    /// On behalf of a group that may not have the fences yet.
+    pub(crate) async fn check_fence(&self, id: TransactionId) -> Result<(), Cause> {
         for session in [id.session, id.session.anyones()] {
             let (filter, bit) = fence_of(TransactionId { session, ..id });
             for fences in Box::pin(self.read_catalog(SystemCollection::Fences, filter)).await? {
                 if trusted(&fences).get_i64("numbers")? & bit != 0 {
-                    return Err(Cause::new(Code::NoSuchTransaction, "its status was asked for"));
+                    return Err(Cause::new(Code::TransactionTooOld, FENCED));
                 }
             }
         }

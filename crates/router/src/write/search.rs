@@ -250,6 +250,9 @@ impl Operation {
             Outcome::Aborted(reason) if reason.ends_with(Vote::NO_SPACE) => {
                 Err(Cause::new(Code::OutOfDiskSpace, reason))
             }
+            Outcome::Aborted(reason) if reason == crate::transaction::FENCED => {
+                Err(Cause::new(Code::TransactionTooOld, reason))
+            }
             Outcome::Aborted(_) => Ok(false),
             Outcome::Unknown(_, cause) => {
                 let message = format!("the write may or may not have been applied: {}", cause.message);

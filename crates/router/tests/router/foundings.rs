@@ -5,14 +5,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bson::rawdoc;
-use waybill_catalog::View;
+use waybill_catalog::{SystemCollection, View};
 use waybill_document::Code;
 use waybill_protocol::{GroupId, Request};
 use waybill_router::{HoldPoint, Mode, RangeChoice, RemovalState, Result, Status, ViewChange};
 use waybill_storage::Table;
 
 use crate::client::*;
-use crate::cluster::{Cluster, Lose, SESSION_TIMEOUT};
+use crate::cluster::{Cluster, Lose, Pending, SESSION_TIMEOUT};
 
 fn fill(cluster: &mut Cluster) {
     let documents = (0..10).map(|id| insert(rawdoc! { "_id": id })).collect();
@@ -404,4 +404,81 @@ fn a_stale_definition_that_a_stalled_move_gives_a_successor_misleads_no_router()
     cluster.finish(moving).ok();
     cluster.run(2, async |client| client.write(insert(rawdoc! { "_id": 10 })).await).unwrap();
     assert_eq!([0, 2].map(|router| found(&mut cluster, router).unwrap()), [11; 2]);
+}
+
+/// The successor is listed, and is not told which IDs were reported aborted.
+fn leave_successor_joining(cluster: &mut Cluster) -> Pending<Result<()>> {
+    cluster.lose(|to, it| if to == G2 && matches!(it, Request::Poll { .. }) { Lose::Request } else { Lose::Nothing });
+    let adding = cluster.start(2, async |it| it.begin().await?.add_group_again("g2", vec!["g2".into()]).await);
+    cluster.pass(3000);
+    adding
+}
+
+#[test]
+fn a_write_that_was_reported_aborted_is_not_applied_in_a_successor_that_is_joining() {
+    let writes = [
+        insert(rawdoc! { "_id": 10, "site": 2, "count": 1 }),
+        // It runs as a transaction, of which the successor has only the receipt.
+        update(rawdoc! { "site": { "$in": [1, 2] } }, rawdoc! { "$inc": { "count": 1 } }, false, false),
+    ];
+    for (write, is_sent_early) in writes.iter().flat_map(|write| [(write, false), (write, true)]) {
+        for session in 1..5 {
+            let (mut cluster, write) = (Cluster::with_stock(), write.clone());
+            assert_eq!(cluster.status(1, id(session)), Status::Aborted);
+            cluster.form_again(G2);
+            let mut adding = (!is_sent_early).then(|| leave_successor_joining(&mut cluster));
+            let writing = cluster.start(0, async move |it| it.retryable(id(session)).write(write).await);
+            cluster.pass(1000);
+            adding.get_or_insert_with(|| leave_successor_joining(&mut cluster));
+            cluster.heal();
+            cluster.finish(adding.unwrap()).unwrap();
+            assert_eq!(cluster.finish(writing).unwrap_err().cause.code, Code::TransactionTooOld);
+            assert_eq!((cluster.status(1, id(session)), cluster.counts()), (Status::Aborted, vec![0, 0]));
+        }
+    }
+}
+
+#[test]
+fn a_status_that_is_asked_across_a_loss_binds_the_successor_too() {
+    let mut cluster = Cluster::new(1);
+    fill(&mut cluster);
+    let is_fencing = Rc::new(Cell::new(false));
+    let noting = is_fencing.clone();
+    cluster.lose(move |to, it| match it {
+        Request::Write(_) if to == GroupId::CATALOG && !noting.replace(true) => Lose::Request,
+        _ => Lose::Nothing,
+    });
+    let asking = cluster.start(1, async |client| client.worker.transaction_status(id(1), None).await);
+    cluster.pass_until(|_| is_fencing.get());
+    cluster.paused = Some(1);
+    replace_with_successor(&mut cluster, G0);
+    cluster.paused = None;
+    assert_eq!(cluster.finish(asking).unwrap(), Status::Aborted);
+    let write = insert(rawdoc! { "_id": 10, "site": 2, "count": 1 });
+    let refusal = cluster.run(0, async move |it| it.retryable(id(1)).write(write).await).unwrap_err();
+    assert_eq!(refusal.cause.code, Code::TransactionTooOld);
+}
+
+/// Or it could be applied and then fail, if the catalog did not answer.
+#[test]
+fn a_write_that_waited_for_a_lost_group_goes_to_its_successor_only_once_its_route_is_confirmed() {
+    let mut cluster = Cluster::new(1);
+    fill(&mut cluster);
+    assert_eq!(found(&mut cluster, 1).unwrap(), 10);
+    cluster.form_again(G0);
+    let writing = cluster.start(1, async |client| client.write(insert(rawdoc! { "_id": 10 })).await);
+    cluster.pass(10);
+    cluster.paused = Some(1);
+    cluster.run(0, async |it| it.begin().await?.add_group_again("g0", vec!["g0".into()]).await).unwrap();
+    assert_eq!(found(&mut cluster, 0).unwrap(), 0);
+    let entries = SystemCollection::Collections.route().entry().id;
+    cluster.lose(
+        move |_, it| if it.collection().is_some_and(|it| it.id == entries) { Lose::Request } else { Lose::Nothing },
+    );
+    cluster.paused = None;
+    cluster.pass(5000);
+    assert_eq!((writing.is_done(), found(&mut cluster, 0).unwrap()), (false, 0));
+    cluster.heal();
+    cluster.finish(writing).unwrap();
+    assert_eq!(found(&mut cluster, 0).unwrap(), 1);
 }
