@@ -14,5 +14,10 @@ The next one loses the donor at every step of a move.
 
 **Cost.** Accepting a group's loss reads the catalog's entries once more, and needs the recipient of any such turn.
 
-**Limits.** If the recipient had not been given the choice, the range is lost with its donor, as at any earlier step. A router that was paused with the choice in
-hand could still store it, if it woke between the recipient's word and the record of that. This was not staged.
+**Limits.** If the recipient had not been given the choice, the range is lost with its donor, as at any earlier step.
+
+## Independent check
+
+A router that was paused with the donor's choice in hand could store it between the recipient's word and the record of that. The catalog then gave the range to a recipient
+that held the same version without it, and **an insert was acknowledged there and lost**. Now the acceptance takes the move's next leg before it asks the recipient, and a router whose leg
+has been taken stores nothing. `a_lost_donors_choice_is_not_recorded_against_its_recipients_word` wakes the router at every step of the acceptance, and failed before.

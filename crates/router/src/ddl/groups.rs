@@ -212,7 +212,7 @@ impl Worker {
                 && self.load_groups().await?.iter().any(|it| (it.id, it.founding) == (lost.id, lost.founding))
                 && !self.0.links.borrow().is_usurped(current.recipient)
             {
-                self.settle_turn_without_donor(&entry, current).await?;
+                self.settle_turn_without_donor(&entry).await?;
             }
             Ok(())
         };

@@ -230,6 +230,10 @@ impl Worker {
                 // A split, or the beginning of another move, may have come between.
                 let route = self.load_route(&entry.namespace).await?;
                 match route.filter(|route| route.entry().id == entry.id && route.entry().version == entry.version) {
+                    // The donor has been lost, and its word no longer counts.
+                    Some(route) if route.entry().moves.handing_over().is_some_and(|now| now.leg != current.leg) => {
+                        return Err(called_off());
+                    }
                     Some(route) => next = route.entry().finish_turn(current, &chosen)?,
                     // Another router met the donor's choice, and stored it first.
                     None => return Ok(()),
@@ -275,10 +279,22 @@ impl Worker {
     }
 
     /// For a turn whose donor has been lost, and whose successor is not listed yet. The recipient may have been given the
-    /// donor's choice, and have taken writes by it, so its word stands.
-    pub(crate) async fn settle_turn_without_donor(&self, entry: &CollectionEntry, current: &Move) -> Result<(), Cause> {
-        let chosen = self.ask_for_choice(entry, current.recipient).await?;
-        self.settle_turn(entry, Some(chosen)).await
+    /// donor's choice, and have taken writes by it, so its word stands. A router may also have that choice in hand, and the
+    /// move's next leg is taken first, so that it cannot store it.
+    pub(crate) async fn settle_turn_without_donor(&self, entry: &CollectionEntry) -> Result<(), Cause> {
+        let mut latest = entry.clone();
+        while let Some(current) =
+            latest.moves.handing_over().filter(|_| (latest.id, latest.version) == (entry.id, entry.version))
+        {
+            let taken = latest.with_next_leg(current.id);
+            if self.store_entry(&taken).await? {
+                let chosen = self.ask_for_choice(&taken, current.recipient).await?;
+                return self.settle_turn(&taken, Some(chosen)).await;
+            }
+            let Some(route) = self.load_route(&entry.namespace).await? else { break };
+            latest = route.entry().clone();
+        }
+        Ok(())
     }
 
     /// The turn is missed, unless the group has its handover already.

@@ -482,3 +482,40 @@ fn a_write_that_waited_for_a_lost_group_goes_to_its_successor_only_once_its_rout
     cluster.finish(writing).unwrap();
     assert_eq!(found(&mut cluster, 0).unwrap(), 1);
 }
+
+/// The move's router has the donor's choice in hand, and goes on with it in the middle of the acceptance.
+#[test]
+fn a_lost_donors_choice_is_not_recorded_against_its_recipients_word() {
+    for steps in 0.. {
+        let mut cluster = Cluster::new(1);
+        fill(&mut cluster);
+        cluster.add_group(1);
+        let mover = cluster.worker(0).router().clone();
+        mover.hold(HoldPoint::MoveHandedOver, None).unwrap();
+        let moving =
+            cluster.start(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await);
+        cluster.pass_until(|_| mover.parked(HoldPoint::MoveHandedOver) == 1);
+        cluster.form_again(G0);
+        let adding = cluster.start(2, async |it| it.begin().await?.add_group_again("g0", vec!["g0".into()]).await);
+        cluster.pass(steps);
+        if adding.is_done() {
+            return;
+        }
+        cluster.paused = Some(2);
+        mover.lift(HoldPoint::MoveHandedOver);
+        cluster.pass(100);
+        cluster.paused = None;
+        cluster.finish(adding).unwrap();
+        cluster.finish(moving).ok();
+        cluster.run(1, async |client| client.write(insert(rawdoc! { "_id": 10 })).await).unwrap();
+        cluster.pass(1000);
+        let counts = [0, 1, 2].map(|router| found(&mut cluster, router).unwrap());
+        assert!(counts == [1; 3] || counts == [11; 3], "{counts:?} after {steps} steps");
+        for group in ["g0", "g1"] {
+            cluster
+                .run(2, async move |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, group).await)
+                .unwrap();
+            assert_eq!(found(&mut cluster, 1).unwrap(), counts[0], "after {steps} steps");
+        }
+    }
+}
