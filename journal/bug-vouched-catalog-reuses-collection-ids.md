@@ -22,3 +22,6 @@ documents were whole on sound disks, where `waybill given-up --all` can print th
 
 A catalog that has ever been vouched for now tells the groups no such list (`router/src/ddl/forget.rs`). `groups_keep_the_documents_of_a_collection_that_such_a_catalog_has_forgotten` lost all ten without that.
 The cost is that its groups then keep a bit for each dropped collection, for good, and the definition of any whose last range they had given away.
+
+**A second check** lost all ten documents of a forgotten collection that had a move running: the balancer took it for dropped, and said so to both groups. In such a cluster it now says that only if
+some group has been told of the drop (`tell_if_dropped` in `router/src/reshape/balancer.rs`). The tests are `the_balancer_drops_no_forgotten_collection_that_was_being_moved`, which failed before, and the next.

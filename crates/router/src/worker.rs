@@ -81,6 +81,7 @@ pub(crate) enum Chore {
     /// For the databases whose names have this hash.
     ExpireCostly(u64),
     TellLaggard(GroupId),
+    TellIfDropped(GroupId, CollectionId),
 }
 
 impl Worker {

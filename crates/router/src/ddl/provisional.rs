@@ -65,7 +65,7 @@ impl Worker {
         self.probe(entry.layout.ranges[0].group, collection, evicts, self.floor()).await
     }
 
-    pub(super) async fn probe(
+    pub(crate) async fn probe(
         &self,
         group: GroupId,
         collection: CollectionRef,

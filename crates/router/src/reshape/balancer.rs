@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use waybill_catalog::{CollectionEntry, ComingKey, Cut, GroupEntry, Move, Shift, Stage, Standing};
 use waybill_document::Code;
-use waybill_protocol::{CollectionId, GroupId, Instant, KeySpan, MoveId, Request};
+use waybill_protocol::{CollectionId, CollectionRef, GroupId, Instant, KeySpan, MoveId, Occupancy, Request};
 
 use super::census::{Census, lags};
 use super::jobs::{Jobs, Subject};
@@ -77,6 +77,16 @@ struct Leeway {
 }
 
 impl Worker {
+    /// A catalog that was vouched for may lack a collection that nobody dropped. Then it takes some group's word.
+    async fn tell_if_dropped(&self, group: GroupId, held: CollectionRef, others: &[GroupId]) -> Result<(), Cause> {
+        for &other in others {
+            if self.probe(other, held, false, self.floor()).await? == Occupancy::Dropped {
+                return self.call(group, Request::Install(CollectionEntry::gone(held)), None).await.reply().map(drop);
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) async fn run_balancer(self, period: Duration) {
         let balancer = Balancer { worker: self, period, jobs: Rc::default(), memory: Rc::default() };
         let worker = &balancer.worker;
@@ -191,6 +201,12 @@ impl Balancer {
                         continue;
                     }
                     entry.install()
+                }
+                None if held.moves().next().is_some() && self.worker.may_catalog_have_forgotten() => {
+                    let (collection, others) = (held.collection, census.staying());
+                    let tell = async move |worker: &Worker| worker.tell_if_dropped(group, collection, &others).await;
+                    self.worker.start_chore(Chore::TellIfDropped(group, collection.id), tell);
+                    continue;
                 }
                 None if held.moves().next().is_some() => CollectionEntry::gone(held.collection),
                 _ => continue,

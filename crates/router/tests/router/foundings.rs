@@ -519,3 +519,41 @@ fn a_lost_donors_choice_is_not_recorded_against_its_recipients_word() {
         }
     }
 }
+
+#[test]
+fn the_balancer_drops_no_forgotten_collection_that_was_being_moved() {
+    let mut cluster = Cluster::with_balancer(1, Some(Duration::from_secs(1)));
+    cluster.add_group(1);
+    let old = cluster.store_of(GroupId::CATALOG);
+    fill(&mut cluster);
+    let documents = |cluster: &Cluster, group| cluster.rows(group, Table::Documents, &[]);
+    let (owner, other) = if documents(&cluster, G0) > 0 { (G0, "g1") } else { (G1, "g0") };
+    let (before, mover) = (documents(&cluster, owner), cluster.worker(0).router().clone());
+    mover.hold(HoldPoint::MoveCopying, None).unwrap();
+    cluster.start(0, async move |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, other).await);
+    cluster.pass_until(|_| mover.parked(HoldPoint::MoveCopying) == 1);
+    cluster.kill_router(0);
+    cluster.vouch_for(GroupId::CATALOG, old);
+    cluster.pass(400_000);
+    assert_eq!(documents(&cluster, owner), before);
+}
+
+#[test]
+fn but_it_still_tells_a_recipient_of_a_drop() {
+    let mut cluster = Cluster::with_balancer(1, Some(Duration::from_secs(1)));
+    cluster.vouch_for(GroupId::CATALOG, cluster.store_of(GroupId::CATALOG));
+    fill(&mut cluster);
+    cluster.add_group(1);
+    let mover = cluster.worker(0).router().clone();
+    mover.hold(HoldPoint::MoveCopying, None).unwrap();
+    cluster.start(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await);
+    cluster.pass_until(|_| mover.parked(HoldPoint::MoveCopying) == 1);
+    cluster.kill_router(0);
+    cluster.lose(|to, it| if to == G1 && matches!(it, Request::Install(_)) { Lose::Request } else { Lose::Nothing });
+    cluster.run(1, async |it| it.begin().await?.drop_collection(STOCK).await).unwrap();
+    cluster.kill_router(1);
+    cluster.heal();
+    let holds_it = |cluster: &Cluster| cluster.rows(G1, Table::Records, b"o") > 0;
+    assert!(holds_it(&cluster));
+    cluster.pass_until(|cluster| !holds_it(cluster));
+}
