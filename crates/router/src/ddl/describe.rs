@@ -111,24 +111,26 @@ impl Worker {
     /// The collections of one moment, each once, however many are being renamed. One whose rename was under way at that
     /// moment is not `Ready`, and has its old name unless the rename had been decided. Large ones are abridged.
     pub(crate) async fn list_entries(&self, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
-        let mut entries = self.read_and_continue(database).await?;
+        let mut entries = self.read_and_continue(Scope::Plain, database).await?;
         if entries.iter().any(is_changing_name) {
             // That has decided the renames whose routers had died. There is no waiting for a moment with none at all.
-            entries = self.read_and_continue(database).await?;
+            entries = self.read_and_continue(Scope::Plain, database).await?;
         }
-        let arriving = entries.iter().filter(|entry| matches!(entry.stage, Stage::Arriving(_)));
-        let renamed: BTreeSet<_> = arriving.map(|entry| entry.id).collect();
-        entries.retain(|entry| match entry.stage {
-            Stage::Leaving(_) => !renamed.contains(&entry.id),
-            _ => entry.stage != Stage::Dropping,
-        });
-        entries.sort_by(|a, b| a.namespace.cmp(&b.namespace));
-        Ok(entries)
+        Ok(each_once(entries))
+    }
+
+    /// The same, for a time from after such a listing.
+    pub(super) async fn list_entries_at(
+        &self,
+        database: Option<&str>,
+        time: Timestamp,
+    ) -> Result<Vec<CollectionEntry>, Cause> {
+        self.read_and_continue(Scope::Snapshot(Some(time)), database).await.map(each_once)
     }
 
     /// By the time it returns, every group knows of the drops and the decided renames that the entries show.
-    async fn read_and_continue(&self, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
-        let entries = self.read_entries(database, rawdoc! { "stage": { "$ne": "dropped" } }).await?;
+    async fn read_and_continue(&self, scope: Scope, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
+        let entries = self.read_entries_in(scope, within(database, rawdoc! { "stage": { "$ne": "dropped" } })).await?;
         let continue_change = async |entry: &CollectionEntry| {
             let Some(entry) = self.whole_or_later(entry).await? else { return Ok(()) };
             self.find_groups(&entry.holders()).await?;
@@ -143,13 +145,9 @@ impl Worker {
     pub(crate) async fn read_entries(
         &self,
         database: Option<&str>,
-        mut filter: RawDocumentBuf,
+        filter: RawDocumentBuf,
     ) -> Result<Vec<CollectionEntry>, Cause> {
-        if let Some(name) = database {
-            // A slash is the character after a dot.
-            filter.append(bson::cstr!("_id"), rawdoc! { "$gt": format!("{name}."), "$lt": format!("{name}/") });
-        }
-        self.read_entries_in(Scope::Plain, filter).await
+        self.read_entries_in(Scope::Plain, within(database, filter)).await
     }
 
     /// The entry with nothing left out, unless it was abridged and has changed since.
@@ -166,6 +164,26 @@ impl Worker {
         let found = self.read_catalog(SystemCollection::Collections, filter).await?;
         found.first().map(|found| CollectionEntry::from_document(trusted(found))).transpose()
     }
+}
+
+fn within(database: Option<&str>, mut filter: RawDocumentBuf) -> RawDocumentBuf {
+    if let Some(name) = database {
+        // A slash is the character after a dot.
+        filter.append(bson::cstr!("_id"), rawdoc! { "$gt": format!("{name}."), "$lt": format!("{name}/") });
+    }
+    filter
+}
+
+/// In order, without those that are being dropped, or the old names of those whose renames have been decided.
+fn each_once(mut entries: Vec<CollectionEntry>) -> Vec<CollectionEntry> {
+    let arriving = entries.iter().filter(|entry| matches!(entry.stage, Stage::Arriving(_)));
+    let renamed: BTreeSet<_> = arriving.map(|entry| entry.id).collect();
+    entries.retain(|entry| match entry.stage {
+        Stage::Leaving(_) => !renamed.contains(&entry.id),
+        _ => entry.stage != Stage::Dropping,
+    });
+    entries.sort_by(|a, b| a.namespace.cmp(&b.namespace));
+    entries
 }
 
 fn is_changing_name(entry: &CollectionEntry) -> bool {

@@ -45,13 +45,24 @@ impl Worker {
         });
     }
 
-    /// As `list_entries`, without the provisional collections that do not exist.
+    /// As `list_entries`, without the provisional collections that did not exist at that moment.
     pub(crate) async fn list_existing(&self, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
+        let mut entries = self.list_entries(database).await?;
+        let provisional = entries.extract_if(.., |entry| entry.stage == Stage::Provisional);
+        let settle = async |entry| self.settle_provisional(&entry, false).await;
+        let settled: Vec<_> = stream::iter(provisional).map(settle).buffered(PROBES_AT_ONCE).try_collect().await?;
+        if !settled.contains(&true) {
+            return Ok(entries);
+        }
+        // Those may have been used since they were listed. Others could be by the next listing, and so on without end,
+        // so this one asks about a fixed time. A collection that is provisional then was unused when this began.
+        let time = self.tick();
+        let _pin = self.process().pins.pin(time);
         let keep = async |entry: CollectionEntry| {
-            let exists = entry.stage != Stage::Provisional || self.load_same(&entry).await?.is_some();
+            let exists = entry.stage != Stage::Provisional || self.had_documents(&entry, time).await?;
             Ok(exists.then_some(entry))
         };
-        let entries = stream::iter(self.list_entries(database).await?).map(keep).buffered(PROBES_AT_ONCE);
+        let entries = stream::iter(self.list_entries_at(database, time).await?).map(keep).buffered(PROBES_AT_ONCE);
         entries.try_filter_map(async |entry| Ok(entry)).try_collect().await
     }
 

@@ -14,12 +14,14 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use waybill_catalog::{CollectionEntry, GroupEntry, Route, Stage, SystemCollection, User, View};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Document, Failure, GroupId, Query, Read, ReadTime, Reply, Request, Timestamp, Yield};
+use waybill_protocol::{
+    CollectionRef, Document, Failure, GroupId, Page, Query, Read, ReadTime, Reply, Request, Timestamp, Yield,
+};
 
 use crate::access::without_vacancies;
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::operation::{Scope, perform};
-use crate::{CollectionInfo, Operation, Result};
+use crate::{CollectionInfo, Operation, Result, Worker};
 
 /// A router goes on asking the groups to keep a time for this long after it was last told to.
 const HOLD: Duration = Duration::from_secs(20);
@@ -114,17 +116,9 @@ impl Operation {
             let (mut gathered, mut bytes) = (SnapshotPage { documents: Vec::new(), resume }, 0);
             let (mut pages, mut pacer) = (0, self.worker.pacer());
             while pages < REPLY_PAGES_MAX && bytes < REPLY_BYTES {
-                let (resume, yields) = (gathered.resume.clone(), Yield::Stored);
-                let read = Read { resume, yields, ..whole(route.reference(group), ReadTime::At(time)) };
-                let page = match self.worker.call(group, Request::Read(read), None).await.result {
-                    Ok(Reply::Page(page)) => page,
-                    Err(Failure::Error(cause)) => return Err(cause),
-                    Err(Failure::StaleRouting) => {
-                        let message = "the group that held the documents of that time has been removed";
-                        return Err(Cause::new(Code::SnapshotUnavailable, message));
-                    }
-                    _ => return Err(unexpected_reply()),
-                };
+                let read =
+                    Read { resume: gathered.resume.clone(), ..whole(route.reference(group), ReadTime::At(time)) };
+                let page = self.worker.read_stored(group, read).await?;
                 let size: usize = page.documents.iter().map(Bytes::len).sum();
                 // A page of very large documents waits for a reply of its own.
                 if bytes > 0 && size > 8 * REPLY_BYTES {
@@ -209,7 +203,36 @@ impl Operation {
     }
 }
 
-fn whole(collection: waybill_protocol::CollectionRef, time: ReadTime) -> Read {
+impl Worker {
+    /// For a collection that one group held whole at that time, whatever has become of it since.
+    pub(crate) async fn had_documents(&self, entry: &CollectionEntry, time: Timestamp) -> Result<bool, Cause> {
+        let (group, collection) =
+            (entry.layout.ranges[0].group, CollectionRef { id: entry.id, version: entry.version });
+        self.find_groups(&[group]).await?;
+        let mut read = Read { page_documents_max: 1, ..whole(collection, ReadTime::At(time)) };
+        loop {
+            let page = self.read_stored(group, read.clone()).await?;
+            if page.matched > 0 || page.resume.is_none() {
+                return Ok(page.matched > 0);
+            }
+            read.resume = page.resume;
+        }
+    }
+
+    async fn read_stored(&self, group: GroupId, read: Read) -> Result<Page, Cause> {
+        match self.call(group, Request::Read(Read { yields: Yield::Stored, ..read }), None).await.result {
+            Ok(Reply::Page(page)) => Ok(page),
+            Err(Failure::Error(cause)) => Err(cause),
+            Err(Failure::StaleRouting) => {
+                let message = "the group that held the documents of that time has been removed";
+                Err(Cause::new(Code::SnapshotUnavailable, message))
+            }
+            _ => Err(unexpected_reply()),
+        }
+    }
+}
+
+fn whole(collection: CollectionRef, time: ReadTime) -> Read {
     Read {
         collection,
         query: everything(),

@@ -1024,3 +1024,50 @@ fn a_paused_router_takes_no_choice_from_a_donor_that_has_been_removed() {
     cluster.heal();
     assert_eq!(on(&mut cluster, 0, async |it| it.count(A, query(rawdoc! {}), 0, None).await), Ok(1));
 }
+
+/// Wherever a listing is paused, it `shows` one of these.
+fn listings_around(set_up: impl Fn(&mut Cluster), meanwhile: impl Fn(&mut Cluster), shows: &[&[&str]]) {
+    let set_up = || {
+        let mut cluster = Cluster::new(2);
+        set_up(&mut cluster);
+        cluster
+    };
+    let list = async |it: &mut Operation| it.list_collections(Some("freight")).await;
+    pause_at_every_step(set_up, list, meanwhile, |_, listed, ()| {
+        let names: Vec<_> = listed.unwrap().into_iter().map(|it| it.namespace).collect();
+        assert!(shows.iter().any(|allowed| names == *allowed), "{names:?}");
+    });
+}
+
+fn insert_in_transaction(cluster: &mut Cluster, session: u32, namespace: &'static str) {
+    cluster.run(1, async move |client| {
+        let mut operation = client.in_transaction(id(session)).begin().await.unwrap();
+        operation.write(namespace, vec![insert(rawdoc! {})], true).await.unwrap();
+        operation.succeed();
+    });
+}
+
+#[test]
+fn a_listing_shows_a_new_collection_that_is_replaced_meanwhile() {
+    let set_up = |cluster: &mut Cluster| {
+        put(cluster, 1, "other.a", rawdoc! {}).unwrap();
+        insert_in_transaction(cluster, 1, A);
+        cluster.commit(1, id(1), None).unwrap();
+    };
+    let replace = |cluster: &mut _| on(cluster, 1, async |it| it.rename_collection("other.a", A, true).await).unwrap();
+    listings_around(set_up, replace, &[&[A]]);
+}
+
+#[test]
+fn a_listing_shows_all_of_the_collections_that_a_transaction_made_or_none() {
+    let set_up = |cluster: &mut Cluster| {
+        insert_in_transaction(cluster, 1, A);
+        insert_in_transaction(cluster, 2, C);
+        cluster.commit(1, id(2), None).unwrap();
+    };
+    let finish = |cluster: &mut Cluster| {
+        insert_in_transaction(cluster, 1, B);
+        cluster.commit(1, id(1), None).unwrap();
+    };
+    listings_around(set_up, finish, &[&[C], &[A, B, C]]);
+}
