@@ -73,6 +73,18 @@ impl Operation {
         })
     }
 
+    /// As `explain` of a query for everything, but with all groups at one time.
+    pub async fn read_through(&mut self, namespace: &str) -> Result<Vec<GroupPlan>> {
+        perform!(self, async {
+            while let Some(route) = self.route(namespace, false).await? {
+                if let Some(plans) = Fault::unless_moved(self.read_through_by(&route).await)? {
+                    return Ok(plans);
+                }
+            }
+            Ok(Vec::new())
+        })
+    }
+
     /// Quick whatever the collection's size: these are the stores' own estimates.
     pub async fn measure(&mut self, collection: &CollectionInfo) -> Result<Vec<GroupSize>> {
         let groups = collection.groups.iter();
@@ -133,6 +145,14 @@ impl Operation {
         Ok(digest)
     }
 
+    async fn read_through_by(&self, route: &Arc<Route>) -> Result<Vec<GroupPlan>, Fault> {
+        let everything = Query { filter: rawdoc! {}.into_bytes().into(), sort: None, hint: None };
+        let time = self.fresh_time(route).await?;
+        let _pin = self.worker.process().pins.pin(time);
+        let read = |&group| self.explain_in(route, group, &everything, ReadTime::At(time), None, true);
+        try_join_all(route.groups().iter().map(read)).await
+    }
+
     async fn explain_by(
         &mut self,
         route: &Arc<Route>,
@@ -151,8 +171,9 @@ impl Operation {
             Some(scan) => scan.parts(),
             None => (route.targets(trusted(&query.filter))?, query),
         };
-        let plans =
-            try_join_all(groups.iter().map(|&group| self.explain_in(route, group, query, limit, to_the_end))).await?;
+        let time = ReadTime::Fresh { floor: self.worker.floor() };
+        let explain = |&group| self.explain_in(route, group, query, time, limit, to_the_end);
+        let plans = try_join_all(groups.iter().map(explain)).await?;
         let global_index = narrowed.and_then(|scan| scan.narrowed_by);
         Ok(plans.into_iter().map(|plan| GroupPlan { global_index: global_index.clone(), ..plan }).collect())
     }
@@ -162,13 +183,14 @@ impl Operation {
         route: &Arc<Route>,
         group: GroupId,
         query: &Query,
+        time: ReadTime,
         limit: Option<u64>,
         to_the_end: bool,
     ) -> Result<GroupPlan, Fault> {
         let mut read = Read {
             collection: route.reference(group),
             query: query.clone(),
-            time: ReadTime::Fresh { floor: self.worker.floor() },
+            time,
             transaction: None,
             yields: Yield::Plan,
             limit,

@@ -82,6 +82,17 @@ impl Operation {
         }
     }
 
+    /// A time that covers every acknowledged write to the collection.
+    pub(crate) async fn fresh_time(&self, route: &Arc<Route>) -> Result<Timestamp, Fault> {
+        let probe = |&group| Probe { route: route.clone(), group, filter: super::shared(bson::rawdoc! {}) };
+        self.time_after(self.worker.floor(), &Vec::from_iter(route.groups().iter().map(probe))).await
+    }
+
+    async fn time_after(&self, floor: Timestamp, probes: &[Probe]) -> Result<Timestamp, Fault> {
+        let times = try_join_all(probes.iter().map(|probe| self.ask_probe(floor, probe))).await?;
+        Ok(times.into_iter().fold(earliest(floor, probes), Timestamp::max))
+    }
+
     /// An outage is reported only when the other groups have answered.
     async fn ask_probes(&self, floor: Timestamp, probes: &[Probe], answers: &RefCell<Answers>) -> Result<(), Fault> {
         let ask = async |(place, probe)| (place, self.ask_probe(floor, probe).await);
@@ -169,9 +180,8 @@ impl Coverage {
         let time = loop {
             let floor = operation.worker.floor();
             let probes = operation.plan_probes(&[(namespace, filter.clone())]).await?;
-            let times = try_join_all(probes.iter().map(|probe| operation.ask_probe(floor, probe))).await;
-            if let Some(times) = Fault::unless_moved(times)? {
-                break times.into_iter().fold(earliest(floor, &probes), Timestamp::max);
+            if let Some(time) = Fault::unless_moved(operation.time_after(floor, &probes).await)? {
+                break time;
             }
         };
         let mut answers = self.answers.borrow_mut();

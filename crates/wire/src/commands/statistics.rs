@@ -6,10 +6,9 @@
 use bson::raw::CString;
 use bson::{RawArrayBuf, RawBson, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::{Code, Error, trusted};
-use waybill_protocol::Query;
 use waybill_router::{CollectionInfo, GroupSize, Operation, Result};
 
-use crate::arguments::{Arguments, EMPTY_DOCUMENT, LooseBool};
+use crate::arguments::{Arguments, LooseBool};
 use crate::call::{Call, check_database};
 
 const READ_DOCUMENTS_MAX: u64 = 100_000;
@@ -213,8 +212,7 @@ async fn figures(operation: &mut Operation, collection: &CollectionInfo) -> Resu
         });
         return Ok(figures.collect());
     }
-    let everything = Query { filter: EMPTY_DOCUMENT, sort: None, hint: None };
-    let scans = operation.explain(&collection.namespace, everything, None, true).await?;
+    let scans = operation.read_through(&collection.namespace).await?;
     let figures = scans.into_iter().map(|scan| {
         let size = sizes.iter_mut().find(|size| size.group == scan.group).map(std::mem::take).unwrap_or_default();
         let (count, data) = (scan.matched, scan.bytes_matched);
