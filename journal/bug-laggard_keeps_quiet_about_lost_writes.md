@@ -12,4 +12,4 @@ went on without the writes, and without a word, though the laggard had been told
 **The cost.** None. It is kept in memory only, so a laggard that restarts, or heard nothing, still cannot tell. Two lost disks remain outside the model.
 
 **Independent check.** It asked whether one lost disk, or a loss of power, can now stop a group. Neither can. A primary proposes nothing until its first entry is committed,
-so a target that rises within a term is on two disks, and the one that is left reports it. `what_a_laggard_has_heard_stops_no_group_that_loses_power_or_one_disk` stages both.
+so a target that rises within a term is on two disks, and the one that is left reports it. `what_a_laggard_has_heard_stops_no_group_that_loses_power_or_one_disk` stages both. Heartbeats have [since](bug-machine_restored_with_its_memory.md#a-laggard-that-has-heard-refuses) come to name the committed entry outright.

@@ -19,3 +19,17 @@ fails. A counter outside the snapshot would tell the stories apart, but that is 
 alone can be closed, by trusting no mark. With that change 8 of the replica's 66 tests fail, `a_marked_member_needs_only_a_majority` among them: once one
 member is away, any restart of another stops the group until the first returns, though two members are well and in touch. So it would break promise 5
 on an ordinary crash, and a snapshot of a running node would lose writes just as before. It was taken out again.
+
+## A laggard that has heard refuses
+
+The argument needs C to know nothing. Often it knows: it is copying a store, or its disk is full, and heartbeats tell it what is committed. It voted for B all the same, or led with B's vote.
+
+Now every heartbeat names the last committed entry, and a member that lacks that helps to elect no log that ends before it, its own included (`replica/src/hearsay.rs`). The group waits for A, and C's `waiting_for`
+says why. Vouching for C overrules it, as does a vouching for any other member once C hears of it. Should A return after that, it sets its writes aside.
+
+- **It stops no group with one lost disk.** The entry was on A and B. If either has lost it, the gate keeps that one from voting and standing until it has the entry again, so the rule refuses only what could not win. The
+  model checks exactly that, in every state. A laggard still asks for pre-votes, so elections take the same time.
+- **Tests.** `a_laggard_that_has_heard_of_writes_does_not_vote_for_a_restored_machine`, `…does_not_lead` and `an_operator_can_overrule_what_a_laggard_has_heard` fail without it. The model gains a restored machine and
+  two old disks, and shows that this rule and [the gate's](bug-laggard_keeps_quiet_about_lost_writes.md) are each needed, and enough while the laggard runs.
+- **The cost.** A heartbeat has a new field, `committed`, which changes the format. Before, a member inferred a commit from a rising `target`, and so learnt nothing in a quiet group.
+- **What is left.** A laggard that heard nothing, as in the script, or has restarted since. And a machine that was *primary* in its snapshot, if no election has been held since: it needs no vote.

@@ -39,6 +39,7 @@ tail survives, open transactions are lost, the old primary goes on answering); `
 | writing a lost group off before its successor is listed; aborting what is open then; ignoring other decisions afterwards | the groups that are left abort what was acknowledged |
 | the restart gate; hearing every peer; adopting their term; not voting in it | two primaries in one term |
 | the floor | a primary is elected without an acknowledged entry |
+| a laggard's telling the gate, or voting or standing by what it has heard | the same, after two old disks or a restored machine |
 | either claim; a rival's hearing a majority, or spoiling the row | two attempts run, or one commits without a statement that failed |
 | withholding the label after `Committing` or `Passed` | a transaction that was called transient commits |
 | closing a seat first; any of its three checks of the version | it is open in two groups, or lacks a claim |

@@ -16,7 +16,7 @@ A witness that is told afterwards narrows the window and leaves the case.
 
 ## A machine is restored with its memory
 
-[No fix exists](bug-machine_restored_with_its_memory.md), and a partial one was tried.
+[No fix exists](bug-machine_restored_with_its_memory.md), and a partial one was tried. Another was kept: a laggard that has heard of the write refuses its vote.
 
 ## After a reboot, a member needs both of its peers
 
@@ -57,7 +57,7 @@ Each argument was read against the code, for a claim that is untrue and for a fi
 | Limit | Verdict |
 |---|---|
 | Two lost disks | The argument holds, but two claims were untrue. One member that knows of its loss does not stop the group, and cannot; the text is corrected. Nor did a laggard that had heard of the write; that is now fixed. |
-| A machine restored with its memory | Holds, if the laggard heard nothing. One that had heard of the commit could refuse its vote, which would narrow the case. That was not built: it needs a new way for an operator to overrule it. |
+| A machine restored with its memory | Holds, if the laggard heard nothing. One that had heard of the commit could refuse its vote, which would narrow the case. That has [since been built](bug-machine_restored_with_its_memory.md#a-laggard-that-has-heard-refuses). |
 | Both peers after a reboot | Holds for a loss of power. It overlooks a *planned* reboot: a member that stops cleanly could leave its mark with one peer, to be used once. That would gain only availability, and was not built. |
 | A prepared transaction's documents | A choice, as it says, and not an impossibility. The brief allows it. |
 | Three keepers | Holds. |

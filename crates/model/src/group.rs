@@ -2,6 +2,9 @@
 //!
 //! A vote or an acknowledgement is counted in a later step than it is given, so it may outlive the disk that it rested
 //! on. Each primary logs one entry, so a log is a set of terms.
+//!
+//! With `beyond`, one fault from outside the fault model is added, at a moment when the other members know of the latest
+//! write. No primary may then lack it, though the group may stop for good.
 
 use stateright::{Model, Property};
 
@@ -13,7 +16,16 @@ pub(crate) struct Group {
     /// Of one member, or of all at once.
     pub(crate) restarts_max: u8,
     pub(crate) disk_losses_max: u8,
+    pub(crate) beyond: Option<Beyond>,
     pub(crate) without: Option<Rule>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Beyond {
+    /// The first member goes back to a copy of its disk, with a mark that proves the copy current.
+    RestoredMachine,
+    /// The first two reboot, one on a copy of its disk and one on the disk that it began with. Neither notices.
+    TwoOldDisks,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -23,6 +35,9 @@ pub(crate) enum Rule {
     AdoptTerm,
     NeverVoteInAdoptedTerm,
     Floor,
+    ReportHearsay,
+    VoteByHearsay,
+    StandByHearsay,
 }
 
 /// Bit `t` is set if the log has the entry of term `t`.
@@ -60,6 +75,9 @@ pub(crate) struct State {
     roles: [Role; MEMBERS],
     /// Each member's latest answer from each peer, since it started: a term and a log end.
     reports: [[Option<(u8, u8)>; MEMBERS]; MEMBERS],
+    /// The latest entry that each member lacks, and has heard since it started to be acknowledged.
+    heard: [u8; MEMBERS],
+    has_gone_beyond: bool,
     /// A copy of one member's disk, which may later be put back.
     copy: Option<(usize, Disk)>,
     /// The member that has lost its disk and not yet caught up.
@@ -84,6 +102,10 @@ pub(crate) enum Action {
         primary: usize,
         backup: usize,
     },
+    Heartbeat {
+        primary: usize,
+        backup: usize,
+    },
     /// A vote or an acknowledgement arrives. With its own, the member has a majority.
     Count(usize),
     Probe {
@@ -102,6 +124,7 @@ pub(crate) enum Action {
         to_copy: bool,
         noticed: bool,
     },
+    GoBeyond(Beyond),
 }
 
 impl Group {
@@ -113,9 +136,15 @@ impl Group {
         if self.holds(Rule::Gate) { Role::AtGate } else { Role::Backup }
     }
 
+    /// What a member has heard, as far as that rule heeds it.
+    fn heard(&self, state: &State, member: usize, rule: Rule) -> u8 {
+        if self.holds(rule) { state.heard[member] } else { 0 }
+    }
+
     fn probe(&self, state: &mut State, asker: usize, peer: usize) -> Option<()> {
         let claim = |disk: Disk| end(disk.log).max(if disk.learner { disk.floor } else { 0 });
-        state.reports[asker][peer] = Some((state.disks[peer].term, claim(state.disks[peer])));
+        let claimed = claim(state.disks[peer]).max(self.heard(state, peer, Rule::ReportHearsay));
+        state.reports[asker][peer] = Some((state.disks[peer].term, claimed));
         let reports = state.reports[asker].iter().flatten();
         if reports.clone().count() < MEMBERS - 1 && self.holds(Rule::HearEveryPeer) {
             return Some(());
@@ -157,8 +186,36 @@ impl State {
     }
 
     fn restart(&mut self, member: usize, role: Role) {
-        self.reports[member] = Default::default();
+        (self.reports[member], self.heard[member]) = Default::default();
         self.roles[member] = if self.is_open(member) { role } else { Role::AtGate };
+    }
+
+    /// Whether the latest term has acknowledged its entry, and this member holds that or has heard of it.
+    fn knows_latest(&self, member: usize) -> bool {
+        let latest = end(self.acknowledged);
+        self.disks.iter().all(|disk| disk.term <= latest)
+            && end(self.disks[member].log).max(self.heard[member]) == latest
+    }
+
+    fn go_beyond(&mut self, beyond: Beyond) -> Option<()> {
+        (self.knows_latest(2) && (beyond == Beyond::TwoOldDisks || self.knows_latest(1))).then_some(())?;
+        self.disks[0] = self.copy.take().filter(|&(of, _)| of == 0)?.1;
+        if beyond == Beyond::TwoOldDisks {
+            self.disks[1] = Disk::default();
+            (0..2).for_each(|member| self.restart(member, Role::AtGate));
+        } else {
+            self.restart(0, Role::Backup);
+        }
+        self.has_gone_beyond = true;
+        Some(())
+    }
+
+    /// Whether, but for what one of them has heard, the voter would elect the candidate in some term.
+    fn is_vetoed(&self, voter: usize, candidate: usize) -> bool {
+        let (theirs, its) = (self.disks[voter], self.disks[candidate]);
+        let are_able = self.is_open(voter) && self.is_open(candidate) && !theirs.learner && its.floor == 0;
+        let heard = self.heard[voter].max(self.heard[candidate]);
+        are_able && (end(theirs.log).max(theirs.floor)..heard).contains(&end(its.log))
     }
 }
 
@@ -171,6 +228,8 @@ impl Model for Group {
             disks: Default::default(),
             roles: [Role::Backup; MEMBERS],
             reports: Default::default(),
+            heard: Default::default(),
+            has_gone_beyond: false,
             copy: None,
             recovering: None,
             restarts: 0,
@@ -183,6 +242,8 @@ impl Model for Group {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        // A restart forgets what was heard.
+        let may_restart = state.restarts < self.restarts_max && !state.has_gone_beyond;
         for member in 0..MEMBERS {
             for other in (0..MEMBERS).filter(|&other| other != member) {
                 actions.extend(match state.roles[member] {
@@ -192,15 +253,19 @@ impl Model for Group {
                     Role::Candidate(_) => Some(Action::Vote { voter: other, candidate: member }),
                     Role::Primary(_) => Some(Action::Append { primary: member, backup: other }),
                 });
+                if matches!(state.roles[member], Role::Primary(_)) {
+                    actions.push(Action::Heartbeat { primary: member, backup: other });
+                }
             }
             if matches!(state.roles[member], Role::Candidate(true) | Role::Primary(true)) {
                 actions.push(Action::Count(member));
             }
             let disk = state.disks[member];
-            if state.is_open(member) && disk.floor == 0 && disk.term < self.term_max {
+            let bar = disk.floor.max(self.heard(state, member, Rule::StandByHearsay));
+            if state.is_open(member) && bar == 0 && disk.term < self.term_max {
                 actions.push(Action::Campaign(member));
             }
-            if state.restarts < self.restarts_max {
+            if may_restart {
                 actions.extend([Action::Restart(member), Action::Reboot(member)]);
             }
             // Members are alike, so the first disk to be lost may as well be the first member's.
@@ -217,7 +282,10 @@ impl Model for Group {
                 }
             }
         }
-        actions.extend((state.restarts < self.restarts_max).then_some(Action::RebootAll));
+        actions.extend(may_restart.then_some(Action::RebootAll));
+        if let Some(beyond) = self.beyond.filter(|_| !state.has_gone_beyond) {
+            actions.push(if state.copy.is_none() { Action::CopyDisk(0) } else { Action::GoBeyond(beyond) });
+        }
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
@@ -230,8 +298,9 @@ impl Model for Group {
             Action::Vote { voter, candidate } => {
                 let Disk { term, log, .. } = state.disks[candidate];
                 let admitted = state.admits(voter, term);
+                let heard = self.heard(&state, voter, Rule::VoteByHearsay);
                 let disk = &mut state.disks[voter];
-                if admitted && !disk.voted && !disk.learner && end(log) >= end(disk.log).max(disk.floor) {
+                if admitted && !disk.voted && !disk.learner && end(log) >= end(disk.log).max(disk.floor).max(heard) {
                     disk.voted = true;
                     state.roles[candidate] = Role::Candidate(true);
                 }
@@ -253,6 +322,12 @@ impl Model for Group {
                 (state.disks[backup].log, state.roles[backup]) = (log, Role::Backup);
                 state.roles[primary] = Role::Primary(true);
             }
+            Action::Heartbeat { primary, backup } => {
+                let term = state.disks[primary].term;
+                (state.acknowledged & 1 << term != 0 && state.admits(backup, term)).then_some(())?;
+                (state.heard[backup], state.roles[backup]) = (term, Role::Backup);
+            }
+            Action::GoBeyond(beyond) => state.go_beyond(beyond)?,
             Action::Probe { asker, peer } => self.probe(&mut state, asker, peer)?,
             Action::CopyDisk(member) => state.copy = Some((member, state.disks[member])),
             Action::Restart(member) => state.restart(member, Role::Backup),
@@ -272,6 +347,9 @@ impl Model for Group {
             if state.is_open(member) && state.disks[member].floor <= end(state.disks[member].log) {
                 (state.disks[member].floor, state.disks[member].learner) = (0, false);
             }
+            if state.heard[member] <= end(state.disks[member].log) {
+                state.heard[member] = 0;
+            }
             if !state.wants_reports(member) {
                 state.reports[member] = Default::default();
             }
@@ -289,12 +367,19 @@ impl Model for Group {
                 primaries.all(|(disk, _)| state.acknowledged & ((1 << disk.term) - 1) & !disk.log == 0)
             }),
             Property::always("some disk holds all that was acknowledged", |_, state: &State| {
-                state.disks.iter().any(|disk| state.acknowledged & !disk.log == 0)
+                state.has_gone_beyond || state.disks.iter().any(|disk| state.acknowledged & !disk.log == 0)
+            }),
+            Property::always("hearsay stops no election within the fault model", |model: &Self, state: &State| {
+                // A rule is shown to be needed only by a loss.
+                let is_exempt = state.has_gone_beyond || model.without.is_some();
+                let mut pairs = (0..MEMBERS).flat_map(|voter| [1, 2].map(|step| (voter, (voter + step) % MEMBERS)));
+                is_exempt || !pairs.any(|(voter, candidate)| state.is_vetoed(voter, candidate))
             }),
             Property::sometimes("rolls back", |_, state: &State| state.rolled_back),
             Property::sometimes("takes writes again after a lost disk and a restart", |model: &Self, state: &State| {
                 let whole = state.disks.iter().all(|disk| state.acknowledged & !disk.log == 0);
-                state.disk_losses > 0 && state.restarts > 0 && whole && end(state.acknowledged) == model.term_max
+                let has_lost_disk = state.disk_losses > 0 || state.has_gone_beyond;
+                has_lost_disk && state.restarts > 0 && whole && end(state.acknowledged) == model.term_max
             }),
         ]
     }
@@ -302,12 +387,29 @@ impl Model for Group {
 
 #[test]
 fn nothing_acknowledged_is_lost() {
-    crate::report(Group { term_max: 2, restarts_max: 1, disk_losses_max: 1, without: None });
+    crate::report(Group { term_max: 2, restarts_max: 1, disk_losses_max: 1, beyond: None, without: None });
 }
 
 #[test]
 fn each_rule_is_needed() {
     for rule in [Rule::Gate, Rule::HearEveryPeer, Rule::AdoptTerm, Rule::NeverVoteInAdoptedTerm, Rule::Floor] {
-        crate::assert_breaks(Group { term_max: 2, restarts_max: 1, disk_losses_max: 1, without: Some(rule) });
+        crate::assert_breaks(Group {
+            term_max: 2,
+            restarts_max: 1,
+            disk_losses_max: 1,
+            beyond: None,
+            without: Some(rule),
+        });
     }
+}
+
+#[test]
+fn a_laggard_that_has_heard_of_a_write_keeps_it_from_being_lost_silently() {
+    let model =
+        |beyond, without| Group { term_max: 2, restarts_max: 1, disk_losses_max: 0, beyond: Some(beyond), without };
+    crate::report(model(Beyond::RestoredMachine, None));
+    crate::report(model(Beyond::TwoOldDisks, None));
+    crate::assert_breaks(model(Beyond::RestoredMachine, Some(Rule::VoteByHearsay)));
+    crate::assert_breaks(model(Beyond::RestoredMachine, Some(Rule::StandByHearsay)));
+    crate::assert_breaks(model(Beyond::TwoOldDisks, Some(Rule::ReportHearsay)));
 }

@@ -33,9 +33,12 @@ fn main() {
     report(escrow::Escrow { transactions: 4, other_writers: false, without: None });
     report(escrow::Escrow { transactions: 4, other_writers: true, without: None });
     report(read_locks::ReadLocks { without: None });
-    report(group::Group { term_max: 2, restarts_max: 3, disk_losses_max: 1, without: None });
-    report(group::Group { term_max: 3, restarts_max: 1, disk_losses_max: 1, without: None });
-    report(group::Group { term_max: 2, restarts_max: 1, disk_losses_max: 2, without: None });
+    report(group::Group { term_max: 2, restarts_max: 3, disk_losses_max: 1, beyond: None, without: None });
+    report(group::Group { term_max: 3, restarts_max: 1, disk_losses_max: 1, beyond: None, without: None });
+    report(group::Group { term_max: 2, restarts_max: 1, disk_losses_max: 2, beyond: None, without: None });
+    for beyond in [group::Beyond::RestoredMachine, group::Beyond::TwoOldDisks].map(Some) {
+        report(group::Group { term_max: 3, restarts_max: 1, disk_losses_max: 0, beyond, without: None });
+    }
     report(replacement::Replacement { takes_name: false, term_max: 2, restarts_max: 1, without: None });
     report(replacement::Replacement { takes_name: true, term_max: 2, restarts_max: 1, without: None });
 }

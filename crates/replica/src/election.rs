@@ -119,7 +119,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn handle_vote_request(&mut self, from: MemberId, term: Term, end: LogPosition, campaign: Campaign) {
-        if !self.may_support(end) {
+        if !self.may_support(end) || self.veto(end) {
             return;
         }
         let loyal = self.leading.is_some() || self.now < self.election.loyal_until;
@@ -166,6 +166,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn handle_vote(&mut self, from: MemberId, term: Term, pre_vote: bool, granted: bool) {
         // A pre-vote for an earlier campaign, or one that this member can no longer use, must not start an election.
         if granted && (!self.is_electable() || pre_vote && term.0 != self.term().0 + 1) {
+            return;
+        }
+        // It still asks for votes, since that makes a better candidate stand sooner.
+        if granted && self.veto(self.log().end()) {
             return;
         }
         let kind = if pre_vote { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse };

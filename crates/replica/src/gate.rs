@@ -101,7 +101,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn report(&self) -> Report {
         let floor = self.floor().filter(|floor| floor.learner).map(|floor| floor.end);
         // Should both other disks have gone back, this is all that is left to say so.
-        let floor = floor.max(self.following.heard_committed.filter(|heard| *heard > self.log().end()));
+        let floor = floor.max(self.missing_commit());
         // No checkpoint holds an entry that is not committed, so if this member cannot read one back, a floor that
         // rests on it could never be reached. It answers as it would after a restart: as one that has lost its log.
         let unreadable = self.log().damaged_through().is_some_and(|index| index > self.majority_committed());
@@ -154,7 +154,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub fn vouch(&mut self, now: Now) -> bool {
         self.now = now.instant;
         let closed = self.gate.is_closed();
-        if !closed && self.floor().is_none() || !self.is_member() || !self.settle_founding(true) {
+        let is_held_back = closed || self.floor().is_some() || self.vetoed_for().is_some();
+        if !is_held_back || !self.is_member() || !self.settle_founding(true) {
             return false;
         }
         tracing::warn!("an operator vouched for this member's disk");

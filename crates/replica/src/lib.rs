@@ -21,6 +21,7 @@ mod founding;
 mod gate;
 mod given_up;
 mod handover;
+mod hearsay;
 mod membership;
 mod message;
 mod peers;

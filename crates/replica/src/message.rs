@@ -225,6 +225,8 @@ pub(crate) struct Heartbeat {
     pub(crate) term: Term,
     /// As much of what is majority-committed as the addressee is known to hold.
     pub(crate) commit: LogIndex,
+    /// The last entry that is majority-committed.
+    pub(crate) committed: LogPosition,
     /// A member that has applied this much has caught up.
     pub(crate) target: LogIndex,
     /// The primary can send only what comes after this.

@@ -310,6 +310,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         LogIndex(self.raft.raft_log.committed)
     }
 
+    pub(crate) fn last_committed(&self) -> LogPosition {
+        let (index, term) = self.raft.raft_log.commit_info();
+        LogPosition { term: Term(term), index: LogIndex(index) }
+    }
+
     pub(crate) fn role(&self) -> StateRole {
         self.raft.state
     }

@@ -19,6 +19,7 @@ use waybill_storage::{LogFiles, LogPosition, MarkFile, ReplicaStore};
 use crate::Replica;
 use crate::consensus::raft_message;
 use crate::given_up::Parting;
+use crate::hearsay::Hearsay;
 use crate::message::{Append, Body, Health, Heartbeat};
 use crate::progress::Start;
 
@@ -52,8 +53,7 @@ pub(crate) struct Backup {
 pub(crate) struct Following {
     /// The latest from the latest term.
     pub(crate) heartbeat: Option<Heartbeat>,
-    /// The latest entry that it has heard to be majority-committed, whether or not it holds it.
-    pub(crate) heard_committed: Option<LogPosition>,
+    pub(crate) hearsay: Hearsay,
     /// Since it started, or last resynced.
     pub(crate) caught_up: bool,
     /// When it caught up, last led, or was last told that it keeps up.
@@ -249,7 +249,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
         if term >= self.term() && self.contradicts_committed(previous, &entries) {
             self.following.contradicted_in = Some(term);
-            if term.was_vouched_since(Term(self.raft.raft_log.commit_info().1)) {
+            if term.was_vouched_since(self.last_committed().term) {
                 let target = self.following.heartbeat.filter(|beat| beat.term == term).map(|beat| beat.target);
                 self.following.given_up_before = self.following.given_up_before.or(target);
             }
@@ -359,16 +359,17 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             backup.unanswered_heartbeats = backup.unanswered_heartbeats.saturating_add(1);
         }
         let starved = leading.backups.iter().filter(|b| b.is_responsive() && !b.health.out_of_reach).count() < needed;
-        let committed = self.majority_committed();
-        let target = if self.raft.commit_to_current_term() { committed } else { self.log().end().index };
+        let committed = self.last_committed();
+        let target = if self.raft.commit_to_current_term() { committed.index } else { self.log().end().index };
         let (term, base, replicated) = (self.term(), self.log().base(), self.replicated());
         let sluggish = self.echoes.are_all_doubtful();
         for place in 0..self.peers.len() {
             let member = self.peers[place].member;
-            let commit = committed.min(self.matched(member));
+            let commit = committed.index.min(self.matched(member));
             let answers = self.leading.as_ref().is_some_and(|leading| leading.backups[place].is_responsive());
             let keeps_up = answers && self.matched(member) >= pace;
-            let heartbeat = Heartbeat { term, commit, target, base, replicated, starved, keeps_up, sluggish };
+            let heartbeat =
+                Heartbeat { term, commit, committed, target, base, replicated, starved, keeps_up, sluggish };
             self.send(member, Body::Heartbeat(heartbeat));
         }
     }
@@ -382,15 +383,14 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn handle_heartbeat(&mut self, from: MemberId, heartbeat: Heartbeat) {
-        let Heartbeat { term, commit, target, base, .. } = heartbeat;
+        let Heartbeat { term, commit, committed, target, base, .. } = heartbeat;
         if term >= self.term() {
             let previous = self.following.heartbeat;
             if previous.is_none_or(|previous| (previous.term, previous.base, previous.target) <= (term, base, target)) {
                 self.following.heartbeat = Some(heartbeat);
             }
-            // A term's first target may be a log's end. It rises only once that is committed.
-            if previous.is_some_and(|previous| previous.term == term && previous.target < target) {
-                self.following.heard_committed = Some(LogPosition { term, index: target });
+            if self.is_believable(term) && committed.term <= term {
+                self.following.hearsay.hear(committed);
             }
             if heartbeat.keeps_up || !self.following.caught_up {
                 self.following.kept_up_at = self.now;

@@ -154,8 +154,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if self.resync.source.as_ref().is_some_and(|source| now - source.heard_at > silence) {
             self.resync.give_up_donor();
         }
-        let (index, term) = self.raft.raft_log.commit_info();
-        let committed = LogPosition { term: Term(term), index: LogIndex(index) };
+        let committed = self.last_committed();
         // A backup has more time to spare than the primary.
         let suspect = self.resync.failed.or(self.resync.last_donor.filter(|_| self.applier.damage.is_some()));
         let preference = |member: &MemberId| (Some(*member) == suspect, member.0 == self.raft.leader_id);

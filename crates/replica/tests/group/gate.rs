@@ -367,3 +367,88 @@ fn what_a_laggard_has_heard_stops_no_group_that_loses_power_or_one_disk() {
         group.settle();
     }
 }
+
+/// The laggard hears of writes that it has no room to copy, and the only other member that is up is put back to a
+/// snapshot, mark and all. That one's log is level with the laggard's, or `lead` entries longer.
+fn restored_machine_beside_a_laggard_that_has_heard(seed: u64, lead: usize) -> (Group, [usize; 3]) {
+    let mut group = Group::new(seed, crate::resync::tiny);
+    group.write(10);
+    let [holder, restored, laggard] = group.roles();
+    group.isolate(laggard);
+    group.write(lead);
+    group.crash(restored);
+    let (image, mark) = (group.members[restored].disk.0.borrow().clone(), *group.members[restored].mark.0.borrow());
+    group.start(restored);
+    group.write(500);
+    group.run(2000);
+    // Nothing more is written, so it hears only one and the same heartbeat.
+    group.crash(laggard);
+    group.members[laggard].disk.0.borrow_mut().capacity_bytes = Some(0);
+    group.heal();
+    (group.cut[laggard][restored], group.cut[restored][laggard]) = (true, true);
+    group.start(laggard);
+    group.run(2000);
+    [holder, restored].into_iter().for_each(|member| group.crash(member));
+    group.members[restored].disk.0.replace(image);
+    group.members[restored].mark.0.replace(mark);
+    group.members[laggard].disk.0.borrow_mut().capacity_bytes = None;
+    group.heal();
+    group.start(restored);
+    group.run(10_000);
+    assert_eq!(group.primary(), None);
+    waits_for(&group, laggard, "has heard that it was committed");
+    (group, [holder, restored, laggard])
+}
+
+#[test]
+fn a_laggard_that_has_heard_of_writes_does_not_vote_for_a_restored_machine() {
+    for (seed, lead) in [(0, 0), (1, 0), (2, 5)] {
+        let (mut group, [holder, ..]) = restored_machine_beside_a_laggard_that_has_heard(seed, lead);
+        group.start(holder);
+        group.write(10);
+        group.settle();
+    }
+}
+
+#[test]
+fn an_operator_can_overrule_what_a_laggard_has_heard() {
+    let (mut group, [holder, restored, laggard]) = restored_machine_beside_a_laggard_that_has_heard(3, 0);
+    let acknowledged = group.history.clone();
+    group.history.truncate(10);
+    assert!(!group.vouch(restored) && group.vouch(laggard));
+    group.write(10);
+    group.members[holder].has_other_history = true;
+    group.start(holder);
+    group.run(10_000);
+    assert_eq!(group.members[holder].disk.0.borrow().set_aside, [acknowledged]);
+}
+
+/// Its log is the longer of the two, and within the primary's reach, so nothing else keeps it from standing.
+#[test]
+fn a_laggard_that_has_heard_of_writes_does_not_lead() {
+    let mut group = Group::new(5, |_| {});
+    group.write(10);
+    let [holder, restored, laggard] = group.roles();
+    group.crash(restored);
+    let (image, mark) = (group.members[restored].disk.0.borrow().clone(), *group.members[restored].mark.0.borrow());
+    group.write(5);
+    group.start(restored);
+    group.settle();
+    group.isolate(laggard);
+    group.write(10);
+    // The primary does not hear what the laggard lacks, and so sends it only heartbeats.
+    group.heal();
+    group.cut[laggard][holder] = true;
+    group.run(400);
+    [holder, restored].into_iter().for_each(|member| group.crash(member));
+    group.members[restored].disk.0.replace(image);
+    group.members[restored].mark.0.replace(mark);
+    group.heal();
+    group.start(restored);
+    group.run(10_000);
+    assert_eq!(group.primary(), None);
+    waits_for(&group, laggard, "has heard that it was committed");
+    group.start(holder);
+    group.write(10);
+    group.settle();
+}

@@ -1,0 +1,55 @@
+//! Commits that a member has heard of, and does not hold.
+//!
+//! Invariant: while it runs, a member helps to elect no log, its own included, that ends before an entry which it has
+//! heard to be majority-committed, until an operator vouches for some disk.
+//!
+//! That never decides an election unless a fault outside the model has happened. The entry was on both other disks, and
+//! one that has lost it is held back by the gate. But a machine that is restored with its memory passes the gate, and
+//! two old disks let each other through. Then this is all that is left to say that writes are missing.
+
+use waybill_storage::{LogFiles, LogPosition, MarkFile, ReplicaStore};
+
+use crate::Replica;
+
+#[derive(Default)]
+pub(crate) struct Hearsay {
+    committed: LogPosition,
+    /// It has stopped a campaign since a primary last spoke.
+    has_vetoed: bool,
+}
+
+impl Hearsay {
+    pub(crate) fn hear(&mut self, committed: LogPosition) {
+        *self = Self { committed: self.committed.max(committed), has_vetoed: false };
+    }
+}
+
+impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
+    /// The latest entry that it has heard to be majority-committed, if its log lacks that and nobody has vouched since.
+    pub(crate) fn missing_commit(&self) -> Option<LogPosition> {
+        let heard = self.following.hearsay.committed;
+        let mut vouchings = self.log().admissions().values().filter_map(|admission| admission.vouching);
+        (heard > self.log().end() && vouchings.all(|vouching| vouching.first <= heard.term)).then_some(heard)
+    }
+
+    /// Whether a campaign for a log that ends there must be stopped.
+    pub(crate) fn veto(&mut self, end: LogPosition) -> bool {
+        let is_vetoed = self.missing_commit().is_some_and(|missing| end < missing);
+        self.following.hearsay.has_vetoed |= is_vetoed;
+        is_vetoed
+    }
+
+    /// The entry for lack of which it is holding up an election.
+    pub(crate) fn vetoed_for(&self) -> Option<LogPosition> {
+        self.missing_commit().filter(|_| self.following.hearsay.has_vetoed && self.primary().is_none())
+    }
+
+    pub(crate) fn hearsay_waits_for(&self) -> Option<String> {
+        let LogPosition { term, index } = self.vetoed_for()?;
+        Some(format!(
+            "a primary that holds entry {index} of term {term}: this member has heard that it was committed, and \
+             another has lost it, as when a machine is put back to a snapshot; or an operator to vouch for this disk, \
+             and give that entry up"
+        ))
+    }
+}
