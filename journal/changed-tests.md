@@ -111,3 +111,14 @@ It demanded the `WriteConflict` that P77 forbids. Its successor overtakes the wr
 308314d fails a chaos run in which some errand never succeeds in the second half of the load. An independent check read it, and
 found it stricter and fair. It only adds a way to fail. The load goes on for 10.5 s after the last fault's excuse, so a sound
 cluster has time to pass. It does not catch an errand that stops in the second half, or through only one router.
+
+## The replica's test harness
+
+An independent check read every change to `crates/replica/tests/group/{disk,harness,chaos}.rs` since 59a52e3, and every line removed from the other tests of `replica`, `storage` and `rocks`. **Nothing was loosened.**
+Seeds, faults, their odds and the order of draws are the same, and so are the checks at every step. Three edits do excuse something, and none reaches an older test:
+
+| Edit | Why it is safe |
+|---|---|
+| `wipe` no longer panics on a store that holds writes, if `has_lacked_room` | Only staging beyond `capacity_bytes` sets that, and no older test gives a capacity. |
+| A replica may stop with "is not new", if `may_be_refused` | It is off unless a test sets it, and any other reason to stop still panics. |
+| `writes_in` skips the founding's row and the roster's, and any mutation that is not a put, on which it used to panic | Every write of these tests is a put under an eight-byte key, so none is skipped. |
