@@ -1,7 +1,9 @@
 //! Finding the member that is slow to answer, whether its link is slow or lossy or its processor starved.
 //!
 //! A primary times an echo from each backup at every heartbeat. If both are often late, that may be its own fault or
-//! the whole network's, so it asks them to time each other. If they are prompt, it is the one to blame.
+//! the whole network's, so it asks them to time each other. If it goes on being late while they are prompt, it is the
+//! one to blame. Both must be true of the same stretch of time: they miss the start of any spell of lateness, and are
+//! prompt now and then by chance.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -41,6 +43,8 @@ struct Path {
     score: u32,
     /// From when the score reaches `SLOW` until it is back at zero.
     is_slow: bool,
+    /// Kept like the score, but only since the backups were last anything but prompt with each other.
+    blame: u32,
 }
 
 const LATE: Duration = Duration::from_millis(50);
@@ -48,9 +52,10 @@ const LATE: Duration = Duration::from_millis(50);
 const LATE_WEIGHT: u32 = 8;
 const DOUBTFUL: u32 = 4 * LATE_WEIGHT;
 const SLOW: u32 = 8 * LATE_WEIGHT;
+const TO_BLAME: u32 = 6 * LATE_WEIGHT;
 /// A path that has mended is trusted again within fifteen seconds.
 const SCORE_MAX: u32 = 12 * LATE_WEIGHT;
-const PROMPT_SAMPLES_MIN: u32 = 10;
+const PROMPT_SAMPLES_MIN: u32 = 2;
 /// A peer that says nothing is not slow but gone, and other rules deal with it.
 const ROUNDS_UNHEARD_MAX: u32 = 3;
 const LONG_TURN: Duration = Duration::from_millis(10);
@@ -130,8 +135,14 @@ impl Echoes {
         self.paths.iter().all(|path| path.score >= DOUBTFUL)
     }
 
+    /// The lateness so far may have been everyone's.
+    pub(crate) fn acquit(&mut self) {
+        self.paths.iter_mut().for_each(|path| path.blame = 0);
+    }
+
+    /// Since it was last acquitted.
     pub(crate) fn are_all_slow(&self) -> bool {
-        self.paths.iter().all(|path| path.is_slow && path.score >= DOUBTFUL)
+        self.paths.iter().all(|path| path.is_slow && path.blame >= TO_BLAME)
     }
 
     /// Slow where some other peer is not, so that the fault is its own.
@@ -168,7 +179,9 @@ impl LargeEntries {
 impl Path {
     fn record(&mut self, is_late: bool) {
         self.samples = self.samples.saturating_add(1);
-        self.score = if is_late { (self.score + LATE_WEIGHT).min(SCORE_MAX) } else { self.score.saturating_sub(1) };
+        for score in [&mut self.score, &mut self.blame] {
+            *score = if is_late { (*score + LATE_WEIGHT).min(SCORE_MAX) } else { score.saturating_sub(1) };
+        }
         self.is_slow = self.score >= SLOW || self.is_slow && self.score > 0;
     }
 }

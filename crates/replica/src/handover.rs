@@ -86,8 +86,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let is_slowest = self.syncer.is_too_slow_to_lead() && !leading.backups.iter().any(|b| b.health.disk_slow);
         let trial = if self.echoes.are_all_doubtful() { RELIEF_MAX } else { RELIEF_TRIAL };
         self.handover.relieved_at.take_if(|at| self.now >= *at + trial);
+        if !leading.backups.iter().all(|b| b.health.prompt) {
+            self.echoes.acquit();
+        }
         let is_sluggish = self.echoes.are_all_slow()
-            && leading.backups.iter().all(|b| b.health.prompt && !b.health.disk_slow)
+            && !leading.backups.iter().any(|b| b.health.disk_slow)
             && self.handover.relieved_at.is_none();
         let is_unwell = self.is_full_or_log_stalled() || is_slowest || is_sluggish;
         // Without its own disk the group needs a majority of the others, so it stays unless they are well. But a

@@ -416,7 +416,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             disk_full: self.is_disk_full(),
             free_bytes: self.free_bytes(),
             out_of_reach: self.unreachable_base().is_some(),
-            prompt: self.echoes.are_prompt_but_for(MemberId(self.raft.leader_id)),
+            prompt: !self.echoes.is_excused(self.now) && self.echoes.are_prompt_but_for(MemberId(self.raft.leader_id)),
             router_links: self.handover.router_links.direct,
         }
     }

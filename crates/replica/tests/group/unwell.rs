@@ -1,5 +1,6 @@
 //! Primaries that are neither well nor dead. Times are simulated, so they are exact.
 
+use rand::Rng;
 use waybill_protocol::{MemberId, Place};
 use waybill_replica::RouterLinks;
 
@@ -213,4 +214,52 @@ fn a_backup_that_stops_keeping_up_says_so_until_it_does_again() {
             assert!(!group.status(backup).fallen_behind && !group.status(other).fallen_behind);
         }
     }
+}
+
+/// The backups begin to time each other only once the primary has been late for a while, and so miss most of a short spell.
+#[test]
+fn a_spell_of_lateness_that_all_share_moves_no_primary() {
+    for spell_ms in (600..3000).step_by(200) {
+        let mut group = busy_group(7);
+        let term = group.status(0).term;
+        group.members.iter_mut().for_each(|member| member.delay_ms = 40);
+        group.run(spell_ms);
+        group.members.iter_mut().for_each(|member| member.delay_ms = 0);
+        group.run(15_000);
+        assert_eq!(group.status(0).term, term, "a spell of {spell_ms} ms");
+    }
+}
+
+/// Now and then the backups are prompt for a while, by chance.
+#[test]
+fn members_that_are_all_as_often_late_move_no_primary() {
+    for (seed, chance) in [(0, 0.05), (1, 0.1), (2, 0.15), (3, 0.25)] {
+        let mut group = busy_group(seed);
+        let term = group.status(0).term;
+        group.write_every_ms = None;
+        for _ in 0..6000 {
+            for member in &mut group.members {
+                member.paused = group.random.random_bool(chance);
+            }
+            group.run(90);
+            group.members.iter_mut().for_each(|member| member.paused = false);
+            group.run(7);
+        }
+        assert_eq!(group.status(0).term.0 - term.0, 0, "handovers in ten minutes, at a chance of {chance}");
+    }
+}
+
+#[test]
+fn backups_that_excuse_their_own_lateness_do_not_put_it_on_the_primary() {
+    let mut group = busy_group(8);
+    let [primary, backups @ ..] = group.roles();
+    backups.into_iter().for_each(|backup| group.replica(backup).set_working(true));
+    group.write_every_ms = None;
+    for _ in 0..100 {
+        backups.into_iter().for_each(|backup| group.members[backup].paused = true);
+        group.run(200);
+        backups.into_iter().for_each(|backup| group.members[backup].paused = false);
+        group.run(5);
+    }
+    assert_eq!(group.status(primary).counters.handovers, 0);
 }

@@ -1,0 +1,17 @@
+# Members that were equally starved passed the lead around
+
+**How it showed.** With three drills side by side on ten cores, primaries handed over unprompted, and aborted the transactions that were being staged. It was staged small on a200c8f: two groups and
+the catalog, on one core with busy loops beside them, under the main job for 80 s. No member was better off than another, so no handover could help.
+
+## The backups were judged over another stretch of time
+
+With 14 loops that ran for two seconds in every ten, there were seven handovers for `late_answers`.
+
+**The cause.** A primary's score remembers lateness for ten seconds. The backups time each other only once it asks, so they miss the start of a spell, and forget it sooner. After any spell of a second or two there
+came a moment at which they were prompt and it still counted as slow. If all were late now and then, the same came about by chance: 25 times an hour, on simulated time. And a busy backup excused its own late echoes, and so called itself prompt.
+
+**The fix.** Only the lateness that a primary shows *while* both backups say that they are prompt counts against it (`blame` in `replica/src/echo.rs`). A backup that is excusing itself does not say so.
+
+**Tests.** `a_spell_of_lateness_that_all_share_moves_no_primary`, `members_that_are_all_as_often_late_move_no_primary` and `backups_that_excuse_their_own_lateness_do_not_put_it_on_the_primary`.
+
+**The cost.** On simulated time, a primary that is stopped for 120 ms in every 125 goes after 3.1 s, in place of 3.0. One that is late only a third of the time goes after 13 s, in place of 10.
