@@ -15,3 +15,17 @@ came a moment at which they were prompt and it still counted as slow. If all wer
 **Tests.** `a_spell_of_lateness_that_all_share_moves_no_primary`, `members_that_are_all_as_often_late_move_no_primary` and `backups_that_excuse_their_own_lateness_do_not_put_it_on_the_primary`.
 
 **The cost.** On simulated time, a primary that is stopped for 120 ms in every 125 goes after 3.1 s, in place of 3.0. One that is late only a third of the time goes after 13 s, in place of 10.
+
+## Lateness that follows the lead fed one handover with the next
+
+With four loops that never stopped there were ten handovers: eight for `slow_disk`, in each group every 22 s or so, on one disk that all shared. Moves were run again 367 times.
+
+**The cause.** The kernel's own counts showed it. Whoever led ran for 1% of the time and was queued for 95%, 25 to 40 ms at a time; its backups waited 6 to 8 ms. So it heard late of each sync, and blamed its disk. Only a thread that had
+*run* for a third of the time was excused. Its successor fared the same, and went as soon as the first had stopped counting as slow. The minute for which a successor keeps the lead applies only to late answers.
+
+**The fix.** A primary is also excused if it has *wanted* a processor for a third of the time, and neither backup's waits are under a sixteenth of its own (`replica/src/processor.rs`). One that is alone on a crowded machine still goes, and
+so does one that is being stopped.
+
+**Test.** `a_starved_primary_stays_only_if_its_backups_machines_are_as_crowded`. Both stagings were then repeated once, with both fixes: no handover and no election in either. The machine was busier the second time, so their throughputs cannot be compared.
+
+**The cost.** A backup's health has a new field, which changes the format. While all three machines are overloaded, a primary whose disk or link really is slow stays, as a busy one always has. A kernel without `/proc/thread-self/schedstat` behaves as before.

@@ -26,7 +26,7 @@ use waybill_protocol::{
     WallClock, encode,
 };
 pub use waybill_replica::{
-    Counters, Event, Fatal, PeerMessage, Progress, ReplicaConfig, ReplicaStatus, ResyncProgress, State,
+    Counters, Event, Fatal, PeerMessage, ProcessorUse, Progress, ReplicaConfig, ReplicaStatus, ResyncProgress, State,
 };
 use waybill_replica::{Relayed, Replica, RouterLinks};
 pub use waybill_shard::{Activity, HotDocument, Job, Prefetch, PrefetchId, Requester, ShardConfig, ShardStatus};
@@ -39,7 +39,6 @@ use crate::primary::Primary;
 use crate::relays::{News, Relays};
 use crate::tunnels::Tunnels;
 
-const WORKING_SHARE: f64 = 1.0 / 3.0;
 /// Two of a router's pings.
 const CATALOG_NEWS_LIFETIME: Duration = Duration::from_millis(500);
 
@@ -252,10 +251,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         self.replica.handle_free_space(free_bytes);
     }
 
-    /// Report about once a second what share of a processor the node's thread has used. It tells a primary that is
+    /// Report about once a second how the node's thread has fared. It tells a primary that is
     /// late because it is busy from one that is starved.
-    pub fn handle_processor_share(&mut self, share: f64) {
-        self.replica.set_working(share >= WORKING_SHARE);
+    pub fn handle_processor_use(&mut self, latest: ProcessorUse) {
+        self.replica.set_processor_use(latest);
     }
 
     /// An operator declares this disk fit to vote with, although the restart gate cannot prove it. If it is in fact

@@ -15,7 +15,7 @@ pub(crate) struct Echoes {
     round: u64,
     /// When the round should have begun. A starved member runs in bursts, and an echo may well return within one.
     due_at: Instant,
-    /// The thread has lately had a good share of a processor.
+    /// See `processor`.
     is_working: bool,
     /// Until then, late echoes are put down to this member's own work, which would follow the lead to any other.
     excused_until: Instant,

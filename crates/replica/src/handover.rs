@@ -10,9 +10,9 @@ use raft::eraftpb::MessageType;
 use waybill_protocol::{Instant, Lead, MemberId, Term};
 use waybill_storage::{LogFiles, MarkFile, ReplicaStore};
 
-use crate::Replica;
 use crate::consensus::raft_message;
 use crate::replication::Backup;
+use crate::{ProcessorUse, Replica};
 
 #[derive(Default)]
 pub(crate) struct Handover {
@@ -113,9 +113,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.handover.router_links = links;
     }
 
-    /// Report about once a second whether the thread that runs this replica has had a third of a processor or more.
-    pub fn set_working(&mut self, is_working: bool) {
-        self.echoes.set_working(is_working);
+    /// Report it about once a second.
+    pub fn set_processor_use(&mut self, latest: ProcessorUse) {
+        self.processor.set(latest);
     }
 
     /// It would have no reason to hand the lead back.

@@ -1,5 +1,7 @@
 //! What the members of a group say to each other.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{Founding, GroupId, LogIndex, MemberId, Place, Roster, Term, Timestamp};
@@ -254,6 +256,8 @@ pub(crate) struct Health {
     pub(crate) out_of_reach: bool,
     /// It has timed the other backups' echoes, as a sluggish primary asked, and they are prompt.
     pub(crate) prompt: bool,
+    /// How long its thread waits for a processor each time.
+    pub(crate) processor_wait: Duration,
     pub(crate) router_links: u32,
 }
 

@@ -20,6 +20,7 @@ use crate::handover::Handover;
 use crate::membership::Membership;
 use crate::message::{Body, Incarnation, PeerMessage};
 use crate::peers::{Outbox, Peer};
+use crate::processor::Processor;
 use crate::replication::{Following, Leading};
 use crate::resync::Resync;
 use crate::room::Room;
@@ -55,6 +56,7 @@ pub struct Replica<S, F: LogFiles, M> {
     pub(crate) election: ElectionTimer,
     pub(crate) silence: Silence,
     pub(crate) echoes: Echoes,
+    pub(crate) processor: Processor,
     pub(crate) following: Following,
     pub(crate) leading: Option<Leading>,
     pub(crate) confirmations: Confirmations,
@@ -112,6 +114,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             applier: Applier::default(),
             election: ElectionTimer::default(),
             silence: Silence::new(config.election_timeout),
+            processor: Processor::default(),
             following: Following::default(),
             leading: None,
             confirmations: Confirmations::default(),

@@ -417,12 +417,16 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             free_bytes: self.free_bytes(),
             out_of_reach: self.unreachable_base().is_some(),
             prompt: !self.echoes.is_excused(self.now) && self.echoes.are_prompt_but_for(MemberId(self.raft.leader_id)),
+            processor_wait: self.processor.wait(),
             router_links: self.handover.router_links.direct,
         }
     }
 
     /// They leave in the same write as the heartbeats, and so cost a primary no packet.
     pub(crate) fn request_echoes(&mut self, overdue: Duration) {
+        let backups = self.leading.iter().flat_map(|leading| &leading.backups);
+        let backups_wait = backups.map(|backup| backup.health.processor_wait).min();
+        self.echoes.set_working(self.processor.judge_working(self.now, backups_wait));
         if self.leading.is_some() || self.is_asked_to_time_peers() {
             let round = self.echoes.begin_round(self.now, overdue, self.majority_committed());
             self.send_to_all(&Body::RequestEcho { round });

@@ -1,10 +1,14 @@
 //! Primaries that are neither well nor dead. Times are simulated, so they are exact.
 
+use std::time::Duration;
+
 use rand::Rng;
 use waybill_protocol::{MemberId, Place};
-use waybill_replica::RouterLinks;
+use waybill_replica::{ProcessorUse, RouterLinks};
 
 use crate::harness::{ALL, Group};
+
+const BUSY: ProcessorUse = ProcessorUse { running: 0.4, queued: 0.0, wait: Duration::ZERO };
 
 /// Under load, with each member in a zone of its own.
 fn busy_group(seed: u64) -> Group {
@@ -137,7 +141,7 @@ fn a_starved_primary_hands_over_and_a_busy_one_does_not() {
     for is_working in [false, true] {
         let mut group = busy_group(4);
         let [old, ..] = group.roles();
-        group.replica(old).set_working(is_working);
+        group.replica(old).set_processor_use(if is_working { BUSY } else { ProcessorUse::default() });
         // With no syncs to wait for, only its echoes can show it.
         group.write_every_ms.take_if(|_| !is_working);
         for _ in 0..30 {
@@ -253,7 +257,7 @@ fn members_that_are_all_as_often_late_move_no_primary() {
 fn backups_that_excuse_their_own_lateness_do_not_put_it_on_the_primary() {
     let mut group = busy_group(8);
     let [primary, backups @ ..] = group.roles();
-    backups.into_iter().for_each(|backup| group.replica(backup).set_working(true));
+    backups.into_iter().for_each(|backup| group.replica(backup).set_processor_use(BUSY));
     group.write_every_ms = None;
     for _ in 0..100 {
         backups.into_iter().for_each(|backup| group.members[backup].paused = true);
@@ -262,4 +266,29 @@ fn backups_that_excuse_their_own_lateness_do_not_put_it_on_the_primary() {
         group.run(5);
     }
     assert_eq!(group.status(primary).counters.handovers, 0);
+}
+
+/// Whoever leads is late, and hears late of its syncs. The figures are from a core that was shared with busy loops.
+#[test]
+fn a_starved_primary_stays_only_if_its_backups_machines_are_as_crowded() {
+    for (backups_wait_us, stays) in [([6000, 8000], true), ([6000, 50], false), ([50, 50], false)] {
+        let mut group = busy_group(9);
+        let [old, backups @ ..] = group.roles();
+        let starved = ProcessorUse { running: 0.01, queued: 0.95, wait: Duration::from_millis(40) };
+        group.replica(old).set_processor_use(starved);
+        for (backup, wait) in backups.into_iter().zip(backups_wait_us.map(Duration::from_micros)) {
+            group.replica(backup).set_processor_use(ProcessorUse {
+                running: 0.002,
+                queued: 35.0 * wait.as_secs_f64(),
+                wait,
+            });
+        }
+        for _ in 0..200 {
+            group.members[old].paused = true;
+            group.run(120);
+            group.members[old].paused = false;
+            group.run(5);
+        }
+        assert_eq!(group.primary() == Some(old), stays, "{backups_wait_us:?}");
+    }
 }

@@ -76,7 +76,7 @@ impl EventLoop {
             // No wake-up is spent on this: heartbeats come more often.
             if measure_at <= instant {
                 measure_at = instant + MEASURE_EVERY;
-                self.core.handle_processor_share(processor.measure());
+                self.core.handle_processor_use(processor.measure());
                 self.disk.free_bytes().into_iter().for_each(|bytes| self.core.handle_free_space(bytes));
             }
             if report_at <= instant {

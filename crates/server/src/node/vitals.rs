@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use rustix::time::{ClockId, clock_gettime};
+use waybill_node::ProcessorUse;
 use waybill_rocks::SetAside;
 
 use crate::config::NodeConfig;
@@ -40,20 +41,32 @@ impl Vitals {
     }
 }
 
-/// How much of a processor the calling thread is using.
+/// How much of a processor the calling thread is using, and how long it waits for one.
 pub(super) struct ProcessorShare {
     since: Instant,
     used: Duration,
+    queued: Duration,
+    slices: u64,
 }
 
 impl ProcessorShare {
     pub(super) fn start() -> Self {
-        Self { since: Instant::now(), used: clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default() }
+        // A kernel that does not count these shows no waits.
+        let counts = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+        let count = |place| counts.split_whitespace().nth(place).and_then(|count| count.parse().ok()).unwrap_or(0);
+        let used = clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
+        Self { since: Instant::now(), used, queued: Duration::from_nanos(count(1)), slices: count(2) }
     }
 
     /// Since the last call.
-    pub(super) fn measure(&mut self) -> f64 {
+    pub(super) fn measure(&mut self) -> ProcessorUse {
         let last = std::mem::replace(self, Self::start());
-        self.used.saturating_sub(last.used).div_duration_f64(self.since - last.since)
+        let share = |time: Duration| time.div_duration_f64(self.since - last.since);
+        let queued = self.queued.saturating_sub(last.queued);
+        ProcessorUse {
+            running: share(self.used.saturating_sub(last.used)),
+            queued: share(queued),
+            wait: queued.div_f64(self.slices.saturating_sub(last.slices).max(1) as f64),
+        }
     }
 }
