@@ -156,13 +156,17 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         // A store of a later term and yet an earlier index has replaced a history that was given up.
         let base = self.log().base();
         if (applied.index > base.index || applied.term > base.term) && !self.log_holds(applied) {
-            self.log_mut().reset(applied);
-            let log = &mut self.raft.raft_log;
-            (log.committed, log.persisted, log.unstable.offset) =
-                (applied.index.0, applied.index.0, applied.index.0 + 1);
-            self.become_follower(applied.term);
+            self.restart_log_at(applied);
         }
         self.raft.raft_log.commit_to(applied.index.0);
+    }
+
+    /// Drops every entry.
+    pub(crate) fn restart_log_at(&mut self, base: LogPosition) {
+        self.log_mut().reset(base);
+        let log = &mut self.raft.raft_log;
+        (log.committed, log.persisted, log.unstable.offset) = (base.index.0, base.index.0, base.index.0 + 1);
+        self.become_follower(base.term);
     }
 }
 

@@ -209,6 +209,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.log().standing().floor
     }
 
+    pub(crate) fn raise_floor(&mut self, end: LogPosition) {
+        let floor = self.floor().unwrap_or(Floor { end, learner: false });
+        self.set_floor(Some(Floor { end: floor.end.max(end), ..floor }));
+    }
+
     fn set_floor(&mut self, floor: Option<Floor>) {
         let standing = Standing { floor, ..self.log().standing() };
         self.log_mut().set_standing(standing);

@@ -13,10 +13,11 @@
 //! if the clock reads the same.
 
 use bytes::Bytes;
-use waybill_protocol::{LogIndex, Term, Timestamp};
-use waybill_storage::{GivenUp, Log, LogFiles, LogPosition, MarkFile, ReplicaStore, TermHistory};
+use waybill_protocol::{LogIndex, MemberId, Term, Timestamp};
+use waybill_storage::{GivenUp, Log, LogFiles, LogPosition, MarkFile, ReplicaStore, StoreError, TermHistory};
 
 use crate::Replica;
+use crate::message::Offer;
 
 /// With the gap, less than a second's worth, so that vouchings a second apart are in order.
 const ERA_SCATTER: u64 = 800_000;
@@ -72,6 +73,25 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn is_given_up(&self, parting: Parting, term: Term) -> bool {
         let own = parting.first().and_then(|first| self.log().term(first));
         term.was_vouched_since(own.unwrap_or(self.log().base().term))
+    }
+
+    /// Whether that member's checkpoint may hold writes which were given up. Its donor need not know that they were.
+    ///
+    /// One from before the last vouching is trusted only if it is the primary's, or is part of this member's own history
+    /// and that is not in doubt.
+    pub(crate) fn may_be_given_up(&self, donor: MemberId, offer: &Offer) -> bool {
+        let last = LogPosition { term: offer.terms.term(offer.applied).unwrap_or_default(), index: offer.applied };
+        let is_own = self.log_holds(last) && self.following.contradicted_in.is_none();
+        self.term().was_vouched_since(last.term) && self.primary() != Some(donor) && !is_own
+    }
+
+    /// At the start. A store can be put back apart from its log, and would otherwise be taken to have outlived it.
+    pub(crate) fn check_store_is_not_given_up(&self, applied: LogPosition) -> Result<LogPosition, StoreError> {
+        let is_beside_log = applied.index >= self.log().base().index && !self.log_holds(applied);
+        match is_beside_log && self.log().end().term.was_vouched_since(applied.term) {
+            true => Err(StoreError::Damaged("it holds writes that the log has since given up".to_owned())),
+            false => Ok(applied),
+        }
     }
 
     /// Says whether the history from `parting` on may now be replaced with that of `term`. If not, the disk is full or

@@ -136,7 +136,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
         replica.claim_admission();
         replica.recall_roster();
-        replica.adopt_store(applied);
+        let stored = stored.and_then(|applied| replica.check_store_is_not_given_up(applied));
+        replica.adopt_store(stored.clone().unwrap_or_default());
         match stored {
             Ok(_) => replica.load_roster(),
             Err(error) => replica.handle_store_error(error),

@@ -250,8 +250,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if term >= self.term() && self.contradicts_committed(previous, &entries) {
             self.following.contradicted_in = Some(term);
             if term.was_vouched_since(self.last_committed().term) {
-                let target = self.following.heartbeat.filter(|beat| beat.term == term).map(|beat| beat.target);
-                self.following.given_up_before = self.following.given_up_before.or(target);
+                // It asks for no more than any primary has known to be committed: this one may be unable to commit
+                // without it.
+                let committed =
+                    self.following.heartbeat.filter(|beat| beat.term == term).map(|beat| beat.committed.index);
+                self.following.given_up_before = self.following.given_up_before.into_iter().chain(committed).min();
             }
             return;
         }

@@ -119,7 +119,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     /// If a resync is needed, the least that its checkpoint must hold.
     pub(crate) fn resync_need(&self) -> Option<LogIndex> {
-        self.unreachable_base().map(|base| base.index).max(self.store_need()).max(self.following.given_up_before)
+        // A log that was given up goes with the store, so the copy need not reach it.
+        self.unreachable_base().map(|base| base.index).max(self.following.given_up_before.or(self.store_need()))
     }
 
     /// Until an entry is known to be committed, no member may have a store to copy, and this one's log may be the only
@@ -203,6 +204,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn handle_offer(&mut self, from: MemberId, offer: Offer) {
         let plain = |name: &str| !matches!(name, "" | "." | "..") && !name.contains(['/', '\0']);
         let fits = self.resync_need().is_some_and(|need| need <= offer.applied);
+        if self.may_be_given_up(from, &offer) {
+            return self.handle_no_checkpoint(from, None);
+        }
         if fits
             && offer.files.iter().all(|file| plain(&file.name))
             && let Some(total_bytes) = offer.total_bytes()
@@ -291,14 +295,15 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     fn install(&mut self) {
-        let Some(Copy { offer, .. }) = self.resync.source.as_mut().and_then(|source| source.copy.take()) else {
-            return;
-        };
-        if self.resync_need().is_none_or(|need| offer.applied < need) {
+        let Some(Source { donor, copy, .. }) = &mut self.resync.source else { return };
+        let (donor, Some(Copy { offer, .. })) = (*donor, copy.take()) else { return };
+        // Someone may have vouched since it was offered.
+        if self.resync_need().is_none_or(|need| offer.applied < need) || self.may_be_given_up(donor, &offer) {
             return;
         }
         let term = self.term_of_copy(&offer);
-        if Parting::from_terms(self.log(), &offer.terms).is_some_and(|it| !self.set_aside_if_given_up(it, term)) {
+        let given_up = Parting::from_terms(self.log(), &offer.terms).filter(|it| self.is_given_up(*it, term));
+        if given_up.is_some_and(|it| !self.set_aside_if_given_up(it, term)) {
             return;
         }
         self.drop_donation();
@@ -328,6 +333,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             if let Some(first) = unsure.map(LogIndex).find(differs) {
                 self.count_rollback(first);
             }
+        }
+        if given_up.is_some() && self.following.given_up_before.is_some() && applied < self.log().end() {
+            // The copy is from before the histories part. Until the log is past that, it votes as it would have.
+            self.raise_floor(self.log().end());
+            self.restart_log_at(applied);
         }
         self.adopt_store(applied);
         self.load_roster();

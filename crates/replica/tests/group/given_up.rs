@@ -2,9 +2,10 @@
 
 use rand::Rng;
 use waybill_protocol::Instant;
-use waybill_storage::ReplicaStore;
+use waybill_storage::{ReplicaStore, StoreError};
 
 use crate::chaos::{busy_group, for_each_seed, recover, repair};
+use crate::disk::Image;
 use crate::harness::{ALL, Group};
 
 /// The member that is returned is down, and holds the only copy of some of the writes that are returned with it.
@@ -140,4 +141,141 @@ fn a_vouching_that_never_reached_the_disk_is_not_held_against_the_next() {
     repair(&mut group);
     group.write(10);
     group.settle();
+}
+
+/// Installing that copy would cut from its log all that the group has acknowledged since.
+#[test]
+fn a_member_with_a_damaged_store_does_not_copy_the_writes_that_were_given_up() {
+    let (mut group, holder, _) = vouched_for_an_old_disk(1, 1 << 30, true);
+    group.write(20);
+    let primary = group.roles()[0];
+    let backup = 3 - primary - holder;
+    (group.cut[holder][primary], group.cut[primary][holder]) = (true, true);
+    group.start(holder);
+    group.run(1000);
+    group.members[backup].disk.0.borrow_mut().is_said_damaged = true;
+    group.replica(backup).handle_store_error(StoreError::Damaged("a block".into()));
+    group.run_until("it has a copy", |group| group.status(backup).counters.resyncs > 0);
+    assert_eq!(group.members[backup].disk.0.borrow().store.1, group.history);
+    group.heal();
+    rejoin(&mut group, holder);
+}
+
+/// Two members went back to old disks and were vouched for. Returns the third, which is down, then the primary and its
+/// backup, and the disk that the backup had before.
+fn vouched_for_two_old_disks(seed: u64) -> (Group, [usize; 3], Image) {
+    let mut group = Group::new(seed, |config| config.log_retention_bytes = 32 << 10);
+    group.write(300);
+    group.settle();
+    let image = |group: &mut Group, member: usize| {
+        group.members[member].disk.request_flush().unwrap();
+        group.members[member].disk.0.borrow().clone()
+    };
+    let (early, shared) = (ALL.map(|member| image(&mut group, member)), group.history.len());
+    group.write(100);
+    group.settle();
+    let late = ALL.map(|member| image(&mut group, member));
+    [0, 1].into_iter().for_each(|member| group.lose_power(member));
+    group.crash(2);
+    group.history.truncate(shared);
+    group.members[2].has_other_history = true;
+    for member in [0, 1] {
+        group.members[member].disk.0.replace(early[member].clone());
+        group.start(member);
+    }
+    for member in [0, 1] {
+        group.run(1000);
+        assert!(group.vouch(member));
+    }
+    group.write(20);
+    let primary = group.roles()[0];
+    (group, [2, primary, 1 - primary], late[1 - primary].clone())
+}
+
+#[test]
+fn two_members_do_not_copy_the_writes_that_were_given_up_from_each_other_for_ever() {
+    let (mut group, [holder, _, backup], before) = vouched_for_two_old_disks(2);
+    group.crash(backup);
+    group.members[backup].disk.0.replace(before);
+    group.members[backup].has_other_history = true;
+    [holder, backup].into_iter().for_each(|member| group.start(member));
+    rejoin(&mut group, holder);
+}
+
+#[test]
+fn a_store_that_is_put_back_to_writes_that_were_given_up_does_not_cost_the_log() {
+    let (mut group, [holder, primary, backup], before) = vouched_for_two_old_disks(2);
+    [primary, backup].into_iter().for_each(|member| group.crash(member));
+    let mut image = group.members[backup].disk.0.borrow_mut();
+    (image.store, image.flushed) = (before.store, before.flushed);
+    drop(image);
+    group.members[backup].has_other_history = true;
+    [holder, backup].into_iter().for_each(|member| group.start(member));
+    group.run(10_000);
+    group.start(primary);
+    rejoin(&mut group, holder);
+}
+
+#[test]
+fn a_member_with_writes_that_were_given_up_makes_a_majority_with_a_new_primary() {
+    let (mut group, [holder, primary, _], _) = vouched_for_two_old_disks(2);
+    group.crash(primary);
+    group.run(2000);
+    group.start(holder);
+    group.write(10);
+}
+
+/// The member with the writes that were given up returns in the middle of other faults, among them one lost disk or store.
+fn return_among_faults(seed: u64) {
+    let (mut group, [holder, _, backup], before) = vouched_for_two_old_disks(seed);
+    let given_up = group.members[holder].disk.0.borrow().store.1.clone();
+    group.noise = [0.0, 0.01, 0.1][seed as usize % 3];
+    group.write_every_ms = Some(group.random.random_range(2..300));
+    let run = |group: &mut Group, ms| {
+        for _ in 0..ms {
+            for member in &mut group.members {
+                member.has_other_history = member.disk.0.borrow().store.1 == given_up;
+            }
+            group.run(1);
+        }
+    };
+    let mut before = Some(before);
+    for _ in 0..20 {
+        let [member, other] = [(); 2].map(|()| group.random.random_range(0..3));
+        let is_running = group.members[member].replica.is_some();
+        match group.random.random_range(0..12) {
+            0 => group.crash(member),
+            1 => group.lose_power(member),
+            2..5 => (group.cut[member][other], group.cut[other][member]) = (true, true),
+            5 | 6 if let Some(before) = before.take() => {
+                group.crash(backup);
+                let mut image = group.members[backup].disk.0.borrow_mut();
+                match group.random.random_range(0..4) {
+                    0 => *image = before,
+                    1 => *image = Image::default(),
+                    2 => (image.store, image.flushed) = (before.store, before.flushed),
+                    _ => (image.store, image.flushed) = Default::default(),
+                }
+            }
+            7..10 if !is_running => group.start(member),
+            7..10 => {}
+            _ => repair(&mut group),
+        }
+        let ms = [3, 30, 300, 3000][group.random.random_range(0..4)];
+        let ms = group.random.random_range(0..ms);
+        run(&mut group, ms);
+    }
+    repair(&mut group);
+    group.noise = 0.0;
+    run(&mut group, 10_000);
+    recover(&mut group);
+    for member in &group.members {
+        assert_eq!(member.disk.0.borrow().store.1, group.history);
+    }
+    assert!(group.members[holder].disk.0.borrow().set_aside.contains(&given_up));
+}
+
+#[test]
+fn writes_that_were_given_up_never_displace_those_acknowledged_since() {
+    for_each_seed(return_among_faults);
 }

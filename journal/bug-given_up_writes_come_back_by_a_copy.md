@@ -1,0 +1,29 @@
+# Writes that were given up came back by a copy, and cost those acknowledged since
+
+Found by reading. Each story begins after an operator has vouched for an old disk, and the group has gone on. Member A still holds [the writes that were given up](given-up-writes.md). The seeded tests had only ever vouched for disks that were current.
+
+## A member copied A's store
+
+**How it showed.** A returns, and a backup needs a copy, because its store is damaged or its disk is empty. It prefers a donor that is not the primary, and A's store is further along than it asks for. It installs that, and drops its log. With the
+primary down, the two then elect each other: 26 acknowledged writes were gone. With the primary up, each learnt that its history was given up, and they copied it from each other for ever, while the group took no write.
+
+**The fix.** A checkpoint from before the last vouching is taken only from the primary, or if it is part of the member's own history and that is not in doubt (`may_be_given_up`). The donor cannot be relied on to refuse: it may not know yet.
+
+## A store that was put back cost the log
+
+**How it showed.** Only a member's `store` directory is restored, from before the vouching. It is further along than the log, so the start took it to have outlived the log, and dropped that. The mark was sound, so the member voted at once.
+
+**The fix.** A store that the log does not hold, and that is of an earlier era than the log's end, counts as damaged.
+
+## A could not make a majority with a new primary
+
+**How it showed.** A asked for a copy that held the primary's latest entry. If the third member was down, or was in A's state too, that entry could not be committed without A. The group took no write, even with all three up.
+
+**The fix.** A asks only for what is committed. That may be from before the histories part, so it then drops its log, which it has set aside, and takes the log's old end as its floor. It supports no candidate that it would have refused before.
+
+**Left.** A primary that has restarted and has never flushed its store, as in a group's first five minutes, has nothing to copy. A then waits for the third member.
+
+## Tests and cost
+
+Five tests in `replica/tests/group/given_up.rs` fail without these, from `a_member_with_a_damaged_store_does_not_copy_the_writes_that_were_given_up` on. The last is seeded: A returns among crashes, cuts and one lost disk or store. Seeds 0 to 4,999 pass.
+No test shows that the floor is needed. A group that was never vouched for does nothing differently.
