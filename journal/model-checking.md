@@ -18,9 +18,10 @@ tail survives, open transactions are lost, the old primary goes on answering); `
 | `claims` | 5 seats; two starts | 434,808 |
 | `seats` | 3 groups, 3 moves, 2 claims | 5,804 |
 | `escrow` | 4 transactions and a reader | 36,793 |
-| `group` | 2 terms, 3 restarts (of one member or all), 1 lost disk | 16,465,494 |
-| `group` | 3 terms, 1 restart, 1 lost disk | 23,348,003 |
-| `group` | 2 terms, 1 restart, 2 lost disks in turn | 11,862,101 |
+| `group` | 2 terms, 3 restarts (of one member or all), 1 lost disk | 21,447,141 |
+| `group` | 3 terms, 1 restart, 1 lost disk | 31,735,445 |
+| `group` | 2 terms, 1 restart, 2 lost disks in turn | 15,186,394 |
+| `group` | 3 terms, 1 restart, and a restored machine or two old disks that a laggard knows of | 8,603,928; 8,782,384 |
 | [`replacement`](replacing-members.md) | 2 terms, 1 restart, 1 forgotten roster | 1,425,334 |
 
 **Each rule is needed.** `cargo test -p waybill-model -- --nocapture` switches them off in turn and prints the trace.
