@@ -122,3 +122,8 @@ Seeds, faults, their odds and the order of draws are the same, and so are the ch
 | `wipe` no longer panics on a store that holds writes, if `has_lacked_room` | Only staging beyond `capacity_bytes` sets that, and no older test gives a capacity. |
 | A replica may stop with "is not new", if `may_be_refused` | It is off unless a test sets it, and any other reason to stop still panics. |
 | `writes_in` skips the founding's row and the roster's, and any mutation that is not a put, on which it used to panic | Every write of these tests is a put under an eight-byte key, so none is skipped. |
+
+## `copied_document_forgets_a_removed_fields_place`
+
+Its `$group` case demanded one order of fields, and [MongoDB gives two](bug-copied_document_forgets_a_removed_fields_place.md), by the size of the input. It now takes
+exactly those two. The other six cases are unchanged, and five of them fail at a200c8f. **Awaiting an independent check.**

@@ -238,3 +238,11 @@ def test_merge_gives_the_time_to_empty_timestamps_in_whole_documents(db, mode, f
     empty = bson.Timestamp(0, 0)
     db.source.aggregate([{"$set": {"at": empty}}, {"$merge": {"into": "target", "whenMatched": mode}}])
     assert db.target.count_documents({"at": {"$gt": empty}}) == filled
+
+
+def test_an_error_shows_no_removed_field(db):
+    db.crates.insert_one({"_id": 1, "size": {"secret": 1, "height": 2}})
+    pipeline = [{"$unset": "size.secret"}, {"$replaceWith": ["$size"]}, {"$set": {"size.secret": 5}}]
+    with pytest.raises(OperationFailure, match="height") as failure:
+        db.crates.aggregate(pipeline)
+    assert "secret" not in str(failure.value)

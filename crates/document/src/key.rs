@@ -51,7 +51,7 @@ pub(crate) fn append(value: Value, out: &mut Vec<u8>) {
     match value.kind {
         Kind::String | Kind::Symbol | Kind::Code => append_text(value.text(), out),
         Kind::Document | Kind::Array => {
-            for element in value.elements() {
+            for element in value.present_elements() {
                 if value.is_document() {
                     out.push(element.value.kind.rank());
                     append_text(element.name, out);

@@ -232,13 +232,17 @@ impl Definitions {
     }
 
     /// Without a document, the variables serve only to check what uses them.
-    pub(crate) fn evaluate(&self, document: Option<Value>) -> Result<Variables> {
+    pub(crate) fn evaluate(&self, document: Option<Scope>) -> Result<Variables> {
         let mut variables = Variables::default();
         for (name, expression) in &self.0 {
-            let value = document.map(|document| expression.evaluate(&Scope::new(document, None)));
+            let value = document.as_ref().map(|scope| expression.evaluate(scope));
             variables.define(name, value.transpose()?)?;
         }
         Ok(variables)
+    }
+
+    pub(crate) fn may_fill_holes(&self) -> bool {
+        self.0.iter().any(|(_, expression)| expression.may_fill_holes())
     }
 
     pub(crate) fn paths<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> bool {

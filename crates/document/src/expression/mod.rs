@@ -23,6 +23,7 @@ mod convert;
 mod date;
 mod date_math;
 mod date_text;
+mod holes;
 mod logic;
 mod math;
 mod object;
@@ -33,7 +34,10 @@ mod string;
 mod summary;
 mod traversal;
 
-use self::call::{Call, Form, Operator};
+use self::{
+    call::{Call, Form, Operator},
+    holes::Holes,
+};
 pub(crate) use self::{
     call::{Names, OPTIONAL, check_distinct_names},
     parse::check_variable_name,
@@ -92,13 +96,12 @@ pub(crate) struct Scope<'a> {
     pub root: Value<'a>,
     now: Option<bson::DateTime>,
     innermost: Option<(&'a [Value<'a>], &'a Scope<'a>)>,
-    /// Only for the second evaluation in `Expression::evaluate_with_holes`.
-    leaves_holes: bool,
+    holes: Holes<'a>,
 }
 
 impl<'a> Scope<'a> {
     pub(crate) fn new(root: Value<'a>, now: Option<bson::DateTime>) -> Self {
-        Self { root, now, innermost: None, leaves_holes: false }
+        Self { root, now, innermost: None, holes: Holes::Beside(root) }
     }
 
     /// Gives values to variables, in the order that the parser was told their names.
@@ -114,41 +117,14 @@ impl<'a> Scope<'a> {
 
 impl Expression {
     pub(crate) fn parse(expression: Value) -> Result<Self> {
-        parse::Parser::default().expression(expression)
+        let mut expression = parse::Parser::default().expression(expression)?;
+        expression.keep_holes_for_filling();
+        Ok(expression)
     }
 
     pub(crate) fn evaluate(&self, scope: &Scope) -> Result<ValueBuf> {
         work::charge(work::STEP_WORK);
-        self.compute(scope)
-    }
-
-    /// As `evaluate`, with the holes that it makes, or copies from `root`, which is the scope's with its holes.
-    ///
-    /// Operators do not expect holes, so what they make of `root` is believed only if it is the true value but for holes.
-    pub(crate) fn evaluate_with_holes(&self, scope: &Scope, root: Value) -> Result<ValueBuf> {
-        let meter = work::WorkMeter::start();
-        let value = self.evaluate(scope)?;
-        let allowed = 2 * meter.read() + root.bytes.len() + 64 * work::STEP_WORK;
-        let has_holes = root.bytes.len() > scope.root.bytes.len();
-        if !value.view().is_container() || !has_holes && !self.may_leave_holes() {
-            return Ok(value);
-        }
-        let second = work::within(allowed, || self.evaluate(&Scope { root, leaves_holes: true, ..*scope }));
-        let is_true = |second: &ValueBuf| {
-            second.kind() == value.kind() && second.view().without_holes().as_bytes() == value.view().bytes
-        };
-        Ok(second.ok().filter(is_true).unwrap_or(value))
-    }
-
-    /// Whether it may make a hole where its input has none.
-    pub(crate) fn may_leave_holes(&self) -> bool {
-        work::charge(work::STEP_WORK / 4);
-        match self {
-            Self::Constant(_) | Self::Pattern(..) | Self::Path(..) => false,
-            Self::Document(_) => true,
-            Self::Call(operator, _) if matches!(operator.name, "$setField" | "$unsetField") => true,
-            Self::Array(parts) | Self::Call(_, parts) => parts.iter().any(Self::may_leave_holes),
-        }
+        if matches!(scope.holes, Holes::Hidden) { self.evaluate_hiding_holes(scope) } else { self.compute(scope) }
     }
 
     fn compute(&self, scope: &Scope) -> Result<ValueBuf> {
@@ -166,14 +142,18 @@ impl Expression {
             }
             Self::Array(items) => collect(items.iter().map(|item| item.evaluate(scope)))?,
             Self::Document(fields) => {
-                let mut document = Writer::new().leaving_holes(scope.leaves_holes);
+                let mut document = Writer::new().leaving_holes(scope.leaves_holes());
                 for (name, field) in fields {
                     document.field(&**name, field.evaluate(scope)?.view());
                     check_size(document.len())?;
                 }
                 document.into_value(Kind::Document)
             }
-            Self::Call(operator, arguments) => (operator.evaluate)(&Call { name: operator.name, arguments, scope })?,
+            Self::Call(operator, arguments) => {
+                let hides = scope.leaves_holes() && !operator.is_carrier();
+                let scope = if hides { &Scope { holes: Holes::Hidden, ..*scope } } else { scope };
+                (operator.evaluate)(&Call { name: operator.name, arguments, scope })?
+            }
         };
         check_size(result.view().bytes.len())?;
         check_computed_depth(result.view())?;

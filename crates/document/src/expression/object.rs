@@ -57,7 +57,8 @@ fn from_pairs(call: &Call) -> Result<ValueBuf> {
     let mut merged = Merged::default();
     for pair in pairs.view().items() {
         ensure!(pair.kind == first.kind, codes[0], "$arrayToObject requires a consistent input format");
-        ensure!(pair.len() == 2, codes[1], "$arrayToObject requires pairs, found {pair}");
+        let parts = pair.items().filter(|part| !part.is_missing()).count();
+        ensure!(parts == 2, codes[1], "$arrayToObject requires pairs, found {pair}");
         let (name, value) = if pair.is_array() { (pair.item(0), pair.item(1)) } else { (pair.get("k"), pair.get("v")) };
         ensure!(
             !name.is_missing() && !value.is_missing(),
@@ -106,5 +107,5 @@ fn set(call: &Call) -> Result<ValueBuf> {
         merged.set(name, value);
     }
     merged.set(name.view().str().unwrap_or_default(), call.get(2)?.view());
-    Ok(merged.finish_leaving_holes(call.scope.leaves_holes))
+    Ok(merged.finish_leaving_holes(call.scope.leaves_holes()))
 }

@@ -25,6 +25,11 @@ pub(super) trait Stage: Send {
     /// Calls `visit` with each path that the stage reads.
     fn reads<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> Reads;
 
+    /// Adds the paths that it reads or sets as a whole. Returns false if those may be all that it passes on.
+    fn whole_paths(&self, paths: &mut Vec<String>) -> bool {
+        self.reads(&mut |path| paths.push(path.to_owned())) == Reads::AtLeast
+    }
+
     fn locality(&self) -> Locality {
         Locality::Router
     }
@@ -36,6 +41,9 @@ pub(super) trait Stage: Send {
 
     /// From now on it is given documents with holes, and keeps them.
     fn expect_holes(&mut self) {}
+
+    /// One of the two is called, once, before it runs.
+    fn expect_no_holes(&mut self) {}
 
     /// For `Locality::Mergeable`: gives up all that it holds, in a form that another copy can `merge`.
     fn take_partials(&mut self) -> Result<Vec<RawDocumentBuf>> {

@@ -4,7 +4,9 @@ use bson::{RawDocument, RawDocumentBuf};
 
 use super::{Reshape, namespaces::named_by, stages::Spec};
 use crate::{
-    Code, Result, Update, UpdateContext, path,
+    Code, Result, Update, UpdateContext,
+    expression::Scope,
+    path,
     value::{Value, ValueBuf, Writer},
     variables::Definitions,
 };
@@ -82,7 +84,7 @@ impl Merge {
             Matched::Keep => ValueBuf::document([("$set", Value::EMPTY_DOCUMENT)]),
             Matched::Merge => ValueBuf::document([("$set", result)]),
             Matched::Pipeline(stages, definitions) => {
-                definitions.evaluate(Some(result))?.bind_pipeline(stages.view())?
+                definitions.evaluate(Some(Scope::new(result, None)))?.bind_pipeline(stages.view())?
             }
         };
         let mut statement = Writer::new();

@@ -169,7 +169,8 @@ impl Stage for GraphLookup {
         Box::pin(async move {
             let Some(document) = self.input.take() else { return Ok(()) };
             let start = work::bounded(|| {
-                self.start.evaluate(&Scope::new((&*visible(&document, self.has_holes)).into(), None))
+                let input = visible(&document, self.has_holes);
+                self.start.evaluate(&Scope::new((&*input).into(), None).beside((&document).into()))
             })?;
             let mut memory = self.context.reserve();
             memory.resize(document.as_bytes().len() + 2 * start.view().bytes.len())?;
@@ -180,7 +181,8 @@ impl Stage for GraphLookup {
     }
 
     fn holes(&self) -> Option<Touched<'_>> {
-        Some(Touched { fills: vec![path::split(&self.target).0], ..Touched::default() })
+        let touched = Touched { fills: vec![path::split(&self.target).0], ..Touched::default() };
+        Some(touched.filling_any_if(self.start.may_fill_holes()))
     }
 
     fn expect_holes(&mut self) {

@@ -10,6 +10,7 @@ use bson::RawDocumentBuf;
 use super::{
     Context,
     chain::{Locality, Reads, Stage, Step},
+    holes::{Touched, visible},
     output::{Output, State},
 };
 use crate::{
@@ -30,6 +31,7 @@ pub(super) struct Group {
     memory: Reservation,
     spilled: Sorter,
     phase: Phase,
+    has_holes: bool,
 }
 
 struct Gathered {
@@ -99,7 +101,16 @@ impl Group {
 
     fn new(id: Expression, buckets: Option<Buckets>, outputs: Vec<Output>, context: &Context) -> Self {
         let (memory, spilled) = (context.reserve(), Sorter::new(None, &context.environment.resources));
-        Self { id, buckets, outputs, groups: BTreeMap::new(), memory, spilled, phase: Phase::Gathering }
+        Self {
+            id,
+            buckets,
+            outputs,
+            groups: BTreeMap::new(),
+            memory,
+            spilled,
+            phase: Phase::Gathering,
+            has_holes: false,
+        }
     }
 
     /// `add` changes one output's state, and says by how many bytes it grew.
@@ -209,7 +220,8 @@ impl Buckets {
 
 impl Stage for Group {
     fn push(&mut self, document: RawDocumentBuf) -> Result<Option<RawDocumentBuf>> {
-        let scope = Scope::new((&document).into(), None);
+        let input = visible(&document, self.has_holes);
+        let scope = Scope::new((&*input).into(), None).beside((&document).into());
         let id = match (&self.id, self.id.evaluate(&scope)?) {
             // MongoDB groups an `_id` of one field by that field alone, so that its absence counts as null.
             (Expression::Document(fields), id) if fields.len() == 1 && id.view().is_empty() => {
@@ -236,6 +248,16 @@ impl Stage for Group {
             },
         }
         Ok(Step::Again)
+    }
+
+    /// It keeps none, since its state may cross the network. Nor does MongoDB's, once it has, or has spilled.
+    fn holes(&self) -> Option<Touched<'_>> {
+        let may_fill = self.id.may_fill_holes() || self.outputs.iter().any(Output::may_fill_holes);
+        may_fill.then(|| Touched::default().filling_any_if(true))
+    }
+
+    fn expect_holes(&mut self) {
+        self.has_holes = true;
     }
 
     fn locality(&self) -> Locality {

@@ -2,7 +2,7 @@
 //! have a *hole* there: see `Writer::leaving_holes`.
 //!
 //! Invariant: a document with holes is not BSON, so it goes only to stages that expect it, and never leaves its process.
-//! No filter sees a hole, and no value depends on one: see `Expression::evaluate_with_holes`.
+//! No filter sees a hole, and a hole decides nothing but the order of fields: see also `expression/holes.rs`.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -27,6 +27,22 @@ pub(super) struct Touched<'a> {
     pub(super) copies: Vec<(&'a str, &'a Expression)>,
 }
 
+/// What MongoDB would have done to the documents before some stage: see `Projection::follow_rewriting`.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Past {
+    pub(super) is_rewritten: bool,
+    /// Other branches of a `$facet` may need any field.
+    pub(super) is_whole: bool,
+}
+
+impl Touched<'_> {
+    /// For a stage that has expressions whose results are never given holes, but which may fill some.
+    pub(super) fn filling_any_if(mut self, may_fill: bool) -> Self {
+        self.fills.extend(may_fill.then_some(ANY));
+        self
+    }
+}
+
 /// What a stage's expressions are to read.
 pub(super) fn visible(document: &RawDocument, has_holes: bool) -> Cow<'_, RawDocument> {
     if has_holes { Cow::Owned(Value::from(document).without_holes()) } else { Cow::Borrowed(document) }
@@ -38,6 +54,7 @@ pub(super) fn keep(mut stages: Vec<Box<dyn Stage>>) -> Vec<Box<dyn Stage>> {
     let mut kept = Vec::with_capacity(stages.len());
     for run in passes_holes.split_inclusive(|passes| !passes) {
         if run.len() == 1 {
+            stages[0].expect_no_holes();
             kept.extend(stages.drain(..1));
             continue;
         }
@@ -56,29 +73,57 @@ pub(super) fn keep(mut stages: Vec<Box<dyn Stage>>) -> Vec<Box<dyn Stage>> {
     kept
 }
 
+/// The paths that MongoDB hands whole to the stage after these, whatever that needs. Nothing if that is all of them.
+pub(super) fn surely_whole(stages: &[Box<dyn Stage>]) -> Option<Vec<String>> {
+    let mut paths = Vec::new();
+    // It runs a filter on the stored document, if it can.
+    let mut others = stages.iter().rev().filter(|stage| stage.locality() != Locality::Filtering);
+    others.all(|stage| stage.whole_paths(&mut paths)).then_some(paths)
+}
+
 /// The names of the holes in their input that these stages could fill.
 pub(super) fn filled_by(stages: &[Box<dyn Stage>]) -> Vec<String> {
     passing(stages).1.by_name.into_keys().map(str::to_owned).collect()
 }
 
-/// As `keep`. If they `fill` any, their input may have holes.
-pub(super) fn keep_given(mut stages: Vec<Box<dyn Stage>>, fill: Vec<String>) -> Vec<Box<dyn Stage>> {
-    if !fill.is_empty() {
-        stages.insert(0, Box::new(Inlet(fill)));
-    }
-    keep(stages)
+/// Whether the results of these stages could have holes of their own making, and holes from their input.
+pub(super) fn passed_out_by(stages: &mut Vec<Box<dyn Stage>>) -> (bool, bool) {
+    stages.push(Box::new(Edge::Outlet));
+    let (passes, wanted) = passing(stages);
+    let found = (passes.iter().rev().nth(1) == Some(&true), wanted.last == Some(stages.len() - 1));
+    stages.pop();
+    found
 }
 
-/// Stands for whatever left holes of these names.
-struct Inlet(Vec<String>);
+/// As `keep`, for the stages within one that is in a run, so that their results keep their holes. Also says whether their
+/// input may have any.
+pub(super) fn keep_throughout(mut stages: Vec<Box<dyn Stage>>) -> (Vec<Box<dyn Stage>>, bool) {
+    stages.push(Box::new(Edge::Outlet));
+    let takes_holes = passing(&stages).1.last.is_some();
+    if takes_holes {
+        stages.insert(0, Box::new(Edge::Inlet));
+    }
+    let mut kept = keep(stages);
+    kept.pop();
+    (kept, takes_holes)
+}
 
-impl Stage for Inlet {
+/// Stands for whatever may leave any hole before some stages, or fill any after them.
+enum Edge {
+    Inlet,
+    Outlet,
+}
+
+impl Stage for Edge {
     fn push(&mut self, document: RawDocumentBuf) -> Result<Option<RawDocumentBuf>> {
         Ok(Some(document))
     }
 
     fn holes(&self) -> Option<Touched<'_>> {
-        Some(Touched { leaves: self.0.iter().map(String::as_str).collect(), ..Touched::default() })
+        Some(match self {
+            Self::Inlet => Touched { leaves: vec![ANY], ..Touched::default() },
+            Self::Outlet => Touched { fills: vec![ANY], ..Touched::default() },
+        })
     }
 
     fn reads<'a>(&'a self, _: &mut dyn FnMut(&'a str)) -> Reads {
@@ -97,8 +142,9 @@ fn passing(stages: &[Box<dyn Stage>]) -> (Vec<bool>, Wanted<'_>) {
         if let Some(end) = leaves.iter().filter_map(|name| wanted.until(name)).max() {
             passes[place..end].fill(true);
         }
+        let until = |name, value: &Expression| wanted.until(name).or(value.may_fill_holes().then_some(place));
         let copies: Vec<_> =
-            copies.into_iter().filter_map(|(name, value)| Some((value, wanted.until(name)?))).collect();
+            copies.into_iter().filter_map(|(name, value)| Some((value, until(name, value)?))).collect();
         for (value, end) in copies {
             if !value.paths(&mut |path| wanted.add(path::split(path).0, end)) {
                 wanted.add(ANY, end);

@@ -18,6 +18,7 @@ use super::{
 use crate::{
     Reservation, Result, Variables,
     accumulator::ENTRY_BYTES,
+    expression::Scope,
     memory::RESULT_BYTES_MAX,
     path,
     value::{ArrayWriter, Value, ValueBuf},
@@ -171,7 +172,8 @@ async fn gather(
 impl Stage for Lookup {
     fn push(&mut self, document: RawDocumentBuf) -> Result<Option<RawDocumentBuf>> {
         let input = visible(&document, self.has_holes);
-        let variables = self.definitions.evaluate(Some((&*input).into()))?;
+        let variables =
+            self.definitions.evaluate(Some(Scope::new((&*input).into(), None).beside((&document).into())))?;
         let values = self.key.as_ref().and_then(|key| key.values((&*input).into(), &variables));
         let listed: usize = values.iter().flatten().map(|value| size_of::<ValueBuf>() + value.view().bytes.len()).sum();
         self.batch_memory.grow((document.as_bytes().len() + variables.bytes() + listed + ENTRY_BYTES) as isize)?;
@@ -208,7 +210,8 @@ impl Stage for Lookup {
     }
 
     fn holes(&self) -> Option<Touched<'_>> {
-        Some(Touched { fills: vec![path::split(&self.target).0], ..Touched::default() })
+        let touched = Touched { fills: vec![path::split(&self.target).0], ..Touched::default() };
+        Some(touched.filling_any_if(self.definitions.may_fill_holes()))
     }
 
     fn expect_holes(&mut self) {

@@ -129,6 +129,10 @@ impl Output {
         Ok(ranking.add((key, value)))
     }
 
+    pub(super) fn may_fill_holes(&self) -> bool {
+        self.input.may_fill_holes()
+    }
+
     pub(super) fn paths<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> bool {
         if let Order::By(sort) = &self.order {
             sort.paths().for_each(&mut *visit);

@@ -70,7 +70,24 @@ impl Reshape {
                 bail!(InvalidOptions, "{name} is not allowed to be used within an update")
             }
         };
-        stages::split(pipeline)?.into_iter().map(stage).collect()
+        let mut stages = stages::split(pipeline)?.into_iter().map(stage).collect::<Result<Vec<_>>>()?;
+        stages.iter_mut().skip_while(|stage| !stage.rewrites()).skip(1).for_each(|it| it.follow_rewriting(|| None));
+        Ok(stages)
+    }
+
+    /// Whether MongoDB's result is no longer stored BSON, or a part of that.
+    pub(super) fn rewrites(&self) -> bool {
+        match self {
+            Self::Project(projection) => !projection.is_bare_inclusion(),
+            Self::Replace(expression) => !matches!(expression, Expression::Path(..)),
+        }
+    }
+
+    /// As `Projection::follow_rewriting`.
+    pub(super) fn follow_rewriting(&mut self, whole: impl FnOnce() -> Option<Vec<String>>) {
+        if let Self::Project(projection) = self {
+            projection.follow_rewriting(whole);
+        }
     }
 
     /// An update's stages. As in MongoDB, a field that one removes and a later one sets returns to its old place.
@@ -99,11 +116,7 @@ impl Reshape {
     fn apply_with_holes(&self, document: Value, scope: &Scope) -> Result<RawDocumentBuf> {
         match self {
             Self::Project(projection) => projection.apply_with_holes(document, scope),
-            // The error is made afresh, so that it shows no hole.
-            Self::Replace(expression) => {
-                let root = expression.evaluate_with_holes(scope, document)?;
-                if root.view().is_document() { new_root(root) } else { self.apply(scope) }
-            }
+            Self::Replace(expression) => new_root(expression.evaluate_with_holes(scope, document)?),
         }
     }
 }
@@ -166,6 +179,10 @@ impl Stage for Reshaping {
 
     fn expect_holes(&mut self) {
         self.has_holes = true;
+    }
+
+    fn whole_paths(&self, paths: &mut Vec<String>) -> bool {
+        matches!(&self.reshape, Reshape::Project(projection) if projection.whole_paths(paths))
     }
 
     fn locality(&self) -> Locality {

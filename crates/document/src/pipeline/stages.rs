@@ -8,7 +8,7 @@ use super::{
     facet::Facet,
     graph::GraphLookup,
     group::Group,
-    holes::{self, Touched, visible},
+    holes::{self, Past, Touched, visible},
     lookup::Lookup,
     reshape::Reshaping,
     sort::Sorting,
@@ -48,13 +48,15 @@ fn spec(stage: Value<'_>) -> Result<Spec<'_>> {
 
 /// Up to the first that groups, each gives one `Stage`, which a `Source` relies on.
 pub(super) fn parse(specs: &[Spec], context: &Context) -> Result<Vec<Box<dyn Stage>>> {
-    parse_each(specs, context).map(holes::keep)
+    work::bounded(|| parse_each(specs, context, Past::default()).map(holes::keep))
 }
 
 /// With no regard to the holes that one leaves for another.
-pub(super) fn parse_each(specs: &[Spec], context: &Context) -> Result<Vec<Box<dyn Stage>>> {
+pub(super) fn parse_each(specs: &[Spec], context: &Context, mut past: Past) -> Result<Vec<Box<dyn Stage>>> {
     work::bounded(|| {
         let mut stages = Vec::<Box<dyn Stage>>::new();
+        let searching =
+            specs.iter().take_while(|(name, _)| matches!(*name, "$match" | "$sort" | "$skip" | "$limit")).count();
         for (index, &(name, operand)) in specs.iter().enumerate() {
             work::charge(4 * work::ENTRY_WORK);
             let wanted = || wanted(&specs[index + 1..]);
@@ -75,14 +77,24 @@ pub(super) fn parse_each(specs: &[Spec], context: &Context) -> Result<Vec<Box<dy
                     stages.push(Box::new(Group::parse_count_by(operand, context)?));
                     Box::new(Sorting::parse((&rawdoc! { "count": -1 }).into(), wanted(), context)?)
                 }
-                "$facet" => Box::new(Facet::parse(operand, context)?),
+                "$facet" => Box::new(Facet::parse(operand, context, Past { is_whole: true, ..past })?),
                 "$lookup" => Box::new(Lookup::parse(operand, context)?),
                 "$graphLookup" => Box::new(GraphLookup::parse(operand, context)?),
                 "$unionWith" => Box::new(Union::parse(operand, context)?),
                 "$out" | "$merge" => bail!(40601, "{name} can only be the final stage in the pipeline"),
                 "$documents" => bail!(InvalidNamespace, "$documents must come first, in a pipeline with no collection"),
-                _ => Box::new(Reshaping::from(Reshape::parse(name, operand)?.ok_or_else(|| unknown(name))?)),
+                _ => {
+                    let mut reshape = Reshape::parse(name, operand)?.ok_or_else(|| unknown(name))?;
+                    if past.is_rewritten {
+                        reshape
+                            .follow_rewriting(|| holes::surely_whole(&stages[searching..]).filter(|_| !past.is_whole));
+                    }
+                    past.is_rewritten |= reshape.rewrites();
+                    Box::new(Reshaping::from(reshape))
+                }
             };
+            past.is_rewritten |=
+                matches!(name, "$unwind" | "$group" | "$bucket" | "$facet" | "$lookup" | "$graphLookup");
             stages.push(stage);
         }
         Ok(stages)
@@ -146,6 +158,7 @@ struct Match {
 
 impl Stage for Match {
     fn push(&mut self, document: RawDocumentBuf) -> Result<Option<RawDocumentBuf>> {
+        // In MongoDB too, not even a filter's `$setField` meets a hole.
         let matches = self.condition.matches((&*visible(&document, self.has_holes)).into())?;
         Ok(matches.then_some(document))
     }

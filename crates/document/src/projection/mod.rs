@@ -35,6 +35,8 @@ struct Level {
     rules: Vec<(Box<str>, Rule)>,
     /// Whether the second pass has work here or beneath.
     computes: bool,
+    /// Whether an inclusion leaves a hole where this level meets a value that has no fields, if earlier stages decide that.
+    marks_place: Option<bool>,
 }
 
 #[derive(Clone, Debug)]
@@ -94,15 +96,30 @@ impl Projection {
         self.reshape(narrowed.as_ref().map_or(scope.root, Value::from), &Input { scope, with_holes: None })
     }
 
-    /// `scope` has the same document without its holes. Only a projection that keeps other fields keeps those.
+    /// `scope` has the same document without its holes.
     pub(crate) fn apply_with_holes(&self, document: Value, scope: &Scope) -> Result<RawDocumentBuf> {
-        let input = Input { scope, with_holes: self.leaves_holes().then_some(document) };
-        self.reshape(if self.keeps_others { document } else { scope.root }, &input)
+        self.reshape(document, &Input { scope, with_holes: Some(document) })
     }
 
-    /// MongoDB mostly runs a bare inclusion on stored BSON, which can have none.
-    fn leaves_holes(&self) -> bool {
-        self.keeps_others || self.root.computes
+    pub(crate) fn is_bare_inclusion(&self) -> bool {
+        !self.keeps_others && !self.root.computes
+    }
+
+    /// MongoDB runs a bare inclusion on stored BSON, which can have no hole, unless an earlier stage has rewritten the document.
+    /// Even then, what that stage had no need of is gone already. `whole` gives the paths that it did need, unless that is all.
+    pub(crate) fn follow_rewriting(&mut self, whole: impl FnOnce() -> Option<Vec<String>>) {
+        if !self.keeps_others && self.root.rules.iter().any(|(_, rule)| matches!(rule, Rule::Nested(_))) {
+            let mut whole = whole();
+            whole.take_if(|whole| !self.root.computed_paths(&mut |path| whole.push(path.to_owned())));
+            self.root
+                .mark_places(whole.as_ref().map(|whole| Vec::from_iter(whole.iter().map(String::as_str))).as_deref());
+        }
+    }
+
+    /// As `Stage::whole_paths`.
+    pub(crate) fn whole_paths(&self, paths: &mut Vec<String>) -> bool {
+        self.root.set_paths("", paths);
+        self.keeps_others && self.root.computed_paths(&mut |path| paths.push(path.to_owned()))
     }
 
     /// The top-level fields in or beneath which it may leave a hole.
@@ -110,9 +127,10 @@ impl Projection {
         let may_remove = |rule: &Rule| match rule {
             Rule::Include => false,
             Rule::Computed(Expression::Constant(value)) => value.view().is_missing(),
-            _ => true,
+            Rule::Nested(level) if self.is_bare_inclusion() => level.marks_any_place(),
+            _ => !self.is_bare_inclusion(),
         };
-        self.root.rules.iter().filter(move |(_, rule)| self.leaves_holes() && may_remove(rule)).map(|(name, _)| &**name)
+        self.root.rules.iter().filter(move |(_, rule)| may_remove(rule)).map(|(name, _)| &**name)
     }
 
     /// The top-level fields that it sets, or sets a part of, among others that it keeps.
@@ -179,14 +197,16 @@ impl Projection {
     }
 
     fn select_fields(&self, level: &Level, document: Value, out: &mut Writer) -> Result<()> {
-        for element in document.elements() {
+        for element in document.elements().filter(|element| self.keeps_others || !element.value.is_missing()) {
             match level.rule(element.name) {
                 None | Some(Rule::Computed(_) | Rule::ItemMatch(_)) if self.keeps_others => out.raw(element.raw),
                 None | Some(Rule::Computed(_) | Rule::ItemMatch(_)) => {}
+                Some(Rule::Exclude) if self.is_bare_inclusion() => {}
                 Some(Rule::Exclude) => out.field(element.name, Value::MISSING),
                 Some(Rule::Include) => out.raw(element.raw),
                 Some(Rule::Nested(level)) => {
-                    if !self.select(level, element.name, element.value, out)? {
+                    let is_written = self.select(level, element.name, element.value, out)?;
+                    if !is_written && level.marks_place.unwrap_or(!self.is_bare_inclusion()) {
                         out.field(element.name, Value::MISSING);
                     }
                 }
@@ -231,6 +251,33 @@ impl Level {
         let place = self.rules.iter().position(|(known, _)| known.as_bytes() == name);
         work::charge(place.unwrap_or(self.rules.len()) * (2 + name.len() / 32));
         place
+    }
+
+    /// Given the paths from here that are read whole, unless all are.
+    fn mark_places(&mut self, whole: Option<&[&str]>) {
+        for (name, rule) in &mut self.rules {
+            let Rule::Nested(level) = rule else { continue };
+            work::charge(whole.map_or(0, <[_]>::len) * (8 + name.len() / 16));
+            let beneath: Option<Vec<_>> = (whole.filter(|whole| !whole.contains(&&**name)))
+                .map(|whole| whole.iter().filter_map(|path| path::beneath(path, name)).collect());
+            level.marks_place = Some(beneath.is_none());
+            level.mark_places(beneath.as_deref());
+        }
+    }
+
+    fn set_paths(&self, prefix: &str, paths: &mut Vec<String>) {
+        for (name, rule) in self.rules.iter().filter(|(_, rule)| rule.computes()) {
+            work::charge(work::ENTRY_WORK + 16 * (prefix.len() + name.len()));
+            match rule {
+                Rule::Nested(level) => level.set_paths(&format!("{prefix}{name}."), paths),
+                _ => paths.push(format!("{prefix}{name}")),
+            }
+        }
+    }
+
+    fn marks_any_place(&self) -> bool {
+        self.marks_place == Some(true)
+            || self.rules.iter().any(|(_, rule)| matches!(rule, Rule::Nested(it) if it.marks_any_place()))
     }
 
     fn compute_fields(&self, document: Value, input: &Input, out: &mut Writer) -> Result<()> {

@@ -48,7 +48,8 @@ impl fmt::Display for Value<'_> {
 fn container(value: Value, f: &mut fmt::Formatter<'_>) -> fmt::Result {
     let (open, close) = if value.is_array() { ("[", "]") } else { ("{", "}") };
     f.write_str(open)?;
-    for (index, (name, item)) in value.fields().enumerate() {
+    for (index, element) in value.present_elements().enumerate() {
+        let (name, item) = (element.key(), element.value);
         f.write_str(if index == 0 { " " } else { ", " })?;
         if index == ELEMENTS_SHOWN_MAX {
             f.write_str("...")?;
@@ -59,7 +60,7 @@ fn container(value: Value, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         }
         write!(f, "{item}")?;
     }
-    write!(f, "{}{close}", if value.is_empty() { "" } else { " " })
+    write!(f, "{}{close}", if value.present_elements().next().is_none() { "" } else { " " })
 }
 
 impl fmt::Display for ValueBuf {

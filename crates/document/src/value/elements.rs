@@ -105,6 +105,12 @@ impl<'a> Value<'a> {
         Elements { rest: if self.is_container() { &self.bytes[4..self.bytes.len() - 1] } else { &[] } }
     }
 
+    /// Passes over holes: see `Writer::leaving_holes`.
+    #[inline]
+    pub(crate) fn present_elements(self) -> impl Iterator<Item = Element<'a>> {
+        self.elements().filter(|element| !element.value.is_missing())
+    }
+
     /// Those that follow the first `bytes` of them.
     pub(crate) fn elements_after(self, bytes: usize) -> Elements<'a> {
         Elements { rest: &self.elements().rest[bytes..] }

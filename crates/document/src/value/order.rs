@@ -38,8 +38,8 @@ impl Value<'_> {
 }
 
 fn compare_containers(a: Value, b: Value) -> Ordering {
-    let mut others = b.elements();
-    for element in a.elements() {
+    let mut others = b.present_elements();
+    for element in a.present_elements() {
         let Some(other) = others.next() else { return Ordering::Greater };
         let order = (element.value.kind.rank().cmp(&other.value.kind.rank()))
             .then_with(|| if a.is_array() { Ordering::Equal } else { element.name.cmp(other.name) })

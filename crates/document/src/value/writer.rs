@@ -96,7 +96,7 @@ impl Value<'_> {
     /// A document of a writer that was `leaving_holes`, as BSON.
     pub(crate) fn without_holes(self) -> RawDocumentBuf {
         fn copy(container: Value, out: &mut Writer) {
-            for element in container.elements().filter(|element| !element.value.is_missing()) {
+            for element in container.present_elements() {
                 if element.value.is_container() {
                     let open = out.open(element.name, element.value.kind);
                     copy(element.value, out);
