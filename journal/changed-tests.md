@@ -127,3 +127,8 @@ Seeds, faults, their odds and the order of draws are the same, and so are the ch
 
 Its `$group` case demanded one order of fields, and [MongoDB gives two](bug-copied_document_forgets_a_removed_fields_place.md), by the size of the input. It now takes
 exactly those two. The other six cases are unchanged, and five of them fail at a200c8f. **Awaiting an independent check.**
+
+## Twins that an upsert makes, in `tests/differential/known.py`
+
+Any twins were excused if an upsert's filter so much as mentioned `"k"`. Now the filter must give one value of the shard key and that very `_id`, or no `_id`, and the
+twins' keys must differ. That only takes excuses away. **Awaiting an independent check.**

@@ -43,3 +43,13 @@ def test_what_follows_8_excuses_no_other_order_type_or_zone():
     assert known.lacks_format_and_utc({"timezone": "+02:00"})
     others = [{}, {"timezone": {"$literal": "UTC"}}, {"timezone": "+00:00"}, {"timezone": "+02:00", "format": "%LZ"}]
     assert not any(map(known.lacks_format_and_utc, others))
+
+
+def test_twins_are_excused_only_for_an_upsert_that_was_sent_to_one_group():
+    def is_excused(filter, *keys):
+        return known.upsert_made_twins({"query": filter, "upsert": True}, {"main": [{"_id": 9, "k": key} for key in keys]})
+
+    assert is_excused({"_id": 9, "k": 2}, 1, 2) and is_excused({"$and": [{"_id": 9}, {"k": {"$eq": 2}}]}, 1, 2)
+    assert not is_excused({"_id": 9, "k": 2}, 2) and not is_excused({"_id": 9, "k": 2}, 2, 2)
+    others = [{"_id": 9}, {"_id": 9, "k": {"$gt": 1}}, {"_id": 9, "a": "k"}, {"_id": 9, "a": {"k": 2}}, {"_id": 8, "k": 2}]
+    assert not any(is_excused(filter, 1, 2) for filter in others)

@@ -1,10 +1,11 @@
 """The differences that docs/query-language.md admits to. Each rule is as narrow as it can be made."""
 
+import collections
 import contextlib
 import itertools
 import re
 
-from bson import Decimal128
+from bson import Decimal128, Regex
 
 from .compare import agrees, canonical, dumps
 from .layouts import INVALID_TEXT
@@ -120,11 +121,33 @@ def one_at_a_time(case, stages, peer):
 
 
 def upsert_made_twins(command, answer):
-    """An upsert whose filter gives its `_id` and no shard key searches every group, and so must make none."""
+    """An upsert whose filter gives its `_id` and no one shard key searches every group, and so must make none."""
     statements = command.get("updates", [{"q": command.get("query", {}), "upsert": command.get("upsert")}])
-    filters = [dumps(statement["q"]) for statement in statements if statement.get("upsert")]
-    ids = [canonical(document["_id"], True) for document in answer.get("main", [])]
-    return len(set(ids)) < len(ids) and any('"k"' in text or '"_id"' not in text for text in filters)
+    filters = [statement["q"] for statement in statements if statement.get("upsert")]
+    keys = collections.defaultdict(list)
+    for document in answer.get("main", []):
+        keys[repr(canonical(document["_id"], True))].append(repr(canonical(document.get("k"), True)))
+    twins = {id: found for id, found in keys.items() if len(found) > 1}
+
+    def may_make(id, filter):
+        given = equalities(filter)
+        return "_id" not in given or "k" in given and repr(canonical(given["_id"], True)) == id
+
+    is_allowed = lambda id, found: len(set(found)) == len(found) and any(may_make(id, filter) for filter in filters)
+    return bool(twins) and all(itertools.starmap(is_allowed, twins.items()))
+
+
+def equalities(filter):
+    """The fields to which it gives one value."""
+    given = {}
+    for name, test in filter.items():
+        if name == "$and":
+            given.update(pair for part in test for pair in equalities(part).items())
+        elif isinstance(test, dict) and next(iter(test), "").startswith("$"):
+            given.update({name: test["$eq"]} if "$eq" in test else {})
+        elif not isinstance(test, (Regex, re.Pattern)):
+            given[name] = test
+    return given
 
 
 def is_widened(expected, answer, may_be_double, loose):
