@@ -178,6 +178,7 @@ impl CollectionEntry {
             entry,
             restored_batches: None,
             sent_at: Timestamp::ZERO,
+            known_in: Default::default(),
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CollectionId, Document, GlobalIndex, GroupId, IndexId, Ownership, Timestamp};
+use crate::{CollectionId, Document, GlobalIndex, GroupId, IndexId, Ownership, Term, Timestamp};
 
 /// The version of a collection by which a router planned a request, as far as that concerns the request's group: see
 /// `Handovers`. A group serves only the version that it holds.
@@ -111,6 +111,8 @@ pub struct EntryCopy {
     pub restored_batches: Option<u64>,
     /// A view had this definition by then.
     pub sent_at: Timestamp,
+    /// The catalog had this collection, or this view, in that term's era.
+    pub known_in: Term,
 }
 
 impl Install {

@@ -114,6 +114,8 @@ pub(crate) struct Process {
     pub(crate) transit: Transit,
     pub(crate) pins: Pins,
     pub(crate) forgetting: crate::ddl::Forgetting,
+    /// A term of the catalog's in whose era the groups have been given copies of all its entries.
+    pub(crate) copies_renewed_in: Mutex<waybill_protocol::Term>,
     pub(crate) restored: crate::replays::Restored,
     pub(crate) holds: Holds,
     pub(crate) committed: Counter,
@@ -195,6 +197,7 @@ impl Router {
             cursors: Cursors::default(),
             pins: Pins::default(),
             forgetting: Default::default(),
+            copies_renewed_in: Default::default(),
             restored: Default::default(),
             holds: Holds::default(),
             committed: Counter::default(),

@@ -65,6 +65,7 @@ pub(crate) enum Chore {
     RestateSeats(GroupId),
     ForgetDropped,
     RenewSponsors,
+    RenewCopies,
     PublishExpired,
     SummarizeRestores,
     RefreshAccounts,
@@ -145,6 +146,9 @@ impl Worker {
                 links.note_listing(from.group, self.process().foundings.of(from.group));
                 links.handle_introduction(now.instant, from, via, Introduction { identity, is_foreign });
                 if !is_foreign {
+                    if from.group == GroupId::CATALOG && identity.is_primary {
+                        self.process().routes.note_catalog_term(term);
+                    }
                     self.process().clock.observe(clock, now);
                     if self.process().config.follows_fastest_clock {
                         self.process().clock.follow(wall, now);
@@ -352,6 +356,7 @@ impl Worker {
         self.expire_sessions();
         self.forget_dropped_if_due();
         self.publish_expired_if_due();
+        self.renew_copies_if_due();
         self.spread_primaries();
         self.tend_seats();
         process.cursors.expire(now, &process.config);

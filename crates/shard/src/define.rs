@@ -29,7 +29,7 @@ impl Shard {
         let id = install.collection.id;
         if let Some(copy) = install.copy.as_ref().filter(|_| self.collections.live(id).is_some()) {
             let kept = self.overlay.view(store).record::<EntryCopy>(&keys::copy(id))?;
-            let rank = |copy: &EntryCopy| (copy.version, copy.revision, copy.restored_batches);
+            let rank = |copy: &EntryCopy| (copy.version, copy.revision, copy.restored_batches, copy.known_in);
             if kept.is_none_or(|kept| rank(&kept) < rank(copy)) {
                 self.overlay.put_record(keys::copy(id), copy);
             }
@@ -38,21 +38,22 @@ impl Shard {
     }
 
     /// A group that has given a collection away may not have heard of its drop, so several can have one name.
+    /// So can one that the catalog has forgotten, whose revision may be the highest.
     pub(crate) fn fetch_copy(
         &self,
         store: &dyn Store,
         name: NameHash,
         known: Option<CollectionRef>,
     ) -> Result<Option<EntryCopy>> {
-        let mut latest: Option<EntryCopy> = None;
+        let mut copies = Vec::<EntryCopy>::new();
         for held in self.collections.all_live().filter(|held| held.name == name) {
             if known.is_some_and(|known| known.id == held.id() && known.version >= held.definition.version) {
                 continue;
             }
-            let copy = self.overlay.view(store).record(&keys::copy(held.id()))?;
-            latest = latest.into_iter().chain(copy).max_by_key(|copy| copy.revision);
+            copies.extend(self.overlay.view(store).record(&keys::copy(held.id()))?);
         }
-        Ok(latest)
+        let term = copies.iter().map(|copy| copy.known_in).max().unwrap_or_default();
+        Ok(copies.into_iter().filter(|copy| !term.was_vouched_since(copy.known_in)).max_by_key(|copy| copy.revision))
     }
 
     fn install_definition(&mut self, store: &dyn Store, install: &Install) -> Result<Placement> {

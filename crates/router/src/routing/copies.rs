@@ -3,20 +3,23 @@
 //! Invariant: a group's copy of an entry is one that any router might have cached. So it may be stale, and is checked as
 //! a cached route is: by the groups that it leads to. It never stands in for the catalog in a change to the catalog.
 //!
-//! No group can tell that a catalog which was vouched for has forgotten a collection or a view. From then on, a copy is
-//! taken only for a later version of a collection that the router knows already.
+//! No group can tell that a catalog which was vouched for has forgotten a collection or a view. So a copy is taken only
+//! if it is from the catalog's latest era, and after a vouching the groups are given new ones of all that it still has.
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bson::rawdoc;
 use futures::future::{Either, select};
-use waybill_catalog::{CollectionEntry, Route};
+use waybill_catalog::{CollectionEntry, Route, Stage, SystemCollection};
 use waybill_document::trusted;
-use waybill_protocol::{CollectionRef, GroupId, NameHash, Reply, Request, Term, Timestamp};
+use waybill_protocol::{CollectionRef, Document, GroupId, NameHash, Reply, Request, Term, Timestamp};
 
 use crate::Worker;
 use crate::error::Cause;
+use crate::runtime::lock;
+use crate::worker::Chore;
 
 const CATALOG_PATIENCE: Duration = Duration::from_millis(50);
 /// A silent group must not keep the others from being asked again.
@@ -53,6 +56,45 @@ impl Worker {
         self.0.links.borrow().term(GroupId::CATALOG).was_vouched_since(Term(0))
     }
 
+    /// It waits until every group is well, or it would begin again and again.
+    pub(crate) fn renew_copies_if_due(&self) {
+        let term = self.process().routes.catalog_term();
+        if term.was_vouched_since(*lock(&self.process().copies_renewed_in)) && !self.0.links.borrow().any_troubled() {
+            self.start_chore(Chore::RenewCopies, async move |worker| {
+                worker.renew_copies(term).await?;
+                *lock(&worker.process().copies_renewed_in) = term;
+                Ok(())
+            });
+        }
+    }
+
+    /// The catalog notes that it has been done, for the routers that start later.
+    async fn renew_copies(&self, term: Term) -> Result<(), Cause> {
+        let (counters, note) = (SystemCollection::Counters, rawdoc! { "_id": "copies" });
+        if let Some(found) = self.read_catalog(counters, note.clone()).await?.first()
+            && !term.was_vouched_since(Term(trusted(found).get_i64("renewed_in")?.cast_unsigned()))
+        {
+            return Ok(());
+        }
+        let renew = async |document: Document| {
+            let Some(route) = self.load_route(trusted(&document).get_str("_id")?).await? else { return Ok(()) };
+            match route.entry() {
+                entry if entry.stage == Stage::Ready => self.install_everywhere(entry).await,
+                entry @ &CollectionEntry { sponsor: Some(sponsor), .. } => {
+                    self.find_groups(&[sponsor.group]).await?;
+                    self.call(sponsor.group, Request::Install(entry.install_token(sponsor)), None)
+                        .await
+                        .reply()
+                        .map(drop)
+                }
+                _ => Ok(()),
+            }
+        };
+        let in_use = rawdoc! { "$or": [{ "stage": "ready" }, { "sponsor": { "$exists": true } }] };
+        self.walk_catalog(SystemCollection::Collections, in_use, renew).await?;
+        self.upsert_in_catalog(counters, note, rawdoc! { "$max": { "renewed_in": term.0.cast_signed() } }).await
+    }
+
     /// A route that is cached, or that some group has kept. It is later than `stale`. A view's has been confirmed, `at` that time too.
     pub(crate) async fn route_from_groups(
         &self,
@@ -71,7 +113,6 @@ impl Worker {
             return Some(route);
         }
         let known = stale.map(|stale| CollectionRef { id: stale.id, version: stale.version });
-        let may_be_forgotten = |id| self.may_catalog_have_forgotten() && known.is_none_or(|known| known.id != id);
         let request = Request::FetchCopy { name: NameHash::of(namespace), known };
         let mut calls = self.call_each(&self.process().directory.groups(), |_| request.clone());
         while let Some((group, answer)) = calls.next().await {
@@ -79,7 +120,7 @@ impl Worker {
                 && let Ok(entry) = CollectionEntry::from_document(trusted(&copy.entry))
                 // A copy keeps its old name until a rename has ended.
                 && entry.namespace == namespace
-                && !may_be_forgotten(entry.id)
+                && !self.process().routes.catalog_term().was_vouched_since(copy.known_in)
                 && let Ok(copied) = self.cache_copy(entry, Some(&copy)).await
             {
                 // The group is ahead of its own copy if it has handed a range over, and the move's router has died.

@@ -1,4 +1,6 @@
 //! The cache of routes. "No such collection" is never taken from it: another router may have just made one.
+//!
+//! Invariant: every route is from the catalog's latest era. No group could tell that an earlier one has been forgotten.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -10,7 +12,7 @@ use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 use waybill_catalog::{CollectionEntry, Route, Stage, SystemCollection};
 use waybill_document::{Code, FilterCache, trusted};
-use waybill_protocol::{CollectionId, EntryCopy, GroupId, Timestamp};
+use waybill_protocol::{CollectionId, EntryCopy, GroupId, Term, Timestamp};
 
 use crate::ddl::{IfProvisional, check_not_view};
 use crate::error::Cause;
@@ -36,6 +38,8 @@ pub(crate) struct Routes {
 
 #[derive(Default)]
 struct Cache {
+    /// The latest in which the catalog is known to have had a primary.
+    term: Term,
     by_namespace: FxHashMap<String, Cached>,
     arrivals: usize,
     /// The names of the large routes, from the oldest, and their sizes. Some may have been let go already.
@@ -96,6 +100,28 @@ impl Routes {
         self.get(namespace).is_some_and(|route| route.entry().id == id)
     }
 
+    pub(crate) fn catalog_term(&self) -> Term {
+        self.cache.read().expect("another thread of this router has panicked").term
+    }
+
+    pub(crate) fn note_catalog_term(&self, term: Term) {
+        if term > self.catalog_term() {
+            let mut cache = self.cache.write().expect("another thread has panicked");
+            if term.was_vouched_since(cache.term) {
+                *cache = Cache::default();
+            }
+            cache.term = cache.term.max(term);
+        }
+    }
+
+    /// For `EntryCopy::known_in`. A view goes by its token's id.
+    pub(crate) fn known_in(&self, namespace: &str, id: CollectionId) -> Term {
+        let cache = self.cache.read().expect("another thread of this router has panicked");
+        let entry = cache.by_namespace.get(namespace).map(|cached| cached.route.entry());
+        let is_known = entry.is_some_and(|entry| entry.sponsor.map_or(entry.id, |sponsor| sponsor.token) == id);
+        if is_known { cache.term } else { Term::default() }
+    }
+
     /// Whether this router has since learnt that some range has moved.
     pub(crate) fn has_replaced(&self, route: &Route) -> bool {
         let is_later = |cached: &Route| cached.entry().is_after(route.entry()) && !cached.places_like(route);
@@ -109,8 +135,12 @@ impl Routes {
         }
     }
 
-    fn put(&self, route: Arc<Route>, stored_by: Timestamp) {
-        let Cache { by_namespace, arrivals, large } = &mut *self.cache.write().expect("another thread has panicked");
+    fn put(&self, route: Arc<Route>, stored_by: Timestamp, known_in: Term) {
+        let Cache { term, by_namespace, arrivals, large } =
+            &mut *self.cache.write().expect("another thread has panicked");
+        if term.was_vouched_since(known_in) {
+            return;
+        }
         let entry = route.entry();
         match by_namespace.get(&entry.namespace) {
             Some(cached) if !entry.is_after(cached.route.entry()) => return cached.is_used.store(true, Relaxed),
@@ -311,6 +341,7 @@ impl Worker {
         entry: CollectionEntry,
         copy: Option<&EntryCopy>,
     ) -> Result<Arc<Route>, Cause> {
+        let known_in = copy.map_or_else(|| self.process().routes.catalog_term(), |copy| copy.known_in);
         let route = Arc::new(Route::sharing(entry, self.process().routes.filters.clone())?);
         // The entry of a name that has had no collection lists the catalog's group, which is in no directory.
         let mut groups = route.entry().layout.receipt_holders();
@@ -321,7 +352,7 @@ impl Worker {
         } else if is_served(&route) && !self.process().routes.has(&route.entry().namespace, route.entry().id) {
             self.learn_of_restores().await?;
         }
-        self.process().routes.put(route.clone(), copy.map_or_else(|| self.floor(), |copy| copy.sent_at));
+        self.process().routes.put(route.clone(), copy.map_or_else(|| self.floor(), |copy| copy.sent_at), known_in);
         Ok(route)
     }
 }

@@ -34,6 +34,7 @@ impl Worker {
             if let Some(copy) = &mut install.copy {
                 let is_known = self.process().routes.has(&install.collection.namespace, install.collection.id);
                 (copy.restored_batches, copy.sent_at) = (is_known.then(|| self.restored_batches()), install.floor);
+                copy.known_in = self.process().routes.known_in(&install.collection.namespace, install.collection.id);
             }
         }
         let id = self.0.links.borrow_mut().send(self.now().instant, group, request, watch);

@@ -557,3 +557,45 @@ fn but_it_still_tells_a_recipient_of_a_drop() {
     assert!(holds_it(&cluster));
     cluster.pass_until(|cluster| !holds_it(cluster));
 }
+
+#[test]
+fn a_running_router_forgets_with_a_vouched_catalog() {
+    let mut cluster = Cluster::new(1);
+    let old = cluster.store_of(GroupId::CATALOG);
+    fill(&mut cluster);
+    cluster.vouch_for(GroupId::CATALOG, old);
+    for router in 0..3 {
+        cluster.run(router, async |client| client.write(insert(rawdoc! {})).await).unwrap();
+    }
+    assert_eq!([0, 1, 2].map(|router| found(&mut cluster, router).unwrap()), [3; 3]);
+}
+
+#[test]
+fn what_a_vouched_catalog_still_has_is_served_in_its_later_elections() {
+    const SOME: &str = "freight.some";
+    for is_forgotten in [false, true] {
+        let mut cluster = Cluster::new(1);
+        let empty = cluster.store_of(GroupId::CATALOG);
+        let make = |cluster: &mut Cluster| {
+            fill(cluster);
+            let view = View { source: "stock".into(), stages: vec![bytes(rawdoc! { "$limit": 2 })] };
+            cluster.run(0, async |it| it.begin().await?.define_view(SOME, view, ViewChange::Create).await).unwrap();
+        };
+        make(&mut cluster);
+        cluster.run(0, async |client| client.write(insert(rawdoc! {})).await).unwrap();
+        let index = bytes(rawdoc! { "key": { "count": 1 }, "name": "count" });
+        cluster.run(0, async |it| it.begin().await?.create_indexes(STOCK, vec![index]).await).unwrap();
+        cluster.vouch_for(GroupId::CATALOG, if is_forgotten { empty } else { cluster.store_of(GroupId::CATALOG) });
+        // This one does nothing that would give it the routes.
+        cluster.paused = Some(2);
+        is_forgotten.then(|| make(&mut cluster));
+        cluster.pass(3000);
+        cluster.paused = None;
+        cluster.pass(3000);
+
+        cluster.lose_primary(GroupId::CATALOG);
+        let count = async |it: Client| it.begin().await?.count(SOME, query(rawdoc! {}), 0, None).await;
+        assert_eq!(found(&mut cluster, 2).unwrap(), if is_forgotten { 10 } else { 11 });
+        assert_eq!(cluster.run(2, count).unwrap(), 2);
+    }
+}
