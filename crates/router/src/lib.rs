@@ -29,7 +29,7 @@ mod worker;
 mod write;
 
 pub use access::{AccessConfig, Account, Asker, Grounds, OPERATOR, Owner, Right, Signature, UserRoom};
-pub use ddl::{CollectionInfo, GroupInfo, IndexesCreated, RangeInfo, ViewChange};
+pub use ddl::{CollectionInfo, Contents, GroupInfo, IndexesCreated, RangeInfo, ViewChange};
 pub use error::{Advice, Error, Result};
 pub use inspect::{GroupPlan, GroupSize, Validation};
 pub use memory::{ReplyMemory, Tenant};

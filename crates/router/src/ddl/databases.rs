@@ -14,6 +14,7 @@ use waybill_catalog::{CollectionEntry, Stage};
 use waybill_document::trusted;
 use waybill_protocol::Document;
 
+use super::describe::in_use;
 use super::unfinished;
 use crate::error::Cause;
 use crate::{Operation, Result, Worker};
@@ -89,9 +90,7 @@ impl Worker {
         Ok(())
     }
 
-    /// The entries of the database's collections, at whatever stage, and of its views.
     async fn read_in_use(&self, database: &str) -> Result<Vec<CollectionEntry>, Cause> {
-        let filter = rawdoc! { "$or": [{ "stage": { "$ne": "dropped" } }, { "options.viewOn": { "$exists": true } }] };
-        self.read_entries(Some(database), filter).await
+        self.read_entries(Some(database), in_use()).await
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bson::{RawDocumentBuf, rawdoc};
 use futures::{StreamExt, TryStreamExt, stream};
-use waybill_catalog::{CollectionEntry, GroupEntry, Stage, SystemCollection};
+use waybill_catalog::{CollectionEntry, GroupEntry, Stage, SystemCollection, View, database_of};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{CollectionId, Document, GroupId, IndexId, Timestamp};
 
@@ -41,6 +41,14 @@ pub struct RangeInfo {
     pub min: Document,
     pub max: Document,
     pub group: String,
+}
+
+/// What there was at one moment, ordered by namespace.
+#[derive(Debug, Default)]
+pub struct Contents {
+    pub collections: Vec<CollectionInfo>,
+    /// Those that are large have no definition here.
+    pub views: Vec<(String, Option<View>)>,
 }
 
 impl CollectionInfo {
@@ -81,28 +89,33 @@ impl Operation {
         })
     }
 
-    /// Of one database, or of all, ordered by namespace. Clients are shown options only from a list of the first kind,
-    /// so the second does not wait until the groups enforce them.
     pub async fn list_collections(&mut self, database: Option<&str>) -> Result<Vec<CollectionInfo>> {
+        Ok(self.list_contents(database).await?.collections)
+    }
+
+    /// Of one database, or of all. Clients are shown options only from a list of the first kind, so the second does not
+    /// wait until the groups enforce them.
+    pub async fn list_contents(&mut self, database: Option<&str>) -> Result<Contents> {
         perform!(self, async {
-            let entries = self.worker.list_existing(database).await?;
-            for entry in entries.iter().filter(|_| database.is_some()) {
-                self.worker.tell_rules(entry).await?;
+            let mut contents = Contents::default();
+            for entry in self.worker.list_existing(database).await? {
+                if entry.view_source().is_some() {
+                    contents.views.push((entry.namespace.clone(), entry.view()));
+                    continue;
+                } else if database.is_some() {
+                    self.worker.tell_rules(&entry).await?;
+                }
+                contents.collections.push(CollectionInfo::of(&entry)?);
             }
-            entries.iter().map(CollectionInfo::of).collect()
+            Ok(contents)
         })
     }
 
     pub async fn list_databases(&mut self) -> Result<Vec<String>> {
         perform!(self, async {
             let entries = self.worker.list_existing(None).await?;
-            let views = self.worker.list_views(None).await?;
-            let namespaces = entries.iter().chain(&views).map(|entry| &entry.namespace);
-            let names = namespaces.filter_map(|namespace| namespace.split('.').next());
-            let mut names: Vec<_> = names.map(str::to_owned).collect();
-            names.sort();
-            names.dedup();
-            Ok(names)
+            let names: BTreeSet<_> = entries.iter().map(|entry| database_of(&entry.namespace)).collect();
+            Ok(names.into_iter().map(str::to_owned).collect())
         })
     }
 }
@@ -111,26 +124,35 @@ impl Worker {
     /// The collections of one moment, each once, however many are being renamed. One whose rename was under way at that
     /// moment is not `Ready`, and has its old name unless the rename had been decided. Large ones are abridged.
     pub(crate) async fn list_entries(&self, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
-        let mut entries = self.read_and_continue(Scope::Plain, database).await?;
-        if entries.iter().any(is_changing_name) {
-            // That has decided the renames whose routers had died. There is no waiting for a moment with none at all.
-            entries = self.read_and_continue(Scope::Plain, database).await?;
-        }
-        Ok(each_once(entries))
+        self.list_matching(within(database, rawdoc! { "stage": { "$ne": "dropped" } })).await
     }
 
-    /// The same, for a time from after such a listing.
-    pub(super) async fn list_entries_at(
+    /// The same, with the views.
+    pub(super) async fn list_in_use(&self, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
+        self.list_matching(within(database, in_use())).await
+    }
+
+    /// The same again, for a time from after such a listing.
+    pub(super) async fn list_in_use_at(
         &self,
         database: Option<&str>,
         time: Timestamp,
     ) -> Result<Vec<CollectionEntry>, Cause> {
-        self.read_and_continue(Scope::Snapshot(Some(time)), database).await.map(each_once)
+        self.read_and_continue(Scope::Snapshot(Some(time)), within(database, in_use())).await.map(each_once)
+    }
+
+    async fn list_matching(&self, filter: RawDocumentBuf) -> Result<Vec<CollectionEntry>, Cause> {
+        let mut entries = self.read_and_continue(Scope::Plain, filter.clone()).await?;
+        if entries.iter().any(is_changing_name) {
+            // That has decided the renames whose routers had died. There is no waiting for a moment with none at all.
+            entries = self.read_and_continue(Scope::Plain, filter).await?;
+        }
+        Ok(each_once(entries))
     }
 
     /// By the time it returns, every group knows of the drops and the decided renames that the entries show.
-    async fn read_and_continue(&self, scope: Scope, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
-        let entries = self.read_entries_in(scope, within(database, rawdoc! { "stage": { "$ne": "dropped" } })).await?;
+    async fn read_and_continue(&self, scope: Scope, filter: RawDocumentBuf) -> Result<Vec<CollectionEntry>, Cause> {
+        let entries = self.read_entries_in(scope, filter).await?;
         let continue_change = async |entry: &CollectionEntry| {
             let Some(entry) = self.whole_or_later(entry).await? else { return Ok(()) };
             self.find_groups(&entry.holders()).await?;
@@ -164,6 +186,11 @@ impl Worker {
         let found = self.read_catalog(SystemCollection::Collections, filter).await?;
         found.first().map(|found| CollectionEntry::from_document(trusted(found))).transpose()
     }
+}
+
+/// Matches the entries of collections, at whatever stage, and of views.
+pub(super) fn in_use() -> RawDocumentBuf {
+    rawdoc! { "$or": [{ "stage": { "$ne": "dropped" } }, { "options.viewOn": { "$exists": true } }] }
 }
 
 fn within(database: Option<&str>, mut filter: RawDocumentBuf) -> RawDocumentBuf {

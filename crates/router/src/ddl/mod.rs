@@ -16,7 +16,7 @@ mod rename;
 mod tickets;
 mod views;
 
-pub use describe::{CollectionInfo, RangeInfo};
+pub use describe::{CollectionInfo, Contents, RangeInfo};
 pub(crate) use forget::Forgetting;
 pub use groups::GroupInfo;
 pub use indexes::IndexesCreated;

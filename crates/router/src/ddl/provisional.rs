@@ -45,9 +45,9 @@ impl Worker {
         });
     }
 
-    /// As `list_entries`, without the provisional collections that did not exist at that moment.
+    /// As `list_in_use`, without the provisional collections that did not exist at that moment.
     pub(crate) async fn list_existing(&self, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
-        let mut entries = self.list_entries(database).await?;
+        let mut entries = self.list_in_use(database).await?;
         let provisional = entries.extract_if(.., |entry| entry.stage == Stage::Provisional);
         let settle = async |entry| self.settle_provisional(&entry, false).await;
         let settled: Vec<_> = stream::iter(provisional).map(settle).buffered(PROBES_AT_ONCE).try_collect().await?;
@@ -62,7 +62,7 @@ impl Worker {
             let exists = entry.stage != Stage::Provisional || self.had_documents(&entry, time).await?;
             Ok(exists.then_some(entry))
         };
-        let entries = stream::iter(self.list_entries_at(database, time).await?).map(keep).buffered(PROBES_AT_ONCE);
+        let entries = stream::iter(self.list_in_use_at(database, time).await?).map(keep).buffered(PROBES_AT_ONCE);
         entries.try_filter_map(async |entry| Ok(entry)).try_collect().await
     }
 

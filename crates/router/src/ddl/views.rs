@@ -70,14 +70,6 @@ impl Operation {
         .await
     }
 
-    /// Of one database, or of all, by namespace.
-    pub async fn list_views(&mut self, database: Option<&str>) -> Result<BTreeMap<String, Option<View>>> {
-        perform!(self, async {
-            let entries = self.worker.list_views(database).await?;
-            Ok(entries.into_iter().map(|entry| (entry.namespace.clone(), entry.view())).collect())
-        })
-    }
-
     /// For one that is too large to have its definition in a list.
     pub async fn describe_view(&mut self, namespace: &str) -> Result<Option<View>> {
         perform!(self, async { Ok(self.worker.load_view(namespace).await?.and_then(|entry| entry.view())) })
@@ -211,7 +203,7 @@ impl Worker {
         Ok(())
     }
 
-    pub(super) async fn list_views(&self, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
+    async fn list_views(&self, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
         self.read_entries(database, rawdoc! { "stage": "dropped", "options.viewOn": { "$exists": true } }).await
     }
 

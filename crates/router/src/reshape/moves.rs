@@ -36,7 +36,8 @@ impl Operation {
     pub async fn move_unsharded(&mut self, database: &str, to: &str) -> Result<()> {
         let to = to.to_owned();
         self.change(database, async move |worker, database| {
-            let (to, entries) = (GroupEntry::id_of(&to)?, worker.list_existing(Some(database)).await?);
+            let (to, mut entries) = (GroupEntry::id_of(&to)?, worker.list_existing(Some(database)).await?);
+            entries.retain(|entry| entry.view_source().is_none());
             worker.check_recipient(to).await?;
             if entries.is_empty() {
                 return Err(Cause::new(Code::NamespaceNotFound, format!("there is no database {database}")));

@@ -211,7 +211,7 @@ fn a_view_is_not_forgotten_with_the_dropped_collections() {
         })
         .unwrap();
     pass_until_forgotten(&mut cluster);
-    assert_eq!(cluster.run(1, async |client| client.begin().await?.list_views(None).await).unwrap().len(), 1);
+    assert_eq!(cluster.run(1, async |client| client.begin().await?.list_contents(None).await).unwrap().views.len(), 1);
 }
 
 #[test]

@@ -555,7 +555,7 @@ fn define_view(cluster: &mut Cluster, name: &'static str, source: &str) -> bool 
 }
 
 fn count_views(cluster: &mut Cluster) -> usize {
-    on(cluster, 2, async |it| it.list_views(None).await).unwrap().len()
+    on(cluster, 2, async |it| it.list_contents(None).await).unwrap().views.len()
 }
 
 #[test]
@@ -1070,4 +1070,38 @@ fn a_listing_shows_all_of_the_collections_that_a_transaction_made_or_none() {
         cluster.commit(1, id(1), None).unwrap();
     };
     listings_around(set_up, finish, &[&[C], &[A, B, C]]);
+}
+
+#[test]
+fn a_database_is_listed_while_a_collection_takes_over_from_its_only_view() {
+    let set_up = || {
+        let (mut cluster, view) = (Cluster::new(1), View { source: "c".into(), stages: Vec::new() });
+        on(&mut cluster, 1, async |it| it.define_view(A, view, ViewChange::Create).await).unwrap();
+        cluster
+    };
+    let take_over = |cluster: &mut Cluster| {
+        put(cluster, 1, B, rawdoc! {}).unwrap();
+        on(cluster, 1, async |it| it.drop_collection(A).await).unwrap();
+    };
+    let list = async |it: &mut Operation| it.list_databases().await;
+    pause_at_every_step(set_up, list, take_over, |_, listed, ()| assert_eq!(listed.unwrap(), ["freight"]));
+}
+
+#[test]
+fn a_name_that_becomes_a_view_is_not_listed_twice() {
+    let set_up = || {
+        let mut cluster = Cluster::new(1);
+        put(&mut cluster, 1, A, rawdoc! {}).unwrap();
+        cluster
+    };
+    let replace = |cluster: &mut Cluster| {
+        let view = View { source: "c".into(), stages: Vec::new() };
+        on(cluster, 1, async |it| it.drop_collection(A).await).unwrap();
+        on(cluster, 1, async |it| it.define_view(A, view, ViewChange::Create).await).unwrap();
+    };
+    let list = async |it: &mut Operation| it.list_contents(Some("freight")).await;
+    pause_at_every_step(set_up, list, replace, |_, listed, ()| {
+        let Contents { collections, views } = listed.unwrap();
+        assert_eq!(collections.len() + views.len(), 1);
+    });
 }

@@ -174,6 +174,7 @@ async fn gather(
     name_only: bool,
     filter: &Filter,
 ) -> Result<Option<Listing>> {
+    let contents = operation.list_contents(Some(database)).await?;
     let (mut entries, mut work) = (operation.begin_listing(), 0);
     let mut offer = |entry: RawDocumentBuf| {
         let meter = WorkMeter::start();
@@ -184,7 +185,7 @@ async fn gather(
         }
         if matches { entries.push(entry) } else { Ok(()) }
     };
-    for mut collection in operation.list_collections(Some(database)).await? {
+    for mut collection in contents.collections {
         if collection.is_abridged && !name_only {
             match operation.describe_collection(&collection.namespace).await? {
                 Some(whole) if whole.id == collection.id => collection = whole,
@@ -193,7 +194,7 @@ async fn gather(
         }
         offer(describe(&collection, name_only))?;
     }
-    for (namespace, mut view) in operation.list_views(Some(database)).await? {
+    for (namespace, mut view) in contents.views {
         if view.is_none() && !name_only {
             // It may have been dropped.
             let Some(whole) = operation.describe_view(&namespace).await? else { continue };

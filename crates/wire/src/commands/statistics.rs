@@ -6,7 +6,7 @@
 use bson::raw::CString;
 use bson::{RawArrayBuf, RawBson, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::{Code, Error, trusted};
-use waybill_router::{CollectionInfo, GroupSize, Operation, Result};
+use waybill_router::{CollectionInfo, Contents, GroupSize, Operation, Result};
 
 use crate::arguments::{Arguments, LooseBool};
 use crate::call::{Call, check_database};
@@ -122,8 +122,7 @@ pub(super) async fn db_stats(call: &mut Call<'_>, operation: &mut Operation) -> 
     let scale = read_scale(&mut call.arguments)?;
     call.arguments.ignore::<LooseBool>(&["freeStorage"])?;
     call.finish_arguments()?;
-    let collections = operation.list_collections(Some(call.database)).await?;
-    let views = operation.list_views(Some(call.database)).await?.len();
+    let Contents { collections, views } = operation.list_contents(Some(call.database)).await?;
     let mut total = Figures::default();
     for collection in &collections {
         total = figures(operation, collection).await?.iter().fold(total, |sum, (_, part)| sum.plus(part));
@@ -132,7 +131,7 @@ pub(super) async fn db_stats(call: &mut Call<'_>, operation: &mut Operation) -> 
     call.reply.fields(&rawdoc! {
         "db": call.database,
         "collections": number(collections.len() as u64),
-        "views": number(views as u64),
+        "views": number(views.len() as u64),
         "objects": number(total.count),
         "avgObjSize": total.data as f64 / total.count.max(1) as f64,
         "dataSize": scaled(total.data),
