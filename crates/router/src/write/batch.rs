@@ -198,6 +198,7 @@ impl Operation {
                 (self.retryable_id().is_some() && matches!(write, WriteOp::Insert(_))).then(|| write.clone());
             let write = copy.as_mut().unwrap_or(write);
             let filled = if self.fills_timestamps { write.fill_timestamps(&self.worker, route) } else { Ok(()) };
+            let is_key_unfit = filled.is_err();
             let checked = filled.and_then(|()| write.check_expressions());
             if checked.is_ok()
                 && let Some(applied) = self.defer(route, &round, write)
@@ -253,7 +254,7 @@ impl Operation {
                     continue;
                 }
                 // No group is asked, so none can say that the key belonged to a collection which has been dropped.
-                Err(cause) if cause.code == Code::ShardKeyNotFound && !batch.route_checked => {
+                Err(cause) if (is_key_unfit || cause.code == Code::ShardKeyNotFound) && !batch.route_checked => {
                     batch.route_checked = true;
                     Box::pin(self.worker.refresh_route(route)).await?;
                     break;

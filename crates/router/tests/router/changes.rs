@@ -1105,3 +1105,16 @@ fn a_name_that_becomes_a_view_is_not_listed_twice() {
         assert_eq!(collections.len() + views.len(), 1);
     });
 }
+
+#[test]
+fn an_insert_is_not_refused_for_the_shard_key_of_a_dropped_collection() {
+    let mut cluster = Cluster::with_stock();
+    on(&mut cluster, 1, async |it| it.drop_collection(STOCK).await).unwrap();
+    let stamped = cluster.run(0, async |client| {
+        let mut operation = client.begin().await?;
+        operation.fills_timestamps = true;
+        let document = rawdoc! { "site": bson::Timestamp { time: 0, increment: 0 } };
+        operation.write(STOCK, vec![insert(document)], true).await
+    });
+    stamped.unwrap().remove(0).result.unwrap();
+}
