@@ -48,7 +48,7 @@ group until that has lacked a primary for half a second (`a_retryable_write_wait
 - A retry after a status query is answered as before. Moving seats and full disks were only drilled.
 - **Parallel writes on one session failed more often.** Of 120, sent three at a time to three groups, 42 got `TransactionTooOld` and changed nothing, where none had. The seats
   could not tell such a write from a replay of an old transaction's number. Each now also keeps the highest number that it has granted to a transaction, and grants a write any above that.
-  The test is `a_retryable_write_may_be_overtaken_by_another_in_another_group_but_not_by_a_transaction`, which fails without it. The model does not have this rule.
+  The test is `a_retryable_write_may_be_overtaken_by_another_in_another_group_but_not_by_a_transaction`, which fails without it. The model has this rule too, and breaks without either half of it.
 
 **A later independent check** read that rule. A seat that has granted a number to a write holds that number as the write's, or a higher one, so no transaction gets it. One that has
 granted it to a transaction, or to a rival, never lowers its mark, so no write gets it. A ruling that changes no row still waits for the log. No way was found for both to have three grants.

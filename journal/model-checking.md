@@ -15,6 +15,7 @@ tail survives, open transactions are lost, the old primary goes on answering); `
 | `commit` | 2 groups, 3 elections | 193,196 |
 | `commit` | 3 groups, 2 elections | 3,241,960 |
 | [`claims`](one-fate.md) | 3 seats; two starts, a stray statement and the next number | 152,169 |
+| `claims` | 3 seats; a start, a stray statement, a retryable write, and a later write that overtakes it | 129,543 |
 | `claims` | 5 seats; two starts | 434,808 |
 | `seats` | 3 groups, 3 moves, 2 claims | 5,804 |
 | `escrow` | 4 transactions and a reader | 36,793 |

@@ -18,8 +18,10 @@ pub(crate) enum Errand {
     Start,
     /// A later statement, or an abort.
     Stray,
-    /// The start of the session's next number.
+    /// The start of a transaction under the session's next number.
     NextNumber,
+    /// A retryable write under the session's next number.
+    NextWrite,
     /// A retryable write under the same number, which hears from a majority.
     Write,
 }
@@ -34,6 +36,10 @@ pub(crate) enum Rule {
     CommittingIsFinal,
     NoLabelIfCommitting,
     NoLabelIfPassed,
+    /// A seat that goes on to a later write still knows whether it gave the number to a transaction, or to a rival.
+    RememberTransactions,
+    /// If it did not, it gives the number to a write alone.
+    OvertakenIsForWrites,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -43,6 +49,8 @@ enum Row {
     Committing(usize),
     Refused,
     Passed,
+    /// Passed by retryable writes alone, and never granted to anything else.
+    Overtaken,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -91,7 +99,9 @@ impl Claims {
     fn rule(&self, row: Row, router: usize, is_committing: bool) -> (Row, Ruling) {
         let granted = (if is_committing { Row::Committing(router) } else { Row::Begun(router) }, Ruling::Granted);
         match row {
-            Row::Passed => (row, Ruling::Passed),
+            Row::Overtaken if self.routers[router] == Errand::Write => (row, Ruling::Granted),
+            Row::Overtaken if !self.holds(Rule::OvertakenIsForWrites) => granted,
+            Row::Passed | Row::Overtaken => (row, Ruling::Passed),
             Row::Blank => granted,
             Row::Begun(holder) if holder == router => granted,
             Row::Committing(holder) if holder == router && !self.holds(Rule::CommittingIsFinal) => granted,
@@ -101,6 +111,15 @@ impl Claims {
             Row::Refused if !self.holds(Rule::RefusalIsFinal) => granted,
             Row::Begun(_) | Row::Refused => (Row::Refused, Ruling::Refused),
         }
+    }
+
+    fn overtake(&self, row: Row) -> Row {
+        let has_met_only_writes = match row {
+            Row::Blank | Row::Overtaken => true,
+            Row::Committing(holder) => self.routers[holder] == Errand::Write,
+            Row::Begun(_) | Row::Refused | Row::Passed => false,
+        };
+        if has_met_only_writes || !self.holds(Rule::RememberTransactions) { Row::Overtaken } else { Row::Passed }
     }
 
     fn hear(&self, state: &mut State, router: usize, seat: usize, ruling: Ruling) -> Option<()> {
@@ -164,8 +183,8 @@ impl Model for Claims {
 
     fn next_state(&self, state: &State, Deliver { router, seat, is_committing, is_heard }: Deliver) -> Option<State> {
         let mut state = state.clone();
-        if self.routers[router] == Errand::NextNumber {
-            state.rows[seat] = Row::Passed;
+        if let errand @ (Errand::NextNumber | Errand::NextWrite) = self.routers[router] {
+            state.rows[seat] = if errand == Errand::NextWrite { self.overtake(state.rows[seat]) } else { Row::Passed };
             return Some(state);
         }
         let is_write = self.routers[router] == Errand::Write;
@@ -198,10 +217,15 @@ impl Model for Claims {
 
 pub(crate) const EVERY_ERRAND: &[Errand] = &[Errand::Start, Errand::Start, Errand::Stray, Errand::NextNumber];
 
+pub(crate) const WITH_WRITES: &[Errand] = &[Errand::Start, Errand::Write, Errand::NextWrite, Errand::Stray];
+
 #[test]
 fn an_id_has_one_fate() {
     crate::report(Claims { seats: 3, routers: EVERY_ERRAND, without: None });
     crate::report(Claims { seats: 3, routers: &[Errand::Start, Errand::Stray, Errand::Write], without: None });
+    crate::report(Claims { seats: 3, routers: WITH_WRITES, without: None });
+    let overtaken_by_both = &[Errand::Start, Errand::Write, Errand::NextWrite, Errand::NextNumber];
+    crate::report(Claims { seats: 3, routers: overtaken_by_both, without: None });
     crate::report(Claims { seats: 5, routers: &[Errand::Start, Errand::Start], without: None });
 }
 
@@ -218,5 +242,8 @@ fn each_rule_is_needed() {
         Rule::NoLabelIfPassed,
     ] {
         crate::assert_breaks(Claims { seats: 3, routers: EVERY_ERRAND, without: Some(rule) });
+    }
+    for rule in [Rule::RememberTransactions, Rule::OvertakenIsForWrites] {
+        crate::assert_breaks(Claims { seats: 3, routers: WITH_WRITES, without: Some(rule) });
     }
 }

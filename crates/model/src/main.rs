@@ -26,6 +26,7 @@ use stateright::{Checker, Expectation, Model};
 fn main() {
     report(claims::Claims { seats: 5, routers: &claims::EVERY_ERRAND[1..], without: None });
     report(claims::Claims { seats: 5, routers: &claims::EVERY_ERRAND[..3], without: None });
+    report(claims::Claims { seats: 5, routers: &claims::WITH_WRITES[..3], without: None });
     report(seats::Seats { groups: 3, moves_max: 4, claims_max: 3, without: None });
     report(commit::Commit { groups: 2, elections_max: 3, without: None });
     report(commit::Commit { groups: 3, elections_max: 2, without: None });
