@@ -48,4 +48,5 @@ a round to the keeper's backups. The script `deposed_keeper_in_a_transaction` sh
   (`a_snapshot_covers_a_write_to_a_range_that_has_moved_to_a_group_with_a_fast_clock`).
 - With no fault, none of 2,439 transactions that only read five busy groups had to be run again. With clocks jumping, and faults, up to 1 in 100 failed.
 - The `promises` drill now fails a transaction that misses an earlier write, where it only counted them. [Its runs](one-fate.md#how-it-is-checked) include global indexes and moves.
+- A later check found that [a view's definition could still be stale](bug-transaction_reads_a_view_from_before_its_change.md), since no roll call goes to the catalog.
 - A commit outlasts a failover, or a full disk, between a vote and `Foretell` (`a_commit_outlasts_a_failover_or_a_full_disk_between_a_vote_and_its_foretelling`).

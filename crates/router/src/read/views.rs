@@ -24,6 +24,10 @@ impl Operation {
         batching: Batching,
     ) -> Result<Batch, Cause> {
         let resolved = self.worker.resolve_view(namespace, self.snapshot()).await?;
+        // No roll call goes to the catalog, so a change above the snapshot may have been acknowledged before it was taken.
+        if self.must_cover_earlier_writes() && self.worker.resolve_view(namespace, None).await? != resolved {
+            return Err(replaced(namespace));
+        }
         let all = [&resolved.stages, stages].concat();
         let started = self.start_pipeline(&resolved.source, &all, hint, BTreeMap::new()).await;
         // What was taken for the collection beneath it may have become a view.

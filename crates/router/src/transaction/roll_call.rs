@@ -103,6 +103,11 @@ impl Worker {
 }
 
 impl Operation {
+    /// Whether it is in a transaction that must see all that was acknowledged before it began.
+    pub(crate) fn must_cover_earlier_writes(&self) -> bool {
+        self.hearing().is_some()
+    }
+
     /// Those that the snapshot is not yet known to cover.
     pub(crate) fn unheard_among(&self, groups: impl IntoIterator<Item = GroupId>) -> Groups {
         let Some((hearing, snapshot)) = self.hearing() else { return Groups::new() };

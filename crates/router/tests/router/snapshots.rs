@@ -1,9 +1,11 @@
 //! The time that a snapshot takes, and what a name means at that time.
 
+use std::time::Duration;
+
 use bson::rawdoc;
 use waybill_catalog::View;
 use waybill_document::Code;
-use waybill_protocol::{Request, Timestamp, Yield};
+use waybill_protocol::{GroupId, Request, Timestamp, Yield};
 use waybill_router::*;
 
 use crate::client::*;
@@ -150,4 +152,41 @@ fn a_collections_figures_count_a_document_once_while_it_changes_groups() {
     assert!(!figures.is_done());
     cluster.heal();
     assert_eq!(cluster.finish(figures).unwrap().iter().map(|group| group.matched).sum::<u64>(), 3);
+}
+
+/// The catalog's clock jumps at each step of the change. No roll call goes there, so the snapshot may be beneath it.
+#[test]
+fn a_transaction_reads_no_view_as_it_was_before_a_change_that_had_been_acknowledged() {
+    const ON_RATES: &str = "freight.on_rates";
+    // Nobody waits for it, and it would spread the catalog's time.
+    let is_for_sponsor = |request: &Request| match request {
+        Request::Install(install) => install.collection.placed_at == Timestamp::ZERO && install.copy.is_some(),
+        _ => false,
+    };
+    for ((before, after, drops), name) in REDEFINITIONS.into_iter().flat_map(|it| [(it, RATES), (it, ON_RATES)]) {
+        for steps in 0.. {
+            let mut cluster = with_rates(before);
+            let view = View { source: "rates".into(), stages: Vec::new() };
+            cluster.run(0, async |it| it.begin().await?.define_view(ON_RATES, view, ViewChange::Create).await).unwrap();
+            cluster.paused = Some(0);
+            let change = cluster.start(1, async move |client| redefine(client, after, drops).await);
+            cluster.pass(steps);
+            if change.is_done() {
+                break;
+            }
+            cluster.set_clock_ahead(GroupId::CATALOG, Duration::from_secs(30));
+            cluster.lose(move |_, request| if is_for_sponsor(request) { Lose::Request } else { Lose::Nothing });
+            cluster.finish(change).unwrap();
+            cluster.paused = None;
+            let mut count_in = |id| {
+                let count = async move |it: Client| {
+                    it.in_transaction(id).begin().await?.count(name, query(rawdoc! {}), 0, None).await
+                };
+                cluster.run(0, count).map_err(|error| error.advice)
+            };
+            let (first, expected) = (count_in(id(1)), Ok(after.map_or(1, |sites| sites as u64)));
+            assert!(first == expected || first == Err(Advice::RerunTransaction), "{name}: {first:?}, not {expected:?}");
+            assert_eq!(count_in(id(2)), expected);
+        }
+    }
 }
