@@ -6,7 +6,7 @@ use waybill_protocol::{ReadTime, Request};
 use waybill_router::*;
 
 use crate::client::*;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Lose};
 
 const DOCUMENTS: i32 = 300;
 
@@ -164,4 +164,40 @@ fn an_election_holds_up_only_the_requests_for_its_group() {
     cluster.lose_primary(G1);
     let error = cluster.run(0, async |client| client.retryable(id(1)).write(add(1, 1)).await).unwrap_err();
     assert_eq!((error.cause.code, error.advice), (Code::HostUnreachable, Advice::RepeatWrite));
+}
+
+/// Two drivers write in turn, the first where the clock has jumped. A read that overlaps both may show only the second.
+/// That is no step back, and no read that follows shows less, though the last write has been answered to nobody.
+#[test]
+fn a_read_that_shows_a_later_write_without_an_earlier_is_followed_by_none_that_goes_back() {
+    let counts = async |client: Client| {
+        let mut all = find(rawdoc! {});
+        all.query.sort = Some(bytes(rawdoc! { "_id": 1 }));
+        numbers(&client.find(all).await.unwrap(), "count")
+    };
+    for (has_election, is_transaction) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = Cluster::with_stock();
+        let is_read = |request: &Request| matches!(request, Request::Read(_));
+        cluster.set_clock_ahead(G0, Duration::from_secs(30));
+        cluster.lose(move |to, request| if to == G1 && is_read(request) { Lose::Request } else { Lose::Nothing });
+        let overlapping = cluster.start(0, counts);
+        cluster.pass(5);
+        cluster.run(1, async |client| client.write(add(0, 1)).await).unwrap();
+        cluster.run(2, async |client| client.write(add(1, 1)).await).unwrap();
+        cluster.paused = Some(2);
+        cluster.heal();
+        assert_eq!(cluster.finish(overlapping), [0, 1, 0]);
+
+        cluster.lose(move |_, request| if matches!(request, Request::Write(_)) { Lose::Reply } else { Lose::Nothing });
+        let unanswered = cluster.start(1, async |client| client.write(add(0, 1)).await);
+        cluster.pass(5);
+        assert_eq!(cluster.run(0, counts), [2, 1, 0]);
+        if has_election {
+            cluster.elect(G0);
+        }
+        cluster.paused = None;
+        let last = async move |it: Client| counts(if is_transaction { it.in_transaction(id(1)) } else { it }).await;
+        assert_eq!(cluster.run(2, last), [2, 1, 0]);
+        assert!(!unanswered.is_done());
+    }
 }
