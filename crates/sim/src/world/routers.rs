@@ -171,7 +171,10 @@ impl World {
                 frontend.handle_closed(connection);
             }
             waybill_wire::Effect::Close { connection, cause: None }
-                if process.calls.remove(&connection).is_some_and(|(_, request)| is_statement(&request)) =>
+                if process
+                    .calls
+                    .remove(&connection)
+                    .is_some_and(|(_, request)| may_hang_up(&request, self.patience)) =>
             {
                 let (client, wait) = ClientId::of_connection(connection);
                 self.answer(client, wait, None);
@@ -201,10 +204,12 @@ impl World {
     }
 }
 
-/// Of a transaction. A router hangs up on one of these if too few seats answer, and on nothing else.
-fn is_statement(request: &[u8]) -> bool {
+/// A router hangs up on a transaction's statement if too few seats answer, and on nothing else. With no faults, only
+/// the statement's own time limit can cause that.
+fn may_hang_up(request: &[u8], patience: Patience) -> bool {
     crate::client::frame::decode(request).is_some_and(|(_, command)| {
         let is_ending = ["commitTransaction", "abortTransaction"].iter().any(|name| command.contains_key(name));
-        command.contains_key("autocommit") && !is_ending
+        let has_cause = patience != Patience::WaitsInCalm || command.contains_key("maxTimeMS");
+        command.contains_key("autocommit") && !is_ending && has_cause
     })
 }
