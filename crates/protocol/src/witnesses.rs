@@ -15,10 +15,13 @@ use crate::{Instant, Now, Timestamp};
 pub struct Witnesses<K> {
     heard: BTreeMap<K, Heard>,
     testimony: Testimony,
+    /// When a witness last leapt ahead. It may be that this machine was frozen instead, and its stopwatch with it.
+    leapt_at: Option<Instant>,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Heard {
+    at: Instant,
     latest: Timestamp,
     /// What that clock would have read when this process started. It serves on if the witness falls silent.
     origin: Duration,
@@ -40,22 +43,31 @@ pub struct Testimony {
 const SLOWNESS_MAX: Duration = Duration::from_millis(250);
 /// A witness that stays behind for this long has had its clock put back.
 const DELAY_MAX: Duration = Duration::from_secs(10);
+/// After a leap, a witness that has been silent for this long cannot speak for the stopwatch, and is forgotten.
+const SILENCE_MAX: Duration = Duration::from_secs(1);
 
 impl<K> Default for Witnesses<K> {
     fn default() -> Self {
-        Self { heard: BTreeMap::new(), testimony: Testimony::default() }
+        Self { heard: BTreeMap::new(), testimony: Testimony::default(), leapt_at: None }
     }
 }
 
 impl<K: Ord> Witnesses<K> {
     pub fn hear(&mut self, now: Instant, witness: K, wall: Timestamp) {
         let origin = wall.to_unix().saturating_sub(now.0);
-        let heard = self.heard.entry(witness).or_insert(Heard { latest: wall, origin, behind: None });
-        heard.latest = wall;
+        let heard = self.heard.entry(witness).or_insert(Heard { at: now, latest: wall, origin, behind: None });
+        (heard.at, heard.latest) = (now, wall);
+        if origin > heard.origin + SLOWNESS_MAX {
+            self.leapt_at = Some(now);
+        }
         let (since, highest) = heard.behind.get_or_insert((now, origin));
         *highest = origin.max(*highest);
         if origin >= heard.origin || now - *since > DELAY_MAX {
             (heard.origin, heard.behind) = (*highest, None);
+            self.testimony.origin = self.middle_origin();
+        }
+        if self.leapt_at.is_some_and(|leap| now - leap <= DELAY_MAX) {
+            self.heard.retain(|_, heard| now - heard.at < SILENCE_MAX);
             self.testimony.origin = self.middle_origin();
         }
         self.testimony.latest = self.latest();
@@ -155,6 +167,35 @@ mod tests {
                 witnesses.hear(at(second, 0).instant + jitter, 1, at(sent, 0).wall);
                 let stamp = witnesses.testimony().stamp(at(second + 1, -7200));
                 assert!(stamp > at(second, 0).wall, "held up from {held_from}, at {second}");
+            }
+        }
+    }
+
+    /// As a virtual machine's do while it is frozen.
+    #[test]
+    fn a_silent_witness_does_not_hide_that_both_of_this_machines_clocks_have_stood_still() {
+        for silent_from in [1, 10] {
+            let mut witnesses = Witnesses::default();
+            for second in 0..20 {
+                let lost = if second < 10 { 0 } else { 7200 };
+                witnesses.hear(at(second, 0).instant, 1, at(second, lost).wall);
+                if second < silent_from {
+                    witnesses.hear(at(second, 0).instant, 2, at(second, lost).wall);
+                }
+                assert_eq!(witnesses.testimony().stamp(at(second, 0)), at(second, lost).wall, "at {second}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_witness_whose_clock_jumps_ahead_dates_nothing_while_another_is_heard() {
+        let mut witnesses = Witnesses::default();
+        for tenth in 0..200 {
+            let passed = Duration::from_millis(100 * tenth);
+            let now = Now { instant: Instant(passed), wall: at(0, 0).wall.after(passed) };
+            for (peer, lead) in [(1, if tenth < 50 { 0 } else { 7200 }), (2, 0)] {
+                witnesses.hear(now.instant, peer, now.wall.after(Duration::from_secs(lead)));
+                assert_eq!(witnesses.testimony().stamp(now), now.wall);
             }
         }
     }
