@@ -14,3 +14,7 @@ was then moved to that other group. The insert met the copy, and the client was 
 **Independent check.** Read: the fix only turns a duplicate into a conflict, in a transaction, so it lets no insert through.
 [Changes of shard key during moves](bug-shard-key-change-fails-after-an-old-move.md) were staged, and gave no duplicate, but the
 lost lock was not forced.
+
+**A second independent check** found nothing. It read the fix against a lost lock, a lease and a failover. A duplicate that is newer than the snapshot needs a move of the snapshot, which is checked in the
+group that was left before the result is shown, so a lost lock aborts the transaction first. An older one is a true duplicate. The `promises` drill's `lookup`, `unique`, `many` and `twins` held
+under storms, late routers, jumping clocks and removals (seed 50101, 373,450 operations).

@@ -52,3 +52,13 @@ group until that has lacked a primary for half a second (`a_retryable_write_wait
 
 **A later independent check** read that rule. A seat that has granted a number to a write holds that number as the write's, or a higher one, so no transaction gets it. One that has
 granted it to a transaction, or to a rival, never lowers its mark, so no write gets it. A ruling that changes no row still waits for the log. No way was found for both to have three grants.
+
+**A third check** asked whether a write could wait for its seats only in outages that one or two elections cannot cause. It built nothing, for these reasons.
+
+- *With two groups no design can.* The story above needs only the other group and the catalog to be electing. With three groups, some two of the four hold three of
+  the five seats, wherever those are put. So the script's case stays either way.
+- *From four groups on it can*, but only by holding up every driver's writes to a healthy group while three others are out. The `others-serve` and `untouched-stalled` checks both forbid that,
+  whatever the number of outages, so they would have to be loosened. It would trade a broken promise that no driver meets for one that all do.
+- *No reply is false.* The transaction and the write are each acknowledged and applied once, and the status is `committed` for good. What fails is a refusal of a client's own misuse.
+  A transaction that was called `aborted` is fenced in every group, so its number is refused even without seats. One that was only told `TransientTransactionError` is not.
+- *Waiting only on suspicion* has nothing to go on. The group that missed the transaction sees the session's next number, as it does for every ordinary write.

@@ -15,3 +15,7 @@ without the fix.
 
 **Independent check.** Read, and staged: 2,589 changes of shard key through two routers, during 98 moves among three groups and a
 failover. None failed, and each document was there once at the end.
+
+**A second independent check** found nothing. It read the loop against a drop, a second move and a group that the roll call has not heard. Each turn needs a later route of the same collection, a
+group that calls a route stale has run nothing under that number, and the departure is noted before the snapshot can move. The `promises` drill's `lookup`, `unique`, `many` and `twins` held
+under storms, late routers, jumping clocks and removals (seed 50101, 373,450 operations).

@@ -16,3 +16,7 @@ that two upserts of one `_id` still make one document.
 
 **Independent check.** Staged, on three groups with a failover: 3,762 upserts by `update` and `findAndModify`, of an `_id` that
 two clients kept updating. Each was told of the duplicate, and there was one document at the end.
+
+**A second independent check** found nothing. It read the second search against a reservation that fails in one group while another moves the snapshot, which is a conflict, and against a
+retry, whose receipt is looked up before any error is final. The `promises` drill's `lookup`, `unique`, `many` and `twins` held
+under storms, late routers, jumping clocks and removals (seed 50101, 373,450 operations).

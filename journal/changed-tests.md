@@ -132,3 +132,17 @@ exactly those two. The other six cases are unchanged, and five of them fail at a
 
 Any twins were excused if an upsert's filter so much as mentioned `"k"`. Now the filter must give one value of the shard key and that very `_id`, or no `_id`, and the
 twins' keys must differ. That only takes excuses away. **Awaiting an independent check.**
+
+## The simulator's harness, from 59a52e3 to a200c8f
+
+An independent check read every change to a file that the harness already had. **One was looser than it had to be**, and it narrowed that. The checks of the history (`sim/src/check`) are unchanged.
+
+| Change | As strict? |
+| `world/routers.rs` lets a router hang up on a transaction's statement | **No.** Any hanging up had been a violation. [The seats](one-fate.md) need it, but it was excused with no fault at all. In `CALM_SEEDS` it now needs the statement's own time limit, and 140 of those pass. Under faults it is still excused without proof that seats were silent. |
+| `world/clients.rs`: a call may have a limit in place of its timeout | Yes. Only the patient and calm twins have one, and reaching it is a violation. An older seed draws and waits as before. |
+| `faults.rs` strikes nothing, and a dead router's calls break at once | Yes. Both are only for those twins. |
+| `world/nodes.rs` leaves half the groups 200 MiB when they are short of space, and not 0 | Yes. At 59a52e3 any figure beneath the reserve of 256 MiB had the same effect. **Run** with 0 for all, seeds 0 to 299 pass, so it hides nothing there. |
+| `shape.rs`: routers follow the fastest clock in only a fifth of seeds | Yes. The rest run as all did before, and it is the last draw, so it moves no other. |
+| `client/driver.rs` accepts three more codes, and others in a yard | Yes. Only from the new stray clients, and for the new `yard*` names. |
+| `run.rs` and `counters` give new meanings to ranges of seeds, and `SILENT_SEEDS` have no janitors | Yes. No batch, and no line of `failed-seeds.txt`, was in those ranges. |
+| Transactions are held to `FreshRead` | Stricter. |

@@ -174,3 +174,9 @@ seed 2200030, with less credit for 4 of them rather than 220. The four runs abov
 An independent check found this rule **nearly, but not quite, as strict as the original**: on 99,006 random made-up records it failed every wrong one that the original
 failed, and no right one. But it passes a hand-made record that goes backwards, where a third, overlapping read rules out the other order that excuses a page;
 the original fails that record, with or without the third read, and the gap, which touches only pages given less credit, is still open.
+
+**That doubt is settled as far as it can be.** The record and that checker are gone, so neither seed 2200030 nor the other pages that were given less credit can be judged again.
+But the story has been staged: `a_read_that_shows_a_later_write_without_an_earlier_is_followed_by_none_that_goes_back`, in `router/reads.rs`, gets a read that shows the later step without the earlier, as was
+inferred. No read goes back after it, from a router that has heard nothing, in a transaction or across an election. Nor can one: a write is shown only once it is majority-committed or decided, and
+every later read or roll call starts at or above that (`shard/src/acknowledged.rs`). The `promises` drill's `pages` has no such gap, since it excuses no order. With seed 2200030, jumping clocks,
+11 faults and `order`, `indexed` and `advance` beside it, it held over 180,093 operations at a200c8f.
