@@ -11,6 +11,8 @@ After a freeze all of those are early too. Of two witnesses the earlier counts, 
 
 **What remains.** Until that message nothing on the machine shows that time has passed, and a write that it handles first is stamped early. The script
 shows that. To stop it, each write that stores a date would have to ask other machines the time first, and be stamped only after their answers. That has not been built.
+A router would need a round trip before every `$$NOW` that it stores. A primary would need one only when a write's `floor` is ahead of its own date. Each
+would then have to wait for, or forget, every witness that had not been heard afresh, and messages from before the freeze may still be in its sockets.
 A witness that is first heard after the freeze shows no leap, so it is not believed against one that has been silent since before.
 
 **Tests.** `a_silent_witness_does_not_hide_that_both_of_this_machines_clocks_have_stood_still` fails without the fix.
