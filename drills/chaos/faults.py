@@ -44,9 +44,8 @@ def fault(target: str, needs: str | None = None):
 
 @fault(GROUP)
 def kill_primary(scene: Scene) -> None:
-    """It stays down past the promised ten seconds, so that only an election can meet them."""
     scene.kill(primary := scene.primary())
-    scene.sleep(11, 12)
+    scene.outlast_the_promise()
     scene.start(primary)
 
 
@@ -170,8 +169,8 @@ def cut_primary_from_one_backup(scene: Scene) -> None:
 
 @fault(GROUP, FIREWALL)
 def cut_primary_from_routers(scene: Scene) -> None:
-    with scene.excused(), scene.cut([scene.primary()], scene.cluster.routers()):
-        scene.sleep(2, 6)
+    with scene.cut([scene.primary()], scene.cluster.routers()):
+        scene.outlast_the_promise()
 
 
 @fault(GROUP_AND_ROUTER, FIREWALL)
@@ -204,8 +203,8 @@ def isolate_router(scene: Scene) -> None:
 @fault(GROUP, FIREWALL)
 def lose_packets(scene: Scene) -> None:
     members, percent = scene.cluster.members(scene.group), scene.random.choice([2, 10, 30])
-    with scene.excused(), scene.cut(members, members + scene.cluster.routers(), loss_percent=percent):
-        scene.sleep(4, 8)
+    with scene.cut(members, members + scene.cluster.routers(), loss_percent=percent):
+        scene.outlast_the_promise()
 
 
 @fault(GROUP, DELAY)
@@ -403,8 +402,10 @@ def slow_disk(scene: Scene) -> None:
 def full_disk(scene: Scene) -> None:
     member = scene.member()
     scene.note(f"fill the disk of {member.name}, a {member.state}")
-    with scene.excused() if member.state == "primary" else contextlib.nullcontext(), scene.disks.full(member):
-        scene.sleep(6, 12)
+    with scene.disks.full(member):
+        if member.state == "primary":
+            scene.blow()
+        scene.outlast_the_promise()
 
 
 @fault(GROUP, MOUNTS)

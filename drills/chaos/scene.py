@@ -74,6 +74,10 @@ class Scene:
         """Leaves a fault in place: for less than an election, for a few, or past the promised ten seconds."""
         self.sleep(*self.random.choice([(0, 1.5), (2, 5), (2, 5), (11, 12)]))
 
+    def outlast_the_promise(self) -> None:
+        """Leaves a fault in place past the promised ten seconds, so that its end cannot be what meets them."""
+        self.sleep(11, 12)
+
     def sleep(self, least_s: float, most_s: float) -> None:
         time.sleep(self.random.uniform(least_s, most_s))
 
