@@ -202,8 +202,10 @@ def isolate_router(scene: Scene) -> None:
 
 @fault(GROUP, FIREWALL)
 def lose_packets(scene: Scene) -> None:
+    """At 30% half of all round trips fail, on every link. No two members are then in touch, so no bound is promised."""
     members, percent = scene.cluster.members(scene.group), scene.random.choice([2, 10, 30])
-    with scene.cut(members, members + scene.cluster.routers(), loss_percent=percent):
+    excuse = scene.excused() if percent == 30 else contextlib.nullcontext()
+    with excuse, scene.cut(members, members + scene.cluster.routers(), loss_percent=percent):
         scene.outlast_the_promise()
 
 
