@@ -20,8 +20,8 @@
 If a transaction whose writes all matched nothing loses its router before it commits, learning that it aborted needs every group, as for one that only read.
 Writes by one open-ended range keep their receipts in one group.
 
-**What is left.** A filter that can match no key, or narrows it only by `$expr`, and an insert with an invalid shard key, still use the session's receipt group.
-They name no key on which every copy would agree.
+**What is left.** A filter that narrows the key only by `$expr` [still uses the session's receipt group](waits-that-remain.md#avoidable-and-open).
+One that can match no key, and an insert with an invalid shard key, were [mended later](bug-empty_filter_waits_for_one_group.md).
 
 **Independent check.** By reading: a chosen key's owner changes only by a move, sharding, a drop, a rename or a group's removal, and each passes receipts
 on. A `let` variable can only be named within `$expr`, and the ranges' work budget is the same for every copy. A witness that is being removed refuses its

@@ -153,9 +153,9 @@ impl Route {
         moved.map_or_else(|| self.owner_of_key(key), |moved| moved.from)
     }
 
-    /// As `targets`, with the groups that may have held a match at an earlier time. Each shows only what it then owned.
+    /// As `owners`, with the groups that may have held a match at an earlier time. Each shows only what it then owned.
     pub fn targets_at(&self, filter: &RawDocument, time: Timestamp) -> Result<Groups> {
-        let mut targets = self.targets(filter)?;
+        let mut targets = self.owners(filter)?;
         if time < self.entry.moved_at() {
             let ranges =
                 self.shard_key.as_ref().map(|key| Filter::parse(filter).map(|it| key.ranges(&it))).transpose()?;
@@ -171,14 +171,22 @@ impl Route {
 
     /// The groups that may hold a match, in order; at least one.
     pub fn targets(&self, filter: &RawDocument) -> Result<Groups> {
+        Ok(self.or_first_group(self.owners(filter)?))
+    }
+
+    /// As `targets`, but none if no key can match and there are several groups, any of which could say so.
+    pub fn owners(&self, filter: &RawDocument) -> Result<Groups> {
         match self.groups[..] {
             [group] => Ok(smallvec![group]),
-            _ => Ok(self.targets_of(&Filter::parse(filter)?)),
+            _ => Ok(self.owners_of_matches(&Filter::parse(filter)?)),
         }
     }
 
     pub fn targets_of(&self, filter: &Filter) -> Groups {
-        let owners = self.owners_of_matches(filter);
+        self.or_first_group(self.owners_of_matches(filter))
+    }
+
+    fn or_first_group(&self, owners: Groups) -> Groups {
         if owners.is_empty() { smallvec![self.groups[0]] } else { owners }
     }
 
@@ -243,6 +251,12 @@ impl Route {
             true => self.receipt_group(session),
             false => self.owner_of_key(&pick(&ranges, session).start),
         })
+    }
+
+    /// Whether no copy of a write with this filter can match any key.
+    pub fn excludes_every_key(&self, filter: &RawDocument) -> Result<bool> {
+        let Some(key) = &self.shard_key else { return Ok(false) };
+        Ok(key.ranges(&Filter::parse(&without_expressions(filter)?)?).is_empty())
     }
 
     /// Where a session's retryable writes leave their receipts, when they could be in any group.

@@ -140,8 +140,15 @@ impl Operation {
         let mut probes = Vec::new();
         for (namespace, filter) in searches {
             if let Some(route) = self.route(namespace, false).await? {
-                let probe = |group| Probe { route: route.clone(), group, filter: filter.clone() };
-                probes.extend(route.targets(trusted(filter))?.into_iter().map(probe));
+                let mut groups = route.owners(trusted(filter))?;
+                if groups.is_empty() {
+                    groups.push(self.worker.any_that_answers(route.groups()).await);
+                }
+                probes.extend(groups.into_iter().map(|group| Probe {
+                    route: route.clone(),
+                    group,
+                    filter: filter.clone(),
+                }));
             }
         }
         Ok(probes)
@@ -195,7 +202,9 @@ impl Answers {
     /// By the route that the first probes went by: a group that has answered under it owned its keys then.
     fn awaits(&self, namespace: &str, filter: &Document) -> Result<bool, Cause> {
         for (route, group) in self.awaited.values().filter(|(route, _)| route.entry().namespace == namespace) {
-            if route.targets(trusted(filter))?.contains(group) {
+            // If no key can match, some group must still have checked the route.
+            let owners = route.owners(trusted(filter))?;
+            if owners.is_empty() || owners.contains(group) {
                 return Ok(true);
             }
         }

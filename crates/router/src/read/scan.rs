@@ -98,7 +98,11 @@ impl ScanPlan {
 impl Scan {
     pub(crate) async fn open(operation: &mut Operation, route: Arc<Route>, plan: ScanPlan) -> Result<Self, Fault> {
         let time = operation.snapshot().unwrap_or(Timestamp::MAX);
-        let targets = route.targets_at(trusted(&plan.query.filter), time)?;
+        let mut targets = route.targets_at(trusted(&plan.query.filter), time)?;
+        if targets.is_empty() {
+            // Some group must still check the route and the query.
+            targets.push(Box::pin(operation.worker.any_that_answers(route.groups())).await);
+        }
         if operation.transaction().is_some_and(|transaction| transaction.copies.has_deferred()) {
             Box::pin(operation.send_deferred(&route, &targets)).await?;
         }

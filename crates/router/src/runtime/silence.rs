@@ -33,6 +33,13 @@ impl Worker {
         groups[0]
     }
 
+    /// As `first_to_answer`, where the order does not matter.
+    pub(crate) async fn any_that_answers(&self, groups: &[GroupId]) -> GroupId {
+        let mut groups = groups.to_vec();
+        groups.sort_by_key(|&group| self.is_silent(group));
+        self.first_to_answer(&groups).await
+    }
+
     /// Returns once each has shown that it has a primary, or has been removed.
     pub(crate) async fn await_primaries(&self, groups: &[GroupId]) -> Result<(), Cause> {
         self.find_groups(&groups.iter().copied().filter(|&it| it != GroupId::CATALOG).collect::<Vec<_>>()).await?;

@@ -163,8 +163,8 @@ impl Operation {
     async fn name_witnesses(&mut self, route: Option<Arc<Route>>, last: Option<&WriteOp>) -> Result<(), Cause> {
         let witnesses = match route {
             Some(route) => {
-                let searched = last.and_then(|write| route.targets(trusted(&write.query()?.filter)).ok());
-                searched.unwrap_or_else(|| route.groups().into())
+                let searched = last.and_then(|write| route.owners(trusted(&write.query()?.filter)).ok());
+                searched.filter(|owners| !owners.is_empty()).unwrap_or_else(|| route.groups().into())
             }
             // One that is joining may not know yet that this ID has been reported aborted.
             None => self.worker.active_groups().await?.into(),
@@ -227,7 +227,7 @@ impl Operation {
             if let (Err(cause), Some(id)) = (&path, repeated)
                 && !is_unsettled(cause.code)
             {
-                let group = write.receipt_home(route, id.session);
+                let group = write.receipt_home(&self.worker, route, id.session, true).await;
                 if one_group && !round.is_only_for(group) {
                     break;
                 }

@@ -167,14 +167,31 @@ impl WriteOp {
                 route.pinned_owner(trusted(&query.filter))?
             }
             WriteOp::Update { query, .. } | WriteOp::Delete { query, .. } => {
-                if let [group] = route.targets(trusted(&query.filter))?[..] { Some(group) } else { None }
+                if let [group] = route.owners(trusted(&query.filter))?[..] { Some(group) } else { None }
             }
         };
         Ok(group.map_or(Path::Search, Path::Direct))
     }
 
-    /// Where it leaves its receipt if it is searched for, or fails before it is sent.
-    pub(super) fn receipt_home(&self, route: &Route, session: SessionId) -> GroupId {
+    /// Where it leaves its receipt if it is searched for, or has failed before it is sent.
+    ///
+    /// Copies need not agree on that if none of them can change anything under this shard key. Every owner has the receipts
+    /// from before the collection had that key, and whatever takes its name is given every owner's.
+    pub(super) async fn receipt_home(
+        &self,
+        worker: &Worker,
+        route: &Route,
+        session: SessionId,
+        has_failed: bool,
+    ) -> GroupId {
+        let can_change_nothing = match self.query() {
+            // An insert fails by its document and the shard key alone.
+            None => has_failed,
+            Some(query) => !self.is_upsert() && route.excludes_every_key(trusted(&query.filter)) == Ok(true),
+        };
+        if can_change_nothing {
+            return Box::pin(worker.any_that_answers(route.groups())).await;
+        }
         let by_filter = self.query().and_then(|query| route.receipt_home(trusted(&query.filter), session).ok());
         by_filter.unwrap_or_else(|| route.receipt_group(session))
     }

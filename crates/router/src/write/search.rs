@@ -82,12 +82,11 @@ impl Operation {
     ) -> Result<StatementResult, Fault> {
         let owner = write.query().map(|query| route.pinned_owner(trusted(&query.filter))).transpose()?.flatten();
         // Even a write that its client will not retry has a rival, if a late copy of its direct request can still run.
-        let home = id.filter(|_| self.retryable_id().is_some() || owner.is_some()).map(|id| Home {
-            group: write.receipt_home(route, id.session),
-            id,
-            statement: number,
-            route,
-        });
+        let mut home = None;
+        if let Some(id) = id.filter(|_| self.retryable_id().is_some() || owner.is_some()) {
+            let group = write.receipt_home(&self.worker, route, id.session, false).await;
+            home = Some(Home { group, id, statement: number, route });
+        }
         self.write_alone(route, write, home, None).await
     }
 

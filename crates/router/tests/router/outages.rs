@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use bson::rawdoc;
+use bson::{RawDocumentBuf, rawdoc};
+use waybill_document::Code;
 use waybill_protocol::{GroupId, Request, SessionId, TransactionId};
 use waybill_router::{Batching, RangeChoice, Status, WriteOp};
 
@@ -387,5 +388,87 @@ fn a_commit_that_has_gone_round_an_increment_holds_up_no_tally_of_its_other_coll
         cluster.pass(400);
         assert!(sizes.is_done() && cluster.statuses().any(|status| status.prepared == 2));
         assert_eq!(cluster.finish(sizes)[0].tally.documents, 1);
+    }
+}
+
+fn nowhere() -> [RawDocumentBuf; 2] {
+    [rawdoc! { "site": { "$in": [] } }, rawdoc! { "site": { "$gt": 2, "$lt": 1 } }]
+}
+
+#[test]
+fn a_filter_that_can_match_no_key_needs_no_particular_group() {
+    for (mut cluster, lost, [site, _]) in outages() {
+        for (number, filter) in (1..).step_by(3).zip(nowhere()) {
+            let union = rawdoc! { "$unionWith": { "coll": "stock", "pipeline": [{ "$match": filter.clone() }] } };
+            let stages = [rawdoc! { "$match": { "site": site } }, union].map(bytes);
+            let join =
+                async move |it: Client| it.begin().await?.aggregate(STOCK, &stages, None, Batching::default()).await;
+            assert_eq!(cluster.run(0, join).unwrap().documents.len(), 1);
+            let write = |multi| update(filter.clone(), rawdoc! { "$inc": { "count": 1 } }, false, multi);
+            let read = find(filter.clone());
+            assert!(cluster.run(0, async |client| client.find(read).await).unwrap().is_empty());
+            for write in [write(false), write(true)] {
+                assert_eq!(cluster.run(0, async |client| client.write(write).await).unwrap().matched, 0);
+            }
+            for id in sessions().map(|id| TransactionId { number, ..id }) {
+                let retried = write(false);
+                assert_eq!(cluster.run(0, async move |it| it.retryable(id).write(retried).await).unwrap().matched, 0);
+                for (number, multi) in [(number + 1, false), (number + 2, true)] {
+                    let id = TransactionId { number, ..id };
+                    cluster.write_in(0, id, vec![write(multi)]).unwrap();
+                    cluster.commit(0, id, None).unwrap();
+                }
+            }
+        }
+        cluster.elect(lost);
+        assert_eq!(cluster.counts(), [0, 0, 0]);
+    }
+}
+
+#[test]
+fn nor_does_an_insert_that_is_refused_for_its_shard_key_and_it_stays_refused() {
+    for (mut cluster, lost, _) in outages() {
+        let refusals = |cluster: &mut Cluster, router| -> Vec<_> {
+            let attempt = |id| async move |it: Client| it.retryable(id).write(insert(rawdoc! { "site": [1, 2] })).await;
+            sessions().map(|id| cluster.run(router, attempt(id)).unwrap_err().cause.code).collect()
+        };
+        let first = refusals(&mut cluster, 0);
+        assert!(first.iter().all(|&code| code != Code::HostUnreachable), "{first:?}");
+        cluster.elect(lost);
+        assert_eq!(refusals(&mut cluster, 1), first);
+        // An unsharded collection would take it.
+        cluster.run(0, async |it| it.begin().await?.drop_collection(STOCK).await).unwrap();
+        cluster.run(0, async |it| it.begin().await?.create_collection(STOCK).await).unwrap();
+        assert_eq!(refusals(&mut cluster, 2), first);
+        assert!(cluster.counts().is_empty());
+    }
+}
+
+/// Before the collection is sharded, an array can match a filter that no shard key can.
+#[test]
+fn a_write_that_can_match_no_key_keeps_its_answer_whichever_group_is_asked() {
+    let both = || update(rawdoc! { "site": { "$gt": 2, "$lt": 1 } }, rawdoc! { "$inc": { "count": 1 } }, false, false);
+    let matches = |cluster: &mut Cluster, number| -> Vec<_> {
+        let attempt = |id| async move |it: Client| it.retryable(TransactionId { number, ..id }).write(both()).await;
+        sessions().map(|id| cluster.run(1, attempt(id)).unwrap().matched).collect()
+    };
+    let make_unsharded = |cluster: &mut Cluster| {
+        cluster.run(0, async |it| it.begin().await?.drop_collection(STOCK).await).unwrap();
+        cluster.run(0, async |it| it.write(insert(rawdoc! { "site": [0, 3], "count": 0 })).await).unwrap();
+    };
+    for lost in [G0, G1, G2] {
+        let mut cluster = Cluster::new(3);
+        make_unsharded(&mut cluster);
+        assert_eq!(matches(&mut cluster, 1), [1; 6]);
+        let clear = WriteOp::Delete { query: query(rawdoc! {}), multi: true, image: false };
+        cluster.run(0, async |it| it.write(clear).await).unwrap();
+        let mut cluster = cluster.split_by_site();
+        cluster.lose_primary(lost);
+        assert_eq!(matches(&mut cluster, 1), [1; 6]);
+        assert_eq!(matches(&mut cluster, 2), [0; 6]);
+        cluster.elect(lost);
+        make_unsharded(&mut cluster);
+        assert_eq!(matches(&mut cluster, 2), [0; 6]);
+        assert_eq!(cluster.counts(), [0]);
     }
 }
