@@ -18,7 +18,8 @@ router waits 50 ms for the catalog before it asks every group. Not measured.
 
 **What still waits.** A name that no group has a live collection for: that it is missing is a fact that the catalog alone owns, and a group that has
 not yet been sent a new collection cannot tell it from a missing one. A rename that loses the catalog half way, since only the catalog can decide it. And the
-recipient of a move whose router and donor both fail between the handover and the catalog's record of it: the decision is in the donor's log.
+recipient of a move whose router and donor both fail between the handover and the catalog's record of it: the decision is in the donor's log. That was
+[narrowed later](bug-recipient_waits_for_its_donor.md).
 
 **Independent check.** Read for a copy that outlives a drop, a rename or a move, a choice that the catalog later contradicts, a backup's time, and abridged
 entries. A copy is as safe as a cached route. That was not safe enough after [a lost group was replaced](bug-successor_serves_a_stale_route.md), which is mended.

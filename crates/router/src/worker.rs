@@ -74,6 +74,7 @@ pub(crate) enum Chore {
     Release(GroupId, Attempt),
     BuildIndexes(CollectionId),
     SettleProvisional(CollectionId),
+    RefreshRoute(CollectionId),
     Shard(CollectionId),
     ReviewGlobalIndexes(CollectionId),
     FillGlobalIndex(CollectionId, IndexId),

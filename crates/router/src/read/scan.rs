@@ -149,7 +149,7 @@ impl Scan {
                 let Some(candidates) = Box::pin(narrowing.look_up(operation, &route, time, entries)).await? else {
                     break;
                 };
-                catch_up(operation, &candidates.groups).await?;
+                catch_up(operation, &route, &candidates.groups).await?;
                 let narrowed = Self::open_narrowed(operation, &route, &plan, &narrowing, candidates, time);
                 if let Some((scan, pages)) = Box::pin(narrowed).await? {
                     operation.worker.process().narrowed.increment();
@@ -221,7 +221,7 @@ impl Scan {
         plan: ScanPlan,
         targets: &[GroupId],
     ) -> Result<Self, Fault> {
-        catch_up(operation, targets).await?;
+        catch_up(operation, &route, targets).await?;
         let mut scan = Self::new(route, plan, targets)?;
         let time = first_time(operation);
         if targets.len() > 1 {
@@ -507,9 +507,9 @@ impl Scan {
 }
 
 /// If that moves the snapshot, the scan must be planned again, since the ranges may be elsewhere by then.
-async fn catch_up(operation: &mut Operation, groups: &[GroupId]) -> Result<(), Fault> {
+async fn catch_up(operation: &mut Operation, route: &Arc<Route>, groups: &[GroupId]) -> Result<(), Fault> {
     let unheard = operation.unheard_among(groups.iter().copied());
-    let has_moved = !unheard.is_empty() && Box::pin(operation.catch_up_with(&unheard)).await?;
+    let has_moved = !unheard.is_empty() && Box::pin(operation.catch_up_with(route, &unheard)).await?;
     if has_moved { Err(Fault::Moved) } else { Ok(()) }
 }
 

@@ -6,9 +6,10 @@ use waybill_catalog::{CollectionEntry, Route};
 use waybill_document::Code;
 use waybill_protocol::{Failure, GroupId, Page, Post, Read, ReadTime, Reply, Request, Write, Written};
 
+use super::overtaken::WayOut;
 use crate::Operation;
 use crate::error::{Cause, Fault, unexpected_reply};
-use crate::runtime::{Answer, replaced_meanwhile};
+use crate::runtime::{Answer, Call, replaced_meanwhile};
 
 impl Operation {
     pub(crate) async fn ask_read(&self, route: &Arc<Route>, group: GroupId, read: Read) -> Result<Page, Fault> {
@@ -99,14 +100,14 @@ impl Operation {
     }
 
     /// A group that has replaced a lost one cannot tell that a route is stale, so the catalog does in its place.
-    async fn call_by(&self, route: &Route, group: GroupId, mut request: Request) -> Result<Answer, Cause> {
+    async fn call_by(&self, route: &Arc<Route>, group: GroupId, mut request: Request) -> Result<Answer, Cause> {
         let (foundings, entry) = (&self.worker.process().foundings, route.entry());
-        let is_write = matches!(request, Request::Write(_));
+        let (is_write, way_out) = (matches!(request, Request::Write(_)), WayOut::of(&request));
         let mut answer = loop {
             if foundings.has_successors() && !Box::pin(self.check_for_successor(entry, group, is_write)).await? {
                 return Ok(Answer { request, result: Err(Failure::StaleRouting) });
             }
-            let answer = self.call(group, request).await;
+            let answer = self.worker.await_unless_overtaken(self.call(group, request), route, group, way_out).await;
             match &answer.result {
                 Err(Failure::Error(cause)) if *cause == replaced_meanwhile() => request = answer.request,
                 _ => break answer,
@@ -164,7 +165,7 @@ impl Operation {
         }
     }
 
-    fn call(&self, group: GroupId, request: Request) -> impl Future<Output = Answer> {
+    fn call(&self, group: GroupId, request: Request) -> Call<'_> {
         let watch = self.transaction().map_or_else(|| self.watch.clone(), |transaction| transaction.watch(group));
         self.worker.call(group, request, watch)
     }

@@ -33,14 +33,23 @@ impl Worker {
         usual: impl Future<Output = Result<T, Cause>>,
         instead: impl AsyncFn() -> Option<T>,
     ) -> Result<T, Cause> {
-        let (mut usual, is_down) = (pin!(usual), self.0.links.borrow().serving_term(GroupId::CATALOG).is_none());
+        self.with_stand_in_for(GroupId::CATALOG, usual, instead).await
+    }
+
+    pub(super) async fn with_stand_in_for<T>(
+        &self,
+        needed: GroupId,
+        usual: impl Future<Output = Result<T, Cause>>,
+        instead: impl AsyncFn() -> Option<T>,
+    ) -> Result<T, Cause> {
+        let (mut usual, is_down) = (pin!(usual), self.0.links.borrow().serving_term(needed).is_none());
         let mut pause = if is_down { Duration::ZERO } else { CATALOG_PATIENCE };
         loop {
             if let Some(result) = self.until(self.now().instant + pause, usual.as_mut()).await {
                 return result;
             }
             pause = CATALOG_PATIENCE;
-            if self.is_silent(GroupId::CATALOG) {
+            if self.is_silent(needed) {
                 let mut answer = Box::pin(instead());
                 match select(usual.as_mut(), pin!(self.until(self.now().instant + TRY_MAX, answer.as_mut()))).await {
                     Either::Left((result, _)) => return result,

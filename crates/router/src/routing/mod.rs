@@ -10,12 +10,14 @@ mod collection_ids;
 mod copies;
 mod directory;
 mod foundings;
+mod overtaken;
 mod permit;
 mod rosters;
 mod routes;
 
 pub(crate) use directory::Directory;
 pub(crate) use foundings::Foundings;
+pub(crate) use overtaken::WayOut;
 pub use permit::Permit;
 pub(crate) use rosters::Rosters;
 pub(crate) use routes::{Loads, OR_MOVED_TOO_OFTEN, Routes, replaced};

@@ -81,6 +81,10 @@ impl Routes {
         self.get_if(namespace, is_served).map(|(route, _)| route)
     }
 
+    pub(super) fn get_at_any_stage(&self, namespace: &str) -> Option<Arc<Route>> {
+        self.get_if(namespace, |_| true).map(|(route, _)| route)
+    }
+
     /// With a time by which the view had that definition.
     pub(crate) fn get_view(&self, namespace: &str) -> Option<(Arc<Route>, Timestamp)> {
         self.get_if(namespace, is_view)
@@ -290,8 +294,14 @@ impl Worker {
             Some(route) if is_served(&route) && good_enough(&route) => Some(route),
             // Some group is ahead of the entry, so the donor has made its choice.
             Some(route) if route.entry().moves.turn.is_some() => {
-                self.settle_turn(route.entry(), None).await?;
-                self.load_settled(namespace, IfProvisional::Ask).await?
+                let settled = async {
+                    self.settle_turn(route.entry(), None).await?;
+                    self.load_settled(namespace, IfProvisional::Ask).await
+                };
+                // That group has a copy of it, which will do while the donor is silent.
+                let donor = route.entry().moves.handing_over().map_or(GroupId::CATALOG, |moving| moving.donor);
+                let from_groups = async || self.route_from_groups(namespace, stale, None).await.map(Some);
+                Box::pin(self.with_stand_in_for(donor, settled, from_groups)).await?
             }
             _ if let Some(stage) = &create_at => Some(self.create_for_write(namespace, stage).await?),
             Some(route) if route.entry().stage != Stage::Dropped => {

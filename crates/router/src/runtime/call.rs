@@ -47,6 +47,24 @@ impl Worker {
 }
 
 impl Call<'_> {
+    /// `None` if its group lacks a primary first. It may then be awaited again.
+    pub(crate) async fn unless_outage(&mut self) -> Option<Answer> {
+        poll_fn(|context| match Pin::new(&mut *self).poll(context) {
+            Poll::Pending if self.id.is_some_and(|id| self.worker.0.links.borrow().has_met_outage(id)) => {
+                Poll::Ready(None)
+            }
+            polled => polled.map(Some),
+        })
+        .await
+    }
+
+    /// Answers in its group's place, unless that has answered.
+    pub(crate) fn fail(&self, failure: Failure) {
+        if let Some(id) = self.id {
+            self.worker.0.links.borrow_mut().answer(id, Err(failure));
+        }
+    }
+
     /// Lets the request carry on unattended.
     pub(crate) fn detach(mut self) {
         if let Some(id) = self.id.take() {

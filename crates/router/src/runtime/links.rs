@@ -130,6 +130,8 @@ pub(super) struct Flight {
     reported_at: Instant,
     /// Why it is known to be waiting: for a lock, for its place in a backlog, or for a handover.
     queued: Stall,
+    /// Its group has lacked a primary, and its waiter has been woken to hear of that.
+    has_met_outage: bool,
 }
 
 enum Waiter {
@@ -311,6 +313,7 @@ impl Links {
             stall: Stall::Running,
             reported_at: now,
             queued: Stall::Running,
+            has_met_outage: false,
         };
         self.sweep_by(flight.due());
         self.flights.insert(id, flight);
@@ -334,6 +337,10 @@ impl Links {
             }) => Poll::Ready(Answer { request, result }),
             _ => unreachable!("request {id} was polled after it ended"),
         }
+    }
+
+    pub(super) fn has_met_outage(&self, id: RequestId) -> bool {
+        self.flights.get(id).is_some_and(|flight| flight.has_met_outage)
     }
 
     /// Keeps sending the request, though nobody waits for its answer.
@@ -561,6 +568,12 @@ impl Links {
                 expired.push((id, flight.group));
                 continue;
             }
+            if troubled_since.is_some()
+                && !std::mem::replace(&mut flight.has_met_outage, true)
+                && let Waiter::Waiting(Some(waker)) = &flight.waiter
+            {
+                waker.wake_by_ref();
+            }
             if now >= flight.resend_due {
                 flight.resend_after = (flight.resend_after * 2).min(RESEND_AFTER_MAX);
                 flight.resend_due = now + flight.resend_after;
@@ -673,7 +686,7 @@ impl Links {
         }
     }
 
-    fn answer(&mut self, id: RequestId, result: Result<Reply, Failure>) {
+    pub(super) fn answer(&mut self, id: RequestId, result: Result<Reply, Failure>) {
         let Some(flight) = self.flights.get_mut(id).filter(|flight| flight.is_unanswered()) else { return };
         if flight.stall != Stall::Running {
             flight.report(Stall::Running, &mut self.outbox);

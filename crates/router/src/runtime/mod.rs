@@ -15,7 +15,7 @@ mod timers;
 
 use std::sync::{Mutex, MutexGuard};
 
-pub(crate) use call::Calls;
+pub(crate) use call::{Call, Calls};
 pub(crate) use clock::SharedClock;
 pub(crate) use executor::Executor;
 pub use executor::TaskId;

@@ -14,11 +14,12 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use rustc_hash::FxHashMap;
-use waybill_catalog::Groups;
+use waybill_catalog::{Groups, Route};
 use waybill_protocol::{GroupId, Instant, ReadTime, Reply, Request, Timestamp};
 
 use super::advance::conflict;
 use crate::error::{Cause, is_transient, unexpected_reply};
+use crate::routing::WayOut;
 use crate::runtime::{Answer, lock};
 use crate::{Operation, Worker};
 
@@ -115,14 +116,15 @@ impl Operation {
     }
 
     /// Returns whether it had to move the snapshot. If it cannot, it fails with a conflict.
-    pub(crate) async fn catch_up_with(&mut self, unheard: &[GroupId]) -> Result<bool, Cause> {
+    pub(crate) async fn catch_up_with(&mut self, route: &Arc<Route>, unheard: &[GroupId]) -> Result<bool, Cause> {
         let (Some(transaction), Some((hearing, _))) = (self.transaction(), self.hearing()) else { return Ok(false) };
         let worker = &self.worker;
         let hear = async |group| {
             if let Some(time) = hearing.roll.answer(group) {
                 return Ok(Some((group, time)));
             }
-            match worker.heed_roll_call(worker.call(group, Request::RollCall, transaction.watch(group)).await) {
+            let call = worker.call(group, Request::RollCall, transaction.watch(group));
+            match worker.heed_roll_call(worker.await_unless_overtaken(call, route, group, WayOut::Abort).await) {
                 // The roll's own answer has usually come meanwhile, and is the earlier.
                 Ok(late) => Ok(Some((group, hearing.roll.answer(group).unwrap_or(late)))),
                 // Nothing can be read or written there, and only a try at that replaces the route which names it.

@@ -25,6 +25,7 @@ use super::send::{LentId, Round};
 use crate::error::{Cause, Fault, is_outage, is_transient, unexpected_reply};
 use crate::operation::Scope;
 use crate::read::{Scan, ScanPlan};
+use crate::routing::WayOut;
 use crate::transaction::{Outcome, Transaction};
 use crate::{Applied, Operation, WriteOp};
 
@@ -345,8 +346,8 @@ impl Operation {
     }
 
     async fn recall(&self, Home { group, id, statement, route }: Home<'_>) -> Result<Option<StatementResult>, Fault> {
-        let answer =
-            self.worker.call(group, Request::Recall { id, statement, collection: route.reference(group) }, None).await;
+        let call = self.worker.call(group, Request::Recall { id, statement, collection: route.reference(group) }, None);
+        let answer = self.worker.await_unless_overtaken(call, route, group, WayOut::Write).await;
         // The home refuses a receipt that was planned by an old route.
         if let Err(Failure::StaleRouting) = answer.result {
             self.worker.route_after(route).await?;

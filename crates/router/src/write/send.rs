@@ -150,7 +150,7 @@ impl Operation {
         let id = id.or(lent.as_ref().map(|lent| lent.id));
         let unheard = self.unheard_among(round.runs.iter().map(|(group, _)| *group));
         if !unheard.is_empty() {
-            Box::pin(self.catch_up_with(&unheard)).await?;
+            Box::pin(self.catch_up_with(route, &unheard)).await?;
         }
         if let Scope::Transaction(transaction) = &mut self.scope {
             round.runs.iter().for_each(|(group, _)| transaction.enlist(&self.worker, route, *group));

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_catalog::{RangeChoice, View};
-use waybill_protocol::{GroupId, Request};
+use waybill_document::Code;
+use waybill_protocol::{GroupId, Request, TransactionId, Transfer};
 use waybill_router::*;
 
 use crate::client::*;
-use crate::cluster::{Cluster, SESSION_TIMEOUT};
+use crate::cluster::{Cluster, Lose, SESSION_TIMEOUT};
 
 const ARCHIVE: &str = "freight.archive";
 
@@ -97,6 +98,120 @@ fn a_move_holds_no_other_group_up_wherever_it_loses_its_donor() {
             assert_eq!(cluster.run(1, async move |client| client.write(add(site, 1)).await).unwrap().matched, 1);
         }
     }
+}
+
+#[test]
+fn nor_if_it_loses_its_router_along_with_its_donor() {
+    for steps in 0.. {
+        let mut cluster = Cluster::with_stock();
+        let moving = cluster.start(0, async |client| move_first_site(&mut client.begin().await?).await);
+        cluster.pass(steps);
+        if moving.is_done() {
+            return;
+        }
+        // The groups hear of its last step, and the catalog does not.
+        cluster.lose(|group, _| if group == GroupId::CATALOG { Lose::Request } else { Lose::Nothing });
+        cluster.pass(2);
+        cluster.lose_primary(G0);
+        cluster.kill_router(0);
+        cluster.heal();
+        for (router, site) in [(1, 1), (1, 2), (2, 2), (2, 1)] {
+            let added = cluster.run(router, async move |client| client.write(add(site, 1)).await);
+            assert_eq!(added.unwrap().matched, 1, "after {steps} steps");
+        }
+        cluster.elect(G0);
+        cluster.run(1, async |client| move_first_site(&mut client.begin().await?).await).unwrap();
+        assert_eq!(cluster.counts(), [0, 2, 2]);
+    }
+}
+
+#[test]
+fn the_moved_range_is_served_if_only_its_recipient_has_heard_of_the_handover() {
+    let mut cluster = Cluster::with_stock();
+    let hands_over =
+        |(_, it): &(_, Request)| matches!(it, Request::Transfer(it) if matches!(**it, Transfer::HandOver { .. }));
+    cluster.requests.clear();
+    cluster.start(0, async |client| move_first_site(&mut client.begin().await?).await);
+    cluster.pass_until(|cluster| cluster.requests.iter().any(hands_over));
+    cluster.lose(|group, _| if group == GroupId::CATALOG { Lose::Request } else { Lose::Nothing });
+    cluster.pass(10);
+    cluster.lose_primary(G0);
+    cluster.kill_router(0);
+    cluster.heal();
+    assert_eq!(cluster.run(1, async |client| client.write(add(0, 1)).await).unwrap().matched, 1);
+    cluster.elect(G0);
+    assert_eq!(cluster.counts(), [1, 0, 0]);
+}
+
+/// The first site has left G0, and only the first router knows.
+fn with_stale_routes() -> Cluster {
+    let mut cluster = Cluster::with_stock();
+    change(&mut cluster, move_first_site);
+    cluster
+}
+
+#[test]
+fn a_stale_route_does_not_wait_for_the_group_that_a_range_has_left() {
+    for (lost, delay) in [(&[G0][..], 0), (&[G0], 2000), (&[G0, GroupId::CATALOG], 0)] {
+        let begin = || {
+            let mut cluster = with_stale_routes();
+            lost.iter().for_each(|&group| cluster.lose_primary(group));
+            cluster.pass(delay);
+            cluster
+        };
+        assert_eq!(begin().run(1, async |it| it.find(find(rawdoc! { "site": 0 })).await).unwrap().len(), 1);
+        assert_eq!(begin().run(1, async |it| it.write(add(0, 1)).await).unwrap().matched, 1);
+        assert_eq!(begin().run(1, async |it| it.retryable(id(1)).write(add(0, 1)).await).unwrap().matched, 1);
+        let searched = update(rawdoc! { "site": { "$lt": 1 } }, rawdoc! { "$inc": { "count": 1 } }, false, false);
+        assert_eq!(begin().run(1, async |it| it.retryable(id(1)).write(searched).await).unwrap().matched, 1);
+
+        let mut cluster = begin();
+        assert_eq!(cluster.write_in(1, id(1), vec![add(0, 1)]).unwrap_err().cause.code, Code::WriteConflict);
+        let rerun = TransactionId { number: 2, ..id(1) };
+        cluster.write_in(1, rerun, vec![add(0, 1)]).unwrap();
+        cluster.commit(1, rerun, None).unwrap();
+        cluster.elect(G0);
+        assert_eq!(cluster.counts(), [1, 0, 0]);
+    }
+}
+
+#[test]
+fn nor_does_a_read_wait_for_the_groups_of_a_collection_that_is_gone() {
+    let mut cluster = Cluster::with_stock();
+    change(&mut cluster, async |it| it.drop_collection(STOCK).await);
+    cluster.lose_primary(G0);
+    assert_eq!(count(&mut cluster, STOCK), 0);
+}
+
+#[test]
+fn a_write_that_ran_before_its_range_left_a_silent_group_does_not_run_again() {
+    for multi in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        let is_write = |group, request: &Request| group == G0 && matches!(request, Request::Write(_));
+        cluster.lose(move |group, request| if is_write(group, request) { Lose::Reply } else { Lose::Nothing });
+        let write = update(rawdoc! { "site": 0 }, rawdoc! { "$inc": { "count": 1 } }, false, multi);
+        let writing = cluster.start(1, async |client| client.write(write).await);
+        cluster.pass(20);
+        change(&mut cluster, move_first_site);
+        assert!(!writing.is_done());
+        cluster.lose_primary(G0);
+        assert_eq!(cluster.finish(writing).unwrap().modified, 1);
+        cluster.heal();
+        cluster.elect(G0);
+        cluster.pass(2000);
+        assert_eq!(cluster.counts(), [1, 0, 0]);
+    }
+}
+
+#[test]
+fn a_write_waits_for_a_silent_group_that_has_handed_nothing_over() {
+    let mut cluster = with_stale_routes();
+    cluster.lose_primary(G2);
+    let writing = cluster.start(1, async |client| client.in_transaction(id(1)).write(add(2, 1)).await);
+    cluster.pass(5000);
+    assert!(!writing.is_done());
+    cluster.elect(G2);
+    assert_eq!(cluster.finish(writing).unwrap().matched, 1);
 }
 
 #[test]
