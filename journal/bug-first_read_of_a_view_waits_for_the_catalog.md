@@ -11,7 +11,7 @@ fetches that as it does a route, and uses it only when the sponsor has confirmed
 
 **Cost.** A new field in `EntryCopy`, which changes the format. One group keeps two rows for each view.
 
-**What still waits.** A first read of a view whose router died between storing it and telling its sponsor, until the view is next changed.
+**What still waits.** A first read of a view whose router died between storing it and telling its sponsor, [now for 30 s at most](bug-view_left_without_its_sponsor.md).
 
 **Independent check.** By reading: a token that arrives after its drop, or at a successor or an heir; a snapshot from before the copy was sent; and what a group's closing,
 the balancer and the forgetting of ids make of a token. No stale definition was found. A second reading, of two changes at once, renewal and salvage too, found none either.

@@ -15,7 +15,7 @@ fail if the token is not dropped, or a view is not resolved again.
 it alone, the other could not answer for it. Every router asks each view's sponsor once in half an hour. Not measured.
 
 **What still waits.** A snapshot from before the view's last change: only the catalog has that definition. And a view whose change lost its router
-half way, if the catalog elects before the view has been given a new token, within that half hour.
+half way, if the catalog elects before the view has been given a new token, which [now takes 30 s](bug-view_left_without_its_sponsor.md).
 
 **Independent check.** A sponsor that is removed answers safely. One that was lost and formed again [confirmed a stale definition](bug-successor_serves_a_stale_route.md), which is
 mended. On real processes, none of 6,580 reads of a view that changed 149 times was stale. 1,169 of them were made while the catalog had no primary.

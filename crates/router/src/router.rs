@@ -116,6 +116,7 @@ pub(crate) struct Process {
     pub(crate) forgetting: crate::ddl::Forgetting,
     /// A term of the catalog's in whose era the groups have been given copies of all its entries.
     pub(crate) copies_renewed_in: Mutex<waybill_protocol::Term>,
+    pub(crate) renewals: crate::ddl::Renewals,
     pub(crate) restored: crate::replays::Restored,
     pub(crate) holds: Holds,
     pub(crate) committed: Counter,
@@ -198,6 +199,7 @@ impl Router {
             pins: Pins::default(),
             forgetting: Default::default(),
             copies_renewed_in: Default::default(),
+            renewals: Default::default(),
             restored: Default::default(),
             holds: Holds::default(),
             committed: Counter::default(),

@@ -360,6 +360,7 @@ impl Worker {
         self.renew_copies_if_due();
         self.spread_primaries();
         self.tend_seats();
+        self.renew_sponsors_if_due();
         process.cursors.expire(now, &process.config);
         process.shares.forget_unused();
         let mut expiry_due = lock(&process.expiry_due);

@@ -93,7 +93,6 @@ impl Worker {
         let mut aged = std::mem::take(&mut steps.seen);
         aged.bound.retries_after = aged.bound.retries_after.max(Timestamp(self.tick().0.saturating_add(1)));
         let ripe = std::mem::replace(&mut steps.ripe, aged);
-        self.start_chore(Chore::RenewSponsors, async |worker| worker.renew_sponsors().await);
         self.start_chore(Chore::ForgetDropped, async move |worker| {
             worker.forget(ripe).await?;
             let seen = worker.list_dropped().await?;

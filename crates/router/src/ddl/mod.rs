@@ -22,7 +22,7 @@ pub use groups::GroupInfo;
 pub use indexes::IndexesCreated;
 pub(crate) use provisional::IfProvisional;
 pub use views::ViewChange;
-pub(crate) use views::check_not_view;
+pub(crate) use views::{Renewals, check_not_view};
 
 use waybill_document::Code;
 

@@ -4,20 +4,31 @@
 //! which that group has said that it had not. A router asks the catalog for every read of a view. While that is silent it
 //! uses its own copy or the sponsor's, but only on the sponsor's word, so a change is still seen everywhere at once.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, Route, Sponsor, Stage, SystemCollection, View, database_of};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Document, Occupancy, Request, Timestamp};
+use waybill_protocol::{CollectionId, Document, Instant, Occupancy, Request, Timestamp};
 
 use super::IfProvisional;
 use crate::error::Cause;
 use crate::operation::perform;
+use crate::runtime::lock;
+use crate::worker::Chore;
 use crate::{Operation, Result, Worker};
 
 const DEPTH_MAX: usize = 20;
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(crate) struct Renewals {
+    due: Mutex<Instant>,
+    /// The tokens whose sponsors have acknowledged a copy from this router.
+    told: Mutex<BTreeSet<CollectionId>>,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ViewChange {
@@ -145,15 +156,41 @@ impl Worker {
         self.store_and_tell_sponsor(&CollectionEntry { sponsor, ..next }).await
     }
 
-    /// A change that was cut short leaves its view with no token, and a cluster with no groups had no sponsor to give.
-    pub(super) async fn renew_sponsors(&self) -> Result<(), Cause> {
-        for listed in self.list_views(None).await? {
-            if let Some(sponsor) = listed.sponsor
-                && self.ask_sponsor(sponsor, false, self.floor()).await? == Occupancy::Unused
-            {
+    pub(crate) fn renew_sponsors_if_due(&self) {
+        let (mut due, now) = (lock(&self.process().renewals.due), self.now().instant);
+        if now >= *due {
+            *due = now + RENEWAL_INTERVAL;
+            self.start_chore(Chore::RenewSponsors, async |worker| worker.renew_sponsors().await);
+        }
+    }
+
+    /// A change that was cut short leaves its view with no token, or its sponsor with no copy. And a cluster with no groups
+    /// had no sponsor to give.
+    async fn renew_sponsors(&self) -> Result<(), Cause> {
+        if !self.is_first_router().await? {
+            return Ok(());
+        }
+        let mut views = self.list_views(None).await?;
+        let told = &self.process().renewals.told;
+        let tokens: BTreeSet<_> = views.iter().filter_map(|view| Some(view.sponsor?.token)).collect();
+        lock(told).retain(|token| tokens.contains(token));
+        views.retain(|view| view.sponsor.is_none_or(|it| !self.0.links.borrow().is_troubled(it.group)));
+        for listed in views {
+            let holding = match listed.sponsor {
+                Some(it) if self.ask_sponsor(it, false, self.floor()).await? == Occupancy::Unused => Some(it),
+                _ => None,
+            };
+            if holding.is_some_and(|sponsor| lock(told).contains(&sponsor.token)) {
                 continue;
             }
-            if let Some(entry) = self.whole(&listed).await? {
+            let route = self.load_route(&listed.namespace).await?;
+            let Some(entry) = route.as_deref().map(Route::entry).filter(|it| it.revision == listed.revision) else {
+                continue;
+            };
+            if let Some(sponsor) = holding {
+                self.call(sponsor.group, Request::Install(entry.install_token(sponsor)), None).await.reply()?;
+                lock(told).insert(sponsor.token);
+            } else {
                 let sponsor = self.appoint_sponsor().await?;
                 self.store_and_tell_sponsor(&CollectionEntry { sponsor, ..entry.revised() }).await?;
             }

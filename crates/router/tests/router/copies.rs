@@ -352,6 +352,28 @@ fn a_view_whose_change_was_cut_short_gets_another_sponsor() {
 }
 
 #[test]
+fn a_view_soon_needs_no_catalog_wherever_its_change_lost_its_router() {
+    for steps in 0.. {
+        let mut cluster = with_views();
+        let changing =
+            cluster.start(0, async |it| define(&mut it.begin().await?, NEAR, "stock", 1, ViewChange::Replace).await);
+        cluster.lose(|_, request| if matches!(request, Request::Install(_)) { Lose::Request } else { Lose::Nothing });
+        cluster.pass(steps);
+        let is_last = changing.is_done();
+        cluster.kill_router(0);
+        cluster.heal();
+        cluster.pass(35_000);
+        let counter = async |client: Client| client.begin().await?.count(OUTER, query(rawdoc! {}), 0, None).await;
+        let seen = cluster.run(1, counter).unwrap();
+        cluster.lose_primary(GroupId::CATALOG);
+        assert_eq!(count(&mut cluster, OUTER), seen, "after {steps} steps");
+        if is_last {
+            return;
+        }
+    }
+}
+
+#[test]
 fn a_router_learns_a_view_without_the_catalog_even_after_its_sponsor_has_left() {
     for leaving in [None, Some("g0"), Some("g1"), Some("g2")] {
         let mut cluster = Cluster::with_balancer(3, Some(Duration::from_millis(500)));
