@@ -146,3 +146,8 @@ An independent check read every change to a file that the harness already had. *
 | `client/driver.rs` accepts three more codes, and others in a yard | Yes. Only from the new stray clients, and for the new `yard*` names. |
 | `run.rs` and `counters` give new meanings to ranges of seeds, and `SILENT_SEEDS` have no janitors | Yes. No batch, and no line of `failed-seeds.txt`, was in those ranges. |
 | Transactions are held to `FreshRead` | Stricter. |
+
+## Ten seconds under three more faults
+
+Chaos's `cut_primary_from_routers`, `full_disk` and `lose_packets` now last 11 to 12 s, and no longer excuse their group, except at 30% loss, [which always did](waits-that-remain.md#the-ten-seconds-in-the-chaos-drill).
+This awaits an independent check.
