@@ -10,7 +10,6 @@ and an update of a job that nobody wanted waited for 32 s. [The fix that gave su
 **Test.** `nor_while_it_waits_for_a_transaction`, in `crates/router/tests/router/livelocks.rs`, which fails without the fix.
 
 **Cost.** A new transaction can lock the next document meanwhile. So an unbroken run of them, each lasting over a tenth of a second, starves the write, as it did before there was a right of way.
-That harms one request and not a collection, and is open as [`sorted_write_starves_behind_long_transactions`](../tests/bugs/sorted_write_starves_behind_long_transactions.py). What is left to try is to hold
-back only the writers of documents that the write's filter matches.
+That was [mended in its turn](bug-sorted_write_starves_behind_long_transactions.md).
 
 **Independent check.** A slow sorted write still won 8 of 8 times, in 5 to 10 s, against quick updaters and against transactions of 5 to 150 ms. Their slowest operation took 0.4 s. No failover was staged.

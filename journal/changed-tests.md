@@ -151,3 +151,8 @@ An independent check read every change to a file that the harness already had. *
 
 Chaos's `cut_primary_from_routers`, `full_disk` and `lose_packets` now last 11 to 12 s, and no longer excuse their group, except at 30% loss, [which always did](waits-that-remain.md#the-ten-seconds-in-the-chaos-drill).
 This awaits an independent check.
+
+## `sorted_write_starves_behind_long_transactions`
+
+It demanded that the write end and that every transaction commit, which [no right answer allows](bug-sorted_write_starves_behind_long_transactions.md). It has the same load and limit, and now
+demands that exactly one is aborted, with `TransientTransactionError`, and that the write takes that one's job. It still fails at a200c8f. This awaits an independent check.

@@ -1,6 +1,7 @@
 """A sorted `findAndModify` does not return while long transactions take each document that it finds.
 
 Each transaction holds the first job of a queue for half a second and sends it to the back, and the next has its own job by then.
+So the write can end only if one transaction is aborted. That must be the one whose job it takes, and it must be told to run again.
 
 Cause: the write is given the right of way only while it is not queued for a lock (crates/router/src/write/losses.rs), or the whole
 collection would wait for the lock's holder. So the next transaction can always get ahead of it.
@@ -29,17 +30,26 @@ def finding():
             jobs.update_one({"_id": turn % JOBS}, {"$inc": {"priority": JOBS}}, session=session)
             return session
 
-        held, turn = hold(0), 0
+        held, turn, aborted = hold(0), 0, []
         taking = threads.submit(
             jobs.find_one_and_update, {}, {"$set": {"taken": True}}, sort=[("priority", 1)], maxTimeMS=LIMIT_S * 1000
         )
-        while not taking.done():
+        is_last = False
+        while not is_last:
+            is_last = taking.done()
             time.sleep(HOLD_S)
             turn += 1
             held, ending = hold(turn), held
-            ending.commit_transaction()
+            try:
+                ending.commit_transaction()
+            except pymongo.errors.OperationFailure as error:
+                assert error.has_error_label("TransientTransactionError"), error
+                aborted.append((turn - 1) % JOBS)
         starved = isinstance(taking.exception(), pymongo.errors.ExecutionTimeout)
-        return starved, f"no answer in {LIMIT_S} s" if starved else f"it took job {taking.result()['_id']}"
+        if starved:
+            return True, f"no answer in {LIMIT_S} s"
+        taken = taking.result()["_id"]
+        return aborted != [taken], f"it took job {taken}, and the transactions of jobs {aborted} were aborted"
 
 
 run(finding)

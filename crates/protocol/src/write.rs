@@ -44,6 +44,9 @@ pub enum WriteScope {
         pins: Vec<Pin>,
         /// It has a busy document to itself. It goes ahead in queues, to let go of that the sooner.
         contended: bool,
+        /// For a write outside a transaction that keeps losing its document. It does not wait for an open transaction of
+        /// this age or younger, but wounds it.
+        wounds_from: Option<Timestamp>,
         /// Whether the only statement may be answered with `StatementResult::Next`. Only with `may_advance`.
         wants_notice: bool,
         /// These take effect first.

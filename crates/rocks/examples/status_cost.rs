@@ -84,6 +84,7 @@ impl Primary {
             may_share,
             pins,
             contended,
+            wounds_from: None,
             wants_notice: false,
             deferred: Vec::new(),
         };

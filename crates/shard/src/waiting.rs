@@ -3,13 +3,17 @@
 //! Deadlocks are broken by wound-wait, but only a holder that is itself stalled is wounded: every transaction in a
 //! deadlock is, while one that is running will soon release its locks anyway. A prepared holder waits for nothing
 //! here, so it is in no deadlock, and it is never wounded.
+//!
+//! The exception is for a write outside a transaction that has long been losing its document to one holder after another.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use waybill_document::Code;
-use waybill_protocol::{Attempt, Instant, LinkId, NodeMessage, Request, RequestId, Stall, Timestamp, WriteScope};
+use waybill_protocol::{
+    Attempt, Instant, LinkId, NodeMessage, Request, RequestId, Stall, Timestamp, Write, WriteScope,
+};
 use waybill_storage::{Miss, Store, StoreError};
 
 use crate::effort::KEYS_PER_ROW;
@@ -180,6 +184,13 @@ fn writer(request: &Request) -> Option<(Attempt, Timestamp)> {
             WriteScope::Transaction { participation, age, .. } => Some((participation.attempt, age)),
             WriteScope::Alone { .. } => None,
         },
+        _ => None,
+    }
+}
+
+fn wounds_from(request: &Request) -> Option<Timestamp> {
+    match request {
+        Request::Write(Write { scope: WriteScope::Transaction { wounds_from, .. }, .. }) => *wounds_from,
         _ => None,
     }
 }
@@ -385,6 +396,9 @@ impl Shard {
             false => (waiter.rank, attempt) < (open.rank, holder),
         };
         match open.stall {
+            _ if wounds_from(&waiter.request).is_some_and(|from| from <= open.age) => {
+                Some("it held a document that an earlier write had long been trying to get")
+            }
             (Stall::Running, _) => None,
             (Stall::Stranded, _) => Some("it held a lock while it waited for a group that was not answering"),
             (Stall::Waiting, since) if self.now.instant - since < WOUND_AFTER => None,

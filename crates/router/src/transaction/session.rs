@@ -386,7 +386,15 @@ impl Worker {
         });
         match session.zip(age) {
             Some((session, age)) => {
-                self.abort_session(session, "another transaction took a lock that it held while it waited");
+                self.abort_session(
+                    session,
+                    match stall {
+                        Stall::Running => "an earlier write, which had long been waiting, took a lock that it held",
+                        Stall::Waiting | Stall::Stranded => {
+                            "another transaction took a lock that it held while it waited"
+                        }
+                    },
+                );
                 (session.age, session.was_crowded_out) = (Some(age), stall != Stall::Stranded);
             }
             // It relies on no lease, and that group will refuse it.

@@ -50,6 +50,8 @@ pub(crate) struct Transaction {
     pub(crate) may_defer: bool,
     /// It is a second rerun, or a later one; see `Watch::is_patient`.
     pub(crate) has_lost_twice: bool,
+    /// As in `WriteScope::Transaction`.
+    pub(crate) wounds_from: Option<Timestamp>,
     pub(crate) watched_reads: WatchedReads,
     pub(crate) cursors: Vec<CursorId>,
     /// Kept only for the hold points.
@@ -105,6 +107,7 @@ impl Transaction {
             copies: Copies::default(),
             may_defer: false,
             has_lost_twice: false,
+            wounds_from: None,
             watched_reads: WatchedReads::default(),
             cursors: Vec::new(),
             namespaces: Vec::new(),
@@ -160,6 +163,7 @@ impl Transaction {
             age: self.age,
             may_advance,
             contended: self.has_queued,
+            wounds_from: self.wounds_from,
             wants_notice: may_advance && company.is_repeatable && company.ahead_at.is_none(),
             may_share: company.takes_any_match && self.may_advance() && self.may_share && self.is_all_pinned(),
             pins: self.shown.pins_in(group).map(|(_, pin)| pin.clone()).collect(),

@@ -1,5 +1,8 @@
 //! A write that must search may find that each document is taken, or put further down its order, before it can lock it.
 //! Once it has lost for long, it asks the groups for the right of way, so that the collection's later writers wait for it.
+//!
+//! It gives that back while it is held up itself, and a transaction may then lock its next document. So from then on it also
+//! wounds any that began later. It could not make those wait: their clients may be the ones that it is waiting for.
 
 use std::pin::Pin;
 use std::time::Duration;
@@ -23,6 +26,7 @@ pub(super) struct Losses {
     wasted: Duration,
     quickest: Duration,
     spell: Option<Spell>,
+    first_asked: Option<Timestamp>,
 }
 
 /// It is not much longer than a try has been, in case no word comes of what holds the next one up.
@@ -35,7 +39,7 @@ struct Spell {
 impl Losses {
     pub(super) fn new(worker: &Worker, collection: CollectionId, age: Timestamp) -> Self {
         let (wasted, quickest) = (Duration::ZERO, Duration::MAX);
-        Self { worker: worker.clone(), collection, age, count: 0, wasted, quickest, spell: None }
+        Self { worker: worker.clone(), collection, age, count: 0, wasted, quickest, spell: None, first_asked: None }
     }
 
     /// For a try that began then, and searched these groups.
@@ -51,8 +55,14 @@ impl Losses {
             Some(spell) if spell.until <= now => 2 * spell.lasts,
             Some(spell) => spell.lasts,
         };
+        self.first_asked.get_or_insert_with(|| self.worker.tick());
         self.ask(&groups, lasts);
         self.spell = Some(Spell { groups, lasts, until: now + lasts });
+    }
+
+    /// As in `WriteScope::Transaction`.
+    pub(super) fn wounds_from(&self) -> Option<Timestamp> {
+        self.first_asked
     }
 
     /// Waits for a try. The right is given back if one of the groups has no primary, or the write is queued for a lock.

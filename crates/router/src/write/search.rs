@@ -43,6 +43,13 @@ struct Home<'a> {
     route: &'a Arc<Route>,
 }
 
+/// What a write's earlier tries have earned it.
+struct Standing {
+    age: Timestamp,
+    tries: u32,
+    wounds_from: Option<Timestamp>,
+}
+
 impl Operation {
     pub(super) async fn search_and_write(
         &mut self,
@@ -122,8 +129,8 @@ impl Operation {
             {
                 turn = Some(worker.0.rivals.wait_for_turn(&worker, contest).await);
             }
-            let began = worker.now().instant;
-            let result = losses.await_try(pin!(self.try_alone(route, write, home, known.as_ref(), (age, tries)))).await;
+            let (began, standing) = (worker.now().instant, Standing { age, tries, wounds_from: losses.wounds_from() });
+            let result = losses.await_try(pin!(self.try_alone(route, write, home, known.as_ref(), standing))).await;
             if let (Ok(None), Some(query)) = (&result, write.query()) {
                 losses.note(began, route.targets(trusted(&query.filter))?);
             }
@@ -162,7 +169,7 @@ impl Operation {
         write: &WriteOp,
         home: Option<Home<'_>>,
         known: Option<&(GroupId, Document)>,
-        (age, tries): (Timestamp, u32),
+        Standing { age, tries, wounds_from }: Standing,
     ) -> Result<Option<StatementResult>, Fault> {
         let found = match known {
             None if write.query().is_some() => self.search(route, write).await?,
@@ -174,7 +181,7 @@ impl Operation {
         let lent = self.worker.lend_id();
         let mut transaction =
             Transaction::new(&self.worker, lent.id, self.worker.process().new_attempt(), self.read_time, age);
-        transaction.has_lost_twice = tries >= 2;
+        (transaction.has_lost_twice, transaction.wounds_from) = (tries >= 2, wounds_from);
         // The search need not hold at a later time if any match will do, but it must if it found none, or the first.
         let premise = write.query().filter(|query| found.is_none() || query.sort.is_some()).map(|_| found.clone());
         let mut inner = self.worker.operation(Scope::Transaction(transaction));

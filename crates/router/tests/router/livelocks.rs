@@ -236,6 +236,26 @@ fn nor_while_it_waits_for_a_transaction() {
 }
 
 #[test]
+fn a_sorted_write_wins_though_each_transaction_has_its_document_before_the_last_lets_go() {
+    let mut cluster = Cluster::with_stock();
+    cluster.write_in(1, id(10), vec![add(0, -1)]).unwrap();
+    let write = update_first(rawdoc! { "count": -1, "site": 1 }, rawdoc! { "$set": { "taken": true } });
+    let write = cluster.start(0, async |client| client.retryable(id(1)).write(write).await);
+    let (turn, refusal) = (0..40)
+        .find_map(|turn| {
+            cluster.pass(500);
+            cluster.write_in(1, id(11 + turn), vec![add((turn as i32 + 1) % 3, -1)]).unwrap();
+            Some((turn as i32, cluster.commit(1, id(10 + turn), None).err()?))
+        })
+        .expect("it is still trying");
+    assert!(turn >= 10 && write.is_done(), "in turn {turn}");
+    assert_eq!(refusal.advice, Advice::RerunTransaction);
+    cluster.finish(write).unwrap();
+    let taken = cluster.run(0, async |client| client.find(find(rawdoc! { "taken": true })).await).unwrap();
+    assert_eq!((numbers(&taken, "site"), cluster.counts().iter().sum()), (vec![turn % 3], -turn));
+}
+
+#[test]
 fn a_sorted_write_whose_vote_has_no_room_says_so() {
     let mut cluster = Cluster::with_stock();
     cluster.set_room(G1, 100);

@@ -243,6 +243,7 @@ impl Primary {
                 may_advance,
                 may_share: transaction.may_share,
                 contended: transaction.contended,
+                wounds_from: None,
                 wants_notice: transaction.wants_notice,
                 pins: Vec::new(),
                 deferred: Vec::new(),

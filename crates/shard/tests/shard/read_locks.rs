@@ -37,6 +37,7 @@ fn send_having_read(primary: &mut Primary, transaction: &Transaction, change: Ch
         may_share: false,
         pins,
         contended: false,
+        wounds_from: None,
         wants_notice: false,
         deferred: Vec::new(),
     };

@@ -1,0 +1,18 @@
+# A sorted write starved behind a run of long transactions
+
+**How it showed.** Each transaction held the first job of a queue for half a second and sent it to the back, and the next had its own job by then.
+A sorted `findAndModify` never returned.
+
+**Cause.** The write [gives its right of way back](bug-right_of_way_waits_for_idle_transactions.md) while it is queued for a lock, so the next transaction always got ahead of it.
+
+**Why some transaction must be aborted.** At every moment, the first job has been written by an open transaction. The write may not take another job, nor this one from under its
+holder. Nor does it help to hold the next transaction back, even from matching documents only. Its client may be the one that has yet to commit the last, as in the script, and then all three wait
+for each other until one times out.
+
+**Fix.** Once the write has asked for the right of way, its statements carry the time of that (`wounds_from`). A group wounds any open transaction that is no older, and holds a lock that
+the write is queued for. The older ones are waited for, but they are finitely many. The victim's rerun keeps its age, so only writes that were already starving can wound it again.
+
+**Test.** `a_sorted_write_wins_though_each_transaction_has_its_document_before_the_last_lets_go`, in `crates/router/tests/router/livelocks.rs`, which fails without the fix.
+The script allowed no abort, so it was [replaced](changed-tests.md).
+
+**Cost.** A field in a transaction's `Write`. A running transaction can now get `TransientTransactionError` for the sake of a write that had been losing for 5 s when it began. Nobody waits longer.
