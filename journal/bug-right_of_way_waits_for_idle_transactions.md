@@ -13,3 +13,9 @@ and an update of a job that nobody wanted waited for 32 s. [The fix that gave su
 That was [mended in its turn](bug-sorted_write_starves_behind_long_transactions.md).
 
 **Independent check.** A slow sorted write still won 8 of 8 times, in 5 to 10 s, against quick updaters and against transactions of 5 to 150 ms. Their slowest operation took 0.4 s. No failover was staged.
+
+## And for a prepared transaction
+
+A later hunt staged what had only been read. If the write's *search* met a transaction that was prepared with some other group, which was electing, the collection's writers waited for as long as the right lasted.
+A group now tells the router when a read of such a collection is behind a decision that is overdue, which takes a second, and the right is given back. Any sooner, and slow disks could starve the write.
+`nor_while_its_search_waits_for_a_transaction_that_is_prepared_with_an_electing_group` fails without that.

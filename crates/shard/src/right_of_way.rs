@@ -6,8 +6,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use waybill_protocol::{Change, CollectionId, Instant, RightOfWay, RouterId, Stall, Timestamp, Write, WriteScope};
+use waybill_protocol::{
+    Change, CollectionId, Instant, Request, RightOfWay, RouterId, Stall, Timestamp, Write, WriteScope,
+};
 
+use crate::locks::LockKey;
 use crate::shard::Shard;
 use crate::waiting::Wait;
 
@@ -34,6 +37,14 @@ impl RightsOfWay {
 }
 
 impl Shard {
+    /// Whether a read that waits for this lock may be the search of a write with the right of way, and is behind an
+    /// overdue decision. Its router must then be told, so as to give the right back.
+    pub(crate) fn holds_up_a_right_of_way(&self, request: &Request, lock: &LockKey) -> bool {
+        let Request::Read(read) = request else { return false };
+        self.rights_of_way.has_any_before(read.collection.id, Timestamp::MAX, self.now.instant)
+            && self.first_prepared_holder(lock).is_some_and(|sealed| sealed.doubted)
+    }
+
     pub(crate) fn give_way(&mut self, write: &Write, rank: Timestamp) -> Result<(), Wait> {
         let attempt = match write.scope {
             WriteScope::Transaction { participation, .. } => Some(participation.attempt),

@@ -22,6 +22,7 @@ use crate::locks::{LockKey, Locks};
 use crate::outbox::Gate;
 use crate::rank::convoy;
 use crate::read_locks::is_read_lock;
+use crate::sealed::Sealed;
 use crate::shard::{Shard, Task};
 use crate::windows::{Need, Windows};
 
@@ -308,6 +309,8 @@ impl Shard {
         {
             self.outbox.send(task.link, NodeMessage::Queued { id: task.id, stall }, Gate::default());
             newly_stalled = Some(attempt);
+        } else if self.holds_up_a_right_of_way(&task.request, key) {
+            self.outbox.send(task.link, NodeMessage::Queued { id: task.id, stall: Stall::Stranded }, Gate::default());
         }
         let holders = match (wait, self.locks.holders(key)) {
             (Wait::ToWrite(_), few) if few.len() <= FEW_HOLDERS => few,
@@ -379,13 +382,16 @@ impl Shard {
 
     /// Whether a transaction has held this lock prepared for so long that one of its groups is probably electing.
     pub(crate) fn is_stuck(&self, key: &LockKey) -> bool {
+        self.first_prepared_holder(key).is_some_and(|sealed| self.now.instant - sealed.held_since >= SUSPECT_OUTAGE)
+    }
+
+    pub(crate) fn first_prepared_holder(&self, key: &LockKey) -> Option<&Sealed> {
         let first_sharer = match key {
             LockKey::Document(document) => self.escrow.pool(document).and_then(|pool| pool.first_prepared()),
             _ => None,
         };
         let holder = first_sharer.or(self.locks.holders(key).first().copied());
-        let sealed = holder.and_then(|holder| self.sealed.get(holder));
-        sealed.is_some_and(|sealed| self.now.instant - sealed.held_since >= SUSPECT_OUTAGE)
+        self.sealed.get(holder?)
     }
 
     fn grounds_to_wound(&self, holder: Attempt, key: &LockKey, waiter: &Task) -> Option<&'static str> {

@@ -15,8 +15,9 @@ use rustc_hash::FxHashMap;
 use waybill_catalog::{GroupEntry, Groups};
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, Failure, Founding, GroupId, Identity, Instant, LARGE_MESSAGE_BYTES, MemberId, Reply, Request, RequestId,
-    RouterId, RouterMessage, Sighting, Stall, Term, Timestamp, Write, WriteScope, check_size, encode, encoded_size,
+    Attempt, CollectionId, Failure, Founding, GroupId, Identity, Instant, LARGE_MESSAGE_BYTES, MemberId, Reply,
+    Request, RequestId, RouterId, RouterMessage, Sighting, Stall, Term, Timestamp, Write, WriteScope, check_size,
+    encode, encoded_size,
 };
 
 use super::flights::Flights;
@@ -502,12 +503,19 @@ impl Links {
         }
     }
 
-    /// Whether the group has said that a write of a transaction of this age is waiting for a lock.
-    pub(crate) fn has_queued_write(&self, group: GroupId, of_age: Timestamp) -> bool {
-        let is_its = |write: &Write| matches!(write.scope, WriteScope::Transaction { age, .. } if age == of_age);
-        self.flights.unanswered_by(group).into_iter().filter_map(|id| self.flights.get(id)).any(|flight| {
-            flight.queued != Stall::Running
-                && matches!(&flight.message, RouterMessage::Request { request: Request::Write(it), .. } if is_its(it))
+    /// Whether the group has said that a write of a transaction of this age is waiting for a lock, or that some read of
+    /// the collection is behind a transaction whose decision is overdue.
+    pub(crate) fn is_holding_up(&self, group: GroupId, collection: CollectionId, of_age: Timestamp) -> bool {
+        let mut flights = self.flights.unanswered_by(group).into_iter().filter_map(|id| self.flights.get(id));
+        flights.any(|flight| match &flight.message {
+            RouterMessage::Request { request: Request::Write(Write { scope, .. }), .. } => {
+                flight.queued != Stall::Running
+                    && matches!(scope, WriteScope::Transaction { age, .. } if *age == of_age)
+            }
+            RouterMessage::Request { request: Request::Read(read), .. } => {
+                flight.queued == Stall::Stranded && read.collection.id == collection
+            }
+            _ => false,
         })
     }
 

@@ -65,13 +65,13 @@ impl Losses {
         self.first_asked
     }
 
-    /// Waits for a try. The right is given back if one of the groups has no primary, or the write is queued for a lock.
-    /// Otherwise the collection's writers would all wait for that election, or for that lock's holder.
+    /// Waits for a try. The right is given back if one of the groups has no primary, the write is queued for a lock, or its
+    /// search is behind an overdue decision. Otherwise the collection's writers would all wait for that too.
     pub(super) async fn await_try<F: Future>(&mut self, mut work: Pin<&mut F>) -> F::Output {
         while let Some(spell) = self.spell.as_ref().filter(|spell| self.worker.now().instant < spell.until) {
             let holds_it_up = |&group| {
                 let links = self.worker.0.links.borrow();
-                links.is_troubled(group) || links.has_queued_write(group, self.age)
+                links.is_troubled(group) || links.is_holding_up(group, self.collection, self.age)
             };
             if spell.groups.iter().any(holds_it_up) {
                 self.give_back();

@@ -236,6 +236,43 @@ fn nor_while_it_waits_for_a_transaction() {
 }
 
 #[test]
+fn nor_while_its_search_waits_for_a_transaction_that_is_prepared_with_an_electing_group() {
+    let mut cluster = Cluster::with_stock();
+    let jobs = (10..14).map(|id| insert(rawdoc! { "_id": id, "site": 0, "count": 1 })).collect();
+    cluster.run(0, async |client| client.write_all(jobs, true).await).unwrap();
+    let finish = |job: u32| {
+        let (filter, change) = (rawdoc! { "site": 0, "_id": job as i32 }, rawdoc! { "$set": { "count": -1 } });
+        vec![update(filter, change, false, false)]
+    };
+    (10..13).for_each(|job| drop(cluster.write_in(1, id(job), finish(job)).unwrap()));
+    cluster.write_in(1, id(20), vec![add(1, 0), add(1, 1), add(2, 1)]).unwrap();
+    let mut write = update_first(rawdoc! { "count": -1, "_id": 1 }, rawdoc! { "$set": { "taken": true } });
+    if let WriteOp::Update { query, .. } = &mut write {
+        query.filter = bytes(rawdoc! { "site": { "$in": [0, 1] }, "count": { "$gte": 0 } });
+    }
+    let write = cluster.start(0, async |client| client.write(write).await);
+    for job in 10..13 {
+        cluster.pass(1800);
+        if job == 12 {
+            cluster.lose(
+                |to, it| if to == G2 && !matches!(it, Request::Claim(_)) { Lose::Request } else { Lose::Nothing },
+            );
+            cluster.start(1, async |client| client.worker.commit_transaction(id(20), None, None).await);
+            cluster.pass(50);
+        }
+        cluster.commit(1, id(job), None).unwrap();
+    }
+    cluster.pass(50);
+    let bystander = cluster.start(2, async |client| client.write(add(0, -1)).await);
+    cluster.pass(50);
+    assert!(!bystander.is_done());
+    cluster.pass(1400);
+    assert_eq!((bystander.is_done(), write.is_done()), (true, false));
+    cluster.heal();
+    cluster.finish(write).unwrap();
+}
+
+#[test]
 fn a_sorted_write_wins_though_each_transaction_has_its_document_before_the_last_lets_go() {
     let mut cluster = Cluster::with_stock();
     cluster.write_in(1, id(10), vec![add(0, -1)]).unwrap();
