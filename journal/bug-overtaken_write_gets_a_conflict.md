@@ -34,3 +34,6 @@ router now gives the right back as soon as it knows that a group which it search
 and that doubled with each such transaction that outlasts it and then takes the document away. Behind a run of transactions that each sat on the first document for 29 s, an update of another
 document waited 3, 7, 13, 27 and then 29 s, from the fourth on. By reading, a prepared transaction that waits for a group which the write does not search holds them up too.
 That was [mended too](bug-right_of_way_waits_for_idle_transactions.md), where the write is queued for a lock.
+
+A later hunt found that those who could overtake it were not finitely many after all. An insert does not wait, and a transaction that began with one then had a lock in the collection, so it went on.
+Now it must also have been open before the right was granted. The first test has such rivals too, and fails without that.

@@ -1,9 +1,11 @@
 //! A write that keeps losing the document that its search found may have the collection's later writers wait for it.
 //!
-//! No answer rests on it. Those that are older, or have locks in the collection already, go on, but they are finitely many.
-//! So do inserts, which take no document away. It ends with the write, with its router, or after the time that was asked for.
+//! No answer rests on it. Those that are older, or were open here before it was granted and have locks in the collection, go on,
+//! but they are finitely many. So do inserts, which take no document away. It ends with the write, with its router, or after the
+//! time that was asked for.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use waybill_protocol::{
@@ -16,23 +18,26 @@ use crate::waiting::Wait;
 
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 
-/// When each one lapses, oldest write first.
+/// From when until when each one holds, oldest write first.
 #[derive(Default)]
-pub(crate) struct RightsOfWay(BTreeMap<(CollectionId, Timestamp, RouterId), Instant>);
+pub(crate) struct RightsOfWay(BTreeMap<(CollectionId, Timestamp, RouterId), Range<Instant>>);
 
 impl RightsOfWay {
     pub(crate) fn grant(&mut self, RightOfWay { collection, age, router, lasts }: RightOfWay, now: Instant) {
-        self.0.insert((collection, age, router), now + lasts);
+        let right = self.0.entry((collection, age, router)).or_insert(now..now);
+        *right = if right.contains(&now) { right.start } else { now }..now + lasts;
     }
 
     /// `alive` is in order.
     pub(crate) fn forget_ended(&mut self, now: Instant, alive: &[RouterId]) {
-        self.0.retain(|(.., router), until| now < *until && alive.binary_search(router).is_ok());
+        self.0.retain(|(.., router), right| right.contains(&now) && alive.binary_search(router).is_ok());
     }
 
-    fn has_any_before(&self, collection: CollectionId, rank: Timestamp, now: Instant) -> bool {
+    /// When the first was granted, of those that go before this rank.
+    fn held_since(&self, collection: CollectionId, rank: Timestamp, now: Instant) -> Option<Instant> {
         let rights = self.0.range((collection, Timestamp::ZERO, RouterId(0))..);
-        rights.take_while(|((id, age, _), _)| *id == collection && *age < rank).any(|(_, until)| now < *until)
+        let rights = rights.take_while(|((id, age, _), _)| *id == collection && *age < rank);
+        rights.filter(|(_, right)| right.contains(&now)).map(|(_, right)| right.start).min()
     }
 }
 
@@ -41,7 +46,7 @@ impl Shard {
     /// overdue decision. Its router must then be told, so as to give the right back.
     pub(crate) fn holds_up_a_right_of_way(&self, request: &Request, lock: &LockKey) -> bool {
         let Request::Read(read) = request else { return false };
-        self.rights_of_way.has_any_before(read.collection.id, Timestamp::MAX, self.now.instant)
+        self.rights_of_way.held_since(read.collection.id, Timestamp::MAX, self.now.instant).is_some()
             && self.first_prepared_holder(lock).is_some_and(|sealed| sealed.doubted)
     }
 
@@ -50,8 +55,11 @@ impl Shard {
             WriteScope::Transaction { participation, .. } => Some(participation.attempt),
             WriteScope::Alone { .. } => None,
         };
-        if !self.rights_of_way.has_any_before(write.collection.id, rank, self.now.instant)
-            || self.has_locks_in(write.collection.id, attempt)
+        let Some(since) = self.rights_of_way.held_since(write.collection.id, rank, self.now.instant) else {
+            return Ok(());
+        };
+        let was_open = attempt.and_then(|attempt| self.open.get(attempt)).is_some_and(|open| open.began <= since);
+        if was_open && self.has_locks_in(write.collection.id, attempt)
             || write.statements.iter().all(|statement| matches!(statement.change, Change::Insert(_)))
         {
             return Ok(());

@@ -125,9 +125,16 @@ fn a_sorted_write_neither_changes_nor_fails_on_a_document_that_is_no_longer_firs
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Rival {
+    Alone,
+    Transaction,
+    TransactionThatInsertsFirst,
+}
+
 /// Starts a sorted write whose every try takes a second or so, and which another client overtakes each time: the document
 /// that it found is made last. Returns once it has ended, or has made that client wait. It also gives that client's last write.
-fn overtake(cluster: &mut Cluster, in_transactions: bool) -> (Pending<Result<Applied>>, Pending<()>) {
+fn overtake(cluster: &mut Cluster, kind: Rival) -> (Pending<Result<Applied>>, Pending<()>) {
     let is_its_own = |it: &Request| match it {
         Request::Write(Write { statements, .. }) => {
             matches!(&statements[0].change, Change::Update { target, .. } if target.only.is_some())
@@ -145,8 +152,12 @@ fn overtake(cluster: &mut Cluster, in_transactions: bool) -> (Pending<Result<App
         let asked = cluster.requests.len();
         cluster.pass(500);
         let rival = cluster.start(1, async move |client| {
-            if in_transactions {
+            if kind != Rival::Alone {
                 let worker = client.worker.clone();
+                if kind == Rival::TransactionThatInsertsFirst {
+                    let last = insert(rawdoc! { "site": site, "_id": session as i32, "count": -999 });
+                    client.in_transaction(id(session)).write(last).await.unwrap();
+                }
                 client.in_transaction(id(session)).write(add(site, -1)).await.unwrap();
                 worker.commit_transaction(id(session), None, None).await.unwrap();
             } else {
@@ -164,9 +175,9 @@ fn overtake(cluster: &mut Cluster, in_transactions: bool) -> (Pending<Result<App
 
 #[test]
 fn a_sorted_write_that_is_always_too_late_is_given_way_and_wins() {
-    for in_transactions in [false, true] {
+    for kind in [Rival::Alone, Rival::Transaction, Rival::TransactionThatInsertsFirst] {
         let mut cluster = Cluster::with_stock();
-        let (write, rival) = overtake(&mut cluster, in_transactions);
+        let (write, rival) = overtake(&mut cluster, kind);
         let last = insert(rawdoc! { "site": 0, "_id": 9, "count": -99 });
         cluster.run(2, async |client| client.write(last).await).unwrap();
         let was_waiting = !rival.is_done();
@@ -181,7 +192,7 @@ fn a_sorted_write_that_is_always_too_late_is_given_way_and_wins() {
 fn a_write_that_is_stuck_or_gone_is_not_given_way_for_long() {
     for is_gone in [false, true] {
         let mut cluster = Cluster::with_stock();
-        let (write, rival) = overtake(&mut cluster, false);
+        let (write, rival) = overtake(&mut cluster, Rival::Alone);
         cluster.lose(|_, request| if matches!(request, Request::Write(_)) { Lose::Request } else { Lose::Nothing });
         if is_gone {
             cluster.kill_router(0);
