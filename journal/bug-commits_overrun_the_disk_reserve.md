@@ -14,7 +14,7 @@ Decisions, and the polls that settle a ballot, are never refused.
 **The cost.** A field in a heartbeat's reply. An open transaction may be aborted on a nearly full disk, and one whose statements fit but whose vote does not is run again until its driver gives up; with the usual reserve
 that takes others being prepared or written at the time. If three of a session's seats are in groups with no room, it can start no transaction, even to read: the router waits as for an election, and then hangs up.
 
-**What is not counted.** Definitions of collections, receipts handed on by a drop, and an increment whose turn it is to store its whole document. Nor is compaction, or another program's use of the disk. They have the other half of the reserve.
+**What is not counted.** Definitions of collections, and receipts handed on by a drop. Nor is compaction, or another program's use of the disk. They have the other half of the reserve.
 
 ## Independent check
 
@@ -24,3 +24,6 @@ connection, and a status that should have been `aborted` was an error. Both had 
 Those rows are about a hundred bytes, so they now have room of their own, down to an eighth of the reserve or 32 MiB, whichever is less (`Replica::last_room_bytes`). The tests are `the_last_room_is_for_a_status_and_for_a_claim_that_cannot_go_elsewhere`
 and `test_a_transaction_reads_and_a_status_settles_far_below_the_reserve`. Below that they are still refused: neither can be given without a durable row, and the alternative is to stop all reads a little later.
 There, a catalog also cannot vote for a removed group, so a ballot that names one waits for space.
+
+A later hunt found that prepared increments were not counted, though each may store a whole document of up to a mebibyte. Now each counts as if it would, so a crowd on one large document is refused
+sooner on a nearly full disk. `a_prepared_increment_keeps_room_to_store_its_whole_document` fails without that.

@@ -49,6 +49,7 @@ pub(crate) struct Escrow {
     /// Some increment's decision is overdue, and nothing new is shared. Whoever followed it would commit and yet stay
     /// prepared, holding its other documents, and so would whoever followed that: an outage would spread without end.
     pub(crate) stuck: bool,
+    unwritten_bytes: usize,
 }
 
 /// The increments pending on one document.
@@ -73,6 +74,8 @@ struct Share {
     holds_at: (Timestamp, RangeFrom<Timestamp>),
     /// Known, but waiting its turn.
     commits_at: Option<Timestamp>,
+    /// Its part of `Escrow::unwritten_bytes`.
+    unwritten_bytes: usize,
 }
 
 impl Share {
@@ -127,6 +130,11 @@ impl Pool {
 }
 
 impl Escrow {
+    /// What the prepared increments may add to the store. Any of them may be the one that writes its whole document.
+    pub(crate) fn unwritten_bytes(&self) -> usize {
+        self.unwritten_bytes
+    }
+
     pub(crate) fn pool(&self, key: &DocumentKey) -> Option<&Pool> {
         self.pools.get(key)
     }
@@ -155,10 +163,13 @@ impl Escrow {
 
     /// Returns the increment, for the prepare record.
     pub(crate) fn prepare(&mut self, key: &DocumentKey, attempt: Attempt, time: Timestamp) -> Increment {
-        self.retime(key, attempt, |share| {
-            share.prepared_at = Some(time);
-            share.increment.clone()
-        })
+        let body = &self.pools.get(key).expect(ONLY_ITS_OWN).body.clone();
+        let (increment, bytes) = self.retime(key, attempt, |share| {
+            (share.prepared_at, share.unwritten_bytes) = (Some(time), share_bytes(key, &share.increment, body));
+            (share.increment.clone(), share.unwritten_bytes)
+        });
+        self.unwritten_bytes += bytes;
+        increment
     }
 
     /// The last of the document's increments that might commit before this one. Ties are broken by attempt, so that every
@@ -186,19 +197,22 @@ impl Escrow {
         prepared_at: Timestamp,
         body: Document,
     ) -> Result<(), StoreError> {
+        let unwritten_bytes = share_bytes(&key, &increment, &body);
         let pool = self.pools.entry(key).or_default();
         let terms = increment.terms(&mut pool.roles).filter(|_| increment.apply(&body).is_ok());
         let terms =
             terms.filter(|_| !pool.shares.contains_key(&attempt)).ok_or_else(|| damaged("a prepared increment"))?;
         pool.body = body;
         let (prepared_at, holds_at) = (Some(prepared_at), (prepared_at, prepared_at..));
-        pool.insert(attempt, Share { increment, terms, prepared_at, holds_at, commits_at: None });
+        pool.insert(attempt, Share { increment, terms, prepared_at, holds_at, commits_at: None, unwritten_bytes });
+        self.unwritten_bytes += unwritten_bytes;
         Ok(())
     }
 
     pub(crate) fn withdraw(&mut self, key: &DocumentKey, attempt: Attempt) -> Option<Increment> {
         let pool = self.pools.get_mut(key)?;
         let share = pool.remove(attempt)?;
+        self.unwritten_bytes -= share.unwritten_bytes;
         if pool.shares.is_empty() {
             self.pools.remove(key);
         }
@@ -284,11 +298,12 @@ impl Shard {
         if !pool.shares.is_empty() {
             self.hotspots.note(&key, |heat| &mut heat.shares);
         }
-        // The prepare record holds the statement, and the decision may write the whole document.
-        let statement_bytes = increment.filter.len() + increment.update.len();
-        let bytes = ROW_OVERHEAD_BYTES + key.bytes().len() + statement_bytes + body.len();
+        let bytes = share_bytes(&key, &increment, &body);
         (pool.roles, pool.body) = (roles, body);
-        pool.insert(attempt, Share { increment, terms, prepared_at: None, holds_at, commits_at: None });
+        pool.insert(
+            attempt,
+            Share { increment, terms, prepared_at: None, holds_at, commits_at: None, unwritten_bytes: 0 },
+        );
         self.locks.acquire(lock.clone(), Mode::Increment, attempt);
         let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
         open.locks.push(lock);
@@ -448,6 +463,11 @@ impl Shard {
         let deltas_max = if before.time == time { 0 } else { self.config.deltas_max };
         Ok(Some(Edit { key, before, after, entries: Vec::new(), follows_deletion: false }.seal(deltas_max)))
     }
+}
+
+/// The prepare record holds the statement, and the decision may write the whole document.
+fn share_bytes(key: &DocumentKey, increment: &Increment, body: &Document) -> usize {
+    ROW_OVERHEAD_BYTES + key.bytes().len() + increment.filter.len() + increment.update.len() + body.len()
 }
 
 /// Index entries are planned when a statement runs, and an increment's result is not known then.

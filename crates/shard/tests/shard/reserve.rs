@@ -5,7 +5,7 @@ use waybill_document::Code;
 use waybill_protocol::*;
 use waybill_shard::ShardConfig;
 
-use crate::prepared::{TWO_GROUPS, prepare};
+use crate::prepared::{TWO_GROUPS, prepare, sharers};
 use crate::primary::*;
 
 const SCAN_BYTES: u64 = 100_000;
@@ -42,6 +42,26 @@ fn a_vote_needs_room_for_its_writes_and_for_all_that_is_prepared_even_by_an_earl
     primary.pass(1);
     primary.shard.set_room(5 * SCAN_BYTES);
     prepare(&mut primary, &fourth);
+}
+
+#[test]
+fn a_prepared_increment_keeps_room_to_store_its_whole_document() {
+    for fails_over in [false, true] {
+        let mut primary = Primary::new(ShardConfig::default());
+        let scan = rawdoc! { "_id": 0, "count": 0, "image": "x".repeat(SCAN_BYTES as usize) };
+        primary.write(Change::Insert(bytes(scan)));
+        let decisions: Vec<_> = sharers(&mut primary, 3, 1).iter().map(|it| prepare(&mut primary, it)).collect();
+        if fails_over {
+            primary.fail_over();
+        }
+        let [early, late] = [1, 2].map(|id| open_with_a_scan(&mut primary, id));
+        primary.pass(1);
+        primary.shard.set_room(7 * SCAN_BYTES);
+        assert!(lacks_space(primary.seal(&early, &TWO_GROUPS)));
+        decisions.into_iter().for_each(|decision| drop(primary.call(decision).unwrap()));
+        primary.pass(1);
+        prepare(&mut primary, &late);
+    }
 }
 
 #[test]
