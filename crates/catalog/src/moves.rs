@@ -47,8 +47,8 @@ pub struct Moves {
     pub spared: Vec<GroupId>,
     /// Why the balancer last failed to drain a group of it, if no range has moved since. Any router can then tell.
     pub failure: Option<String>,
-    /// How often in a row it has been renamed while one of its groups was being drained.
-    pub renames_in_drain: u32,
+    /// The group that it was to leave when it was last renamed, and how often in a row that has been so.
+    pub renames_in_drain: Option<(GroupId, u32)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -280,8 +280,10 @@ impl Moves {
             "byHandAt": i64::from(self.by_hand_at),
             "spared": self.spared.iter().map(|group| i64::from(group.0)).collect::<RawArrayBuf>(),
             "evenOver": i64::from(self.even_over),
-            "renamesInDrain": i64::from(self.renames_in_drain),
         };
+        if let Some((group, renames)) = self.renames_in_drain {
+            document.append(cstr!("renamedInDrain"), rawdoc! { "of": i64::from(group.0), "times": i64::from(renames) });
+        }
         if let Some(failure) = &self.failure {
             document.append(cstr!("failure"), failure.as_str());
         }
@@ -292,6 +294,7 @@ impl Moves {
     }
 
     pub(crate) fn from_document(document: &RawDocument) -> Result<Self> {
+        let renames = |it: &RawDocument| -> Result<_> { Ok((GroupId(number(it, "of")?), number(it, "times")?)) };
         let past = |value: RawBsonRef| {
             let moved = value.as_document()?;
             let time = moved.get_timestamp("time").ok()?;
@@ -321,7 +324,7 @@ impl Moves {
             by_hand_at: number(document, "byHandAt")?,
             spared: list(document, "spared", group_id)?,
             even_over: number(document, "evenOver")?,
-            renames_in_drain: number(document, "renamesInDrain")?,
+            renames_in_drain: document.get_document("renamedInDrain").ok().map(renames).transpose()?,
             failure: document.get_str("failure").ok().map(str::to_owned),
         })
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use waybill_catalog::{Arrival, CollectionEntry, Departure, Route, Stage, Standing, check_namespace, database_of};
 use waybill_document::Code;
-use waybill_protocol::Request;
+use waybill_protocol::{GroupId, Request};
 
 use super::tickets::Ticket;
 use super::{IfProvisional, unfinished};
@@ -52,15 +52,17 @@ impl Worker {
             if from == to {
                 return Err(Cause::new(Code::IllegalOperation, "Can't rename a collection to itself"));
             }
-            let target = self.load_or_vacancy(to, IfProvisional::Evict).await?;
+            let (drain, waited) = (self.drain_of(source).await?, self.now().instant - began);
+            let must_wait = drain.is_some_and(|(_, earlier_renames)| waited < time_for_drain(earlier_renames));
+            // One that waits may yet be refused, so it aborts no transaction that is making its target.
+            let if_provisional = if must_wait { IfProvisional::Ask } else { IfProvisional::Evict };
+            let target = self.load_or_vacancy(to, if_provisional).await?;
             let target = target.entry();
             if target.view().is_some() {
                 return Err(Cause::new(Code::NamespaceExists, format!("a view already exists with that name: {to}")));
             }
-            check(source, Some(target).filter(|target| target.stage != Stage::Dropped))?;
-            let is_being_drained = self.is_being_drained(source).await?;
-            let waited = self.now().instant - began;
-            if is_being_drained && waited < time_for_drain(source.moves.renames_in_drain) {
+            check(source, Some(target).filter(|target| !matches!(target.stage, Stage::Dropped | Stage::Provisional)))?;
+            if must_wait {
                 if waited >= DRAIN_WAIT_MAX {
                     let message = format!(
                         "renames have kept {from} from leaving a group that is being removed; \
@@ -86,7 +88,7 @@ impl Worker {
             self.await_primaries(&Vec::from_iter(holders)).await?;
             let ticket = self.take_ticket().await?;
             let mut leaving = source.begin_rename(target, ticket.number);
-            leaving.moves.renames_in_drain = if is_being_drained { source.moves.renames_in_drain + 1 } else { 0 };
+            leaving.moves.renames_in_drain = drain.map(|(group, earlier_renames)| (group, earlier_renames + 1));
             self.store_entry(&leaving).await?;
             if self.finish_rename(from, to, ticket).await.map_err(unfinished)? {
                 return Ok(());
@@ -95,10 +97,13 @@ impl Worker {
         }
     }
 
-    async fn is_being_drained(&self, entry: &CollectionEntry) -> Result<bool, Cause> {
+    /// A group that the balancer is taking the collection out of, and how many renames that has met.
+    async fn drain_of(&self, entry: &CollectionEntry) -> Result<Option<(GroupId, u32)>, Cause> {
         let (owners, groups) = (entry.layout.groups(), self.load_groups().await?);
-        let is_leaving = groups.iter().any(|group| group.standing == Standing::Draining && owners.contains(&group.id));
-        Ok(is_leaving && !self.balancer_settings().await?.stopped)
+        let mut leaving = groups.iter().filter(|it| it.standing == Standing::Draining && owners.contains(&it.id));
+        let met = entry.moves.renames_in_drain.filter(|&(met, _)| leaving.clone().any(|group| group.id == met));
+        let Some(drain) = met.or_else(|| Some((leaving.next()?.id, 0))) else { return Ok(None) };
+        Ok((!self.balancer_settings().await?.stopped).then_some(drain))
     }
 
     /// Whether it happened. If not, it never will.

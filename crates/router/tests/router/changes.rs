@@ -206,6 +206,41 @@ fn a_rename_does_not_wait_for_ever_for_a_drain_that_is_stuck() {
     on(&mut cluster, 2, async move |it| it.rename_collection(name, C, false).await).unwrap();
 }
 
+fn drain_with_moves_stuck(cluster: &mut Cluster, group: &'static str) {
+    cluster.lose(|_, request| match request {
+        Request::Transfer(it) if matches!(**it, Transfer::Import { .. }) => Lose::Request,
+        _ => Lose::Nothing,
+    });
+    on(cluster, 1, async move |it| it.remove_group(group).await).unwrap();
+}
+
+#[test]
+fn a_rename_that_waits_for_a_drain_leaves_its_target_alone_and_the_next_drain_starts_afresh() {
+    let mut cluster = Cluster::with_balancer(3, Some(BALANCER_PERIOD));
+    put(&mut cluster, 1, A, rawdoc! { "_id": 1 }).unwrap();
+    on(&mut cluster, 1, async |it| it.move_range(A, RangeChoice::Everything, "g1").await).unwrap();
+    drain_with_moves_stuck(&mut cluster, "g1");
+    let is_refused = |&(from, to): &(&'static str, &'static str)| {
+        on(&mut cluster, 2, async move |it| it.rename_collection(from, to, false).await).is_err()
+    };
+    let (name, other) = [(A, B), (B, A)].into_iter().cycle().take(20).find(is_refused).unwrap();
+
+    let making = async |client: Client| {
+        let mut operation = client.in_transaction(id(1)).begin().await?;
+        operation.write(C, vec![insert(rawdoc! { "_id": 2 })], true).await.map(|_| operation.succeed())
+    };
+    cluster.run(1, making).unwrap();
+    let renamed = on(&mut cluster, 2, async move |it| it.rename_collection(name, C, false).await);
+    assert_eq!(renamed, Err(Code::ConflictingOperationInProgress));
+    cluster.commit(1, id(1), None).unwrap();
+
+    cluster.heal();
+    remove(&mut cluster, "g1");
+    on(&mut cluster, 1, async move |it| it.move_range(name, RangeChoice::Everything, "g2").await).unwrap();
+    drain_with_moves_stuck(&mut cluster, "g2");
+    on(&mut cluster, 2, async move |it| it.rename_collection(name, other, false).await).unwrap();
+}
+
 async fn replace_b(operation: &mut Operation) -> Result<()> {
     operation.rename_collection(A, B, true).await
 }
