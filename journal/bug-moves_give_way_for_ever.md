@@ -15,3 +15,9 @@ A handover that is outrun at its longest pause halves the time that writes get b
 
 **Cost.** While a move is being outrun, its collection's writes at the donor are paused for most of the time, 2 s at a stretch. That begins only after some
 16 handovers have failed, which takes over half a minute. Under such a load a sweep or a build is slow: at most 50 steps a second.
+
+## Writes that outran even that
+
+A later hunt showed that 20 ms is enough. The writes that a pause has held back all go at once, so 300 clients that each wrote once a second kept a move to a slow recipient from ending, and were themselves
+paused for ever. Now, if the shortest respite brings back half as many changes as the next pause sends, the pause is doubled. The router renews its lease after each parcel (`Transfer::Prolong`, a new message), so a
+router or a recipient that stops still frees the writes within 2 s. The cost is one pause as long as the last changes take to send. `and_though_they_change_all_of_it_between_any_two_pauses` fails without it.

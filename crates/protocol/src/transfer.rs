@@ -28,6 +28,8 @@ pub enum Transfer {
     /// Holds the collection's new writes back for at most `lease`, and waits for transactions to let go of the keys.
     /// With `evict`, open ones that linger are aborted. Answered with `Ready`.
     Pause { step: Step, lease: Duration, evict: bool },
+    /// Holds them back for `lease` from now, and waits for nothing. Answered with `Ready`.
+    Prolong { step: Step, lease: Duration },
     /// Installs `next` and gives its last move a time above `floor`, provided that every change is in the parcels
     /// before this step. `size` is that of the recipient's copy. Answered with `Reply::Placement`, or else with `Ready(false)`.
     HandOver { step: Step, next: Box<Collection>, floor: Timestamp, size: Tally },

@@ -42,14 +42,19 @@ struct Carrier<'a> {
     /// Either group had live traffic during the last parcel.
     is_beside_traffic: bool,
     last_took: Duration,
+    /// For how long it lets another move keep the turn.
+    turn_max: Duration,
 }
 
 enum Tried {
     HandedOver(Placement),
     /// Transactions were in the way.
     HeldUp,
-    /// The lease ran out first.
-    Outrun,
+    /// The pause ran out first. So many changes were left after its first parcel, and after its last.
+    Outrun {
+        first: usize,
+        last: usize,
+    },
 }
 
 /// The donor's word that it has handed a range over.
@@ -89,6 +94,7 @@ impl Worker {
             recipient_is_busy: true,
             is_beside_traffic: false,
             last_took: Duration::ZERO,
+            turn_max: FIRST_TURN_MAX,
         };
         carrier.run().await
     }
@@ -107,18 +113,25 @@ impl Carrier<'_> {
             }
         }
         let (copied_at, mut lease, mut respite) = (self.now(), FIRST_LEASE, LEASE_MAX);
+        let (mut leases, mut was_left) = (1, usize::MAX);
         self.catch_up().await?;
         loop {
             let route = self.take_turn().await?;
             let paused_at = self.now();
-            match self.try_handover(route.entry(), lease, paused_at - copied_at > PATIENCE).await? {
+            match self.try_handover(route.entry(), lease, leases, paused_at - copied_at > PATIENCE).await? {
                 Tried::HandedOver(chosen) => return Ok(Handover { route, chosen, paused_at }),
                 // Catching up would only let the writes get further ahead.
-                Tried::Outrun if lease == LEASE_MAX => {
+                Tried::Outrun { first, last } if lease == LEASE_MAX => {
+                    // Writes that were held back all go at once, so the shortest respite may undo what a pause has done.
+                    let (regained, carried) = (first.saturating_sub(was_left), first.saturating_sub(last));
+                    if respite == RESPITE_MIN && 2 * regained >= carried {
+                        leases *= 2;
+                    }
+                    was_left = last;
                     respite = (respite / 2).max(RESPITE_MIN);
                     self.worker.sleep(respite).await;
                 }
-                Tried::Outrun | Tried::HeldUp => {
+                Tried::Outrun { .. } | Tried::HeldUp => {
                     self.worker.sleep((2 * lease).min(LEASE_MAX)).await;
                     lease = (lease * 5 / 4).min(LEASE_MAX);
                     self.catch_up().await?;
@@ -138,7 +151,7 @@ impl Carrier<'_> {
 
     /// Returns once the catalog gives this move the turn, and the donor holds that version.
     async fn take_turn(&mut self) -> Result<Arc<Route>, Cause> {
-        let (worker, leg, mut turn_max) = (self.worker, self.step.leg, FIRST_TURN_MAX);
+        let (worker, leg) = (self.worker, self.step.leg);
         let mut awaited: Option<(Turn, Instant)> = None;
         loop {
             let route = worker.load_route(self.namespace).await?.ok_or_else(called_off)?;
@@ -150,9 +163,9 @@ impl Carrier<'_> {
                 Some(turn) if turn.of == leg.of => route,
                 Some(turn) => {
                     let (_, since) = *awaited.insert(awaited.filter(|it| it.0 == turn).unwrap_or((turn, self.now())));
-                    if self.now() - since > turn_max {
+                    if self.now() - since > self.turn_max {
                         worker.settle_turn(entry, None).await?;
-                        turn_max *= 2;
+                        self.turn_max *= 2;
                     }
                     worker.sleep(TURN_PAUSE).await;
                     self.catch_up().await?;
@@ -171,15 +184,25 @@ impl Carrier<'_> {
         }
     }
 
-    async fn try_handover(&mut self, entry: &CollectionEntry, lease: Duration, evict: bool) -> Result<Tried, Cause> {
-        let (worker, donor, until) = (self.worker, self.current.donor, self.now() + lease);
+    /// Pauses writes for up to this many leases. They wait for no more than one of them if the parcels stop.
+    async fn try_handover(
+        &mut self,
+        entry: &CollectionEntry,
+        lease: Duration,
+        leases: u32,
+        evict: bool,
+    ) -> Result<Tried, Cause> {
+        let (worker, donor, until) = (self.worker, self.current.donor, self.now() + lease * leases);
         let next = entry.handed_over(self.current, Timestamp::MAX)?.definition();
         if !worker.is_ready(donor, Transfer::Pause { step: self.step, lease, evict }).await? {
             return Ok(Tried::HeldUp);
         }
         self.park(HoldPoint::MovePaused).await;
+        let mut first = None;
         loop {
-            if self.carry_parcel().await? == Backlog::Changes(0) {
+            let Backlog::Changes(left) = self.carry_parcel().await? else { return Err(unexpected_reply()) };
+            let first = *first.get_or_insert(left);
+            if left == 0 {
                 let (step, next, floor, size) = (self.step, next.clone().into(), worker.floor(), self.size);
                 let handover = Transfer::HandOver { step, next, floor, size };
                 if let Reply::Placement(placement) = worker.transfer_reply(donor, handover).await? {
@@ -187,7 +210,10 @@ impl Carrier<'_> {
                 }
             }
             if self.now() >= until {
-                return Ok(Tried::Outrun);
+                return Ok(Tried::Outrun { first, last: left });
+            } else if leases > 1 {
+                let lease = lease.min(until - self.now());
+                worker.transfer(donor, Transfer::Prolong { step: self.step, lease }).await?;
             }
         }
     }

@@ -378,3 +378,40 @@ fn a_move_ends_though_writes_to_its_range_outrun_its_parcels() {
     cluster.finish(writer);
     assert_eq!(cluster.counts().iter().sum::<i32>(), written.get());
 }
+
+#[test]
+fn and_though_they_change_all_of_it_between_any_two_pauses() {
+    let mut cluster = Cluster::with_stock();
+    let inserts = (100..400).map(|id| insert(rawdoc! { "_id": id, "site": 0, "count": 0 })).collect();
+    cluster.run(0, async |client| client.write_all(inserts, true).await).unwrap();
+    cluster.elect_with_turns_of(G0, 32);
+    let (written, stops) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(false)));
+    let start_writer = |id: i32| {
+        let (written, stops) = (written.clone(), stops.clone());
+        cluster.start(1, async move |client| {
+            while !stops.get() {
+                let (filter, change) = (rawdoc! { "site": 0, "_id": id }, rawdoc! { "$inc": { "count": 1 } });
+                client.write(update(filter, change, false, false)).await.unwrap();
+                written.set(written.get() + 1);
+                client.worker.sleep(Duration::from_secs(1)).await;
+            }
+        })
+    };
+    let writers: Vec<_> = (100..400).map(start_writer).collect();
+    let range = RangeChoice::Holding(bytes(rawdoc! { "site": 0 }));
+    let moving = cluster.start(0, async move |client| client.begin().await?.move_range(STOCK, range, "g1").await);
+    for _ in 0..2500 {
+        // Its recipient is slow.
+        if !moving.is_done() {
+            cluster.busy = Some(G1);
+            cluster.pass(398);
+            cluster.busy = None;
+            cluster.pass(2);
+        }
+    }
+    assert!(moving.is_done());
+    stops.set(true);
+    cluster.finish(moving).unwrap();
+    writers.into_iter().for_each(|writer| cluster.finish(writer));
+    assert_eq!(cluster.counts().iter().sum::<i32>(), written.get());
+}

@@ -87,6 +87,12 @@ impl Shard {
         }
     }
 
+    pub(super) fn prolong_pause(&mut self, step: Step, lease: Duration) -> Result<()> {
+        let now = self.now.instant;
+        self.outbound(step)?.pause = Some((now, now + lease));
+        Ok(())
+    }
+
     /// `None` if more must be sent first, or transactions are in the way.
     pub(super) fn hand_over(
         &mut self,

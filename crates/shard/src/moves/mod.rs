@@ -118,6 +118,10 @@ impl Shard {
                 let drained = self.pause(store, *step, *lease, *evict)?;
                 return Ok((Reply::Transferred(Transferred::Ready(drained)), Gate::default()));
             }
+            Transfer::Prolong { step, lease } => {
+                self.prolong_pause(*step, *lease)?;
+                return Ok((Reply::Transferred(Transferred::Ready(true)), Gate::default()));
+            }
             Transfer::HandOver { step, next, floor, size } => {
                 match self.hand_over(store, *step, next, *floor, *size)? {
                     Some(placement) => return Ok((Reply::Placement(placement), self.gate_on_all())),
