@@ -599,3 +599,31 @@ def test_a_databases_owner_may_make_only_so_much_of_users(user, db):
     own.command("updateUser", f"u{made[0]}", customData=data)
     db.command("createUser", "by root", pwd=PASSWORD, roles=[], customData=data)
     db.command("dropAllUsersFromDatabase")
+
+
+def test_a_databases_definitions_may_take_only_so_much(user, client, db):
+    other, large = db.name + "_other", {"note": "x" * 4_150_000}
+    tenant = user("dbOwner", f"dbOwner@{other}")
+    own = tenant[db.name]
+    for number in range(32):
+        own.command("create", f"c{number}", validator=large)
+    own.plain.insert_one({})
+    tenant[other].command("create", "large", validator=large)
+    for grow in [
+        lambda: own.command("create", "more", validator=large),
+        lambda: own.command("create", "view", viewOn="plain", pipeline=[{"$match": large}]),
+        lambda: own.command("collMod", "plain", validator=large),
+        lambda: own.plain.create_index("a", partialFilterExpression={"note": "x" * 1_500_000}),
+        lambda: tenant.admin.command("renameCollection", f"{other}.large", to=f"{db.name}.large"),
+    ]:
+        with fails(10334, mentioning="128 MiB in all"):
+            grow()
+    db.command("create", "by root", validator=large)
+    with fails(10334, mentioning="128 MiB in all"):
+        own.implicit.insert_one({})
+    own.plain.insert_one({})
+    own.c0.rename("renamed")
+    own.command("collMod", "c1", validator={})
+    own.implicit.insert_one({})
+    client.drop_database(db.name)
+    client.drop_database(other)

@@ -123,8 +123,11 @@ impl CollectionEntry {
 
     /// The size of its options and indexes, if that is more than a router should hold for every collection at once.
     pub fn large_bytes(&self) -> Option<usize> {
-        let bytes = self.options.len() + self.indexes.iter().map(|index| index.spec.len()).sum::<usize>();
-        (bytes > ORDINARY_BYTES_MAX).then_some(bytes)
+        Some(self.definition_bytes()).filter(|&bytes| bytes > ORDINARY_BYTES_MAX)
+    }
+
+    pub fn definition_bytes(&self) -> usize {
+        self.options.len() + self.indexes.iter().map(|index| index.spec.len()).sum::<usize>()
     }
 
     /// For a list of collections. An ordinary entry stays whole.

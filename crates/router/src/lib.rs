@@ -28,7 +28,7 @@ mod transaction;
 mod worker;
 mod write;
 
-pub use access::{AccessConfig, Account, Asker, Grounds, OPERATOR, Owner, Right, Signature, UserRoom};
+pub use access::{AccessConfig, Account, Asker, Grounds, OPERATOR, Owner, Right, Signature};
 pub use ddl::{CollectionInfo, Contents, GroupInfo, IndexesCreated, RangeInfo, ViewChange};
 pub use error::{Advice, Error, Result};
 pub use inspect::{GroupPlan, GroupSize, Validation};
@@ -39,7 +39,7 @@ pub use read::{Batch, Batching, CursorId, Find, Listing, NO_COLLECTION, Snapshot
 pub use reshape::{BalancerSettings, BalancerStatus, MoveProgress, Removal, RemovalState, Share, Sparing};
 pub use router::{Config, Router, Stats};
 pub use routing::Permit;
-pub use runtime::{Effect, NodeId, Pacer, TaskId};
+pub use runtime::{DatabaseTurn, Effect, NodeId, Pacer, TaskId};
 pub use survey::{GroupSurvey, MemberSurvey, Reach};
 pub use transaction::{HoldPoint, OpenTransaction, RecoveryToken, Status};
 pub use waybill_catalog::{IndexChoice, Modification, RangeChoice, View};

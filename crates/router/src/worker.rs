@@ -30,7 +30,14 @@ const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
 /// Its driver loops: pass in what has arrived (`handle_*`, `spawn`, `cancel`), call `run`, call `drain_effects`, and
 /// wait for more input or for `poll_timeout`.
 #[derive(Clone)]
-pub struct Worker(pub(crate) Rc<Core>, Option<Rc<Permit>>);
+pub struct Worker(pub(crate) Rc<Core>, Terms);
+
+/// What binds the work that is done through one handle.
+#[derive(Clone, Default)]
+struct Terms {
+    permit: Option<Rc<Permit>>,
+    has_quota: bool,
+}
 
 pub(crate) struct Core {
     router: Router,
@@ -112,16 +119,24 @@ impl Worker {
             pace: Cell::default(),
             ping_due: Cell::new(now.instant),
         };
-        Self(Rc::new(core), None)
+        Self(Rc::new(core), Terms::default())
     }
 
     /// The same core, for work that may write to the catalog only while this permit is current.
     pub(crate) fn under(&self, permit: Option<Permit>) -> Self {
-        Self(self.0.clone(), permit.map(Rc::new))
+        Self(self.0.clone(), Terms { permit: permit.map(Rc::new), has_quota: false })
+    }
+
+    pub(crate) fn with_quota(&self, has_quota: bool) -> Self {
+        Self(self.0.clone(), Terms { has_quota, ..self.1.clone() })
+    }
+
+    pub(crate) fn has_quota(&self) -> bool {
+        self.1.has_quota
     }
 
     pub(crate) fn permit(&self) -> Option<&Permit> {
-        self.1.as_deref()
+        self.1.permit.as_deref()
     }
 
     pub fn handle_message(&self, now: Now, from: NodeId, message: NodeMessage) {

@@ -220,7 +220,12 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
             call.options.check(call.name, command.kind, context.mode)?;
             operation.tenant = Some(call.connection.tenant());
             operation.note_client(call.connection.address);
-            call.options.permit().into_iter().for_each(|permit| operation.require_permit(permit));
+            if call.connection.has_quota() {
+                operation.hold_to_quota();
+            }
+            if let Some(permit) = call.options.permit() {
+                operation.require_permit(permit);
+            }
             handler(call, &mut operation).await?;
             call.bind_to_rights(&operation);
             call.connection.reply_memory.set(operation.hold_reply(call.reply.written_bytes()));

@@ -15,12 +15,11 @@ use waybill_protocol::{Instant, SessionId};
 use waybill_scram::Verifier;
 
 use super::grounds::LOST_A_RIGHT;
-use super::room::Growing;
 use super::stale::Staleness;
 use super::{Grounds, OPERATOR, Owner};
 use crate::error::Cause;
 use crate::router::Counter;
-use crate::runtime::lock;
+use crate::runtime::{DatabaseQueues, lock};
 use crate::worker::Chore;
 use crate::{Result, Worker};
 
@@ -45,7 +44,7 @@ pub(crate) struct Accounts {
     refresh_due: Mutex<Instant>,
     has_seen_users: AtomicBool,
     pub(super) staleness: Staleness,
-    pub(super) growing: Growing,
+    pub(super) growing: DatabaseQueues,
 }
 
 impl Account {

@@ -14,7 +14,6 @@ pub(crate) use accounts::Accounts;
 pub use grounds::{Grounds, Right};
 pub(crate) use key::{Secrets, Signer};
 pub use owner::{Asker, Owner};
-pub use room::UserRoom;
 pub use times::Signature;
 pub(crate) use users::without_vacancies;
 

@@ -5,10 +5,6 @@
 //!
 //! A router lets one change into a database at a time, so changes that race pass the limit by a user for each router at most.
 
-use std::collections::BTreeSet;
-use std::sync::Mutex;
-use std::time::Duration;
-
 use bson::rawdoc;
 use waybill_catalog::{SystemCollection, UserName};
 use waybill_document::{Code, trusted};
@@ -16,37 +12,23 @@ use waybill_protocol::Document;
 
 use crate::error::Cause;
 use crate::operation::perform;
-use crate::runtime::lock;
+use crate::runtime::DatabaseTurn;
 use crate::{Operation, Result, Worker};
 
 /// As they are stored: about 8,000 ordinary users.
 const DATABASE_BYTES_MAX: usize = 4 << 20;
-const LOOK_AGAIN: Duration = Duration::from_millis(20);
-
-/// The databases in which some `UserRoom` is held.
-#[derive(Default)]
-pub(super) struct Growing(Mutex<BTreeSet<String>>);
-
-/// Keep it until the user has been stored.
-pub struct UserRoom {
-    worker: Worker,
-    database: String,
-}
 
 impl Operation {
-    /// Fails unless the user's database has room for `bytes` besides its other users.
-    pub async fn reserve_user_room(&mut self, name: &UserName, bytes: usize) -> Result<UserRoom> {
+    /// Fails unless the user's database has room for `bytes` besides its other users. Keep the turn until the user is stored.
+    pub async fn reserve_user_room(&mut self, name: &UserName, bytes: usize) -> Result<DatabaseTurn> {
         perform!(self, self.worker.reserve_user_room(name, bytes))
     }
 }
 
 impl Worker {
-    async fn reserve_user_room(&self, name: &UserName, mut bytes: usize) -> Result<UserRoom, Cause> {
+    async fn reserve_user_room(&self, name: &UserName, mut bytes: usize) -> Result<DatabaseTurn, Cause> {
         let (database, key) = (&name.database, name.key());
-        while !lock(&self.process().accounts.growing.0).insert(database.clone()) {
-            self.sleep(LOOK_AGAIN).await;
-        }
-        let room = UserRoom { worker: self.clone(), database: database.clone() };
+        let turn = self.process().accounts.growing.turn(self, database).await;
         let count = async |user: Document| {
             bytes += if trusted(&user).get_str("_id")? == key { 0 } else { user.len() };
             if bytes <= DATABASE_BYTES_MAX {
@@ -58,12 +40,6 @@ impl Worker {
             Err(Cause::new(Code::BadValue, message))
         };
         let keys = rawdoc! { "_id": { "$gte": format!("{database}."), "$lt": format!("{database}/") } };
-        self.walk_catalog(SystemCollection::Users, keys, count).await.map(|()| room)
-    }
-}
-
-impl Drop for UserRoom {
-    fn drop(&mut self) {
-        lock(&self.worker.process().accounts.growing.0).remove(&self.database);
+        self.walk_catalog(SystemCollection::Users, keys, count).await.map(|()| turn)
     }
 }

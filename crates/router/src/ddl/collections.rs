@@ -52,7 +52,9 @@ impl Operation {
     pub async fn modify_collection(&mut self, namespace: &str, change: Modification) -> Result<Option<Document>> {
         self.change(namespace, async move |worker, namespace| {
             loop {
-                let (next, index_before) = worker.load_existing(namespace).await?.entry().modify(&change)?;
+                let route = worker.load_existing(namespace).await?;
+                let (next, index_before) = route.entry().modify(&change)?;
+                let _admitted = worker.admit_growth(route.entry(), &next).await?;
                 if worker.store_entry(&next).await? {
                     worker.tell_rules(&next).await.map_err(unfinished)?;
                     Builder { worker, namespace }.make_a_start().await;
@@ -132,6 +134,7 @@ impl Worker {
         }
         entry.retries_after =
             entry.retries_after.max(self.pass_on_receipts(Some(namespace), &holders, &[group]).await?);
+        let _admitted = self.admit_growth(dropped, &entry).await?;
         Ok(self.store_entry(&entry).await?.then_some(entry))
     }
 

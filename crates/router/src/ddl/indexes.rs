@@ -115,6 +115,7 @@ impl Worker {
             };
         }
         let Some(next) = next else { return self.tell_rules(entry).await.map(|()| Some(0)) };
+        let _admitted = self.admit_growth(entry, &next).await?;
         if !self.store_without_moves(entry, &next).await? {
             return Ok(None);
         }

@@ -11,6 +11,7 @@ mod forget;
 mod groups;
 mod indexes;
 mod provisional;
+mod quota;
 mod ranges;
 mod rename;
 mod tickets;
@@ -21,6 +22,7 @@ pub(crate) use forget::Forgetting;
 pub use groups::GroupInfo;
 pub use indexes::IndexesCreated;
 pub(crate) use provisional::IfProvisional;
+pub(crate) use quota::Quotas;
 pub use views::ViewChange;
 pub(crate) use views::{Renewals, check_not_view};
 

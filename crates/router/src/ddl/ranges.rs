@@ -215,7 +215,10 @@ impl Worker {
     ) -> Result<(), Cause> {
         let index = entry.index_for_shard_key(&Layout::parse_shard_key(trusted(key))?, unique)?;
         let indexed = match (index, entry.builds().first()) {
-            (Some(index), _) => self.add_indexes(entry, &[IndexSpec::parse(trusted(&index.spec))?]).await.map(drop),
+            // The sharding has begun, so it is too late to refuse.
+            (Some(index), _) => {
+                self.with_quota(false).add_indexes(entry, &[IndexSpec::parse(trusted(&index.spec))?]).await.map(drop)
+            }
             (None, Some(build)) => self.finish_build(entry, build).await.map(drop),
             (None, None) => {
                 self.store_without_moves(entry, &entry.shard_in_place(trusted(key), groups)?).await.map(drop)

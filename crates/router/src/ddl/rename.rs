@@ -86,6 +86,7 @@ impl Worker {
             // Neither name is served from the next step until all these groups have been told.
             let holders: BTreeSet<_> = source.holders().into_iter().chain(target.holders()).collect();
             self.await_primaries(&Vec::from_iter(holders)).await?;
+            let _admitted = self.admit_rename(source, to).await?;
             let ticket = self.take_ticket().await?;
             let mut leaving = source.begin_rename(target, ticket.number);
             leaving.moves.renames_in_drain = drain.map(|(group, earlier_renames)| (group, earlier_renames + 1));

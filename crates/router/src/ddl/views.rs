@@ -148,6 +148,10 @@ impl Worker {
 
     /// Whether `view` has replaced what the entry had, if anything. Every change to a view is made here.
     pub(super) async fn store_view(&self, entry: &CollectionEntry, view: Option<&View>) -> Result<bool, Cause> {
+        let _admitted = match view {
+            Some(view) => Some(self.admit_growth(entry, &entry.with_view(view)).await?),
+            None => None,
+        };
         let sponsor = if view.is_some() { self.appoint_sponsor().await? } else { None };
         if let Some(old) = entry.sponsor {
             self.ask_sponsor(old, true, self.floor()).await?;

@@ -55,7 +55,7 @@ impl Operation {
 
     /// From here on, this command changes the catalog only while the permit is current.
     pub fn require_permit(&mut self, permit: Permit) {
-        self.worker = self.worker.under(Some(permit));
+        self.worker = self.worker.under(Some(permit)).with_quota(self.worker.has_quota());
     }
 }
 

@@ -8,6 +8,7 @@ mod flights;
 mod group;
 mod links;
 mod pacer;
+mod queues;
 mod removed;
 mod sharded;
 mod silence;
@@ -24,6 +25,8 @@ pub(crate) use links::{Answer, Links, Watch, cut_off, replaced_meanwhile, usurpe
 pub use links::{Effect, NodeId};
 pub(crate) use pacer::Pace;
 pub use pacer::Pacer;
+pub(crate) use queues::DatabaseQueues;
+pub use queues::DatabaseTurn;
 pub(crate) use sharded::Sharded;
 pub(crate) use timers::{TimeLimit, Timers};
 

@@ -66,6 +66,10 @@ impl Connection {
         !self.enforces_access() || self.ask_user(|user| user.roles.iter().any(changes))
     }
 
+    pub(crate) fn has_quota(&self) -> bool {
+        self.enforces_access() && !self.ask_user(|user| user.may_on_any_database(Action::Define))
+    }
+
     pub(crate) fn has_no_role(&self) -> bool {
         self.ask_user(|user| user.roles.is_empty())
     }

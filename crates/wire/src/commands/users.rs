@@ -7,7 +7,7 @@ use bson::{RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_catalog::{Action, Role, User, UserName};
 use waybill_document::{Code, Error, Filter, trusted};
 use waybill_protocol::Document;
-use waybill_router::{Operation, Result, UserRoom};
+use waybill_router::{DatabaseTurn, Operation, Result};
 use waybill_scram::{MECHANISM, Verifier};
 
 use super::collections::matching;
@@ -33,7 +33,7 @@ async fn reserve_room(
     operation: &mut Operation,
     name: &UserName,
     bytes: usize,
-) -> Result<Option<UserRoom>> {
+) -> Result<Option<DatabaseTurn>> {
     if call.user_may(|user| user.may_on_any_database(Action::ManageUsers)) {
         return Ok(None);
     }
