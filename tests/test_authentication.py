@@ -627,3 +627,10 @@ def test_a_databases_definitions_may_take_only_so_much(user, client, db):
     own.implicit.insert_one({})
     client.drop_database(db.name)
     client.drop_database(other)
+
+
+def test_a_permit_is_only_for_one_who_could_get_it(user, db):
+    own = user("readWrite")[db.name]
+    own.command("find", "pallets", permit=own.command("getPermit")["permit"])
+    with fails(UNAUTHORIZED):
+        own.command("insert", "pallets", documents=[{}], permit={"db": "another", "number": 0})

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bson::{RawBsonRef, RawDocument};
 use bytes::Bytes;
+use waybill_catalog::Action;
 use waybill_document::{Code, DOCUMENT_BYTES_MAX, Error, trusted};
 use waybill_protocol::{SessionId, TransactionId};
 use waybill_router::{Advice, Mode, Result};
@@ -224,6 +225,7 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
                 operation.hold_to_quota();
             }
             if let Some(permit) = call.options.permit() {
+                call.require(|user| user.may(Action::Define, &permit.database))?;
                 operation.require_permit(permit);
             }
             handler(call, &mut operation).await?;
