@@ -17,6 +17,7 @@ use waybill_storage::{Scan, Store, StoreError, Table};
 use crate::halt::{damaged, decode_row};
 use crate::keys;
 use crate::overlay::{Overlay, View};
+use crate::sessions::count_namesake;
 
 pub(crate) struct Seats {
     /// Only those that have moved to or from this group.
@@ -95,14 +96,15 @@ impl Seats {
 }
 
 /// Those that have begun a transaction, though it may have written nothing. Seats that have moved away count too.
-pub(crate) fn claiming_namesakes(view: View<'_>, of: SessionId) -> Result<Vec<SessionId>, StoreError> {
+pub(crate) fn claiming_namesakes(view: View<'_>, of: SessionId) -> crate::halt::Result<Vec<SessionId>> {
     let mut found = Vec::new();
     for seat in Seat::bucket_of(of) {
         let [start, mut end] = of.namesakes().map(|session| keys::claim(seat, session));
         end.push(0);
         let scan = Scan { table: Table::Records, start: &start, end: &end, reverse: false, one_document: false };
-        let mut scan = view.scan(scan);
+        let (mut scan, mut passed) = (view.scan(scan), 0);
         while scan.advance()? {
+            count_namesake(&mut passed)?;
             found.push(claimant(scan.key())?);
         }
     }

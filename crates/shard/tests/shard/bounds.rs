@@ -204,3 +204,18 @@ fn a_large_read_that_meets_a_prepared_write_at_each_of_its_turns_is_answered() {
     });
     assert!(is_answered);
 }
+
+#[test]
+fn a_status_goes_through_only_so_many_users_of_one_session() {
+    let (mut primary, session) = (Primary::new(ShardConfig::default()), SessionId([7; 16]));
+    let mut add_users = |tags: std::ops::Range<u64>| {
+        for tag in tags {
+            let id = TransactionId { session: session.with_tag(tag), number: 1 };
+            primary.send(Request::Poll { id, attempt: None });
+        }
+        primary.pass(20);
+        primary.call(Request::Namesakes(session))
+    };
+    assert!(matches!(add_users(0..1000), Ok(Reply::Namesakes(_))));
+    assert!(matches!(add_users(1000..1001), Err(Failure::Error(error)) if error.code == Code::Unauthorized));
+}
