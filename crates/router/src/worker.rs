@@ -341,7 +341,7 @@ impl Worker {
         work: impl Future<Output = Result<T, Cause>> + 'static,
     ) -> Result<T, Cause> {
         let (sender, receiver) = oneshot::channel();
-        self.spawn(async move { drop(sender.send(work.await)) });
+        self.0.executor.delegate(Box::pin(async move { drop(sender.send(work.await)) }));
         receiver.await.unwrap_or_else(|_| Err(Cause::new(Code::Interrupted, "the router is shutting down")))
     }
 

@@ -89,6 +89,12 @@ impl Executor {
         TaskId { slot, generation: slots[slot].generation }
     }
 
+    /// As `spawn`, for work that counts against whoever the calling task works for.
+    pub(crate) fn delegate(&self, task: Task) {
+        let id = self.spawn(task);
+        self.slots.borrow_mut()[id.slot].payer = self.payer.get();
+    }
+
     pub(crate) fn cancel(&self, id: TaskId) {
         let task = match self.slots.borrow_mut().get_mut(id.slot) {
             Some(slot) if slot.generation == id.generation => {

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use bson::{RawArrayBuf, rawdoc};
+use bson::{RawArrayBuf, RawBson, rawdoc};
+use waybill_document::{IndexSpec, WorkMeter};
 use waybill_protocol::{Request, Transfer};
 
 use crate::client::*;
@@ -73,4 +74,25 @@ fn a_group_tells_of_many_collections_a_page_at_a_time() {
     let is_page =
         |request: &Request| matches!(request, Request::Transfer(it) if matches!(**it, Transfer::Usage { .. }));
     assert_eq!(cluster.requests.iter().filter(|(group, request)| *group == G0 && is_page(request)).count(), 2);
+}
+
+#[test]
+fn one_users_changes_take_turns_with_other_users() {
+    let tiny = |n: u32| match n * 7919 % 1000 {
+        digits if n.is_multiple_of(2) => RawBson::Double(f64::from(1000 + digits) * 1e-303),
+        digits => RawBson::Decimal128(format!("{}E-303", 1000 + digits).parse().unwrap()),
+    };
+    let filter = rawdoc! { "a": { "$in": (0..120).map(tiny).collect::<RawArrayBuf>() } };
+    let (spec, meter) = (rawdoc! { "key": { "a": 1 }, "partialFilterExpression": filter }, WorkMeter::start());
+    IndexSpec::parse(&spec).unwrap();
+    let (work, mut cluster) = (meter.read(), Cluster::new(1));
+    let changes = [0, 1, 2, 3].map(|number| {
+        let spec = bytes(spec.clone());
+        cluster.start(0, async move |client| {
+            client.worker.work_for(std::net::IpAddr::from([10, 0, 0, 1]).into(), None);
+            client.begin().await?.create_indexes(&format!("freight.c{number}"), vec![spec]).await
+        })
+    });
+    changes.into_iter().for_each(|change| _ = cluster.finish(change).unwrap());
+    assert!(cluster.unbroken_work < 2 * work, "{} of {work}", cluster.unbroken_work);
 }
