@@ -14,3 +14,10 @@ whose filters or documents are costly share another fifth, so that ordinary ones
 
 **Cost.** Costly collections delay each other's expiry, whoever owns them. One whose documents alone are costly delays ordinary expiry once in a term, for five times its first costly request.
 A pass no longer leaves out the groups that a partial filter on the shard key rules out. **Format:** a query's `hint` may be `{expiring, costly}`.
+
+**Other sizes**, tried by the fix's author, so it still awaits an independent check. With 12 costly indexes on one collection, a due document went in under a second, and one outside the filter stayed.
+With 3,000 documents falling due at once under 30 costly indexes, after an election, other writes waited 0.3 s at most and ordinary expiry went on. The 3,000 went at about eight a second.
+
+8,000 collections with 40 *cheap* TTL indexes each kept a primary's thread full, before this fix too, and another database's batch of inserts did not end in 20 s. So a database now has 64 passes at once on a
+router, and its other collections take turns; and requests that wait for their lane look again 0.1 ms apart. Others' writes then waited 0.1 s. `a_database_has_only_so_many_passes_at_once_and_none_is_left_out`
+(router) failed without the first.

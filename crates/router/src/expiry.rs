@@ -51,6 +51,9 @@ const PASS_MAX: Duration = Duration::from_secs(30);
 /// How many times as long as a pass over a costly collection took, its database then rests.
 const COSTLY_REST_RATIO: u32 = 4;
 
+/// So many of a database's collections have passes of their own. Any more take turns, as costly ones do.
+const PASSES_AT_ONCE: usize = 64;
+
 /// After a pass that failed on some document, which the next would meet again.
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(60);
 /// After one that seems to have stopped a primary.
@@ -90,15 +93,19 @@ impl Worker {
             return Ok(());
         }
         let (now, mut pacer, mut costly) = (self.agreed_time().await?, self.pacer(), BTreeMap::<_, Vec<_>>::new());
+        let mut started = BTreeMap::<_, usize>::new();
         for entry in entries {
             if pacer.is_due() {
                 pacer.pause().await;
             }
+            let database = FxBuildHasher.hash_one(database_of(&entry.namespace));
+            let started = started.entry(database).or_default();
             if self.process().stopped_expiry.includes(&entry, self.now().instant) {
                 continue;
-            } else if entry.is_abridged || !entry.has_cheap_indexes() {
-                costly.entry(FxBuildHasher.hash_one(database_of(&entry.namespace))).or_default().push(entry);
+            } else if *started >= PASSES_AT_ONCE || entry.is_abridged || !entry.has_cheap_indexes() {
+                costly.entry(database).or_default().push(entry);
             } else {
+                *started += 1;
                 self.start_chore(Chore::Expire(entry.id), async move |worker| worker.make_pass(&entry, now).await);
             }
         }

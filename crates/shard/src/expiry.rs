@@ -14,20 +14,24 @@ use crate::effort::STEP_WORK_MAX;
 const NANOSECONDS_PER_WORK: u64 = 5;
 /// A lane may be this far in debt, so that a round of ordinary deletes does not rest after each.
 const CREDIT: Duration = Duration::from_millis(50);
+/// Those that wait look again this far apart, so that a crowd of them is no load either.
+const WAKE_SPACING: Duration = Duration::from_micros(100);
 
 #[derive(Default)]
 pub(crate) struct ExpiryShare {
     /// When the ordinary lane and the costly one will have paid for their work.
     paid_at: [Instant; 2],
+    last_wake: [Instant; 2],
     /// Their documents have proved costly in this term.
     costly: BTreeSet<CollectionId>,
 }
 
 impl ExpiryShare {
-    /// When the rest ends that the request must wait for, if it must.
-    pub(crate) fn rest_before(&self, request: &Request, now: Instant) -> Option<Instant> {
-        let paid_at = self.paid_at[self.lane_of(request)?.1];
-        (paid_at > now + CREDIT).then(|| Instant(paid_at.0 - CREDIT))
+    /// When the request is to look again, if it must wait.
+    pub(crate) fn rest_before(&mut self, request: &Request, now: Instant) -> Option<Instant> {
+        let (_, lane) = self.lane_of(request).filter(|&(_, lane)| self.paid_at[lane] > now + CREDIT)?;
+        self.last_wake[lane] = Instant(self.paid_at[lane].0 - CREDIT).max(self.last_wake[lane] + WAKE_SPACING);
+        Some(self.last_wake[lane])
     }
 
     pub(crate) fn charge(&mut self, request: &Request, work: usize, now: Instant) {

@@ -96,3 +96,23 @@ fn one_users_changes_take_turns_with_other_users() {
     changes.into_iter().for_each(|change| _ = cluster.finish(change).unwrap());
     assert!(cluster.unbroken_work < 2 * work, "{} of {work}", cluster.unbroken_work);
 }
+
+#[test]
+fn a_database_has_only_so_many_passes_at_once_and_none_is_left_out() {
+    let (mut cluster, spec) = (Cluster::new(1), bytes(rawdoc! { "key": { "at": 1 }, "expireAfterSeconds": 1 }));
+    for number in 0..100 {
+        let (name, spec) = (format!("freight.c{number}"), spec.clone());
+        cluster.run(0, async move |client| client.begin().await?.create_indexes(&name, vec![spec]).await).unwrap();
+    }
+    (cluster.awake, cluster.requests) = (Some(0), Vec::new());
+    let mut passed = std::collections::BTreeSet::new();
+    for _ in 0..11_000 {
+        cluster.pass(1);
+        let reads = cluster.requests.drain(..).filter_map(|(_, request)| match request {
+            Request::Read(read) => Some(read.collection.id),
+            _ => None,
+        });
+        assert!(reads.inspect(|&id| _ = passed.insert(id)).count() <= 65);
+    }
+    assert_eq!(passed.len(), 100);
+}
