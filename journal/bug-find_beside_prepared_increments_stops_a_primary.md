@@ -16,3 +16,6 @@ values, or because its filter is long.
 **Cost.** None is expected. Not measured.
 
 **An independent check** read how a search now waits for a pool, and staged nothing new.
+
+A second check staged finds and updates beside up to 3,000 prepared counters, or 100 with 2,000 changing fields: with 20,000 branches, 30,000 paths, a costly `$expr` and a pattern that backtracks. There was no election,
+and other writes waited 1.3 s at most.

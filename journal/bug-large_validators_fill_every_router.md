@@ -20,3 +20,5 @@ sends every entry whole for each round of the balancer, and a router's memory st
 
 Every reader of a list of entries was followed, and none stores or installs an abridged one. A provisional entry is stored as listed, but has no options or indexes.
 Five clients then ran 5,500 commands of 20 kinds on large validators, filters and views, while routers and primaries were killed and a group was removed. Nothing panicked, and no definition was cut short.
+
+A later check found that [primaries held them all too](bug-large_definitions_fill_every_primary.md).

@@ -14,3 +14,4 @@ timing for ten seconds.
 ## Independent check
 
 The script passes, and so does `tests/test_restarting.py`. A slow first `hello` does not count as work, so it does not prolong a drain, and HTTP probes are untouched.
+A later check saw the test fail without the fix.

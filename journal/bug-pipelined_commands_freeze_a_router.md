@@ -25,3 +25,10 @@ Twenty users, which one database's owner can make, still held a find up for 6 s.
 
 A second check read the turns for a lost wake-up, and found none: a task that is put off stays marked as queued, even if its slot is used again, and the thread does not sleep while any is. A round ends
 because each tenant has one share of it. A task that is put off keeps its locks and its memory for that round, which is at most one long step for each busy tenant.
+
+A third check saw `frames_that_come_together_take_turns_with_other_clients` fail without its fix. It then staged costly finds and pipelines on 40 connections, and another user waited 1.6 s at most. But 40 costly
+`createIndexes` or `create` froze the thread for 6.7 s, since a change to the catalog runs in a task of its own, which counted against nobody. That task now counts against its user, and the wait was 0.8 s.
+`one_users_changes_take_turns_with_other_users` (router) failed without that. It awaits a check of its own.
+
+Twenty busy users of one database held up another of its users for 6.4 s: one step each. Only who manages that database's users can add to them, and they could as well drop the one who waits.
+[The limits](../docs/security.md#limits) now say so.

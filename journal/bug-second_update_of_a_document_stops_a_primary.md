@@ -16,3 +16,6 @@ the two statements' times, since the old work was counted nowhere.
 
 **Independent check.** By reading: every edit that has entries is made in one place, which sorts them, and a prepared one is never searched. No other list
 of a transaction's was found that a statement searches once for each entry. Nothing was changed.
+
+A second check staged it: 100,000 keys in either order and 3,000 of 1.5 KB, given up and then followed by 200 updates, a `findAndModify`, a delete and an insert that took them; one document's keys spread over many; and
+30 unique indexes at once. There was no election, and other writes waited 1.5 s at most. All but the long keys ended at a transaction's 32 MiB.

@@ -20,3 +20,6 @@ is shrunk when it empties (`a_stranger_may_queue_little`, in wire). That mend aw
 
 The worst that was found since is 87 KiB: three messages of 16 KiB (running, queued and unfinished) and TLS's own buffers. An unfinished handshake holds 69 KiB.
 Only the limits on connections bound the sum of those.
+
+A second check staged those three messages on 2,000 connections, and measured 73 KiB each. Sent all at once, they cost 15 KiB. Nothing of it grows with time or with what else is sent,
+so `connections_max` bounds it, and [the limits](../docs/security.md#limits) now give the figure.
