@@ -216,7 +216,11 @@ impl Narrowing {
                 time,
                 spares: self.spares.take(),
             };
+            // A successor has none of its predecessor's entries, and is sure to know that only once it has joined.
+            let foundings = &operation.worker.process().foundings;
+            let (successors, is_joining) = (foundings.successors_listed_by(), foundings.is_joining_successor(keeper));
             match operation.ask(route, keeper, Request::LookUp(lookup)).await? {
+                (_, Reply::Entries(_)) if is_joining || foundings.successors_listed_by() != successors => Ok(None),
                 (_, Reply::Entries(entries)) => Ok(entries),
                 _ => Err(Fault::from(unexpected_reply())),
             }

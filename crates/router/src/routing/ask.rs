@@ -137,7 +137,7 @@ impl Operation {
             if foundings.is_unconfirmed(group, entry) && !worker.confirm_route(entry).await? {
                 return Ok(false);
             }
-            if let Some(id) = self.retryable_id().filter(|_| is_write && foundings.may_lack_fences(group)) {
+            if let Some(id) = self.retryable_id().filter(|_| is_write && foundings.is_joining_successor(group)) {
                 worker.check_fence(id).await?;
             }
             if foundings.of(group) == founding {

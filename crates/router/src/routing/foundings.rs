@@ -55,8 +55,13 @@ impl Foundings {
         is_news
     }
 
+    /// It rises whenever this router hears of one.
+    pub(crate) fn successors_listed_by(&self) -> u64 {
+        self.successors_listed_by.load(SeqCst)
+    }
+
     pub(crate) fn has_successors(&self) -> bool {
-        self.successors_listed_by.load(SeqCst) > 0
+        self.successors_listed_by() > 0
     }
 
     /// Whether the group has replaced one that may have known more of this collection, or this view's token.
@@ -65,8 +70,9 @@ impl Foundings {
             && lock(&self.listed).get(&group).is_some_and(|listed| id <= listed.forgot_through)
     }
 
-    /// Whether the group may serve its predecessor's ranges, though it has not been told yet which IDs were reported aborted.
-    pub(crate) fn may_lack_fences(&self, group: GroupId) -> bool {
+    /// Whether the group may serve its predecessor's ranges, though it has not been told yet which IDs were reported aborted,
+    /// nor which global indexes have lost their entries.
+    pub(crate) fn is_joining_successor(&self, group: GroupId) -> bool {
         self.has_successors()
             && lock(&self.listed)
                 .get(&group)

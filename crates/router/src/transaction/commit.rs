@@ -134,7 +134,7 @@ impl Commit {
     /// Nothing may be awaited between this and the seals, or one could go to a successor that was not known here.
     async fn check_groups(&self) -> Result<(), Cause> {
         self.await_silent_groups().await?;
-        if self.groups.iter().any(|&group| self.worker.process().foundings.may_lack_fences(group)) {
+        if self.groups.iter().any(|&group| self.worker.process().foundings.is_joining_successor(group)) {
             let id = self.receipt.as_ref().map_or(self.transaction.id, |(_, receipt)| receipt.id);
             Box::pin(self.worker.check_fence(id)).await?;
         }

@@ -8,7 +8,7 @@ use bson::rawdoc;
 use waybill_catalog::{SystemCollection, View};
 use waybill_document::Code;
 use waybill_protocol::{GroupId, Request};
-use waybill_router::{HoldPoint, Mode, RangeChoice, RemovalState, Result, Status, ViewChange};
+use waybill_router::{HoldPoint, Mode, RangeChoice, RemovalState, Result, Status, ViewChange, WriteOp};
 use waybill_storage::Table;
 
 use crate::client::*;
