@@ -203,11 +203,17 @@ impl Worker {
         self.walk_catalog(SystemCollection::Collections, rawdoc! { "stage": { "$ne": "dropped" } }, write_off).await
     }
 
-    /// Comes before a successor is listed, which would say of each handover that it had not happened.
-    async fn settle_turns_of(&self, lost: &GroupEntry) -> Result<(), Cause> {
+    /// Comes before a successor is listed, which would say of each handover that it had not happened. It may also answer
+    /// otherwise on whether a collection is in use, so no router may go on to store the answer that it has had.
+    async fn settle_choices_of(&self, lost: &GroupEntry) -> Result<(), Cause> {
         let settle = async |document: Document| {
             let entry = CollectionEntry::from_document(trusted(&document))?;
-            if let Some(current) = entry.moves.handing_over().filter(|current| current.donor == lost.id)
+            if entry.stage != Stage::Ready {
+                // If it has been revised since it was read, that serves as well.
+                if entry.involves(lost.id) {
+                    self.store_entry(&entry.revised()).await?;
+                }
+            } else if let Some(current) = entry.moves.handing_over().filter(|current| current.donor == lost.id)
                 // Or the turn may be the successor's own.
                 && self.load_groups().await?.iter().any(|it| (it.id, it.founding) == (lost.id, lost.founding))
                 && !self.0.links.borrow().is_usurped(current.recipient)
@@ -216,7 +222,8 @@ impl Worker {
             }
             Ok(())
         };
-        self.walk_catalog(SystemCollection::Collections, rawdoc! { "stage": "ready" }, settle).await
+        let served = rawdoc! { "stage": { "$in": ["ready", "provisional", "relocating"] } };
+        self.walk_catalog(SystemCollection::Collections, served, settle).await
     }
 
     /// Lists the group that is now at the entry's addresses in its place, if that is another. Says whether it is.
@@ -224,7 +231,7 @@ impl Worker {
         let founding = self.identify(entry.id, &entry.addresses).await?;
         if founding != entry.founding {
             self.write_off_votes_of(entry).await?;
-            self.settle_turns_of(entry).await?;
+            self.settle_choices_of(entry).await?;
             self.write_off(entry.id, false).await?;
             let filter = rawdoc! { "_id": i64::from(entry.id.0), "founding": entry.founding.0.cast_signed() };
             let fields = rawdoc! {

@@ -599,3 +599,32 @@ fn what_a_vouched_catalog_still_has_is_served_in_its_later_elections() {
         assert_eq!(cluster.run(2, count).unwrap(), 2);
     }
 }
+
+/// A paused router has the lost group's word that the collection was empty, which would let its ranges be given away.
+#[test]
+fn a_lost_groups_word_on_a_sharding_does_not_hide_what_its_successor_holds() {
+    for steps in 0.. {
+        let mut cluster = Cluster::new(1);
+        fill(&mut cluster);
+        let clear = WriteOp::Delete { query: query(rawdoc! {}), multi: true, image: false };
+        cluster.run(0, async |client| client.write(clear).await).unwrap();
+        cluster.add_group(1);
+        let key = bytes(rawdoc! { "_id": "hashed" });
+        let sharding = cluster.start(0, async |it| it.begin().await?.shard_collection(STOCK, key, false).await);
+        cluster.pass(steps);
+        if sharding.is_done() {
+            return;
+        }
+        cluster.paused = Some(0);
+        cluster.form_again(G0);
+        cluster.run(1, async |it| it.begin().await?.add_group_again("g0", vec!["g0".into()]).await).unwrap();
+        let documents = (0..10).map(|id| insert(rawdoc! { "_id": id })).collect();
+        cluster.run(1, async |client| client.write_all(documents, false).await).unwrap();
+        cluster.paused = None;
+        cluster.finish(sharding).ok();
+        for id in 0..10 {
+            let found = cluster.run(2, async move |client| client.find(find(rawdoc! { "_id": id })).await);
+            assert_eq!(numbers(&found.unwrap(), "_id"), [id], "after {steps} steps");
+        }
+    }
+}
