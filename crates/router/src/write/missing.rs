@@ -15,7 +15,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bson::rawdoc;
-use waybill_catalog::{CollectionEntry, Route, Stage, Standing, SystemCollection, check_namespace};
+use waybill_catalog::{CollectionEntry, GroupEntry, Route, Stage, Standing, SystemCollection, check_namespace};
 use waybill_protocol::{Change, GroupId, Query, Reply, Request, Statement, StatementResult, Target, TransactionId};
 
 use super::send::Round;
@@ -34,7 +34,12 @@ impl Operation {
         numbers: Range<u32>,
     ) -> Result<Vec<StatementResult>, Cause> {
         let worker = self.worker.clone();
-        let groups = worker.open_groups().await?;
+        let listed = worker.load_groups().await?;
+        // The others would refuse a number that was reported aborted, but one receipt makes it committed.
+        if let Some(id) = self.retryable_id().filter(|_| listed.iter().any(|group| group.joining)) {
+            worker.check_fence(id).await?;
+        }
+        let groups = open_among(&listed);
         if let Some(results) = worker.unless_silent(&groups, self.miss_in(&groups, numbers.clone())).await {
             return results;
         }
@@ -113,10 +118,6 @@ impl Operation {
 }
 
 impl Worker {
-    async fn open_groups(&self) -> Result<Vec<GroupId>, Cause> {
-        Ok(self.load_groups().await?.iter().filter(|it| it.standing != Standing::Closing).map(|it| it.id).collect())
-    }
-
     /// Whether the name has stayed unused since it was `found` so, and its next user will pass on all that `holders` have now.
     async fn list_as_holders(&self, found: &CollectionEntry, holders: &[GroupId]) -> Result<bool, Cause> {
         let state = |it: &CollectionEntry| (it.id, it.version, it.placed_at, it.stage.clone());
@@ -137,11 +138,15 @@ impl Worker {
             let is_revised = are_listed && first_revision.is_some_and(|first| entry.revision > first);
             if is_revised || self.store_entry(&next).await? {
                 // The removal of a group that has closed may have looked at the entry already.
-                let open = self.open_groups().await?;
+                let open = open_among(&self.load_groups().await?);
                 return Ok(holders.iter().all(|holder| open.contains(holder)));
             }
         }
     }
+}
+
+fn open_among(groups: &[GroupEntry]) -> Vec<GroupId> {
+    groups.iter().filter(|it| it.standing != Standing::Closing).map(|it| it.id).collect()
 }
 
 /// Of two groups' results for one statement, keeps that of the group which ran it on a document.

@@ -628,3 +628,20 @@ fn a_lost_groups_word_on_a_sharding_does_not_hide_what_its_successor_holds() {
         }
     }
 }
+
+/// Such a write leaves its receipt in every group.
+#[test]
+fn a_write_that_was_reported_aborted_misses_no_collection_in_a_group_that_is_joining() {
+    let mut cluster = Cluster::new(2);
+    assert_eq!(cluster.status(1, id(1)), Status::Aborted);
+    cluster.start_group(G2);
+    cluster.lose(|to, it| if to == G2 && matches!(it, Request::Poll { .. }) { Lose::Request } else { Lose::Nothing });
+    let adding = cluster.start(2, async |it| it.begin().await?.add_group("g2", vec!["g2".into()]).await);
+    cluster.pass(500);
+    cluster.run(0, async |it| it.retryable(id(2)).write(add(0, 1)).await).unwrap();
+    let refusal = cluster.run(0, async |it| it.retryable(id(1)).write(add(0, 1)).await).unwrap_err();
+    assert_eq!(refusal.cause.code, Code::TransactionTooOld);
+    cluster.heal();
+    cluster.finish(adding).unwrap();
+    assert_eq!(cluster.status(1, id(1)), Status::Aborted);
+}
