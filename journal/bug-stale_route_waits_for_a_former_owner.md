@@ -13,3 +13,6 @@ the handover finds its receipt, as after any lost reply. A transaction is aborte
 
 **Cost.** Such a request still waits until the router has noticed the outage, under a second. A transaction may be run once more, even if its own range has stayed. During an election the catalog gets a few
 more reads, which return nothing unless an entry has changed. Not measured.
+
+**Under load.** On real processes, 32 clients appended to lists, by plain and retryable writes, `updateMany` and transactions, while 28 ranges moved and each donor then lost its majority. All 58,921 appends
+were applied once, no read was stale, and no client saw an error. That was the author's own run, and no independent check.
