@@ -22,3 +22,8 @@ of the catalog, and waits for its elections. With over two million sessions, tha
 only to collections that were *not* restored can still run there; the cluster holds no earlier copy of those writes.
 
 **An independent check** ran the script, and otherwise only read the change. It found no replay that gets through. The wait for the catalog was missing from promise 5, which now states it.
+
+**Another** suspected that a group's copy of a route lets a replay through, in the second before a router next reads the count. It does not. A copy carries a count only if its
+sender had the restored collection under its real name, and so had read the count since; given a copy with none, a router reads it itself. A write is checked again whenever
+its collection's id changes, and no request follows a route to another id. `a_groups_copy_of_a_restored_route_lets_no_replay_through_wherever_the_catalog_is_lost` loses the
+catalog at each step of the last rename, and replays a write and a transaction through a router with the old route and one with none. It fails if a copy's count is ignored.
