@@ -16,7 +16,7 @@ within a round, and drops one that is unused after two minutes, or whose group i
 
 **Cost.** A new stage and a new request, `Probe`, which change the format. Writes and commits cost nothing more. While a collection is
 provisional, a listing that covers it needs its group. A snapshot from before an unused collection was dropped can no longer read that name.
-A backup lists an empty collection if it was unused at the backup's time, and used or dropped before the listing was made.
+A backup [at first listed some that did not exist](bug-backup-holds-an-uncommitted-collection.md).
 
 **Independent check.** No way was found to evict a collection that holds an acknowledged write. Its size is a stored row, which outlasts its documents and its primary,
 and nothing moves, indexes or renames a provisional collection. Two tests were added, for a deletion of everything and for a commit that is only prepared when its router

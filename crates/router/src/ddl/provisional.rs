@@ -66,9 +66,18 @@ impl Worker {
         entries.try_filter_map(async |entry| Ok(entry)).try_collect().await
     }
 
-    /// For an entry of any past time. It errs towards no.
-    pub(crate) async fn has_never_existed(&self, entry: &CollectionEntry) -> Result<bool, Cause> {
-        Ok(entry.stage == Stage::Provisional && self.probe_provisional(entry, false).await? == Occupancy::Unused)
+    /// Given the entries of that time. False if every provisional collection that had no documents then is still unused.
+    pub(crate) async fn settle_empty_provisional(
+        &self,
+        entries: &[CollectionEntry],
+        time: Timestamp,
+    ) -> Result<bool, Cause> {
+        let provisional = entries.iter().filter(|entry| entry.stage == Stage::Provisional);
+        let settle = async |entry| -> Result<bool, Cause> {
+            Ok(self.settle_provisional(entry, false).await? && !self.had_documents(entry, time).await?)
+        };
+        let settled: Vec<_> = stream::iter(provisional).map(settle).buffered(PROBES_AT_ONCE).try_collect().await?;
+        Ok(settled.contains(&true))
     }
 
     async fn probe_provisional(&self, entry: &CollectionEntry, evicts: bool) -> Result<Occupancy, Cause> {

@@ -28,6 +28,9 @@ const HOLD: Duration = Duration::from_secs(20);
 /// Beside live traffic a group's pages are small, so one reply gathers many.
 const REPLY_BYTES: usize = 1 << 20;
 const REPLY_PAGES_MAX: usize = 64;
+/// Transactions that make collections must not put a backup off for ever. After this many tries, it could lack only an
+/// empty collection that was both made and emptied between the last two.
+const DOUBTS_MAX: u32 = 16;
 
 /// What the catalog held.
 #[derive(Debug, Default)]
@@ -72,7 +75,7 @@ impl Operation {
             for entry in entries.iter().filter(|entry| !entry.is_temporary) {
                 match entry.stage {
                     Stage::Leaving(_) if renamed.contains(&entry.id) => {}
-                    _ if self.worker.has_never_existed(entry).await? => {}
+                    Stage::Provisional if !self.worker.had_documents(entry, time).await? => {}
                     Stage::Dropping | Stage::Dropped => {
                         listing.views.extend(entry.view_source().map(|_| (entry.namespace.clone(), entry.view())));
                     }
@@ -142,10 +145,18 @@ impl Operation {
 
     /// A recent time at which the catalog was right about who owned every key. It lags for a moment whenever a donor
     /// gives ranges up, and a time that may have fallen in such a moment is passed over.
+    ///
+    /// So is one at which a provisional collection was empty and yet may have existed, since a listing goes by its documents.
     async fn settled_time(&self) -> Result<Timestamp, Cause> {
+        let mut doubts = 0;
         'pick: loop {
             let time = self.latest_time().await?;
-            for entry in self.entries_at(time, rawdoc! { "stage": { "$ne": "dropped" } }).await? {
+            let entries = self.entries_at(time, rawdoc! { "stage": { "$ne": "dropped" } }).await?;
+            if doubts < DOUBTS_MAX && self.worker.settle_empty_provisional(&entries, time).await? {
+                doubts += 1;
+                continue;
+            }
+            for entry in entries {
                 let donor = match (&entry.stage, entry.moves.handing_over()) {
                     (Stage::Relocating(relocation), _) => relocation.donor,
                     (_, Some(current)) => current.donor,

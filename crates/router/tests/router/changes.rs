@@ -2,7 +2,7 @@
 //! paused and whatever the others do meanwhile.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -765,6 +765,26 @@ fn an_aborted_transaction_leaves_no_collection() {
         assert_eq!(rename(&mut cluster, A, B), Err(Code::NamespaceNotFound));
         assert!(take(&mut cluster));
     }
+}
+
+#[test]
+fn a_backup_has_a_new_collection_only_if_a_write_to_it_had_committed_by_its_time() {
+    const LATE: &str = "freight.late";
+    const EMPTIED: &str = "freight.emptied";
+    let mut cluster = Cluster::new(2);
+    put_in_transaction(&mut cluster, 1, &[A]);
+    put_in_transaction(&mut cluster, 2, &[LATE]);
+    put_in_transaction(&mut cluster, 3, &[B, EMPTIED]);
+    cluster.commit(0, id(3), None).unwrap();
+    let delete = WriteOp::Delete { query: query(rawdoc! {}), multi: true, image: false };
+    on(&mut cluster, 0, async |it| it.write(EMPTIED, vec![delete], true).await).unwrap();
+    let at = Some(on(&mut cluster, 1, async |it| it.hold_snapshot().await).unwrap());
+    assert!(define_view(&mut cluster, A, "nothing"));
+    cluster.commit(0, id(2), None).unwrap();
+    let list =
+        async move |it: Client| it.in_mode(id(9).session, Mode::Snapshot { at }).begin().await?.list_snapshot().await;
+    let listed: BTreeSet<_> = cluster.run(1, list).unwrap().collections.into_iter().map(|it| it.namespace).collect();
+    assert_eq!(listed, [B, EMPTIED].map(String::from).into());
 }
 
 #[test]

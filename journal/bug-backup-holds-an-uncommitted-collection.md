@@ -1,0 +1,14 @@
+# A backup held the collection of a transaction that it did not hold
+
+**How it showed.** A transaction that had made a collection was open at a backup's time. It committed, or its name was taken, before the backup listed the collections.
+The backup had that collection, empty, though a restored cluster calls the transaction aborted.
+
+**Cause.** The listing asked the group whether the provisional collection had been used by now, and not by the backup's time.
+
+**Fix.** It asks whether it had documents at that time. That would miss one that had been written and emptied. So `holdSnapshot` settles the provisional collections
+of the time that it picks, and picks another if one of them was empty and is no longer unused (`router/src/read/snapshot.rs`).
+
+**Test.** `a_backup_has_a_new_collection_only_if_a_write_to_it_had_committed_by_its_time`, in `crates/router/tests/router/changes.rs`.
+
+**Cost.** Picking a time takes a probe and a read for each provisional collection, and may be repeated. It is repeated at most 16 times, so that nobody can put
+backups off by making collections. If all 16 are used, a collection that was both made and emptied in the moment between the last two is left out. It has no document, option or index.
