@@ -16,3 +16,7 @@ delete. A read still fails only if a document reaches the part.
 **Independent check.** Staged, on two groups. All four were refused and changed nothing, and so was the constant under `$or` in an
 update, and in `findAndModify`. Sound uses of `let`, `$$NOW`, `$map` and a guarded `$divide` were not refused. They were not
 compared with MongoDB.
+
+**A second independent check** put over 100 such writes to MongoDB too, and found two more that it refuses and that were carried out here: an invalid constant in a live branch or the
+default of a `$switch`, and a replacement with `$ref`, `$id` or `$db` out of a DBRef's order. Both are now refused with its codes. A `$setField` of constants in a branch that no
+document reaches was refused here and not there, and no longer is. The last twelve cases of `tests/differential/cases/found.jsonl` are these.

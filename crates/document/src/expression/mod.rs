@@ -180,8 +180,14 @@ impl Expression {
             Self::Path(..) => Ok(false),
             Self::Array(items) => each(items),
             Self::Document(fields) => each(fields.iter().map(|(_, field)| field)),
-            // MongoDB drops the dead branches of the one unread, and the other is for its effect.
-            Self::Call(operator, _) if matches!(operator.name, "$switch" | "$_testFault") => Ok(false),
+            Self::Call(operator, _) if operator.name == "$_testFault" => Ok(false),
+            Self::Call(operator, arguments) if operator.name == "$switch" => {
+                logic::check_switch(arguments).map(|()| false)
+            }
+            // MongoDB works these out only for a document.
+            Self::Call(operator, arguments) if matches!(operator.name, "$getField" | "$setField" | "$unsetField") => {
+                each(arguments).map(|_| false)
+            }
             Self::Call(_, arguments) => Ok(each(arguments)? && self.constant()?.is_some()),
         }
     }

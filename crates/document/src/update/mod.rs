@@ -125,6 +125,7 @@ impl Update {
             Form::Replacement(replacement) => {
                 // A pipeline may make such names, since it has `$setField` to show that they are meant.
                 Value::from(replacement).fields().try_for_each(|(name, _)| check_top_level_name(name))?;
+                check_references(replacement.into())?;
                 replace(document, replacement.into())
             }
             Form::Operators(modifications) => modifications.apply(document, filter, context),
@@ -156,6 +157,20 @@ fn check_top_level_name(name: &str) -> Result<()> {
         DollarPrefixedFieldName,
         "The dollar ($) prefixed field '{name}' is not allowed in an update's result"
     );
+    Ok(())
+}
+
+/// At the top of a replacement, those three names may only spell a DBRef.
+fn check_references(replacement: Value) -> Result<()> {
+    let mut fields = replacement.fields().peekable();
+    while let Some((name, value)) = fields.next() {
+        let mut next = |wanted| fields.next_if(|(name, _)| *name == wanted).map(|(_, value)| value);
+        let is_sound = match name {
+            "$ref" => value.str().is_some() && next("$id").is_some() && next("$db").is_none_or(|it| it.str().is_some()),
+            _ => !matches!(name, "$id" | "$db"),
+        };
+        ensure!(is_sound, 55, "A DBRef must be a string $ref, then $id, and then perhaps a string $db");
+    }
     Ok(())
 }
 
