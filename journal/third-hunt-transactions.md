@@ -1,6 +1,7 @@
 # A third hunt: transactions, retries and time
 
-It found [a stale view in a transaction](bug-transaction_reads_a_view_from_before_its_change.md) and [early dates after a freeze](bug-frozen_machine_stamps_early_as_it_thaws.md).
+It found [a stale view in a transaction](bug-transaction_reads_a_view_from_before_its_change.md), and early dates [after a freeze](bug-frozen_machine_stamps_early_as_it_thaws.md)
+and [while a member is down](bug-slow_router_stamps_early_with_a_member_down.md).
 These suspicions were dismissed, by reading unless a line says otherwise.
 
 | Suspicion | Why not |

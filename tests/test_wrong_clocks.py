@@ -94,6 +94,29 @@ def test_one_slow_clock_expires_nothing_that_it_has_renewed(own, slow):
         assert sorted(ids(leases.find())) == ["counted", "merged", "piped", "updated", "upserted"]
 
 
+def test_nor_does_a_slow_router_while_the_backups_beside_it_are_the_only_ones(own):
+    """Of three machines, one is down, and another is slow."""
+    slow, absent = [], []
+    for group in ("catalog", "g0"):
+        first, second = sorted({f"{group}-{letter}" for letter in "abc"} - {own.primary(group)})
+        slow.append(first)
+        absent.append(second)
+    for name in slow:
+        restart_with_clock(own, name, "-2h")
+    for name in absent:
+        kill(own, name)
+    time.sleep(3)
+    restart_with_clock(own, "router-0", "-2h")
+    with own.router(0, tz_aware=True) as client:
+        began = datetime.datetime.now(datetime.timezone.utc)
+        client.db.leases.update_one({"_id": "piped"}, [{"$set": {"at": "$$NOW"}}], upsert=True)
+        stamped = client.db.leases.find_one()["at"]
+    for name in absent:
+        own.run("start", name)
+        await_return(own, name)
+    assert began - stamped < datetime.timedelta(seconds=2)
+
+
 def test_nor_does_a_slow_router_that_has_yet_to_hear_from_a_primary(own):
     with own.router(1) as client:
         client.db.leases.insert_many([{"_id": "piped"}, {"_id": "modified"}])

@@ -37,6 +37,8 @@ pub struct Testimony {
     latest: Option<Timestamp>,
     /// The middle one, or the earlier of the two in the middle.
     origin: Duration,
+    /// Absent unless there are two. One alone cannot outvote this machine.
+    highest_origin: Option<Duration>,
 }
 
 /// A clock that is less slow than this is left as it is. Expiry waits for longer.
@@ -64,11 +66,11 @@ impl<K: Ord> Witnesses<K> {
         *highest = origin.max(*highest);
         if origin >= heard.origin || now - *since > DELAY_MAX {
             (heard.origin, heard.behind) = (*highest, None);
-            self.testimony.origin = self.middle_origin();
+            self.weigh_origins();
         }
         if self.leapt_at.is_some_and(|leap| now - leap <= DELAY_MAX) {
             self.heard.retain(|_, heard| now - heard.at < SILENCE_MAX);
-            self.testimony.origin = self.middle_origin();
+            self.weigh_origins();
         }
         self.testimony.latest = self.latest();
     }
@@ -76,7 +78,8 @@ impl<K: Ord> Witnesses<K> {
     /// It has left for good, so it would never say that its clock has been put right.
     pub fn dismiss(&mut self, witness: K) {
         if self.heard.remove(&witness).is_some() {
-            self.testimony = Testimony { latest: self.latest(), origin: self.middle_origin() };
+            self.testimony.latest = self.latest();
+            self.weigh_origins();
         }
     }
 
@@ -84,10 +87,11 @@ impl<K: Ord> Witnesses<K> {
         self.heard.values().map(|heard| heard.latest).max()
     }
 
-    fn middle_origin(&self) -> Duration {
+    fn weigh_origins(&mut self) {
         let mut origins: Vec<_> = self.heard.values().map(|heard| heard.origin).collect();
         origins.sort_unstable();
-        origins.get(origins.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+        self.testimony.origin = origins.get(origins.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        self.testimony.highest_origin = origins.last().copied().filter(|_| origins.len() > 1);
     }
 
     pub fn testimony(&self) -> Testimony {
@@ -108,9 +112,10 @@ impl Testimony {
         if is_slow { Timestamp::from_unix(theirs) } else { now.wall }
     }
 
-    /// Like `stamp`, but not ahead of every witness either.
+    /// Like `stamp`, but not ahead of every witness either. Others stamp by it, so it too carries their time forward.
     pub fn median(self, now: Now) -> Timestamp {
-        self.stamp(now).min(self.latest.unwrap_or(Timestamp::MAX))
+        let fastest = self.highest_origin.map(|origin| Timestamp::from_unix(origin.saturating_add(now.instant.0)));
+        self.stamp(now).min(fastest.unwrap_or(Timestamp::MAX))
     }
 
     /// A time that both this clock and another have reached.
@@ -144,6 +149,31 @@ mod tests {
                 assert_eq!(testimony.stamp(own), own.wall.max(truth), "{case}");
             }
         }
+    }
+
+    /// The router shares a machine with the backup that is slow.
+    #[test]
+    fn a_primary_tells_a_slow_router_no_early_date_even_with_a_member_down() {
+        for heard_until in [0, 1, 50] {
+            let (mut primary, mut router) = (Witnesses::default(), Witnesses::default());
+            for second in 0..100 {
+                let (now, slow) = (at(second, 0), at(second, -7200));
+                primary.hear(now.instant, 1, slow.wall);
+                if second < heard_until {
+                    primary.hear(now.instant, 2, now.wall);
+                }
+                router.hear(now.instant, 0, primary.testimony().median(now));
+                assert_eq!(router.testimony().stamp(slow), now.wall, "at {second}, heard until {heard_until}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_fast_primary_tells_the_time_of_its_backups() {
+        let mut primary = Witnesses::default();
+        (1..3).for_each(|peer| primary.hear(at(0, 0).instant, peer, at(0, 0).wall));
+        primary.hear(at(100, 0).instant, 1, at(100, 0).wall);
+        assert_eq!(primary.testimony().median(at(100, 7200)), at(100, 0).wall);
     }
 
     #[test]
