@@ -19,4 +19,4 @@ compared with MongoDB.
 
 **A second independent check** put over 100 such writes to MongoDB too, and found two more that it refuses and that were carried out here: an invalid constant in a live branch or the
 default of a `$switch`, and a replacement with `$ref`, `$id` or `$db` out of a DBRef's order. Both are now refused with its codes. A `$setField` of constants in a branch that no
-document reaches was refused here and not there, and no longer is. The last twelve cases of `tests/differential/cases/found.jsonl` are these.
+document reaches was refused here and not there, and no longer is. The last eleven cases of `tests/differential/cases/found.jsonl` are these, and `test_a_replacement_may_hold_a_whole_reference` has a sound DBRef.

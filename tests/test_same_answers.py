@@ -224,6 +224,13 @@ def test_a_replacement_cannot_begin_like_a_reference(db):
     assert (reply["writeErrors"][0]["code"], db.things.find_one()) == (9, {"_id": 1})
 
 
+def test_a_replacement_may_hold_a_whole_reference(db):
+    """A driver reads such a document as a DBRef, which a recorded case cannot tell from a document."""
+    db.things.insert_one({"_id": 1})
+    db.command("update", "things", updates=[{"q": {}, "u": {"a": 2, "$ref": "sites", "$id": 1, "$db": "d", "b": 1}}])
+    assert db.things.find_one() == bson.DBRef("sites", 1, "d", _id=1, a=2, b=1)
+
+
 def test_natural_order_is_never_that_of_the_ids(db):
     db.events.insert_many({"_id": name} for name in ("loaded", "sailed", "arrived"))
     answer_or_refusal(lambda: db.events.find_one(sort=[("$natural", -1)]), {"_id": "arrived"})
