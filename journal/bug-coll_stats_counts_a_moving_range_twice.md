@@ -19,3 +19,7 @@ write to the collection works out its shard keys once more. Not measured. Collec
 **Independent check.** Staged, lightly, and the code was not read. 38 `collStats` of 30,000 documents, through two routers during
 six moves, updates and a failover, all gave the exact count and one size. No collection of a million documents was tried, so this
 is a weak check.
+
+**A second independent check** read the sizes' code, for twins, orphans that are written over, moves that are called off and repeated parcels. In the runs of
+[a randomised test](third-hunt-ddl.md), every tally that no write overlapped equalled the model's count, whatever was moving. That much holds. Beside a transaction,
+[the figures could be wrong](bug-coll-stats-reads-each-group-at-its-own-time.md).

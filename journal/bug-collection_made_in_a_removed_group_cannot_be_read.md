@@ -17,3 +17,6 @@ The two routes no longer count as placing keys alike, or the read would have gon
 
 **Independent check.** Only read. The router acts only when the group has closed or been removed, and loads the entry again before
 it changes it. Nothing was found.
+
+**A second independent check** read it for tallies, keepers, sponsors and provisional collections in a closed group, and ran [a randomised test](third-hunt-ddl.md) that removes
+and stops groups beside creations and paused routers. The fix held. What stands in for a removed group [gave a false answer elsewhere](bug-removed-donor-seems-to-keep-its-range.md), which is mended.

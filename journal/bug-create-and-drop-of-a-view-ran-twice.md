@@ -14,3 +14,6 @@ collection it was created again, and if they defined the view again it was dropp
 
 **Independent check.** The pause was only read, and the fix found sound. Staged, 25 times: six different views of one name were
 created at once through two routers. One succeeded and was the one kept, and six drops at once removed it.
+
+**A second independent check.** In [a randomised test](third-hunt-ddl.md) with paused routers and late copies of requests, one order explained every creation and drop.
+A read of a view [could use an earlier definition](bug-view-read-by-an-earlier-definition.md), which is mended.

@@ -19,3 +19,6 @@ both; that was not measured. The entry's `comingShardKey` has a new shape.
 **Independent check.** Staged, with 300,000 documents and a unique key, and the router killed after it had announced the key.
 Within 16 s the collection was sharded, with a unique index. With one duplicate, the key was withdrawn, no index was left, and
 arrays were accepted again.
+
+**A second independent check** read it for a key that is withdrawn and announced again, and for two routers that disagree on a refusal. [A randomised test](third-hunt-ddl.md) killed
+routers during shardings, unique or not, beside renames, drops and moves. No document was lost, and a unique index was enforced exactly when it was listed.
