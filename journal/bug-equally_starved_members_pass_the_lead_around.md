@@ -27,5 +27,6 @@ With four loops that never stopped there were ten handovers: eight for `slow_dis
 so does one that is being stopped.
 
 **Test.** `a_starved_primary_stays_only_if_its_backups_machines_are_as_crowded`. Both stagings were then repeated once, with both fixes: no handover and no election in either. The machine was busier the second time, so their throughputs cannot be compared.
+A primary that alone shared a core with 14 loops still went, after 3.2 s; on a200c8f it took 4.2.
 
 **The cost.** A backup's health has a new field, which changes the format. While all three machines are overloaded, a primary whose disk or link really is slow stays, as a busy one always has. A kernel without `/proc/thread-self/schedstat` behaves as before.

@@ -45,7 +45,7 @@ otherwise, which would wake every idle member half as often again.
 A primary that is late through its own work must stay, since the work would follow the lead. It is excused while it uses a third
 of a processor and its turns are long. A test showed that such a primary also took its disk for slow, because it heard of each
 sync late; the excuse now covers that. On a machine that starves whoever leads, a successor that is late at once keeps the lead
-for a minute.
+for a minute. That [proved too little](bug-equally_starved_members_pass_the_lead_around.md).
 
 | In the chaos drill, on a crowded 32-core machine | Until another member led |
 |---|--:|

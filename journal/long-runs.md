@@ -83,6 +83,9 @@ locks rose four to seven times, and a hundred thousand moves were run again. The
 operations failed or never started. No range moved in either. We do not know what tipped them at nearly the same time. No older build ran on that machine,
 so we feared that we had made things worse.
 
+It was later shown that [handovers could feed each other](bug-equally_starved_members_pass_the_lead_around.md), but only among primaries that had under a third of a processor. These had over nine tenths, which excused their lateness in that build too.
+So that is unlikely to be what tipped them. The runs' logs were not kept, and it is still not known.
+
 ## Old and new on one machine
 
 We then ran `fb8c88d`, from before these changes, and `6480aa3`, in that order, on another machine that ran nothing else: a virtual machine with 32 AMD EPYC

@@ -28,3 +28,16 @@ the next primary. An `updateMany` on twins fails with 175 because [the alternati
   that a starved primary is deposed before the request has used the 200 ms of processor time that would make it a suspect.
 
 `test_a_page_of_a_common_value_asks_few_groups` also failed once under load, when `explain` showed no global index. It was not traced.
+
+### Traced since
+
+The first three were staged on one core beside five busy loops, where all failed, on a200c8f and after the fixes below. The members' logs were kept from one run of the later build.
+
+| What was seen | Cause |
+|---|---|
+| Handovers with no fault, in these tests and in the drills | The judgement misfired in two ways when all members were equally starved. [Both are fixed](bug-equally_starved_members_pass_the_lead_around.md). |
+| The election among costly writers, and the one that is left among large transactions | No handover, but silence. The primary logged that its thread had not turned for half a second, was ready to run, and was in the middle of a write or a vote. With a seventh of a core, a turn of 150 ms outlasts the election timeout. |
+| A second primary met the request that spins | As we guessed. Naming it takes 200 ms of processor time, which there came to over a second: in the run whose logs were kept it was named within a millisecond of the successor's election, and that run passed. |
+
+The last two remain. A backup cannot tell such a primary from one that is paused, which it must replace within seconds; and to name a request by the clock would fail any that happened to be running. They cost retries, and no data.
+The one election at a load of 80 [in the last round's check](checks-of-the-last-round.md) left no log. Either the misfire or such a silence would explain it, and we cannot say which.
