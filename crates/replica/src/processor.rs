@@ -43,9 +43,12 @@ impl Processor {
     /// Given the shortest wait of any backup, if it leads.
     pub(crate) fn judge_working(&mut self, now: Instant, backups_wait: Option<Duration>) -> bool {
         let ProcessorUse { running, queued, wait } = self.latest;
-        if running + queued >= WORKING_SHARE && backups_wait.is_some_and(|theirs| wait / WAIT_RATIO_MAX <= theirs) {
+        let Some(backups_wait) = backups_wait.filter(|_| running + queued >= WORKING_SHARE) else {
+            return running >= WORKING_SHARE;
+        };
+        if wait / WAIT_RATIO_MAX <= backups_wait {
             self.crowded_alike_until = now + CROWDING_REMEMBERED_FOR;
         }
-        running >= WORKING_SHARE || backups_wait.is_some() && now < self.crowded_alike_until
+        running >= WORKING_SHARE || now < self.crowded_alike_until
     }
 }

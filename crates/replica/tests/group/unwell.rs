@@ -292,3 +292,20 @@ fn a_starved_primary_stays_only_if_its_backups_machines_are_as_crowded() {
         assert_eq!(group.primary() == Some(old), stays, "{backups_wait_us:?}");
     }
 }
+
+#[test]
+fn having_been_busy_or_crowded_does_not_excuse_a_primary_that_is_then_stopped() {
+    let mut group = busy_group(4);
+    let [old, ..] = group.roles();
+    group.replica(old).set_processor_use(BUSY);
+    group.run(1000);
+    group.replica(old).set_processor_use(ProcessorUse::default());
+    group.write_every_ms = None;
+    for _ in 0..30 {
+        group.members[old].paused = true;
+        group.run(120);
+        group.members[old].paused = false;
+        group.run(5);
+    }
+    assert_ne!(group.primary(), Some(old));
+}
