@@ -30,3 +30,12 @@ so does one that is being stopped.
 A primary that alone shared a core with 14 loops still went, after 3.2 s; on a200c8f it took 4.2.
 
 **The cost.** A backup's health has a new field, which changes the format. While all three machines are overloaded, a primary whose disk or link really is slow stays, as a busy one always has. A kernel without `/proc/thread-self/schedstat` behaves as before.
+
+## In the chaos drill
+
+Seed 1 ran for 50 s with `starve_primary`, `slow_link_to_primary` and `slow_disk_of_primary`. With the fixes as first written it passed, but a busy primary that was then stopped went after 7.0 to 7.7 s, where on a200c8f it took 3.2 to 3.8.
+Crowding had been remembered for three seconds, whatever the thread did meanwhile. It now excuses only while the thread still wants a processor
+(`having_been_busy_or_crowded_does_not_excuse_a_primary_that_is_then_stopped`). The same primaries then took 4.2 to 5.3 s, at a load of 88 in place of about 40, and both stagings again showed no handover.
+
+**That last run failed `others-serve`, and was not repeated.** While the links of the catalog's primary and of g0's were both delayed by 150 ms, a read of a view in g1 timed out after 2 s, through every router. Both primaries had gone within 2.8 s, and g1
+answered all else. A read of a view asks the catalog several times in a row, or the view's sponsor if the catalog is silent, and [once more than it did](bug-view-read-by-an-earlier-definition.md). That is the likely cause; it was not confirmed.
