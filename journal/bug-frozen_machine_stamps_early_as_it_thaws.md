@@ -8,6 +8,7 @@ After a freeze all of those are early too. Of two witnesses the earlier counts, 
 
 **Fix, in part.** A freeze looks like a witness that leaps ahead. For ten seconds after such a leap, any witness that has been silent for a second is forgotten
 (`Witnesses::hear` in `protocol/src/witnesses.rs`). So dates are right again within about a second of the first message, whoever is down.
+Small gains add up to a leap, so the same goes for a machine whose two clocks both run slow.
 
 **What remains.** Until that message nothing on the machine shows that time has passed, and a write that it handles first is stamped early. The script
 shows that. To stop it, each write that stores a date would have to ask other machines the time first, and be stamped only after their answers. That has not been built.
@@ -15,7 +16,7 @@ A router would need a round trip before every `$$NOW` that it stores. A primary 
 would then have to wait for, or forget, every witness that had not been heard afresh, and messages from before the freeze may still be in its sockets.
 A witness that is first heard after the freeze shows no leap, so it is not believed against one that has been silent since before.
 
-**Tests.** `a_silent_witness_does_not_hide_that_both_of_this_machines_clocks_have_stood_still` fails without the fix.
+**Tests.** `a_silent_witness_does_not_hide_that_both_of_this_machines_clocks_have_stood_still` and `nor_that_both_run_slow` fail without the fix.
 `a_witness_whose_clock_jumps_ahead_dates_nothing_while_another_is_heard` guards the other side.
 
 **Cost.** If one member is down and the other backup's clock jumps ahead, the primary's dates follow that clock, since it cannot tell this from a freeze. Late dates

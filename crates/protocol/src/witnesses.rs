@@ -15,7 +15,7 @@ use crate::{Instant, Now, Timestamp};
 pub struct Witnesses<K> {
     heard: BTreeMap<K, Heard>,
     testimony: Testimony,
-    /// When a witness last leapt ahead. It may be that this machine was frozen instead, and its stopwatch with it.
+    /// When a witness last leapt ahead. It may be that this machine's stopwatch has stood still, or run slow, instead.
     leapt_at: Option<Instant>,
 }
 
@@ -28,6 +28,8 @@ struct Heard {
     /// Since when its readings have been too early for that, and the highest origin among them. They may only have been
     /// delayed, and nearly all are, a little.
     behind: Option<(Instant, Duration)>,
+    /// The lowest `origin` since its last leap, so that small gains add up to the next.
+    leaps_from: Duration,
 }
 
 /// All that they come to. The default is that of no witness, and leaves a clock as it is.
@@ -57,10 +59,17 @@ impl<K> Default for Witnesses<K> {
 impl<K: Ord> Witnesses<K> {
     pub fn hear(&mut self, now: Instant, witness: K, wall: Timestamp) {
         let origin = wall.to_unix().saturating_sub(now.0);
-        let heard = self.heard.entry(witness).or_insert(Heard { at: now, latest: wall, origin, behind: None });
+        let heard = self.heard.entry(witness).or_insert(Heard {
+            at: now,
+            latest: wall,
+            origin,
+            behind: None,
+            leaps_from: origin,
+        });
         (heard.at, heard.latest) = (now, wall);
-        if origin > heard.origin + SLOWNESS_MAX {
-            self.leapt_at = Some(now);
+        heard.leaps_from = heard.leaps_from.min(heard.origin);
+        if origin > heard.leaps_from + SLOWNESS_MAX {
+            (self.leapt_at, heard.leaps_from) = (Some(now), origin);
         }
         let (since, highest) = heard.behind.get_or_insert((now, origin));
         *highest = origin.max(*highest);
@@ -214,6 +223,17 @@ mod tests {
                 }
                 assert_eq!(witnesses.testimony().stamp(at(second, 0)), at(second, lost).wall, "at {second}");
             }
+        }
+    }
+
+    #[test]
+    fn nor_that_both_run_slow() {
+        let mut witnesses = Witnesses::default();
+        witnesses.hear(at(0, 0).instant, 2, at(0, 0).wall);
+        for second in 0..100 {
+            let truth = at(second, 0).wall.after(Duration::from_millis(100) * second);
+            witnesses.hear(at(second, 0).instant, 1, truth);
+            assert!(witnesses.testimony().stamp(at(second, 0)).after(SLOWNESS_MAX) >= truth, "at {second}");
         }
     }
 
