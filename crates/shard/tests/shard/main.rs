@@ -6,6 +6,7 @@ mod drops;
 mod effort;
 mod escrow;
 mod half_written;
+mod histories;
 mod kept_pages;
 mod long_keys;
 mod moves;
