@@ -247,6 +247,18 @@ def test_an_import_that_cannot_succeed_drops_nothing(own, client, tmp_path, spoi
     assert complaint in said and state(client) == before
 
 
+def test_an_import_drops_nothing_where_no_collection_can_be_made(own, client, tmp_path):
+    """As in a database whose definitions are over their limit."""
+    client.shop.a.insert_one({})
+    waybill("export", "--uri", own.uri, "--out", tmp_path)
+    before, load = state(client), ["import", "--uri", f"mongodb://127.0.0.1:{own.ports[0]}/", "--from", tmp_path, "--drop"]
+    with own.router(0) as router:
+        refusal = {"failCommands": ["create"], "errorCode": 10334}
+        router.admin.command("configureFailPoint", "failCommand", mode={"times": 1}, data=refusal)
+    said = waybill(*load, succeeds=False)
+    assert state(client) == before and "not made again" in said
+
+
 @pytest.mark.parametrize("format", ["bson", "json"])
 def test_no_name_and_no_empty_timestamp_is_lost_on_the_way(own, client, tmp_path, format):
     for collection in (client.shop.prelude, client.shop.oplog, client.local.rates, client.shop["system.notes"]):

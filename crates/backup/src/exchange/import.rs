@@ -127,9 +127,9 @@ impl ImportArgs {
             // Even an empty collection is dumped with such a file, so it has been lost or renamed.
             let lacks_documents = format.is_none() && !definition.is_view();
             ensure!(!replaces || !lacks_documents, "{} has no file of documents beside it", path.display());
-            if replaces && !definition.options.is_empty() {
+            if replaces {
                 let what = || format!("{} could be dropped, but not made again", definition.namespace());
-                try_options(client, definition).with_context(what)?;
+                try_creating(client, definition).with_context(what)?;
             }
             eprintln!(
                 "{} {} {}",
@@ -142,8 +142,8 @@ impl ImportArgs {
     }
 }
 
-/// Only the server knows which options it takes, so they are tried under another name.
-fn try_options(client: &mut Client, definition: &Definition) -> Result<()> {
+/// Only the server knows which options it takes, and whether it has room for a definition. So it is tried under another name.
+fn try_creating(client: &mut Client, definition: &Definition) -> Result<()> {
     let trial = Definition { name: format!("tmp.import.{}", bson::oid::ObjectId::new()), ..definition.clone() };
     client.join_changes(&trial.database)?;
     trial.create(client).and_then(|()| trial.drop(client))
