@@ -12,3 +12,6 @@
 
 **Independent check.** Staged. Such an index with a name of its own, and a unique one, went through a backup and a restore, and
 through an export and an import as BSON, JSON and compressed JSON. The indexes and shard keys were the same.
+
+**A second** found that the bug remained if the index had `1.0` where the shard key had `1`, as MongoDB's old shell writes it. Keys are now compared by meaning
+(`test_a_shard_keys_index_keeps_its_ttl_however_its_direction_is_written`).

@@ -247,6 +247,15 @@ def test_an_import_that_cannot_succeed_drops_nothing(own, client, tmp_path, spoi
     assert complaint in said and state(client) == before
 
 
+def test_a_shard_keys_index_keeps_its_ttl_however_its_direction_is_written(own, client, tmp_path):
+    client.shop.command("createIndexes", "scans", indexes=[{"key": {"at": 1.0}, "name": "at", "expireAfterSeconds": 60}])
+    client.admin.command("shardCollection", "shop.scans", key={"at": 1})
+    waybill("export", "--uri", own.uri, "--out", tmp_path)
+    before = state(client)
+    waybill("import", "--uri", own.uri, "--from", tmp_path, "--drop")
+    assert state(client) == before
+
+
 def test_an_import_drops_nothing_where_no_collection_can_be_made(own, client, tmp_path):
     """As in a database whose definitions are over their limit."""
     client.shop.a.insert_one({})

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bson::{Document, RawDocument};
+use waybill_document::KeyPattern;
 
 use super::Problems;
 use super::layout::{Name, is_internal, open};
@@ -203,7 +204,7 @@ impl Import<'_> {
 
     fn shard(&self, client: &mut Client, definition: &Definition) -> Result<()> {
         // The key's own index comes first, lest sharding make one under another name, or without its lifetime.
-        for index in definition.secondary_indexes().filter(|index| key_of(index) == definition.shard_key) {
+        for index in definition.secondary_indexes().filter(|index| is_on_shard_key(index, definition) == Some(true)) {
             definition.create_index(client, index).or_else(|error| code_of(&error).map(drop).ok_or(error))?;
         }
         self.attempt(definition, "the shard key", definition.shard(client)).map(drop)
@@ -278,6 +279,8 @@ fn with_id(document: bson::RawDocumentBuf) -> bson::RawDocumentBuf {
     }
 }
 
-fn key_of(index: &RawDocument) -> Option<Document> {
-    index.get_document("key").ok()?.try_into().ok()
+/// By meaning, since some shells write 1 as a double.
+fn is_on_shard_key(index: &RawDocument, definition: &Definition) -> Option<bool> {
+    let shard_key = bson::RawDocumentBuf::try_from(definition.shard_key.as_ref()?).ok()?;
+    Some(KeyPattern::parse(index.get_document("key").ok()?).ok()? == KeyPattern::parse(&shard_key).ok()?)
 }
