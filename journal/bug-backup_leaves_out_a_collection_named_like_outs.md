@@ -15,3 +15,5 @@ or dropped.
 **Independent check.** Staged. Such collections with old ObjectIds, one of them a `$out`'s own target, outlasted later `$out`s.
 They went through a backup and a restore, and through an export and an import as BSON, JSON and compressed JSON, and came back
 byte for byte.
+
+**A second** read where the mark is set and cleared, beside the steps of a rename, and found no moment at which a backup misses the target.

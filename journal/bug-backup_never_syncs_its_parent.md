@@ -14,3 +14,5 @@ with strace.
 
 **Independent check.** Read, and found sound: the syncs follow the last rename, and reach every directory above. A backup into
 four new directories was run; no power cut was staged.
+
+**A second** read it again, and found nothing. No power cut was staged.

@@ -14,3 +14,5 @@ collection if it has metadata.
 **Independent check.** Staged. Collections named `prelude`, `oplog`, `prelude.json`, `oplog.bson`, `x.metadata.json`, `a.gz`,
 `a/b` and `a%2Fb`, also in databases named `prelude` and `oplog`, went through a backup and a restore, and through an export and
 an import as BSON, JSON and compressed JSON. Their documents had the fields of mongodump's note. All came back byte for byte.
+
+**A second** imported `prelude`, `x.metadata`, `a+b`, `a b`, `-` and a name of 200 bytes over themselves with `--drop`, as BSON and as JSON. Nothing differed.

@@ -12,3 +12,5 @@
 
 **Independent check.** Staged. Empty timestamps in the first and last of 2,500 documents, nested, and as an `_id`, went through a
 backup and a restore, and through an export and an import as BSON, JSON and compressed JSON. None changed.
+
+**A second** made an empty timestamp a hashed shard key. It went through both formats and three restores unchanged.

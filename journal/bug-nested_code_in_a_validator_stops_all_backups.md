@@ -14,3 +14,5 @@ limit](bug-one_validator_stops_all_backups.md).
 **Cost.** Nothing more.
 
 **Independent check.** Staged, [with the other deep definitions](bug-one_validator_stops_all_backups.md). Nothing was found.
+
+**A second** read the manifest's fallback to bytes, which is taken whenever JSON is too deep or does not read back the same, and found nothing.

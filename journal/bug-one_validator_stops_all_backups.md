@@ -17,3 +17,5 @@ compares the manifest that it reads back with the one that it wrote.
 with each depth from 60 to 66. So were validators with values that look like Extended JSON, such as a field named `$date`. All
 that the server accepted were backed up and restored byte for byte. An export cannot write those three look-alikes' metadata: it
 names them and fails, and an import of what it wrote makes them without their validators.
+
+**A second** looked for other definitions that stop a backup, and [found one](bug-many-partial-indexes-spoil-a-backup.md).

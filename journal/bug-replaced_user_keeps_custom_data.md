@@ -13,3 +13,5 @@ backup.
 
 **Independent check.** Staged, with a user who had no `customData`, one whose was empty, and the restore's own user. Each was as
 in the backup afterwards.
+
+**A second** gave a user `customData` before each of three restores, each from a backup of the last. It was gone each time.

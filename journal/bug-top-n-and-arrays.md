@@ -13,3 +13,5 @@
 **Independent check.** Staged, on two groups: `$topN`, `$bottomN`, `$top` and `$bottom` over arrays, scalars and a missing field.
 They took arrays whole, but for an empty one, which goes first on purpose, and agreed with each other. They were not compared with
 MongoDB.
+
+**A second** compared 120 random cases with MongoDB 6.0.5: both directions, dotted and numeric paths, nested and empty arrays. All agreed.

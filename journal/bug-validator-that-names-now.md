@@ -13,3 +13,5 @@
 **Independent check.** Staged. Past dates were accepted by inserts, `updateMany`, transactions, `$out` and `validate`, and a
 future one was refused. With a rule that takes nearly a whole budget to parse, each document cost about 0.15 s, and the primary
 kept its lead.
+
+**A second** tried six rules with `$$NOW` under `$or`, in `$let`, beside `$jsonSchema`, and as a literal string. Each accepted what it should, and was listed as it was given.
