@@ -64,6 +64,10 @@ impl Foundings {
         self.successors_listed_by() > 0
     }
 
+    pub(crate) fn is_successor(&self, group: GroupId) -> bool {
+        lock(&self.listed).get(&group).is_some_and(|listed| listed.forgot_through != CollectionId::default())
+    }
+
     /// Whether the group has replaced one that may have known more of this collection, or this view's token.
     pub(crate) fn may_have_forgotten(&self, group: GroupId, id: CollectionId) -> bool {
         id.0 > SystemCollection::ID_MAX

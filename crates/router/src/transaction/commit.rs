@@ -6,9 +6,9 @@ use std::pin::pin;
 use std::time::Duration;
 
 use waybill_catalog::{GroupEntry, Groups};
-use waybill_protocol::{Ballot, Decision, GroupId, NameHash, Receipt, Request, Rule, Seal};
+use waybill_protocol::{Ballot, Decision, GroupId, NameHash, Receipt, Request, Rule, Seal, Vote};
 
-use super::settle::Tally;
+use super::settle::{Tally, vote_of};
 use super::{HoldPoint, Transaction};
 use crate::Worker;
 use crate::error::Cause;
@@ -157,7 +157,14 @@ impl Commit {
 
     async fn vote(&self) -> Result<Tally, Cause> {
         let (worker, transaction) = (&self.worker, &self.transaction);
-        let seals = worker.call_each(&self.groups, |group| self.seal(group));
+        let may_seal = match transaction.votes_first {
+            Some(first) => {
+                matches!(vote_of(worker.call(first, self.seal(first), None).await), Ok(Vote::Prepared { .. }))
+            }
+            None => true,
+        };
+        let poll = || Request::Poll { id: transaction.id, attempt: Some(transaction.attempt) };
+        let seals = worker.call_each(&self.groups, |group| if may_seal { self.seal(group) } else { poll() });
         let tally = pin!(worker.tally(transaction.id, transaction.attempt, seals));
         if Rule::AbortOnlyOnRefusal.holds() {
             return tally.await;

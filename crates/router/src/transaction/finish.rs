@@ -94,7 +94,10 @@ impl Worker {
         let mut pause = IN_USE_PAUSE;
         let committed = loop {
             match self.find(id, token.as_ref(), commit) {
-                Found::Open(transaction) if commit => return self.commit_open(transaction).await,
+                Found::Open(mut transaction) if commit => {
+                    transaction.note_token(token.as_ref());
+                    return self.commit_open(transaction).await;
+                }
                 Found::Open(_) => break false,
                 Found::Ended(verdict) => return Ok(verdict),
                 Found::InDoubt(ballot) => break Box::pin(self.settle(ballot)).await? != Decision::Abort,

@@ -37,6 +37,8 @@ pub(crate) struct Transaction {
     /// If its write statements reach no group, one of these votes, so that the commit has a record. No token names one,
     /// since a token's groups must vote whatever comes after.
     pub(crate) witnesses: Groups,
+    /// No other group is sealed unless this one has prepared.
+    pub(super) votes_first: Option<GroupId>,
     /// False while it has only read, even if it took locks to do so. It then needs no votes and leaves no record.
     pub(crate) has_written: bool,
     /// False if sharing has lately done its session no good.
@@ -100,6 +102,7 @@ impl Transaction {
             shown: Shown::default(),
             hearing: None,
             witnesses: Groups::new(),
+            votes_first: None,
             has_written: false,
             may_share: false,
             shared: false,
@@ -241,6 +244,15 @@ impl Transaction {
     pub(super) fn voters(&self) -> Groups {
         let answered = self.participants.iter().filter(|participant| self.has_written && participant.sequence > 0);
         answered.map(|participant| participant.group).collect()
+    }
+
+    /// Takes the token that came with the commit. A repeat may bring it to another router, which will take the refusals of
+    /// its groups for everyone's. If it lacks some voter, that holds only if one of its own votes first; see `bereft`.
+    pub(super) fn note_token(&mut self, token: Option<&RecoveryToken>) {
+        let (named, voters) = (token.map_or(&[][..], |token| &token.groups), self.voters());
+        if voters.iter().any(|voter| !named.contains(voter)) {
+            self.votes_first = voters.into_iter().find(|voter| named.contains(voter));
+        }
     }
 
     pub(crate) fn token(&self) -> RecoveryToken {

@@ -79,7 +79,11 @@ impl Worker {
         if let Some(token) = token.filter(|token| !token.groups.is_empty() && token.proves(self, id))
             && self.find_groups(&token.groups).await?
         {
-            return self.canvass(id, &token.groups, true).await;
+            let has_committed = self.canvass(id, &token.groups, true).await?;
+            // A successor refuses whatever its predecessor had voted for, and the token may lack the other voters.
+            if has_committed || !token.groups.iter().all(|&group| self.process().foundings.is_successor(group)) {
+                return Ok(has_committed);
+            }
         }
         // The groups known already come first, so that a commit is found even while the catalog elects.
         let known = self.process().directory.groups();

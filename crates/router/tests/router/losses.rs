@@ -135,3 +135,26 @@ fn the_groups_that_are_left_commit_at_one_time() {
         assert!(counts == [0, 0] || counts == [1, 1] && later_ms > 0, "{counts:?} at {later_ms} ms");
     }
 }
+
+/// Its client commits without having had the last statement's reply, so the token names only the group that is lost.
+#[test]
+fn a_commit_that_is_repeated_with_an_early_token_is_told_the_truth() {
+    for is_refused in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        let token = cluster.write_in(0, id(1), vec![add(2, 1)]).unwrap();
+        cluster.write_in(0, id(1), vec![add(0, 1), add(1, 1)]).unwrap();
+        is_refused.then(|| cluster.deliver_again(G2, Request::Poll { id: id(1), attempt: None }));
+        lose_decisions(&mut cluster);
+        let brought = Some(token.clone());
+        cluster.start(0, async |it| it.worker.commit_transaction(id(1), brought, None).await);
+        cluster.pass(50);
+        cluster.kill_router(0);
+        let before = is_refused.then(|| cluster.commit(2, id(1), Some(token.clone())).is_ok());
+        cluster.form_again(G2);
+        cluster.heal();
+        accept_loss_of(&mut cluster, G2);
+        let after = cluster.commit(2, id(1), Some(token)).is_ok();
+        assert_eq!((before.unwrap_or(after), after), (!is_refused, !is_refused));
+        assert_eq!(cluster.counts(), [i32::from(!is_refused); 2]);
+    }
+}
