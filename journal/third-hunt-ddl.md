@@ -5,12 +5,13 @@ The changes since 59a52e3 were read for a cache or a shortcut that could give a 
 A throwaway test also ran about 30 kinds of command at random on the router's harness, up to six at once over four names: writes, late retries, transactions, snapshots, joins,
 backups, drops, renames, views, `$out`, validators, unique and global indexes, sharding, moves and removals. Meanwhile primaries were lost, the catalog's most often, routers were
 paused and restarted, clocks disagreed, and requests and replies were delayed and requests repeated. It looked for one order of a sequential model that explained every answer.
-Over 6,000 runs had up to 150 commands each; the later ones had more kinds. It had no twins, `updateMany`, `$merge`, expiry or vouching.
+Over 8,000 runs had up to 150 commands each; the later ones had more kinds. It had no twins, `updateMany`, `$merge`, expiry or vouching.
 
 ## Found
 
 Most are two reads, made at different moments and shown as one.
 
+- [A drop was seen before a transaction whose write it took](bug-drop-seen-before-a-write-that-it-took.md).
 - [A view was read by a definition that no longer held](bug-view-read-by-an-earlier-definition.md).
 - [A removed donor seemed to have kept its range](bug-removed-donor-seems-to-keep-its-range.md).
 - [A listing missed a new collection, or showed a name twice](bug-listing-misses-a-new-collection.md).
@@ -34,4 +35,4 @@ Most are two reads, made at different moments and shown as one.
 - *Past moves are forgotten without a third group's knowing.* The router refuses the earlier time, and the third group's own documents are right for it.
 - *A closed keeper answers a stale router.* It refuses lookups.
 - *Something relies on a link's order.* With up to 30% of requests and replies held back, no answer was wrong.
-- *A move never ends.* Twice one ran for 90 s, amid faults that came several times a second without a break. In the one that was traced, elections kept cutting it short.
+- *A move never ends.* Four times one ran for 90 s, amid faults that came several times a second without a break. In the one that was traced, elections kept cutting it short.

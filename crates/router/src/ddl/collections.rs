@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bson::{RawDocument, rawdoc};
 use waybill_catalog::{CollectionEntry, Modification, Route, Stage, SystemCollection, check_namespace, database_of};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{CollectionId, Document, GroupId, Reply, Request};
+use waybill_protocol::{CollectionId, CollectionRef, Document, GroupId, Probe, Reply, Request};
 
 use super::{IfProvisional, check_not_view, unfinished};
 use crate::error::{Cause, unexpected_reply};
@@ -232,6 +232,7 @@ impl Worker {
             Stage::Arriving(arrival) => return self.finish_arrival(entry, arrival).await,
             Stage::Dropping => {
                 self.call_each(&entry.holders(), |_| Request::Install(entry.install())).all().await?;
+                self.await_last_writers(&entry.layout.groups(), entry.id).await?;
                 entry.finish_drop(self.tick())
             }
             Stage::Relocating(relocation) => {
@@ -247,6 +248,13 @@ impl Worker {
             }
         };
         self.store_and_share(&next).await
+    }
+
+    /// For a collection that these groups have dropped. A transaction that was prepared there may still commit, and its write
+    /// goes with the collection. So nobody may see the drop until that is decided, which a probe waits for.
+    pub(super) async fn await_last_writers(&self, groups: &[GroupId], id: CollectionId) -> Result<(), Cause> {
+        let probe = Probe { collection: CollectionRef { id, version: 1 }, evicts: false, time: self.floor() };
+        self.call_each(groups, |_| Request::Probe(probe)).all().await
     }
 
     /// For the last step of a change, whose definition some group holds already, with no copy of the entry.

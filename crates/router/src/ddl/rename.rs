@@ -142,6 +142,7 @@ impl Worker {
         self.find_groups(&arrival.holders).await?;
         if let Some(replaced) = &arrival.replaced {
             self.call_each(&arrival.holders, |_| Request::Install(target.evict(replaced))).all().await?;
+            self.await_last_writers(&arrival.holders, replaced.id).await?;
         }
         let retries_after =
             target.retries_after.max(self.pass_on_receipts(Some(&target.namespace), &arrival.holders, &holders).await?);

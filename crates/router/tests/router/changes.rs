@@ -1173,3 +1173,35 @@ fn an_insert_is_not_refused_for_the_shard_key_of_a_dropped_collection() {
     });
     stamped.unwrap().remove(0).result.unwrap();
 }
+
+#[test]
+fn a_collection_is_not_seen_to_go_before_a_transaction_whose_write_goes_with_it() {
+    for is_replaced in [false, true] {
+        let mut cluster = Cluster::new(2);
+        for (namespace, group) in [(A, "g0"), (B, "g1"), (C, "g0")] {
+            on(&mut cluster, 1, async move |it| it.create_collection(namespace).await).unwrap();
+            on(&mut cluster, 1, async move |it| it.move_range(namespace, RangeChoice::Everything, group).await)
+                .unwrap();
+        }
+        // It is prepared for `A`, and its vote for `B` is held up.
+        [A, B].into_iter().for_each(|namespace| insert_in_transaction(&mut cluster, 1, namespace));
+        cluster.lose(|group, request| match request {
+            Request::Seal(_) if group == G1 => Lose::Request,
+            _ => Lose::Nothing,
+        });
+        let commit = cluster.start(1, async |client| client.worker.commit_transaction(id(1), None, None).await);
+        cluster.pass_until(|cluster| cluster.statuses().any(|status| status.prepared > 0));
+        let seen_after = cluster.start(2, async move |client| {
+            let mut operation = client.begin().await?;
+            match is_replaced {
+                true => operation.rename_collection(C, A, true).await?,
+                false => drop(operation.drop_collection(A).await?),
+            }
+            operation.count(B, query(rawdoc! {}), 0, None).await
+        });
+        cluster.pass(100);
+        cluster.heal();
+        let is_committed = cluster.finish(commit).is_ok();
+        assert_eq!(cluster.finish(seen_after), Ok(is_committed.into()));
+    }
+}
