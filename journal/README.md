@@ -339,3 +339,35 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Costly TTL indexes in many databases keep a group busy (open)](bug-costly_ttl_indexes_keep_a_group_busy.md)
 - [Accepting one group's loss aborted an acknowledged transaction in another](bug-lost_group_aborts_an_acknowledged_transaction.md)
 - [A retryable write can take a transaction's number while its seats are down (open)](bug-retryable_write_takes_a_number_without_its_seats.md)
+- [A write that was reported aborted became committed while a group was added](bug-aborted-write-misses-in-a-joining-group.md)
+- [A backup held the collection of a transaction that it did not hold](bug-backup-holds-an-uncommitted-collection.md)
+- [`collStats` read each group at its own time](bug-coll-stats-reads-each-group-at-its-own-time.md)
+- [A drop was seen before a transaction whose write it took](bug-drop-seen-before-a-write-that-it-took.md)
+- [A request that could match no key waited for one particular group](bug-empty_filter_waits_for_one_group.md)
+- [Members that were equally starved passed the lead around](bug-equally_starved_members_pass_the_lead_around.md)
+- [A machine that had been frozen stamped early dates](bug-frozen_machine_stamps_early_as_it_thaws.md)
+- [Writes that were given up came back by a copy, and cost those acknowledged since](bug-given_up_writes_come_back_by_a_copy.md)
+- [An import dropped a collection that it could not make again](bug-import-drops-what-it-cannot-make.md)
+- [An insert was refused for the shard key of a dropped collection](bug-insert-refused-for-a-dropped-shard-key.md)
+- [A lost keeper's successor hid other groups' documents while it joined](bug-joining-keeper-hides-documents.md)
+- [Large definitions filled every primary](bug-large_definitions_fill_every_primary.md)
+- [A listing missed a collection that a transaction had made](bug-listing-misses-a-new-collection.md)
+- [A lost group's word that a collection was empty hid its successor's documents](bug-lost-groups-word-hides-writes.md)
+- [Many partial indexes made a backup unrestorable](bug-many-partial-indexes-spoil-a-backup.md)
+- [One database's users filled a router](bug-one_databases_users_fill_every_router.md)
+- [A move's recipient waited for its donor](bug-recipient_waits_for_its_donor.md)
+- [A removed donor seemed to have kept its range](bug-removed-donor-seems-to-keep-its-range.md)
+- [A slow router stamped early dates while a member was down](bug-slow_router_stamps_early_with_a_member_down.md)
+- [A sorted write starved behind a run of long transactions](bug-sorted_write_starves_behind_long_transactions.md)
+- [A stale route waited for the group that a range had left](bug-stale_route_waits_for_a_former_owner.md)
+- [A transaction read a view as it was before an acknowledged change](bug-transaction_reads_a_view_from_before_its_change.md)
+- [A view was read by a definition that no longer held](bug-view-read-by-an-earlier-definition.md)
+- [A view whose change lost its router needed the catalog for long](bug-view_left_without_its_sponsor.md)
+- [A third hunt: locks, shared increments and commits in turns](third-hunt-commits.md)
+- [A hunt in the catalog, in routes and in reads](third-hunt-ddl.md)
+- [A third hunt: lost groups and a vouched catalog](third-hunt-lost-groups.md)
+- [The third hunt: replicas, logs and stores](third-hunt-replica.md)
+- [The third hunt: security](third-hunt-security.md)
+- [A third hunt: the tools](third-hunt-tools.md)
+- [A third hunt: transactions, retries and time](third-hunt-transactions.md)
+- [The waits that remain under promise 5](waits-that-remain.md)
