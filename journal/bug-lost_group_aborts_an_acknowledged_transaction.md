@@ -13,7 +13,8 @@ A trace of each commit would take a third round of replication. Refusals are rar
 - Before a successor is listed, every other group *writes off* the lost one (`shard/src/losses.rs`). It aborts its open transactions, and logs that the prepared ones which name
   that group are *bereft*. Those take no ordinary decision any more, since a paused router may hold the lost vote, and would reach only some groups in time.
 - The commit time is the latest of the prepare times that are left, so it is no later than the one that was acknowledged. But a group that has elected since
-  gives the start of its term: an earlier primary may have heard the true time, and let reads pass beneath it.
+  gives the start of its term: an earlier primary may have heard the true time, and let reads pass beneath it. That may be later than the acknowledgement,
+  so a read of those collections at a time between the prepare and the chosen time fails with `SnapshotUnavailable`.
 - A commit that is repeated on another router waits for all the groups in its recovery token. That lacks a group whose statement was never answered. Then one of the token's
   groups votes before the others are sealed. And if the token names only successors, every group is asked.
 - If none of the groups that are left has a write of it, it aborts, as one that ran only in the lost group is forgotten.
@@ -27,6 +28,25 @@ Three requests, a reply, a vote and a row are new, which changes the format.
 **Limits.** What the lost group knew stays lost.
 
 - A transaction that it had refused, unknown to anyone else, commits in the others. Its client has been told nothing, or that the outcome is unknown. That looks like a commit whose
-  other part went with the disks, even if the keys of that part had moved to another group in the meantime.
-- A read at a time between the true commit time and the start of such a term sees none of the transaction.
+  other part went with the disks, unless the keys of that part had moved to another group in the meantime. That is an open bug; see below.
 - A client that repeats its commit must bring the recovery token that it brought at first, or a later one, or none. Drivers do.
+
+## Independent check
+
+**With no group lost** it found nothing. An abort is sent only after a refusal, and names its attempt, so it cannot touch another's commit, and a late copy finds nothing to undo. A commit that has begun is
+logged before its time is given as a vote. `shared_increments_have_one_fate_and_one_time_wherever_a_group_is_lost` mixes refusals, elections, lost decisions and a paused router, with and without a loss. It passed 3,000 seeds, and keeps 60.
+
+**Mended.** After an election, a snapshot read at a time after the acknowledgement saw none of the transaction, in groups that had lost nothing. It now fails (`Losses::is_uncertain`), and a plain read starts again.
+`no_read_after_the_acknowledgement_misses_the_transaction` failed before. The losses' row has a new field. An abort that was reported by an early token, and then committed, was also staged; the rule above for such tokens mends it.
+
+**Open.** Each takes the loss of all of a group's disks, and a wrong answer follows about data that is left.
+
+- [Half of a transaction](../tests/bugs/lost_refusal_commits_half_of_a_transaction.py), if a move had aborted it in the lost group. **This fix brought it**, and stays because the old bug was worse: that struck every commit in flight, and this needs a move too.
+  To abort whenever the lost group has given a range away would lose acknowledged commits again. A true fix has each handover record, outside the donor, the attempts that outlive it, and each prepare say since when it has been writing. It was not tried.
+- [A retry applies twice](../tests/bugs/retry_applies_twice_once_its_receipt_is_lost.py), if only the lost group had its receipt. A fix would keep the receipt in the written group too, and look in every group once the home is a successor.
+  It was not tried: a status query leaves refusals in such groups, which would then bar a batch's later statements in clusters that have lost nothing.
+- [A commit that only the lost group knew of reads `aborted`](../tests/bugs/lost_group_calls_its_commits_aborted.py), even if its writes had moved. An ID has no date, so nobody can tell it from one that never ran. To refuse the answer would be to refuse every `aborted` for good,
+  and to know it would take a second group in every commit.
+
+**Read, and not staged.** With an early token, an abort that was reported can still commit in a third group, if the token's groups and the one that refused are all lost before it hears. And once a group on the ballot has been a successor,
+`spread_refusal` takes another use of the same number for this attempt's commit, which needs [a number that was used twice](bug-retryable_write_takes_a_transactions_number.md).

@@ -156,3 +156,8 @@ This awaits an independent check.
 
 It demanded that the write end and that every transaction commit, which [no right answer allows](bug-sorted_write_starves_behind_long_transactions.md). It has the same load and limit, and now
 demands that exactly one is aborted, with `TransientTransactionError`, and that the write takes that one's job. It still fails at a200c8f. This awaits an independent check.
+
+## `the_groups_that_are_left_commit_at_one_time`
+
+It allowed a read after the acknowledgement to see none of the transaction, which was [a wrong answer](bug-lost_group_aborts_an_acknowledged_transaction.md#independent-check). It has the same reads, and now demands
+none of it, then `SnapshotUnavailable`, then all of it, in that order. This awaits an independent check.

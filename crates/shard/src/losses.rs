@@ -5,9 +5,10 @@
 //! of the other groups and not the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{Attempt, Ballot, Bereft, Founding, GroupId, Timestamp, Vote};
+use waybill_protocol::{Attempt, Ballot, Bereft, CollectionId, Decision, Founding, GroupId, Timestamp, Vote};
 use waybill_storage::{Store, StoreError};
 
 use crate::keys;
@@ -25,6 +26,8 @@ struct LossesRow {
     written_off: BTreeSet<(GroupId, Founding)>,
     /// Some may have been decided since.
     bereft: BTreeMap<Attempt, Bereavement>,
+    /// The times at which some transaction may truly have committed, though its versions are later.
+    uncertain: BTreeMap<CollectionId, Range<Timestamp>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -36,6 +39,11 @@ struct Bereavement {
 impl Losses {
     pub(crate) fn load(store: &dyn Store, term_began: Timestamp) -> Result<Self, StoreError> {
         Ok(Self { row: Overlay::default().view(store).record(keys::LOSSES)?.unwrap_or_default(), term_began })
+    }
+
+    /// Whether a read at that time could miss a transaction that had been acknowledged by then.
+    pub(crate) fn is_uncertain(&self, collection: CollectionId, time: Timestamp) -> bool {
+        self.row.uncertain.get(&collection).is_some_and(|times| times.contains(&time))
     }
 }
 
@@ -62,6 +70,22 @@ impl Shard {
     /// Does nothing unless the attempt is prepared here.
     pub(crate) fn bereave(&mut self, attempt: Attempt, lost: &BTreeSet<GroupId>) {
         if self.note_bereft(attempt, lost) {
+            self.overlay.log_record(keys::LOSSES, &self.losses.row);
+        }
+    }
+
+    /// Comes before a decision that was reached without the lost votes, one of which may have been the true commit time.
+    pub(crate) fn note_guessed_time(&mut self, attempt: Attempt, decision: Decision) {
+        let sealed = self.sealed.get(attempt).filter(|sealed| sealed.is_undecided());
+        let (Some(sealed), Decision::Commit(time)) = (sealed, decision) else { return };
+        let (uncertain, mut is_news) = (&mut self.losses.row.uncertain, false);
+        uncertain.retain(|_, times| times.end > self.timeline.horizon());
+        for &collection in &sealed.collections {
+            let times = uncertain.entry(collection).or_insert(time..time);
+            let wider = times.start.min(sealed.prepared_at)..times.end.max(time);
+            is_news |= std::mem::replace(times, wider.clone()) != wider;
+        }
+        if is_news {
             self.overlay.log_record(keys::LOSSES, &self.losses.row);
         }
     }

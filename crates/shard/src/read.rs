@@ -151,6 +151,10 @@ impl Shard {
             let message = format!("{} has been sharded or moved since time {time:?}", collection.definition.namespace);
             return Err(fail(Code::SnapshotUnavailable, message));
         }
+        if self.losses.is_uncertain(collection.id(), time) {
+            let message = format!("only a group that has been lost knew which writes had committed by time {time:?}");
+            return Err(fail(Code::SnapshotUnavailable, message));
+        }
         self.timeline.read_at(&mut self.overlay, self.now, time);
         Ok(())
     }

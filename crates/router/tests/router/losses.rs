@@ -1,6 +1,9 @@
 //! Transactions that are committing when one of their groups is lost.
 
+use std::time::Duration;
+
 use bson::rawdoc;
+use waybill_document::Code;
 use waybill_protocol::{Decision, GroupId, Request};
 use waybill_router::{Advice, Mode, RecoveryToken, Status};
 
@@ -126,13 +129,47 @@ fn the_groups_that_are_left_commit_at_one_time() {
     cluster.heal();
     accept_loss_of(&mut cluster, G2);
     assert_eq!(cluster.counts(), [1, 1]);
+    let mut answers = Vec::new();
     for later_ms in (0..3000).step_by(100) {
         let at = Some(before.after(std::time::Duration::from_millis(later_ms)));
         cluster.pass(100);
         let left = find(rawdoc! { "site": { "$lt": 2 } });
         let found = cluster.run(2, async move |it| it.in_mode(id(2).session, Mode::Snapshot { at }).find(left).await);
-        let counts = numbers(&found.unwrap(), "count");
-        assert!(counts == [0, 0] || counts == [1, 1] && later_ms > 0, "{counts:?} at {later_ms} ms");
+        let counts = found.map(|found| numbers(&found, "count")).map_err(|error| error.cause.code);
+        answers.push(counts);
+    }
+    answers.dedup();
+    assert_eq!(answers, [Ok(vec![0, 0]), Err(Code::SnapshotUnavailable), Ok(vec![1, 1])]);
+}
+
+/// An earlier primary may have served reads by the true commit time, so the one that is chosen can be later than that.
+#[test]
+fn no_read_after_the_acknowledgement_misses_the_transaction() {
+    for fails_over_again in [false, true] {
+        let (mut cluster, _) = with_open_transaction();
+        lose_decisions(&mut cluster);
+        cluster.commit(0, id(1), None).unwrap();
+        let after = cluster.run(0, async |it| it.begin().await?.hold_snapshot().await).unwrap();
+        cluster.kill_router(0);
+        cluster.form_again(G2);
+        cluster.elect(G1);
+        cluster.heal();
+        let read = move |site: i32| {
+            async move |it: Client| {
+                let it = it.in_mode(id(2).session, Mode::Snapshot { at: Some(after) });
+                it.find(find(rawdoc! { "site": site })).await.map(|found| numbers(&found, "count"))
+            }
+        };
+        let waiting = cluster.start(2, read(0));
+        accept_loss_of(&mut cluster, G2);
+        assert_eq!(cluster.counts(), [1, 1]);
+        fails_over_again.then(|| cluster.elect(G0));
+        for found in [cluster.finish(waiting), cluster.run(2, read(0)), cluster.run(2, read(1))] {
+            match found {
+                Ok(counts) => assert_eq!(counts, [1]),
+                Err(error) => assert_eq!(error.cause.code, Code::SnapshotUnavailable),
+            }
+        }
     }
 }
 
@@ -156,5 +193,90 @@ fn a_commit_that_is_repeated_with_an_early_token_is_told_the_truth() {
         let after = cluster.commit(2, id(1), Some(token)).is_ok();
         assert_eq!((before.unwrap_or(after), after), (!is_refused, !is_refused));
         assert_eq!(cluster.counts(), [i32::from(!is_refused); 2]);
+    }
+}
+
+/// Transactions share a counter at every site, and commit while decisions are lost and groups refuse, elect or are lost.
+#[test]
+fn shared_increments_have_one_fate_and_one_time_wherever_a_group_is_lost() {
+    for seed in 0..60_u64 {
+        println!("seed {seed}");
+        let mut state = seed;
+        let mut draw = move |below: u64| {
+            state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+            (state >> 33) % below
+        };
+        let (mut cluster, sessions, loses) = (Cluster::with_stock(), 1..6, seed % 4 > 0);
+        cluster.set_clock_ahead([G0, G1, G2][draw(3) as usize], Duration::from_millis(draw(300)));
+        // Increments meet until even the first one shares.
+        for session in 10..15 {
+            for site in 0..3 {
+                let id = id(session * 3 + site as u32);
+                cluster.write_in(0, id, vec![add((site + 1) % 3, 0)]).unwrap();
+                cluster.run(0, async move |it| it.write(add(site, 1)).await).unwrap();
+                cluster.write_in(0, id, vec![add(site, -1)]).unwrap();
+                cluster.commit(0, id, None).unwrap();
+            }
+        }
+        cluster.pass(10);
+        let before = cluster.run(2, async |it| it.begin().await?.hold_snapshot().await).unwrap();
+        for session in sessions.clone() {
+            let sites = 2 + draw(3).min(1) as i32;
+            cluster.write_in(0, id(session), (0..sites).map(|site| add(site, 1 << session)).collect()).unwrap();
+        }
+        let deaf = draw(4);
+        cluster.lose(move |to, it| match it {
+            Request::Decide { .. } if deaf >> to.0.min(2) & 1 == 1 || to == G2 => Lose::Request,
+            _ => Lose::Nothing,
+        });
+        let mut commits = Vec::new();
+        for session in sessions.clone() {
+            if draw(5) == 0 {
+                cluster.deliver_again([G0, G1, G2][draw(3) as usize], Request::Poll { id: id(session), attempt: None });
+            }
+            commits.push(cluster.start(0, async move |it| it.worker.commit_transaction(id(session), None, None).await));
+            cluster.pass(draw(4));
+        }
+        cluster.pass(draw(6));
+        cluster.paused = Some(0);
+        loses.then(|| cluster.form_again(G2));
+        (draw(2) == 0).then(|| cluster.elect([G0, G1][draw(2) as usize]));
+        let accepting = loses
+            .then(|| cluster.start(1, async |it| it.begin().await?.add_group_again("g2", vec!["g2".into()]).await));
+        for _ in 0..3 {
+            cluster.pass(draw(15));
+            match draw(4) {
+                0 => cluster.elect([G0, G1][draw(2) as usize]),
+                1 => cluster.paused = None,
+                2 => cluster.heal(),
+                _ => {}
+            }
+        }
+        cluster.heal();
+        if let Some(accepting) = accepting {
+            cluster.finish(accepting).unwrap();
+        }
+        cluster.paused = None;
+        let mut total = 0;
+        for (session, commit) in sessions.zip(commits) {
+            let (told, status) = (cluster.finish(commit).map_err(|it| it.advice), cluster.status(2, id(session)));
+            match told {
+                Ok(()) => assert_eq!(status, Status::Committed),
+                Err(Advice::RerunTransaction) => assert_eq!(status, Status::Aborted),
+                Err(_) => assert_ne!(status, Status::Pending),
+            }
+            total += i32::from(status == Status::Committed) << session;
+        }
+        cluster.pass_until(Cluster::is_quiet);
+        assert_eq!(cluster.counts()[..2], [total; 2]);
+        cluster.pass(2500);
+        for later_us in (0..40).map(|it| it * 1000).chain((1..20).map(|it| it * 100_000)) {
+            let at = Some(before.after(Duration::from_micros(later_us)));
+            let left = find(rawdoc! { "site": { "$lt": 2 } });
+            match cluster.run(2, async move |it| it.in_mode(id(9).session, Mode::Snapshot { at }).find(left).await) {
+                Ok(found) => assert!(matches!(numbers(&found, "count")[..], [a, b] if a == b), "{later_us}"),
+                Err(error) => assert!(loses && error.cause.code == Code::SnapshotUnavailable, "{error:?}"),
+            }
+        }
     }
 }
