@@ -10,4 +10,4 @@ What was proved has a page of its own, or a section in the page of the fix that 
 - **A repeat of `WriteOff` that arrives once the successor serves.** A group heeds it once for each founding, and none goes on to that group's own successor.
 - **A rename or a drop that waits for a lost group.** The catalog decides those, and the successor is merely told.
 
-**What cannot be mended.** A transaction or a retryable write that ran only in the lost group is lost with it, status and all: no other group ever knew of it. It is `aborted` afterwards, as its writes are gone.
+**What cannot be mended.** A transaction or a retryable write that ran only in the lost group is lost with it, status and all: no other group ever knew of it. It is `aborted` afterwards, [even if its writes had moved](../tests/bugs/lost_group_calls_its_commits_aborted.py).
