@@ -29,7 +29,7 @@ so does one that is being stopped.
 **Test.** `a_starved_primary_stays_only_if_its_backups_machines_are_as_crowded`. Both stagings were then repeated once, with both fixes: no handover and no election in either. The machine was busier the second time, so their throughputs cannot be compared.
 A primary that alone shared a core with 14 loops still went, after 3.2 s; on a200c8f it took 4.2.
 
-**The cost.** A backup's health has a new field, which changes the format. While all three machines are overloaded, a primary whose disk or link really is slow stays, as a busy one always has. A kernel without `/proc/thread-self/schedstat` behaves as before.
+**The cost.** A backup's health has a new field, which changes the format. While all three machines are overloaded, a slow disk or link counts only [beyond what the waits explain](#independent-check). A kernel without `/proc/thread-self/schedstat` behaves as before.
 
 ## In the chaos drill
 
@@ -39,3 +39,12 @@ Crowding had been remembered for three seconds, whatever the thread did meanwhil
 
 **That last run failed `others-serve`, and was not repeated.** While the links of the catalog's primary and of g0's were both delayed by 150 ms, a read of a view in g1 timed out after 2 s, through every router. Both primaries had gone within 2.8 s, and g1
 answered all else. A read of a view asks the catalog several times in a row, or the view's sponsor if the catalog is silent, and [once more than it did](bug-view-read-by-an-earlier-definition.md). That is the likely cause; it was not confirmed.
+
+## Independent check
+
+**The second fix had broken a promise.** Crowding excused any lateness. A primary that waited 2 ms at a time for a processor, beside backups that waited 0.5 ms, kept the lead for good with syncs of 300 ms, or 100 ms on its links,
+if one timer a second ran 10 ms late. That is an ordinary shared machine. Crowding now excuses only sixteen of the primary's average waits (`crowding_excuses_no_more_lateness_than_it_explains`).
+An echo is timed for one heartbeat at most, so a slow link still hides behind average waits of over 6 ms, where a sound one is as late.
+
+The staging was repeated with six loops on the core, for 70 s: ten handovers on a200c8f, and none with this bound. Nothing counts as late that did not on a200c8f.
+A stalled log, a stuck store and a full disk were never excused. The first fix was read, and no fault found.

@@ -15,9 +15,8 @@ pub(crate) struct Echoes {
     round: u64,
     /// When the round should have begun. A starved member runs in bursts, and an echo may well return within one.
     due_at: Instant,
-    /// See `processor`.
-    is_working: bool,
-    /// Until then, late echoes are put down to this member's own work, which would follow the lead to any other.
+    /// This much lateness is put down to this member's own work, which would follow the lead to any other. See `processor`.
+    excuse: Duration,
     excused_until: Instant,
     large_entries: LargeEntries,
 }
@@ -72,14 +71,10 @@ impl Echoes {
             paths,
             round: 0,
             due_at: Instant::default(),
-            is_working: false,
+            excuse: Duration::ZERO,
             excused_until: Instant::default(),
             large_entries: LargeEntries::default(),
         }
-    }
-
-    pub(crate) fn set_working(&mut self, is_working: bool) {
-        self.is_working = is_working;
     }
 
     pub(crate) fn note_proposal(&mut self, now: Instant, index: LogIndex, bytes: usize) {
@@ -89,14 +84,21 @@ impl Echoes {
     }
 
     /// `overdue` is how late the heartbeat's own timer ran. Returns the number to send to every peer.
-    pub(crate) fn begin_round(&mut self, now: Instant, overdue: Duration, committed: LogIndex) -> u64 {
-        if self.is_working && overdue >= LONG_TURN {
-            self.excused_until = now + EXCUSED_FOR;
+    pub(crate) fn begin_round(
+        &mut self,
+        now: Instant,
+        overdue: Duration,
+        excuse: Duration,
+        committed: LogIndex,
+    ) -> u64 {
+        if !excuse.is_zero() && overdue >= LONG_TURN {
+            (self.excuse, self.excused_until) = (excuse, now + EXCUSED_FOR);
         }
         self.large_entries.review(now, committed);
+        let is_late = self.is_late(now, LATE.max(now - self.due_at));
         for path in &mut self.paths {
             if std::mem::replace(&mut path.is_awaited, true) && path.rounds_unheard <= ROUNDS_UNHEARD_MAX {
-                path.record(now >= self.excused_until.max(self.large_entries.excuse_until));
+                path.record(is_late);
             }
             path.rounds_unheard = path.rounds_unheard.saturating_add(1);
         }
@@ -105,14 +107,17 @@ impl Echoes {
     }
 
     pub(crate) fn handle_echo(&mut self, now: Instant, from: MemberId, round: u64) {
+        let is_late = self.is_late(now, now - self.due_at);
         for path in self.paths.iter_mut().filter(|path| path.peer == from) {
             path.rounds_unheard = 0;
             if round == self.round && std::mem::take(&mut path.is_awaited) {
-                path.record(
-                    now - self.due_at >= LATE && now >= self.excused_until.max(self.large_entries.excuse_until),
-                );
+                path.record(is_late);
             }
         }
+    }
+
+    fn is_late(&self, now: Instant, took: Duration) -> bool {
+        took.saturating_sub(self.excuse(now)) >= LATE && now >= self.large_entries.excuse_until
     }
 
     pub(crate) fn forget(&mut self, is_forgotten: impl Fn(MemberId) -> bool) {
@@ -126,8 +131,8 @@ impl Echoes {
         self.large_entries = LargeEntries::default();
     }
 
-    pub(crate) fn is_excused(&self, now: Instant) -> bool {
-        now < self.excused_until
+    pub(crate) fn excuse(&self, now: Instant) -> Duration {
+        if now < self.excused_until { self.excuse } else { Duration::ZERO }
     }
 
     /// Whether the peers should start timing each other.
@@ -197,7 +202,7 @@ mod tests {
         let mut is_slow_after = |rounds| {
             for _ in 0..rounds {
                 now = now + 3 * LATE;
-                let round = echoes.begin_round(now, Duration::ZERO, LogIndex(0));
+                let round = echoes.begin_round(now, Duration::ZERO, Duration::ZERO, LogIndex(0));
                 echoes.handle_echo(now + 2 * LATE, MemberId(2), round);
             }
             echoes.are_all_slow()
@@ -217,7 +222,7 @@ mod tests {
                     echoes.note_proposal(now, LogIndex(committed + 2), 2 << 20);
                 }
                 now = now + 2 * LATE;
-                let round = echoes.begin_round(now, Duration::ZERO, LogIndex(committed));
+                let round = echoes.begin_round(now, Duration::ZERO, Duration::ZERO, LogIndex(committed));
                 echoes.handle_echo(now + LATE, MemberId(2), round);
             }
             assert_eq!(echoes.are_all_slow(), is_slow);

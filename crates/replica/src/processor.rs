@@ -28,6 +28,9 @@ const WORKING_SHARE: f64 = 1.0 / 3.0;
 /// On one machine a backup waits several times less than its primary, since a scheduler favours a thread that mostly
 /// sleeps. On an idle one it waits hundreds of times less than a starved primary does.
 const WAIT_RATIO_MAX: u32 = 16;
+/// A sync or an echo waits for a processor a few times, and some waits are several times the average. What is later than
+/// this many is the fault of the disk or the link.
+const WAITS_EXCUSED: u32 = 16;
 /// One second's waits are a small sample.
 const CROWDING_REMEMBERED_FOR: Duration = Duration::from_secs(3);
 
@@ -40,15 +43,19 @@ impl Processor {
         self.latest.wait
     }
 
-    /// Given the shortest wait of any backup, if it leads.
-    pub(crate) fn judge_working(&mut self, now: Instant, backups_wait: Option<Duration>) -> bool {
+    /// How much lateness its work can account for, given the shortest wait of any backup, if it leads.
+    pub(crate) fn judge_excuse(&mut self, now: Instant, backups_wait: Option<Duration>) -> Duration {
         let ProcessorUse { running, queued, wait } = self.latest;
-        let Some(backups_wait) = backups_wait.filter(|_| running + queued >= WORKING_SHARE) else {
-            return running >= WORKING_SHARE;
-        };
-        if wait / WAIT_RATIO_MAX <= backups_wait {
+        let backups_wait = backups_wait.filter(|_| running + queued >= WORKING_SHARE);
+        if backups_wait.is_some_and(|theirs| wait / WAIT_RATIO_MAX <= theirs) {
             self.crowded_alike_until = now + CROWDING_REMEMBERED_FOR;
         }
-        running >= WORKING_SHARE || now < self.crowded_alike_until
+        if running >= WORKING_SHARE {
+            Duration::MAX
+        } else if backups_wait.is_some() && now < self.crowded_alike_until {
+            wait.saturating_mul(WAITS_EXCUSED)
+        } else {
+            Duration::ZERO
+        }
     }
 }

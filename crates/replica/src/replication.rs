@@ -419,7 +419,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             disk_full: self.is_disk_full(),
             free_bytes: self.free_bytes(),
             out_of_reach: self.unreachable_base().is_some(),
-            prompt: !self.echoes.is_excused(self.now) && self.echoes.are_prompt_but_for(MemberId(self.raft.leader_id)),
+            prompt: self.echoes.excuse(self.now).is_zero()
+                && self.echoes.are_prompt_but_for(MemberId(self.raft.leader_id)),
             processor_wait: self.processor.wait(),
             router_links: self.handover.router_links.direct,
         }
@@ -429,9 +430,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn request_echoes(&mut self, overdue: Duration) {
         let backups = self.leading.iter().flat_map(|leading| &leading.backups);
         let backups_wait = backups.map(|backup| backup.health.processor_wait).min();
-        self.echoes.set_working(self.processor.judge_working(self.now, backups_wait));
+        let excuse = self.processor.judge_excuse(self.now, backups_wait);
         if self.leading.is_some() || self.is_asked_to_time_peers() {
-            let round = self.echoes.begin_round(self.now, overdue, self.majority_committed());
+            let round = self.echoes.begin_round(self.now, overdue, excuse, self.majority_committed());
             self.send_to_all(&Body::RequestEcho { round });
         } else {
             self.echoes.forget(|_| true);

@@ -64,13 +64,13 @@ impl Syncer {
         self.slow_for >= TOO_SLOW_FOR
     }
 
-    /// `is_excused` if the news may have waited for this thread's own work.
-    fn finish_job(&mut self, now: Instant, is_excused: bool) {
+    /// The news may have waited as long as `excuse` for this thread's own work.
+    fn finish_job(&mut self, now: Instant, excuse: Duration) {
         let took = self.job.take().map_or(Duration::ZERO, |(_, since)| now - since);
         if took >= SLOW_SYNC_COUNTS_MAX && !self.is_slow {
             tracing::warn!(took_ms = took.as_millis() as u64, "a sync of the log stalled");
         }
-        self.was_last_slow = took >= SLOW_SYNC && !is_excused;
+        self.was_last_slow = took.saturating_sub(excuse) >= SLOW_SYNC;
         if self.was_last_slow {
             self.slow_for = (self.slow_for + took.min(SLOW_SYNC_COUNTS_MAX)).min(SLOW_FOR_MAX);
             self.is_slow |= self.slow_for >= SLOW_FOR;
@@ -110,7 +110,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.now = now;
         match result {
             Ok(()) => {
-                self.syncer.finish_job(now, self.echoes.is_excused(now));
+                self.syncer.finish_job(now, self.echoes.excuse(now));
                 self.counters.log_syncs += 1;
                 self.log_mut().job_done();
                 self.mark_sync();

@@ -309,3 +309,29 @@ fn having_been_busy_or_crowded_does_not_excuse_a_primary_that_is_then_stopped() 
     }
     assert_ne!(group.primary(), Some(old));
 }
+
+/// All three are on machines that are somewhat crowded, so that the primary's timers often run a little late.
+#[test]
+fn crowding_excuses_no_more_lateness_than_it_explains() {
+    for (sync_ms, delay_ms, stays) in [(0, 0, true), (300, 0, false), (0, 100, false)] {
+        let mut group = busy_group(9);
+        let [old, backups @ ..] = group.roles();
+        let crowded = ProcessorUse { running: 0.1, queued: 0.3, wait: Duration::from_millis(2) };
+        group.replica(old).set_processor_use(crowded);
+        for backup in backups {
+            group.replica(backup).set_processor_use(ProcessorUse {
+                running: 0.02,
+                queued: 0.03,
+                wait: crowded.wait / 4,
+            });
+        }
+        (group.members[old].sync_ms, group.members[old].delay_ms) = (sync_ms, delay_ms);
+        for _ in 0..100 {
+            group.members[old].paused = true;
+            group.run(30);
+            group.members[old].paused = false;
+            group.run(10);
+        }
+        assert_eq!(group.primary() == Some(old), stays, "syncs of {sync_ms} ms, and a delay of {delay_ms}");
+    }
+}
