@@ -27,3 +27,12 @@ primary down, the two then elect each other: 26 acknowledged writes were gone. W
 
 Five tests in `replica/tests/group/given_up.rs` fail without these, from `a_member_with_a_damaged_store_does_not_copy_the_writes_that_were_given_up` on. The last is seeded: A returns among crashes, cuts and one lost disk or store. Seeds 0 to 4,999 pass.
 No test shows that the floor is needed. A group that was never vouched for does nothing differently.
+
+## Independent check
+
+All three fixes turn on a term from after a vouching, so a group that was never vouched for is untouched. The seeded tests pass on seeds 700,000 to 701,199. So did 8,000 runs that added stuck and full stores, and a log or a store
+put back alone; in half of them, current disks were vouched for first.
+
+**A copy could still bring the writes back.** It was judged by what its donor had applied when it was asked, but a checkpoint holds what has been applied when it is made. A's store was stuck at a point that both histories share,
+and then went on. The backup installed the copy and dropped its log, and 26 acknowledged writes were lost. Now a copy from any but the primary is judged again once it is open, as a store is at a start. If it fails, it counts as damaged
+and the log stays (`a_copy_that_holds_more_than_was_offered_does_not_cost_the_log`).

@@ -85,7 +85,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.term().was_vouched_since(last.term) && self.primary() != Some(donor) && !is_own
     }
 
-    /// At the start. A store can be put back apart from its log, and would otherwise be taken to have outlived it.
+    /// A store that was put back apart from its log, or copied, would otherwise be taken to have outlived the log.
     pub(crate) fn check_store_is_not_given_up(&self, applied: LogPosition) -> Result<LogPosition, StoreError> {
         let is_beside_log = applied.index >= self.log().base().index && !self.log_holds(applied);
         match is_beside_log && self.log().end().term.was_vouched_since(applied.term) {

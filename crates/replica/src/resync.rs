@@ -307,7 +307,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             return;
         }
         self.drop_donation();
-        let installed = self.store.install(&offer.files).and_then(|()| self.store.applied());
+        let mut installed = self.store.install(&offer.files).and_then(|()| self.store.applied());
+        if self.primary() != Some(donor) {
+            // It may hold more than was offered.
+            installed = installed.and_then(|applied| self.check_store_is_not_given_up(applied));
+        }
         let applied = match installed {
             Ok(applied) if applied.index >= offer.applied => applied,
             Ok(_) | Err(StoreError::Damaged(_)) => {

@@ -279,3 +279,47 @@ fn return_among_faults(seed: u64) {
 fn writes_that_were_given_up_never_displace_those_acknowledged_since() {
     for_each_seed(return_among_faults);
 }
+
+/// A checkpoint takes time to make, and holds whatever its store has applied by then.
+#[test]
+fn a_copy_that_holds_more_than_was_offered_does_not_cost_the_log() {
+    let mut group = Group::new(1, |_| {});
+    group.write(10);
+    group.settle();
+    let [old, holder, laggard] = group.roles();
+    let (image, shared) = (group.members[old].disk.0.borrow().clone(), group.history.len());
+    group.members[holder].disk.0.borrow_mut().is_store_stuck = true;
+    group.isolate(laggard);
+    group.write(200);
+    group.run(500);
+    group.crash(old);
+    group.members[old].disk.0.replace(image);
+    group.history.truncate(shared);
+    group.members[holder].has_other_history = true;
+    group.heal();
+    group.isolate(holder);
+    group.start(old);
+    group.run(1000);
+    assert!(group.vouch(old));
+    group.write(20);
+
+    let primary = group.roles()[0];
+    let backup = 3 - primary - holder;
+    (group.cut[holder][backup], group.cut[backup][holder]) = (false, false);
+    group.run(1000);
+    group.members[backup].has_other_history = true;
+    group.members[backup].disk.0.borrow_mut().is_said_damaged = true;
+    group.replica(backup).handle_store_error(StoreError::Damaged("a block".into()));
+    group.run_until("it is asked for a copy", |group| group.status(holder).counters.checkpoints_served > 0);
+    group.members[holder].disk.0.borrow_mut().is_store_stuck = false;
+    group.run(50);
+    group.members[holder].disk.0.borrow_mut().checkpoint = None;
+    group.crash(primary);
+    group.run(10_000);
+    group.heal();
+    group.start(primary);
+    group.run(10_000);
+    for member in &group.members {
+        assert_eq!(member.disk.0.borrow().store.1, group.history);
+    }
+}
