@@ -21,12 +21,10 @@ primary down, the two then elect each other: 26 acknowledged writes were gone. W
 
 **The fix.** A asks only for what is committed. That may be from before the histories part, so it then drops its log, which it has set aside, and takes the log's old end as its floor. It supports no candidate that it would have refused before.
 
-**Left.** A primary that has restarted and has never flushed its store, as in a group's first five minutes, has nothing to copy. A then waits for the third member.
-
 ## Tests and cost
 
 Five tests in `replica/tests/group/given_up.rs` fail without these, from `a_member_with_a_damaged_store_does_not_copy_the_writes_that_were_given_up` on. The last is seeded: A returns among crashes, cuts and one lost disk or store. Seeds 0 to 4,999 pass.
-No test shows that the floor is needed. A group that was never vouched for does nothing differently.
+A group that was never vouched for does nothing differently.
 
 ## Independent check
 
@@ -36,3 +34,8 @@ put back alone; in half of them, current disks were vouched for first.
 **A copy could still bring the writes back.** It was judged by what its donor had applied when it was asked, but a checkpoint holds what has been applied when it is made. A's store was stuck at a point that both histories share,
 and then went on. The backup installed the copy and dropped its log, and 26 acknowledged writes were lost. Now a copy from any but the primary is judged again once it is open, as a store is at a start. If it fails, it counts as damaged
 and the log stays (`a_copy_that_holds_more_than_was_offered_does_not_cost_the_log`).
+
+**A primary with an empty store had nothing to copy,** as after a restart in a group's first five minutes, so A waited for the third member. It now offers a copy of nothing. Only a member that knows its writes to be given up takes that,
+and only once it has set them aside (`a_member_with_writes_that_were_given_up_makes_a_majority_with_a_primary_whose_store_is_empty`). No message changes its form.
+
+**The floor is needed.** Without it, A and a laggard elect each other while the primary is down, and lose writes that the vouched disk held (`a_member_that_has_dropped_its_log_for_an_earlier_copy_elects_no_laggard`).

@@ -161,3 +161,7 @@ demands that exactly one is aborted, with `TransientTransactionError`, and that 
 
 It allowed a read after the acknowledgement to see none of the transaction, which was [a wrong answer](bug-lost_group_aborts_an_acknowledged_transaction.md#independent-check). It has the same reads, and now demands
 none of it, then `SnapshotUnavailable`, then all of it, in that order. This awaits an independent check.
+
+## The replica's test disk, for a copy of nothing
+
+`wipe` no longer panics on a store that holds writes, if the last history that was set aside holds every one of them. A primary [may now offer an empty store](bug-given_up_writes_come_back_by_a_copy.md#independent-check). This awaits an independent check.

@@ -32,8 +32,14 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     fn offer(&mut self, at_least: LogIndex) -> Option<Body> {
-        if self.applier.damage.is_some() || self.applied() < at_least.max(LogIndex(1)) {
+        if self.applier.damage.is_some() || self.applied() < at_least {
             return None;
+        }
+        if self.applied() == LogIndex(0) {
+            // It may be unable to commit until a member that holds given-up writes has put them away.
+            let terms = self.log().terms().clone();
+            let empty = Offer { checkpoint: 0, applied: LogIndex(0), files: Vec::new(), terms };
+            return self.leading.is_some().then_some(Body::Offer(empty));
         }
         if self.donation.as_ref().is_none_or(|donation| donation.applied < at_least) {
             let dropped = self.store.drop_checkpoint();

@@ -279,6 +279,11 @@ pub(crate) struct Offer {
 }
 
 impl Offer {
+    /// From a primary that has applied nothing. Only a store that has been set aside is given up for that.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.applied == LogIndex(0)
+    }
+
     /// Absent if no disk could hold it.
     pub(crate) fn total_bytes(&self) -> Option<u64> {
         let total = self.files.iter().fold(0, |total, file| file.size_bytes.saturating_add(total));

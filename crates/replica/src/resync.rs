@@ -204,7 +204,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn handle_offer(&mut self, from: MemberId, offer: Offer) {
         let plain = |name: &str| !matches!(name, "" | "." | "..") && !name.contains(['/', '\0']);
         let fits = self.resync_need().is_some_and(|need| need <= offer.applied);
-        if self.may_be_given_up(from, &offer) {
+        if self.may_be_given_up(from, &offer) || offer.is_empty() && self.following.given_up_before.is_none() {
             return self.handle_no_checkpoint(from, None);
         }
         if fits
@@ -303,11 +303,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
         let term = self.term_of_copy(&offer);
         let given_up = Parting::from_terms(self.log(), &offer.terms).filter(|it| self.is_given_up(*it, term));
-        if given_up.is_some_and(|it| !self.set_aside_if_given_up(it, term)) {
+        if given_up.map_or(offer.is_empty(), |it| !self.set_aside_if_given_up(it, term)) {
             return;
         }
         self.drop_donation();
-        let mut installed = self.store.install(&offer.files).and_then(|()| self.store.applied());
+        let replaced = if offer.is_empty() { self.store.wipe() } else { self.store.install(&offer.files) };
+        let mut installed = replaced.and_then(|()| self.store.applied());
         if self.primary() != Some(donor) {
             // It may hold more than was offered.
             installed = installed.and_then(|applied| self.check_store_is_not_given_up(applied));

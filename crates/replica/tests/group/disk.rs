@@ -246,6 +246,10 @@ impl ReplicaStore for Disk {
             image.discards += 1;
             return Ok(());
         }
+        if image.set_aside.last().is_some_and(|kept| kept.starts_with(&image.store.1)) {
+            (image.store, image.flushed, image.is_said_damaged) = Default::default();
+            return Ok(());
+        }
         // A store that is found damaged before anything is committed starts again from the log.
         assert!(std::mem::take(&mut image.is_said_damaged), "every copy here is good");
         assert_eq!(image.store.0.index, LogIndex(0), "a store that holds writes is replaced, never wiped");

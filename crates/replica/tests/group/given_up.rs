@@ -323,3 +323,63 @@ fn a_copy_that_holds_more_than_was_offered_does_not_cost_the_log() {
         assert_eq!(member.disk.0.borrow().store.1, group.history);
     }
 }
+
+/// The primary has been elected with the vote of a laggard, which went down before it took any entry. Its store holds
+/// `flushed` of the writes in its log. Returns the holder of the writes that were given up, the primary and the laggard.
+fn vouched_for_a_primary_that_has_committed_nothing(flushed: usize, retention_bytes: u64) -> (Group, [usize; 3]) {
+    let mut group = Group::new(1, |config| config.log_retention_bytes = retention_bytes);
+    let [holder, old, laggard] = group.roles();
+    if flushed > 0 {
+        group.write(flushed);
+        group.settle();
+        group.members[old].disk.request_flush().unwrap();
+    }
+    group.isolate(laggard);
+    group.write(20);
+    let (mut image, shared) = (group.members[old].disk.0.borrow().clone(), group.history.len());
+    image.store = image.flushed.clone();
+    group.write(1000);
+    group.members[holder].disk.request_flush().unwrap();
+    [holder, old].into_iter().for_each(|member| group.crash(member));
+    group.members[old].disk.0.replace(image);
+    group.history.truncate(shared);
+    group.members[holder].has_other_history = true;
+    group.heal();
+    group.start(old);
+    group.run(1000);
+    assert!(group.vouch(old));
+    group.run_until("it is elected", |group| group.status(old).counters.elections > 0);
+    group.isolate(laggard);
+    (group, [holder, old, laggard])
+}
+
+#[test]
+fn a_member_with_writes_that_were_given_up_makes_a_majority_with_a_primary_whose_store_is_empty() {
+    for retention_bytes in [1 << 30, 32 << 10] {
+        let (mut group, [holder, ..]) = vouched_for_a_primary_that_has_committed_nothing(0, retention_bytes);
+        let acknowledged = group.members[holder].disk.0.borrow().store.1.clone();
+        group.start(holder);
+        group.write(10);
+        assert_eq!(group.members[holder].disk.0.borrow().set_aside, [acknowledged]);
+        group.heal();
+        rejoin(&mut group, holder);
+    }
+}
+
+/// The copy is from before the histories part, so the log that goes with the old store has writes that were not given up.
+#[test]
+fn a_member_that_has_dropped_its_log_for_an_earlier_copy_elects_no_laggard() {
+    for flushed in [0, 10] {
+        let (mut group, [holder, primary, _]) = vouched_for_a_primary_that_has_committed_nothing(flushed, 1 << 30);
+        group.start(holder);
+        group.run_until("it has a copy", |group| group.status(holder).counters.resyncs > 0);
+        group.crash(primary);
+        group.members[holder].has_other_history = false;
+        group.heal();
+        group.run(10_000);
+        assert_eq!(group.primary(), None);
+        group.start(primary);
+        group.write(10);
+        group.settle();
+    }
+}
