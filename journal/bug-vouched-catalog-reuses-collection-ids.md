@@ -25,3 +25,6 @@ The cost is that its groups then keep a bit for each dropped collection, for goo
 
 **A second check** lost all ten documents of a forgotten collection that had a move running: the balancer took it for dropped, and said so to both groups. In such a cluster it now says that only if
 some group has been told of the drop (`tell_if_dropped` in `router/src/reshape/balancer.rs`). The tests are `the_balancer_drops_no_forgotten_collection_that_was_being_moved`, which failed before, and the next.
+
+**A third check** lost them again: a group that was removed while it was being asked calls every collection dropped. Now its word counts only if it is still active afterwards.
+`nor_on_the_word_of_a_group_that_is_removed_while_it_is_asked` failed before.

@@ -538,6 +538,38 @@ fn the_balancer_drops_no_forgotten_collection_that_was_being_moved() {
     assert_eq!(documents(&cluster, owner), before);
 }
 
+/// A group that has closed calls every collection dropped.
+#[test]
+fn nor_on_the_word_of_a_group_that_is_removed_while_it_is_asked() {
+    let mut cluster = Cluster::with_balancer(1, Some(Duration::from_secs(1)));
+    cluster.add_group(1);
+    cluster.add_group(2);
+    let old = cluster.store_of(GroupId::CATALOG);
+    fill(&mut cluster);
+    cluster.run(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g0").await).unwrap();
+    let (before, mover) = (cluster.rows(G0, Table::Documents, &[]), cluster.worker(0).router().clone());
+    mover.hold(HoldPoint::MoveCopying, None).unwrap();
+    cluster.start(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await);
+    cluster.pass_until(|_| mover.parked(HoldPoint::MoveCopying) == 1);
+    cluster.kill_router(0);
+    cluster.vouch_for(GroupId::CATALOG, old);
+    let is_asked = Rc::new(Cell::new(false));
+    let noted = is_asked.clone();
+    cluster.lose(move |_, it| {
+        noted.set(noted.get() || matches!(it, Request::Probe(_)));
+        if matches!(it, Request::Probe(_)) { Lose::Request } else { Lose::Nothing }
+    });
+    cluster.pass_until(|_| is_asked.get());
+    while cluster.run(1, async |it| it.begin().await?.remove_group("g2").await).unwrap().state
+        != RemovalState::Completed
+    {
+        cluster.pass(100);
+    }
+    cluster.heal();
+    cluster.pass(400_000);
+    assert_eq!(cluster.rows(G0, Table::Documents, &[]), before);
+}
+
 #[test]
 fn but_it_still_tells_a_recipient_of_a_drop() {
     let mut cluster = Cluster::with_balancer(1, Some(Duration::from_secs(1)));
