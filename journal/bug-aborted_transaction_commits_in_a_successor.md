@@ -21,3 +21,5 @@ It found three more ways in which `aborted` became `committed`, and all are mend
 - **A status that was asked across the loss** polled the lost group, and wrote its fence after the successor had been given the others. Now it polls any group whose founding has changed meanwhile.
 
 The tests are `a_write_that_was_reported_aborted_is_not_applied_in_a_successor_that_is_joining` and `a_status_that_is_asked_across_a_loss_binds_the_successor_too`. Both failed before.
+
+A second check, by reading only, found nothing. A seal that waits for a first voter can reach a successor unchecked, but that has no statements of it, and so can prepare no write.

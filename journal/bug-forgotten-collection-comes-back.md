@@ -21,3 +21,5 @@ by all the routers if they begin together. Until then a first use of a collectio
 
 The first fix took no copy at all, for good, once the catalog had been vouched for, even if nothing had been lost. So a first use of any collection waited out every later election.
 And a router that had run before the vouching had writes acknowledged in the forgotten collection, until an operator restarted it. Both are mended above.
+
+A second check, by reading only, found nothing. A renewal changes no definition that a group holds, and a copy of a version that the catalog has forgotten keeps its old term, so it is never taken.

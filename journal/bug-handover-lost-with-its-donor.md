@@ -21,3 +21,5 @@ The next one loses the donor at every step of a move.
 A router that was paused with the donor's choice in hand could store it between the recipient's word and the record of that. The catalog then gave the range to a recipient
 that held the same version without it, and **an insert was acknowledged there and lost**. Now the acceptance takes the move's next leg before it asks the recipient, and a router whose leg
 has been taken stores nothing. `a_lost_donors_choice_is_not_recorded_against_its_recipients_word` wakes the router at every step of the acceptance, and failed before.
+
+A second check, by reading only, found nothing. With no group lost, a move takes its next leg only after its turn has ended, so no router is wrongly kept from storing a choice.

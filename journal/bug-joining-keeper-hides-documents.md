@@ -10,3 +10,7 @@ missed documents of groups that had lost nothing, with no error.
 **Test.** `nor_does_one_that_is_still_joining`, in `crates/router/tests/router/global.rs`, fails without it.
 
 **Cost.** Three loads of a counter for each lookup. Not measured.
+
+## Independent check
+
+By reading only. A router that first hears of the successor once it has joined must have its route confirmed, and so finds the index out of service. Nothing was found.

@@ -11,3 +11,7 @@ The router then went on, and gave the ranges to other groups. Those of the docum
 **Test.** `a_lost_groups_word_on_a_sharding_does_not_hide_what_its_successor_holds`, in `crates/router/tests/router/foundings.rs`, pauses the router at every step, and fails without it.
 
 **Cost.** One write to the catalog for each such entry, when a loss is accepted.
+
+## Independent check
+
+By reading only. An entry that begins to wait after the walk can get no word from the lost group, and an interrupted acceptance merely revises the entries again. Nothing was found.

@@ -12,3 +12,7 @@ group hands nothing over, so a turn that the catalog still shows after its donor
 **Test.** `a_paused_router_takes_no_choice_from_a_donor_that_has_been_removed`, in `crates/router/tests/router/changes.rs`. The closed group's refusal has no test of its own.
 
 **Cost.** None.
+
+## Independent check
+
+By reading only. A removal that ends between the answer and the test for a guess errs towards sharing nothing, and a group closes only once it owns nothing, so its refusal strands no range. Nothing was found.
