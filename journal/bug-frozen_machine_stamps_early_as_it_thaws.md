@@ -6,18 +6,34 @@ still. Afterwards its `$currentDate` and `$$NOW` were early by that time, so a T
 **Cause.** [A slow clock is corrected](bug-slow_clock_expires_fresh_documents.md) by the middle one of its witnesses, whose last readings are carried forward by the stopwatch.
 After a freeze all of those are early too. Of two witnesses the earlier counts, so while one member was down, its old reading vouched for the slow clock for ever.
 
-**Fix, in part.** A freeze looks like a witness that leaps ahead. For ten seconds after such a leap, any witness that has been silent for a second is forgotten
+**Fix, first part.** A freeze looks like a witness that leaps ahead. For ten seconds after such a leap, any witness that has been silent for a second is forgotten
 (`Witnesses::hear` in `protocol/src/witnesses.rs`). So dates are right again within about a second of the first message, whoever is down.
 Small gains add up to a leap, so the same goes for a machine whose two clocks both run slow.
 
-**What remains.** Until that message nothing on the machine shows that time has passed, and a write that it handles first is stamped early. The script
-shows that. To stop it, each write that stores a date would have to ask other machines the time first, and be stamped only after their answers. That has not been built.
-A router would need a round trip before every `$$NOW` that it stores. A primary would need one only when a write's `floor` is ahead of its own date. Each
-would then have to wait for, or forget, every witness that had not been heard afresh, and messages from before the freeze may still be in its sockets.
-A witness that is first heard after the freeze shows no leap, so it is not believed against one that has been silent since before.
+**Second part.** Until that message nothing on the machine shows that time has passed, so a write that it handled first was still stamped early. Now no date is
+given to store until another machine has answered something that was sent after the request came.
+- A primary parks a write with `$currentDate`, before any of it runs, until a check of its lead has come back (`shard/src/dating.rs`). If that backup has leapt
+  ahead, the write also waits until the other has answered an echo or been forgotten, for two seconds at most. So neither a message that lay in a socket during
+  the freeze, nor one backup's jump, sets the date.
+- A router sends `Request::Date` before it fixes a `$$NOW` that may be stored, or makes an upsert's document with `$currentDate` (`router/src/dating.rs`).
+  A primary answers after the same wait, so it may share the frozen machine. Any group will do: after 20 ms all are asked. If the answer is that the router is slow,
+  it takes the earlier of two.
+- A witness that is ahead when it is first heard counts as a leap against those that then answer no echo.
 
-**Tests.** `a_silent_witness_does_not_hide_that_both_of_this_machines_clocks_have_stood_still` and `nor_that_both_run_slow` fail without the fix.
-`a_witness_whose_clock_jumps_ahead_dates_nothing_while_another_is_heard` guards the other side.
+Nothing is refused or sent again, so nothing can loop or apply twice. Having the primary refuse a write with an old date would save the round trip, but
+misses a router and a primary that froze together, and `$$NOW` cannot be changed in a batch that has been applied in part.
 
-**Cost.** If one member is down and the other backup's clock jumps ahead, the primary's dates follow that clock, since it cannot tell this from a freeze. Late dates
+**Tests.** `a_silent_witness_does_not_hide_that_both_of_this_machines_clocks_have_stood_still` and `nor_that_both_run_slow` fail without the first part.
+`a_witness_whose_clock_jumps_ahead_dates_nothing_while_another_is_heard` guards the other side. `a_thawed_primary_gives_no_date_until_its_backups_have_told_it_the_time`,
+`a_thawed_router_takes_its_dates_from_whichever_group_answers`, `so_it_does_for_an_upsert_whose_document_it_makes` and
+`test_a_frozen_machine_stamps_nothing_early_as_it_thaws` fail without the second.
+
+Under load, 32 clients renewed and counted, alone and in transactions, while a machine with a router and a member of each group was frozen ten times for three
+seconds. In six of those another was killed, before or during the freeze. At a200c8f, 3,362 of 31,493 dates were over a second early. With the fix none of 32,761 was earlier
+than its request or later than its reply, and no count was off.
+
+**Cost.** `$currentDate` takes one more round trip, to a backup's memory, and a transaction holds its earlier locks meanwhile. A stored `$$NOW`, `$merge` and `$out` take
+two. On one busy machine that was about 0.1 ms and up to 0.6 ms, on 2.3 ms. Other writes pay nothing. `Request::Date` and `Reply::Date` are new messages.
+
+If one member is down and the other backup's clock jumps ahead, the primary's dates follow that clock, since it cannot tell this from a freeze. Late dates
 delete nothing early. It already did so if it had never heard the absent member.

@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import WAYBILL, Cluster, eventually, ids
+from pymongo import UpdateOne
 from pymongo.errors import PyMongoError
 
 pytestmark = pytest.mark.waybill_only
@@ -39,10 +40,10 @@ def restart_with_clock(cluster, name, offset):
     start_with_clock(cluster, name, offset)
 
 
-def start_with_clock(cluster, name, offset):
+def start_with_clock(cluster, name, offset, **settings):
     library, *_ = glob.glob(f"/usr/lib/*/{LIBRARY}") + glob.glob(f"/usr/lib64/{LIBRARY}")
-    clock = {"LD_PRELOAD": library, "FAKETIME": offset}
-    clock |= {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
+    clock = {"LD_PRELOAD": library} | ({"FAKETIME": offset} if offset else {})
+    clock |= {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"} | settings
     subprocess.run([WAYBILL, "cluster", "start", "--dir", cluster.directory, name], env=os.environ | clock, check=True)
     await_return(cluster, name)
 
@@ -167,3 +168,44 @@ def test_a_clock_past_the_end_of_time_does_not_take_the_cluster_there(own):
         client.db.steps.update_one({"_id": 1}, {"$currentDate": {"at": True}}, session=session)
         assert session.operation_time.time < time.time() + HOUR
         assert abs(client.db.steps.find_one()["at"].replace(tzinfo=datetime.timezone.utc).timestamp() - time.time()) < HOUR
+
+
+def test_a_frozen_machine_stamps_nothing_early_as_it_thaws(own, tmp_path):
+    """It has the router and both primaries. Another machine is down, so that they are not deposed."""
+    lag, frozen_s = tmp_path / "lag", 2
+    lag.write_text("-0s\n")
+    machine = ["router-0", "g0-a", "catalog-a"]
+    for name in machine:
+        kill(own, name)
+        start_with_clock(own, name, None, FAKETIME_TIMESTAMP_FILE=str(lag), FAKETIME_NO_CACHE="1", FAKETIME_DONT_FAKE_MONOTONIC="0")
+    for group in ("g0", "catalog"):
+        elect(own, group, f"{group}-a")
+    piped = [{"$set": {"at": "$$NOW"}}]
+    writes = [
+        lambda leases: leases.update_one({"_id": 0}, {"$currentDate": {"at": True}}),
+        lambda leases: leases.update_one({"_id": 1}, piped),
+        lambda leases: leases.update_many({"_id": 2}, [{"$set": {"at": "$$then"}}], let={"then": "$$NOW"}),
+        lambda leases: leases.find_one_and_update({"_id": 3}, piped),
+        lambda leases: leases.aggregate([{"$match": {"_id": 4}}, *piped, {"$merge": "leases"}]),
+        lambda leases: leases.database.client.bulk_write([UpdateOne({"_id": 5}, piped, namespace="db.leases")]),
+    ]
+    pids = [own.process(name)["pid"] for name in machine]
+    with own.router(0, tz_aware=True, minPoolSize=len(writes)) as client, ThreadPoolExecutor(len(writes)) as threads:
+        client.db.leases.insert_many([{"_id": number} for number in range(len(writes))])
+        with own.killed("g0-c"), own.killed("catalog-c"):
+            until_answered(writes[0], client.db.leases)
+            try:
+                for pid in pids:
+                    os.kill(pid, signal.SIGSTOP)
+                time.sleep(frozen_s)
+                lag.write_text(f"-{frozen_s}s\n")
+                sent = datetime.datetime.now(datetime.timezone.utc)
+                pending = [threads.submit(until_answered, write, client.db.leases) for write in writes]
+                time.sleep(0.1)
+            finally:
+                for pid in pids:
+                    os.kill(pid, signal.SIGCONT)
+            for each in pending:
+                each.result()
+        early = {lease["_id"]: sent - lease["at"] for lease in client.db.leases.find()}
+    assert max(early.values()) < datetime.timedelta(seconds=1), early

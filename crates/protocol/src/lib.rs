@@ -53,7 +53,7 @@ pub use rule::Rule;
 pub use session::{LiveSession, NameFilter, NameHash, Outcomes, SessionCursor, SessionPage};
 pub use transfer::{Backlog, Holding, Leg, Pace, Parcel, Sample, Sending, Step, Transfer, Transferred, Usage};
 pub use wall_clock::WallClock;
-pub use witnesses::{Testimony, Witnesses};
+pub use witnesses::{Testimony, Witnesses, corrected};
 pub use write::{
     Change, DeferredWrite, Image, Locked, LockedDocument, Participation, Statement, StatementResult, Target, Tenure,
     Write, WriteScope, Written,

@@ -158,6 +158,8 @@ pub enum Request {
     PollWithout { id: TransactionId, attempt: Attempt, lost: BTreeSet<GroupId> },
     /// As `Decide`, for an attempt that is `Bereft` of exactly these groups.
     DecideWithout { attempt: Attempt, decision: Decision, lost: BTreeSet<GroupId> },
+    /// Answered with `Date`, by a primary that has since checked its clock against a backup's.
+    Date,
 }
 
 impl Request {
@@ -288,6 +290,8 @@ pub enum Reply {
     /// No write here that had been acknowledged when the request arrived is later than this.
     Acknowledged(Timestamp),
     Ballots(Vec<Ballot>),
+    /// While only one clock is wrong, it is no earlier than when the request arrived.
+    Date(Timestamp),
 }
 
 /// Why a request was not served. It speaks of this copy of the request only: an earlier copy may have taken effect.

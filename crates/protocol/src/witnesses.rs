@@ -4,6 +4,9 @@
 //! document. While only one clock is wrong, a stamp is no earlier than the true time, less `SLOWNESS_MAX` and the delay
 //! of the quickest message, and the time that is surely past is no later. The cluster's logical time would not do: it
 //! follows the fastest clock of all.
+//!
+//! A machine that has been frozen, stopwatch and all, cannot know it until it hears a witness. So whoever stamps a date
+//! must first have an answer to something that it asked after the request came, and then `is_settled_since`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,6 +20,8 @@ pub struct Witnesses<K> {
     testimony: Testimony,
     /// When a witness last leapt ahead. It may be that this machine's stopwatch has stood still, or run slow, instead.
     leapt_at: Option<Instant>,
+    /// When a witness was last found ahead as it was first heard, which may have the same cause, and the latest question then.
+    met_ahead: Option<(Instant, u64)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +35,8 @@ struct Heard {
     behind: Option<(Instant, Duration)>,
     /// The lowest `origin` since its last leap, so that small gains add up to the next.
     leaps_from: Duration,
+    /// The latest question that it has answered.
+    answered: u64,
 }
 
 /// All that they come to. The default is that of no witness, and leaves a clock as it is.
@@ -41,6 +48,11 @@ pub struct Testimony {
     origin: Duration,
     /// Absent unless there are two. One alone cannot outvote this machine.
     highest_origin: Option<Duration>,
+    /// The latest question that was put to them all.
+    asked: u64,
+    /// The latest that all have answered. Present only while they disagree after a leap, as they do when some have been
+    /// heard since a freeze and others have not.
+    unsettled_after: Option<u64>,
 }
 
 /// A clock that is less slow than this is left as it is. Expiry waits for longer.
@@ -52,19 +64,26 @@ const SILENCE_MAX: Duration = Duration::from_secs(1);
 
 impl<K> Default for Witnesses<K> {
     fn default() -> Self {
-        Self { heard: BTreeMap::new(), testimony: Testimony::default(), leapt_at: None }
+        Self { heard: BTreeMap::new(), testimony: Testimony::default(), leapt_at: None, met_ahead: None }
     }
 }
 
 impl<K: Ord> Witnesses<K> {
     pub fn hear(&mut self, now: Instant, witness: K, wall: Timestamp) {
         let origin = wall.to_unix().saturating_sub(now.0);
+        if !self.testimony.is_empty()
+            && origin > self.testimony.origin + SLOWNESS_MAX
+            && !self.heard.contains_key(&witness)
+        {
+            self.met_ahead = Some((now, self.testimony.asked));
+        }
         let heard = self.heard.entry(witness).or_insert(Heard {
             at: now,
             latest: wall,
             origin,
             behind: None,
             leaps_from: origin,
+            answered: 0,
         });
         (heard.at, heard.latest) = (now, wall);
         heard.leaps_from = heard.leaps_from.min(heard.origin);
@@ -77,11 +96,38 @@ impl<K: Ord> Witnesses<K> {
             (heard.origin, heard.behind) = (*highest, None);
             self.weigh_origins();
         }
-        if self.leapt_at.is_some_and(|leap| now - leap <= DELAY_MAX) {
-            self.heard.retain(|_, heard| now - heard.at < SILENCE_MAX);
+        self.review_doubts(now);
+        self.testimony.latest = self.latest();
+    }
+
+    /// Forgets those whose word may be from before a freeze, once they have had time to speak.
+    fn review_doubts(&mut self, now: Instant) {
+        let has_leapt = self.leapt_at.is_some_and(|at| now - at <= DELAY_MAX);
+        let met_after = self.met_ahead.filter(|&(at, _)| now - at <= DELAY_MAX).map(|(_, question)| question);
+        self.testimony.unsettled_after = None;
+        if !has_leapt && met_after.is_none() {
+            return;
+        }
+        let is_silent = |heard: &Heard| now - heard.at >= SILENCE_MAX;
+        let is_doubted = |heard: &Heard| has_leapt || Some(heard.answered) <= met_after;
+        if has_leapt || Some(self.testimony.asked) > met_after {
+            self.heard.retain(|_, heard| !(is_silent(heard) && is_doubted(heard)));
             self.weigh_origins();
         }
-        self.testimony.latest = self.latest();
+        if self.testimony.highest_origin > Some(self.testimony.origin + SLOWNESS_MAX) {
+            let awaited = self.heard.values().filter(|heard| is_doubted(heard));
+            self.testimony.unsettled_after = awaited.map(|heard| heard.answered).min();
+        }
+    }
+
+    /// Each is put to every witness, and has a higher number than the last.
+    pub fn note_question(&mut self, number: u64) {
+        self.testimony.asked = number;
+    }
+
+    /// Comes before `hear`, for the same message.
+    pub fn note_answer(&mut self, witness: K, question: u64) {
+        self.heard.entry(witness).and_modify(|heard| heard.answered = heard.answered.max(question));
     }
 
     /// It has left for good, so it would never say that its clock has been put right.
@@ -108,6 +154,11 @@ impl<K: Ord> Witnesses<K> {
     }
 }
 
+/// `own`, unless that is slow by `theirs`.
+pub fn corrected(own: Timestamp, theirs: Timestamp) -> Timestamp {
+    if theirs > own.after(SLOWNESS_MAX) { theirs } else { own }
+}
+
 impl Testimony {
     pub fn is_empty(self) -> bool {
         self.latest.is_none()
@@ -117,8 +168,16 @@ impl Testimony {
     /// carried forward by the stopwatch, since their messages may be held up.
     pub fn stamp(self, now: Now) -> Timestamp {
         let theirs = self.origin.saturating_add(now.instant.0);
-        let is_slow = !self.is_empty() && theirs > now.wall.to_unix() + SLOWNESS_MAX;
-        if is_slow { Timestamp::from_unix(theirs) } else { now.wall }
+        if self.is_empty() { now.wall } else { corrected(now.wall, Timestamp::from_unix(theirs)) }
+    }
+
+    pub fn latest_question(self) -> u64 {
+        self.asked
+    }
+
+    /// False while `stamp` may go by a reading from before that question, which a later one contradicts.
+    pub fn is_settled_since(self, question: u64) -> bool {
+        self.unsettled_after.is_none_or(|answered| answered > question)
     }
 
     /// Like `stamp`, but not ahead of every witness either. Others stamp by it, so it too carries their time forward.
@@ -223,6 +282,44 @@ mod tests {
                 }
                 assert_eq!(witnesses.testimony().stamp(at(second, 0)), at(second, lost).wall, "at {second}");
             }
+        }
+    }
+
+    #[test]
+    fn nor_does_it_if_the_other_is_first_heard_afterwards() {
+        let mut witnesses = Witnesses::default();
+        witnesses.hear(at(0, 0).instant, 2, at(0, 0).wall);
+        witnesses.hear(at(5, 0).instant, 1, at(5, 7200).wall);
+        assert!(!witnesses.testimony().is_settled_since(0));
+        witnesses.note_question(1);
+        witnesses.note_answer(1, 1);
+        witnesses.hear(at(5, 0).instant, 1, at(5, 7200).wall);
+        assert!(witnesses.testimony().is_settled_since(0));
+        assert_eq!(witnesses.testimony().stamp(at(5, 0)), at(5, 7200).wall);
+    }
+
+    /// The second witness says nothing, or what was on its way as this machine froze, or that the first is wrong.
+    #[test]
+    fn a_leap_leaves_the_date_unsettled_until_the_other_witness_answers_or_is_forgotten() {
+        for other in [None, Some(7200), Some(0)] {
+            let (mut witnesses, now) = (Witnesses::default(), at(0, 0));
+            witnesses.note_question(1);
+            (1..3).for_each(|peer| witnesses.hear(now.instant, peer, now.wall));
+            assert!(witnesses.testimony().is_settled_since(1));
+            witnesses.note_question(2);
+            witnesses.note_answer(1, 2);
+            witnesses.hear(now.instant, 1, at(0, 7200).wall);
+            assert!(!witnesses.testimony().is_settled_since(1));
+            witnesses.note_answer(2, 1);
+            witnesses.hear(now.instant, 2, now.wall);
+            assert!(!witnesses.testimony().is_settled_since(1));
+            if let Some(lead) = other {
+                witnesses.note_answer(2, 2);
+                witnesses.hear(now.instant + SILENCE_MAX / 2, 2, at(0, lead).wall.after(SILENCE_MAX / 2));
+            }
+            witnesses.hear(at(1, 0).instant, 1, at(1, 7200).wall);
+            assert!(witnesses.testimony().is_settled_since(1), "{other:?}");
+            assert_eq!(witnesses.testimony().stamp(at(1, 0)), at(1, other.unwrap_or(7200)).wall);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use bson::cstr;
 use serde::{Deserialize, Serialize};
-use waybill_document::{Error, trusted};
+use waybill_document::{Error, Update, trusted};
 
 use crate::{Attempt, CollectionRef, Document, Pin, Posting, PostingDigest, Query, Term, Timestamp, TransactionId};
 
@@ -116,6 +116,13 @@ pub enum Change {
     /// `{_id}`, which the transaction is about to insert in another group. It waits, conflicts or finds a duplicate as that
     /// insert would here, and keeps the lock, but stores nothing.
     Reserve(#[serde(deserialize_with = "crate::well_formed")] Document),
+}
+
+impl Change {
+    /// Whether its group gives it a date to store. Routers have replaced every `$$NOW`.
+    pub fn stores_current_date(&self) -> bool {
+        matches!(self, Change::Update { update, .. } if Update::has_current_date(trusted(update)))
+    }
 }
 
 /// The first document that matches the query.

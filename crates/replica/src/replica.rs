@@ -37,7 +37,7 @@ pub struct Replica<S, F: LogFiles, M> {
     pub(crate) now: Instant,
     /// Replicas only carry wall clocks between their nodes, and decide nothing by them.
     pub(crate) wall: Timestamp,
-    witnesses: Witnesses<MemberId>,
+    pub(crate) witnesses: Witnesses<MemberId>,
     pub(crate) random: SmallRng,
     pub(crate) incarnation: Incarnation,
     pub(crate) store: S,
@@ -149,6 +149,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub fn handle_message(&mut self, now: Instant, message: PeerMessage) -> Option<Relayed> {
         self.now = now;
         let from = self.admit(&message)?;
+        if let Body::Echo { round } = message.body {
+            self.witnesses.note_answer(from, round);
+        }
         self.witnesses.hear(now, from, message.wall);
         let mut relayed = None;
         match message.body {

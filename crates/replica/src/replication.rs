@@ -433,6 +433,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let excuse = self.processor.judge_excuse(self.now, backups_wait);
         if self.leading.is_some() || self.is_asked_to_time_peers() {
             let round = self.echoes.begin_round(self.now, overdue, excuse, self.majority_committed());
+            self.witnesses.note_question(round);
             self.send_to_all(&Body::RequestEcho { round });
         } else {
             self.echoes.forget(|_| true);

@@ -8,6 +8,7 @@
 
 mod access;
 mod bulletin;
+mod dating;
 mod ddl;
 mod error;
 mod expiry;

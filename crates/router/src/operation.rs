@@ -217,6 +217,16 @@ impl Operation {
         loaded.map(drop).map_err(|cause| self.fail(cause))
     }
 
+    /// In place of `check_clock`, if `$$NOW` may be stored. It takes a round trip; see `dating`.
+    pub async fn check_date(&mut self) -> Result<()> {
+        self.check_clock().await?;
+        let worker = self.worker.clone();
+        let checked = self.limit.clone().apply(std::pin::pin!(Box::pin(worker.checked_date()))).await;
+        let now = checked.map_err(|cause| self.fail(cause))?;
+        self.time = OnceCell::from(UpdateContext { now, ..self.time() });
+        Ok(())
+    }
+
     /// `$$NOW` and `$$CLUSTER_TIME`, which are the same throughout a command and the views that it reads.
     pub fn time(&self) -> UpdateContext {
         *self.time.get_or_init(|| {

@@ -282,7 +282,7 @@ impl Worker {
     }
 
     /// The wall clock, for whatever may be stored. It is put forward if the groups say that it is slow.
-    fn stamp(&self) -> Timestamp {
+    pub(crate) fn stamp(&self) -> Timestamp {
         let own = Some(self.0.witnesses.borrow().testimony()).filter(|own| !own.is_empty());
         own.unwrap_or_else(|| *self.process().testimony.lock().unwrap()).stamp(self.now())
     }
@@ -318,7 +318,7 @@ impl Worker {
     }
 
     pub(crate) fn date(&self) -> bson::DateTime {
-        bson::DateTime::from_millis(self.stamp().to_unix().as_millis() as i64)
+        crate::dating::to_date(self.stamp())
     }
 
     pub(crate) fn tick(&self) -> Timestamp {

@@ -16,6 +16,7 @@ mod commit;
 mod config;
 mod contention;
 mod crowding;
+mod dating;
 mod dead_runs;
 mod deference;
 mod define;

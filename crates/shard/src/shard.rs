@@ -14,6 +14,7 @@ use waybill_storage::{Store, StoreError};
 use crate::acknowledged::Acknowledged;
 use crate::collections::{Collections, Definitions};
 use crate::contention::Contention;
+use crate::dating::DateCheck;
 use crate::deference::Deference;
 use crate::describe::IndexUses;
 use crate::documents::Documents;
@@ -159,6 +160,7 @@ pub(crate) struct Progress {
     /// When a write outside a transaction first met a lock, or a decision began to wait for its turn.
     pub(crate) first_blocked: Option<Instant>,
     pub(crate) round: Option<Round>,
+    date_check: DateCheck,
     parks: Parks,
     /// For want of room on its link.
     dropped_pages: u8,
@@ -408,6 +410,7 @@ impl Shard {
 
     pub fn handle_confirmed(&mut self, through: Round) {
         self.outbox.handle_confirmed(through);
+        self.waiting.handle_confirmed(through, self.now.instant);
     }
 
     pub fn poll_prefetch(&mut self) -> Option<Prefetch> {
@@ -473,6 +476,11 @@ impl Shard {
             && !self.waiting.windows.may_run(task.link, task.arrived)
         {
             self.park(task, Wait::Link(Need::Run));
+            return Ok(());
+        }
+        let check = &mut task.progress.date_check;
+        if let Some(wait) = check.advance(&task.request, &mut self.outbox, self.testimony, self.now.instant) {
+            self.park(task, wait);
             return Ok(());
         }
         if let Some(end) = self.expiry.rest_before(&task.request, self.now.instant) {
@@ -716,6 +724,7 @@ impl Shard {
             }
             Request::TakeIndexTraffic => (Reply::IndexTraffic(self.traffic.take(&self.collections)), Gate::default()),
             Request::WallClock => (Reply::WallClock(self.testimony.surely_past(self.now)), Gate::default()),
+            Request::Date => (Reply::Date(self.testimony.median(self.now)), Gate::default()),
             Request::Whereabouts(key) => (Reply::Whereabouts(self.sightings.whereabouts(*key)), Gate::default()),
             Request::Transfer(transfer) => self.transfer(store, transfer, progress)?,
             Request::AwaitIndex { collection, index } => {

@@ -19,7 +19,7 @@ use waybill_storage::{Miss, Store, StoreError};
 use crate::effort::KEYS_PER_ROW;
 use crate::halt::fail;
 use crate::locks::{LockKey, Locks};
-use crate::outbox::Gate;
+use crate::outbox::{Gate, Round};
 use crate::rank::convoy;
 use crate::read_locks::is_read_lock;
 use crate::sealed::Sealed;
@@ -58,6 +58,8 @@ pub(crate) enum Wait {
     Disk(Vec<Miss>),
     /// For room on its link; see `windows`.
     Link(Need),
+    /// For a backup to have answered; see `dating`.
+    Round(Round),
 }
 
 /// Names one spell of waiting.
@@ -70,6 +72,7 @@ pub(crate) struct Waiting {
     by_request: FxHashMap<(LinkId, RequestId), Ticket>,
     reviews: BTreeSet<(Instant, Ticket)>,
     backlog: BTreeSet<(Instant, Ticket)>,
+    for_rounds: BTreeSet<(Round, Ticket)>,
     pub(crate) windows: Windows,
     last_ticket: Ticket,
 }
@@ -126,6 +129,7 @@ impl Waiting {
             Wait::ToWrite(key) => locks.dequeue(key, ticket, task.rank),
             Wait::Backlog(rank) => drop(self.backlog.remove(&(*rank, ticket))),
             Wait::Link(need) => self.windows.dequeue(task.link, *need, (task.arrived, ticket)),
+            Wait::Round(round) => drop(self.for_rounds.remove(&(*round, ticket))),
             Wait::ToRead(_) | Wait::Until(_) | Wait::Disk(_) => {}
         }
         Some(task)
@@ -148,6 +152,15 @@ impl Waiting {
             if let Wait::ToWrite(key) = std::mem::replace(&mut parked.wait, Wait::Until(now)) {
                 locks.dequeue(&key, ticket, parked.task.rank);
             }
+            self.review(ticket, now);
+        }
+    }
+
+    pub(crate) fn handle_confirmed(&mut self, through: Round, now: Instant) {
+        while let Some(&(round, ticket)) = self.for_rounds.first()
+            && round <= through
+        {
+            self.for_rounds.pop_first();
             self.review(ticket, now);
         }
     }
@@ -209,6 +222,10 @@ impl Shard {
             }
             Wait::Link(need) => {
                 self.waiting.windows.enqueue(task.link, need, (task.arrived, ticket));
+                NEVER
+            }
+            Wait::Round(round) => {
+                self.waiting.for_rounds.insert((round, ticket));
                 NEVER
             }
             Wait::Disk(ref mut misses) => {

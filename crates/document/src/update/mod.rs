@@ -84,6 +84,12 @@ impl Update {
         }
     }
 
+    /// Whether it has `$currentDate`, without parsing it. `statement` is as in `parse`.
+    pub fn has_current_date(statement: &RawDocument) -> bool {
+        let operators = crate::field(statement, "u").and_then(|u| u.as_document());
+        operators.is_some_and(|operators| crate::field(operators, "$currentDate").is_some())
+    }
+
     /// An upsert's filter may have no `$expr`: it would insert whenever that is false of the document that was meant.
     pub fn check_upsert_filter(filter: &RawDocument) -> Result<()> {
         let refusal = || error!(QueryFeatureNotAllowed, "$expr is not allowed in the query predicate for an upsert");

@@ -199,17 +199,19 @@ impl WriteOp {
     /// If this is an insert or an upsert, the document that it makes when nothing matches, and the result to give for that.
     ///
     /// The router makes it, since its shard key may come from the clock, and a group's copy could then belong elsewhere.
-    pub(super) fn new_document(&self, worker: &Worker) -> Result<Option<(Document, StatementResult)>, Cause> {
+    pub(super) async fn new_document(&self, worker: &Worker) -> Result<Option<(Document, StatementResult)>, Cause> {
         if let WriteOp::Insert(document) = self {
             let document = storable(trusted(document), || ObjectId::from_bytes(worker.object_id()))?.into_owned();
             let inserted = StatementResult::Done { matched: true, modified: true, upserted_id: None, image: None };
             return Ok(Some((document.into_bytes().into(), inserted)));
         }
         let WriteOp::Update { query, update, upsert: true, image, .. } = self else { return Ok(None) };
+        let is_dated = Update::has_current_date(trusted(update));
+        let now = if is_dated { Box::pin(worker.checked_date()).await? } else { worker.date() };
         let (filter, update) = (Filter::parse(trusted(&query.filter))?, Update::parse(trusted(update))?);
         let time = worker.tick();
         let timestamp = bson::Timestamp { time: time.seconds(), increment: time.increment() };
-        let context = UpdateContext { now: worker.date(), timestamp };
+        let context = UpdateContext { now, timestamp };
         let document = update.upsert(&filter, &context, ObjectId::from_bytes(worker.object_id()))?;
         let document = Document::from(document.into_bytes());
         let image = (*image == Some(Image::After)).then(|| document.clone());

@@ -303,7 +303,7 @@ impl Operation {
             return Ok((result != StatementResult::NO_MATCH).then_some(result));
         }
         write.check()?;
-        let Some((document, upserted)) = write.new_document(&self.worker)? else {
+        let Some((document, upserted)) = write.new_document(&self.worker).await? else {
             return Ok(Some(StatementResult::NO_MATCH));
         };
         let group = route.owner(trusted(&document))?;

@@ -1,6 +1,7 @@
 //! One primary on a store in memory, with its log under the test's control. The simulator covers whole clusters.
 
 mod bounds;
+mod dates;
 mod definitions;
 mod drops;
 mod effort;

@@ -42,8 +42,9 @@ struct Totals {
 
 pub(super) async fn bulk_write(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let (statements, namespaces) = (call.batch("ops")?, call.batch("nsInfo")?);
-    let (mut runs, variables) =
-        (read_runs(&statements, &namespaces)?, variables::take_to_store(call, operation).await?);
+    let mut runs = read_runs(&statements, &namespaces)?;
+    let names_now = runs.iter().flat_map(|run| &run.writes).any(variables::update_names_now);
+    let variables = variables::take_to_store(call, operation, names_now).await?;
     runs.iter_mut().flat_map(|run| &mut run.writes).try_for_each(|write| variables::bind_write(&variables, write))?;
     let ordered = call.arguments.optional("ordered")?.unwrap_or(true);
     let (errors_only, batching) = (call.arguments.flag("errorsOnly")?, listing_cursor_option(&mut call.arguments)?);

@@ -74,7 +74,7 @@ pub(super) async fn aggregate(call: &mut Call<'_>, operation: &mut Operation) ->
     }
     let mut stages: Vec<Document> = call.arguments.required("pipeline")?;
     if stages.last().is_some_and(|last| ["$out", "$merge"].iter().any(|name| field(trusted(last), name).is_some())) {
-        operation.check_clock().await?;
+        operation.check_date().await?;
     }
     variables::bind_stages(&variables::take(call, operation)?, &mut stages)?;
     let namespace = match call.subject.get() {

@@ -1,7 +1,7 @@
 //! A command's `let` and its time, written into its filters, projections and pipelines before they are sent anywhere.
 
-use bson::{RawDocument, RawDocumentBuf};
-use waybill_document::{Result, Variables, trusted};
+use bson::{RawArray, RawBsonRef, RawDocument, RawDocumentBuf};
+use waybill_document::{Result, Variables, field, trusted};
 use waybill_protocol::Document;
 use waybill_router::{Find, Operation, WriteOp};
 
@@ -11,10 +11,30 @@ pub(super) fn take(call: &mut Call, operation: &Operation) -> Result<Variables> 
     Variables::new(call.arguments.optional::<&RawDocument>("let")?, operation.time())
 }
 
-/// For a command that may store them.
-pub(super) async fn take_to_store(call: &mut Call<'_>, operation: &mut Operation) -> waybill_router::Result<Variables> {
-    operation.check_clock().await?;
+/// For a command that may store them. `updates_name_now` is whether `names_now` is true of any of its updates.
+pub(super) async fn take_to_store(
+    call: &mut Call<'_>,
+    operation: &mut Operation,
+    updates_name_now: bool,
+) -> waybill_router::Result<Variables> {
+    if updates_name_now || call.arguments.peek("let").is_some_and(names_now) {
+        operation.check_date().await?;
+    } else {
+        operation.check_clock().await?;
+    }
     Ok(take(call, operation)?)
+}
+
+/// Errs towards yes.
+pub(super) fn names_now(value: RawBsonRef) -> bool {
+    let bytes = value.as_document().map(RawDocument::as_bytes).or(value.as_array().map(RawArray::as_bytes));
+    bytes.is_some_and(|bytes| bytes.windows(5).any(|text| text == b"$$NOW"))
+}
+
+/// Only a pipeline has variables.
+pub(super) fn update_names_now(write: &WriteOp) -> bool {
+    let WriteOp::Update { update, .. } = write else { return false };
+    field(trusted(update), "u").is_some_and(|u| u.as_array().is_some() && names_now(u))
 }
 
 pub(super) fn bind_filter(variables: &Variables, filter: &mut Document) -> Result<()> {

@@ -100,7 +100,7 @@ async fn write_batch(
     operation: &mut Operation,
     mut writes: Vec<WriteOp>,
 ) -> Result<Vec<WriteOutcome>> {
-    let variables = variables::take_to_store(call, operation).await?;
+    let variables = variables::take_to_store(call, operation, writes.iter().any(variables::update_names_now)).await?;
     writes.iter_mut().try_for_each(|write| variables::bind_write(&variables, write))?;
     let namespace = call.writable_namespace()?;
     let ordered = call.arguments.optional("ordered")?.unwrap_or(true);
@@ -144,7 +144,8 @@ pub(super) fn affected(applied: &Applied) -> u64 {
 
 pub(super) async fn find_and_modify(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.writable_namespace()?;
-    let variables = variables::take_to_store(call, operation).await?;
+    let names_now = call.arguments.peek("update").is_some_and(variables::names_now);
+    let variables = variables::take_to_store(call, operation, names_now).await?;
     let (write, projection) = read_find_and_modify(&mut call.arguments, &variables)?;
     operation.unvalidated = call.bypasses_validation()?;
     operation.fills_timestamps = call.fills_timestamps()?;
