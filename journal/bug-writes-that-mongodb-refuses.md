@@ -20,3 +20,7 @@ compared with MongoDB.
 **A second independent check** put over 100 such writes to MongoDB too, and found two more that it refuses and that were carried out here: an invalid constant in a live branch or the
 default of a `$switch`, and a replacement with `$ref`, `$id` or `$db` out of a DBRef's order. Both are now refused with its codes. A `$setField` of constants in a branch that no
 document reaches was refused here and not there, and no longer is. The last eleven cases of `tests/differential/cases/found.jsonl` are these, and `test_a_replacement_may_hold_a_whole_reference` has a sound DBRef.
+
+**A third** found that this refused sound writes. A `$switch` whose case is `{$and: [{$ne: ["$$d", 0]}, "$paid"]}` guards a division by `$$d`, since MongoDB sees that a constant
+decides the `$and`. The check now follows it through `$and`, `$or`, `$cond`, `$ifNull` and `$switch`, and stays out of `$getField` and its kin (`expression/folding.rs`). Of about 1,000
+random filters of those operators, 30 were refused by only one of the two before; of 1,882, none is now. Nine more cases are in that file.

@@ -96,21 +96,6 @@ fn switch(call: &Call) -> Result<ValueBuf> {
     })
 }
 
-/// As `Expression::check_constants`. MongoDB drops unread the branches that constant cases rule out, but never the default.
-pub(super) fn check_switch(arguments: &[Expression]) -> Result<()> {
-    for [case, result] in arguments[1..].as_chunks().0 {
-        let constant = if case.check_constants()? { case.constant()? } else { None };
-        let holds = constant.map(|value| value.view().is_true());
-        if holds != Some(false) {
-            result.check_constants()?;
-        }
-        if holds == Some(true) {
-            break;
-        }
-    }
-    arguments[0].check_constants().map(drop)
-}
-
 /// The variables' values, and then the body.
 fn parse_let(parser: &mut Parser, operand: Value) -> Result<Vec<Expression>> {
     const NAMES: Names = Names::new(&[("vars", 16876), ("in", 16877)], 16874, 16875);

@@ -23,6 +23,7 @@ mod convert;
 mod date;
 mod date_math;
 mod date_text;
+mod folding;
 mod holes;
 mod logic;
 mod math;
@@ -167,29 +168,6 @@ impl Expression {
             return Ok(None);
         }
         self.evaluate(&Scope::new(Value::EMPTY_DOCUMENT, None)).map(Some)
-    }
-
-    /// Fails if a part that is the same for every document does, even one that no document would reach. Returns whether the
-    /// whole is such a part.
-    pub(crate) fn check_constants(&self) -> Result<bool> {
-        fn each<'a>(parts: impl IntoIterator<Item = &'a Expression>) -> Result<bool> {
-            parts.into_iter().try_fold(true, |all, part| Ok(part.check_constants()? && all))
-        }
-        match self {
-            Self::Constant(_) | Self::Pattern(..) => Ok(true),
-            Self::Path(..) => Ok(false),
-            Self::Array(items) => each(items),
-            Self::Document(fields) => each(fields.iter().map(|(_, field)| field)),
-            Self::Call(operator, _) if operator.name == "$_testFault" => Ok(false),
-            Self::Call(operator, arguments) if operator.name == "$switch" => {
-                logic::check_switch(arguments).map(|()| false)
-            }
-            // MongoDB works these out only for a document.
-            Self::Call(operator, arguments) if matches!(operator.name, "$getField" | "$setField" | "$unsetField") => {
-                each(arguments).map(|_| false)
-            }
-            Self::Call(_, arguments) => Ok(each(arguments)? && self.constant()?.is_some()),
-        }
     }
 
     /// Values such that the expression is true only if the document has one of them at that path, outside any array.

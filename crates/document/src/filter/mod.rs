@@ -66,9 +66,9 @@ impl Filter {
 
     /// Fails if an `$expr` has a constant part that does, as MongoDB's optimiser would before anything was matched.
     pub fn check_constants(filter: &RawDocument) -> Result<()> {
-        let mut check = |expression: Value| Expression::parse(expression)?.check_constants().map(drop);
+        let mut check = |expression: Value| Expression::parse(expression)?.check_constants();
         match work::bounded(|| for_each_expression(filter.into(), &mut check)) {
-            // This evaluates inner parts again and again, so it may be too much work when the filter is not.
+            // This evaluates parts that no document reaches, so it may be too much work when the filter is not.
             Err(error) if error.code == crate::Code::ExceededMemoryLimit => Ok(()),
             checked => checked,
         }
