@@ -24,3 +24,6 @@ document reaches was refused here and not there, and no longer is. The last elev
 **A third** found that this refused sound writes. A `$switch` whose case is `{$and: [{$ne: ["$$d", 0]}, "$paid"]}` guards a division by `$$d`, since MongoDB sees that a constant
 decides the `$and`. The check now follows it through `$and`, `$or`, `$cond`, `$ifNull` and `$switch`, and stays out of `$getField` and its kin (`expression/folding.rs`). Of about 1,000
 random filters of those operators, 30 were refused by only one of the two before; of 1,882, none is now. Nine more cases are in that file.
+
+It also refused an upsert's new document for a broken DBRef, which MongoDB inserts, and let `$set`, `$inc`, `$rename` and `$merge` break one in a stored document, which MongoDB refuses.
+Both are mended, with four cases. 120 updates of sound and broken DBRefs then agreed.

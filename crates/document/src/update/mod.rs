@@ -131,7 +131,10 @@ impl Update {
             Form::Replacement(replacement) => {
                 // A pipeline may make such names, since it has `$setField` to show that they are meant.
                 Value::from(replacement).fields().try_for_each(|(name, _)| check_top_level_name(name))?;
-                check_references(replacement.into())?;
+                // MongoDB holds an upsert's new document only to the rules of an insert.
+                if filter.is_some() {
+                    check_references(replacement.into())?;
+                }
                 replace(document, replacement.into())
             }
             Form::Operators(modifications) => modifications.apply(document, filter, context),
@@ -166,9 +169,9 @@ fn check_top_level_name(name: &str) -> Result<()> {
     Ok(())
 }
 
-/// At the top of a replacement, those three names may only spell a DBRef.
-fn check_references(replacement: Value) -> Result<()> {
-    let mut fields = replacement.fields().peekable();
+/// At the top of what an update leaves, those three names may only spell a DBRef.
+fn check_references(document: Value) -> Result<()> {
+    let mut fields = document.fields().peekable();
     while let Some((name, value)) = fields.next() {
         let mut next = |wanted| fields.next_if(|(name, _)| *name == wanted).map(|(_, value)| value);
         let is_sound = match name {

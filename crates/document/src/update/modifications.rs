@@ -6,7 +6,7 @@ use bson::RawDocumentBuf;
 use smallvec::SmallVec;
 
 use super::{
-    UpdateContext, check_top_level_name, ensure_id_kept,
+    UpdateContext, check_references, check_top_level_name, ensure_id_kept,
     operators::{self, Operation},
     positional::{self, ArrayFilters},
     splice::{Edit, splice},
@@ -115,14 +115,21 @@ impl Modifications {
         }
         edits.retain(|edit| filter.is_none() || !matches!(*edit.operation, Operation::SetOnInsert(_)));
         let updated = splice(document, &edits, context)?;
+        let mut may_break_reference = false;
         for edit in &edits {
             match path::split(&edit.path).0 {
                 "_id" => ensure_id_kept(
                     document.get("_id").present().is_none_or(|old| old == Value::from(&updated).get("_id")),
                 )?,
-                name if name.starts_with('$') && edit.operation.creates() => check_top_level_name(name)?,
+                name if name.starts_with('$') && edit.operation.creates() => {
+                    check_top_level_name(name)?;
+                    may_break_reference = true;
+                }
                 _ => {}
             }
+        }
+        if may_break_reference && filter.is_some() && document.bytes != updated.as_bytes() {
+            check_references((&updated).into())?;
         }
         Ok(updated)
     }
