@@ -126,12 +126,18 @@ Seeds, faults, their odds and the order of draws are the same, and so are the ch
 ## `copied_document_forgets_a_removed_fields_place`
 
 Its `$group` case demanded one order of fields, and [MongoDB gives two](bug-copied_document_forgets_a_removed_fields_place.md), by the size of the input. It now takes
-exactly those two. The other six cases are unchanged, and five of them fail at a200c8f. **Awaiting an independent check.**
+exactly those two. The other six cases are unchanged, and five of them fail at a200c8f.
+
+**An independent check agrees.** MongoDB 6.0.5, with either engine, gave the old place for 100 documents of 100 KB and the last for 1,500. Each answer is still compared exactly, and
+the script fails at a200c8f.
 
 ## Twins that an upsert makes, in `tests/differential/known.py`
 
 Any twins were excused if an upsert's filter so much as mentioned `"k"`. Now the filter must give one value of the shard key and that very `_id`, or no `_id`, and the
-twins' keys must differ. That only takes excuses away. **Awaiting an independent check.**
+twins' keys must differ. That was meant only to take excuses away.
+
+**An independent check found that it added some.** A filter with no `k`, whose `_id` is in an `$in`, `$all` or `$or`, counted as giving no `_id`, and its twins were excused. They had not been.
+It now excuses only what both the old rule and the new did, and its test has those three filters.
 
 ## The simulator's harness, from 59a52e3 to a200c8f
 

@@ -52,4 +52,5 @@ def test_twins_are_excused_only_for_an_upsert_that_was_sent_to_one_group():
     assert is_excused({"_id": 9, "k": 2}, 1, 2) and is_excused({"$and": [{"_id": 9}, {"k": {"$eq": 2}}]}, 1, 2)
     assert not is_excused({"_id": 9, "k": 2}, 2) and not is_excused({"_id": 9, "k": 2}, 2, 2)
     others = [{"_id": 9}, {"_id": 9, "k": {"$gt": 1}}, {"_id": 9, "a": "k"}, {"_id": 9, "a": {"k": 2}}, {"_id": 8, "k": 2}]
+    others += [{"_id": {"$in": [9]}}, {"$or": [{"_id": 9}]}, {"_id": {"$all": [9]}}]
     assert not any(is_excused(filter, 1, 2) for filter in others)

@@ -131,7 +131,10 @@ def upsert_made_twins(command, answer):
 
     def may_make(id, filter):
         given = equalities(filter)
-        return "_id" not in given or "k" in given and repr(canonical(given["_id"], True)) == id
+        if "_id" in given:
+            return "k" in given and repr(canonical(given["_id"], True)) == id
+        # An upsert also takes its `_id` from an `$in` or an `$or` of one.
+        return "k" in given or '"_id"' not in dumps(filter)
 
     is_allowed = lambda id, found: len(set(found)) == len(found) and any(may_make(id, filter) for filter in filters)
     return bool(twins) and all(itertools.starmap(is_allowed, twins.items()))
