@@ -50,3 +50,6 @@ logged before its time is given as a vote. `shared_increments_have_one_fate_and_
 
 **Read, and not staged.** With an early token, an abort that was reported can still commit in a third group, if the token's groups and the one that refused are all lost before it hears. And once a group on the ballot has been a successor,
 `spread_refusal` takes another use of the same number for this attempt's commit, which needs [a number that was used twice](bug-retryable_write_takes_a_transactions_number.md).
+
+**Under load.** Six times, 48 clients committed across three groups while one group lost its disks, and a router and another group's primary were killed. Of 4,613 acknowledged commits none was missing from the groups that were left,
+none of the 1,479 that were called aborted was there, and each of the 22 unknown ones had the status that its writes showed. A chaos run with no loss (seed 4812, 29 faults, 61,579 operations) had no violation.
