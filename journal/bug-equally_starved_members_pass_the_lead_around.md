@@ -48,3 +48,6 @@ An echo is timed for one heartbeat at most, so a slow link still hides behind av
 
 The staging was repeated with six loops on the core, for 70 s: ten handovers on a200c8f, and none with this bound. Nothing counts as late that did not on a200c8f.
 A stalled log, a stuck store and a full disk were never excused. The first fix was read, and no fault found.
+
+**On a machine that is itself overloaded,** a primary that alone shared a core with 8, 14 and 30 loops went after 7.6, 6.7 and 3.7 s, at loads of 77 to 121 on 32 cores. On a200c8f it took 4.1 to 4.4. Each was tried once.
+Its backups are then short of a processor too, which can delay the verdict by either rule. `tests/test_grey_failures.py` passed under that load.

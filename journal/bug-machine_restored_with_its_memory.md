@@ -33,3 +33,16 @@ says why. Vouching for C overrules it, as does a vouching for any other member o
   two old disks, and shows that this rule and [the gate's](bug-laggard_keeps_quiet_about_lost_writes.md) are each needed, and enough while the laggard runs.
 - **The cost.** A heartbeat has a new field, `committed`, which changes the format. Before, a member inferred a commit from a rising `target`, and so learnt nothing in a quiet group.
 - **What is left.** A laggard that heard nothing, as in the script, or has restarted since. And a machine that was *primary* in its snapshot, if no election has been held since: it needs no vote.
+
+### Independent check
+
+No fault was found in the laggard's refusal. The replica's seeded tests pass on 1,700 new seeds each. These were dismissed by reading:
+
+| Suspicion | Why not |
+|---|---|
+| A late heartbeat makes it refuse a rightful candidate | What it names is committed for good, so every log that may lead ends no earlier. |
+| A heartbeat from another founding or roster | It is dropped before it is handled. A member with no founding is at the gate, and heeds no heartbeat. |
+| A replacement takes away the only other copy | A well member is shut out only once both others hold every committed entry, and one that is down counts as the lost disk. |
+| The last committed entry has been trimmed, and has no term | A log is trimmed only through what is applied, and keeps the term of its base. |
+| It goes on refusing after another member is vouched for | That member's messages all name the vouching, which is noted before they are handled. |
+| Its word makes a member at the gate count two lost disks | Only if no reported log reaches the entry. It was on both other disks before the member asked, so one reports it. |
