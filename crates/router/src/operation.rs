@@ -1,9 +1,11 @@
 //! One client command in progress: whose it is, how long it may take, and what its failure means.
 
 use std::cell::OnceCell;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use waybill_catalog::Route;
 use waybill_document::{Code, Resources, UpdateContext};
 use waybill_protocol::{SessionId, Timestamp, TransactionId};
 
@@ -53,6 +55,8 @@ pub struct Operation {
     pub(crate) poster: Poster,
     pub(crate) haul: Haul,
     pub(crate) opened_cursor: Option<CursorId>,
+    /// The last view that it took for a collection. That entry was current at some time since the command began.
+    pub(crate) met_view: Option<Arc<Route>>,
     /// For a part of a command that runs outside the command's transaction, while that holds locks.
     pub(crate) watch: Option<Watch>,
 }
@@ -189,6 +193,7 @@ impl Worker {
             poster: Poster::default(),
             haul: Haul::default(),
             opened_cursor: None,
+            met_view: None,
             watch: None,
         }
     }

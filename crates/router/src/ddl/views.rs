@@ -1,14 +1,15 @@
 //! Defining, listing and resolving views. A snapshot reads the definitions that the catalog had at its own time.
 //!
 //! Invariant: a view is changed or dropped only after its sponsor has dropped its token, and at a later time than any at
-//! which that group has said that it had not. A router asks the catalog for every read of a view. While that is silent it
-//! uses its own copy or the sponsor's, but only on the sponsor's word, so a change is still seen everywhere at once.
+//! which that group has said that it had not. A router asks the catalog for every read of a view. While that is silent or
+//! slow it uses its own copy or the sponsor's, but only on the sponsor's word, so a change is still seen everywhere at once.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bson::rawdoc;
+use futures::future::try_join_all;
 use waybill_catalog::{CollectionEntry, Route, Sponsor, Stage, SystemCollection, View, database_of};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{CollectionId, Document, Instant, Occupancy, Request, Timestamp};
@@ -104,16 +105,26 @@ impl Worker {
         if sources.keys().copied().any(is_too_deep) { Err(too_deep()) } else { Ok(()) }
     }
 
-    pub(crate) async fn resolve_view(&self, namespace: &str, at: Option<Timestamp>) -> Result<Resolved, Cause> {
+    /// `met` is an entry that has been current since the read began, and so need not be asked for again.
+    pub(crate) async fn resolve_view(
+        &self,
+        namespace: &str,
+        at: Option<Timestamp>,
+        met: Option<&CollectionEntry>,
+    ) -> Result<Resolved, Cause> {
         let (mut source, mut stages, mut views) = (namespace.to_owned(), Vec::new(), Vec::new());
         for _ in 0..=DEPTH_MAX {
+            // If a collection's route is stale, the read that follows finds that out.
             let without_catalog = async || {
-                // If this is a collection's route, and stale, the read that follows finds that out.
                 let route = self.route_from_groups(&source, None, at).await?;
                 let view = revised_view(route.entry());
                 (view.is_some() || at.is_none_or(|time| route.entry().placed_at <= time)).then_some(view)
             };
-            let found = self.with_stand_in(self.view_in_catalog(&source, at), without_catalog).await?;
+            let found = match (at, met.filter(|met| met.namespace == source)) {
+                (None, Some(met)) => revised_view(met),
+                (None, None) if self.process().routes.get(&source).is_some() => None,
+                _ => self.with_stand_in(self.view_in_catalog(&source, at), without_catalog).await?,
+            };
             let Some((view, revision)) = found else { return Ok(Resolved { source, stages, views }) };
             stages.splice(..0, view.stages);
             let beneath = format!("{}.{}", database_of(&source), view.source);
@@ -124,12 +135,11 @@ impl Worker {
 
     /// Whether none of the views has changed between its being resolved and `time`, even to change back.
     pub(crate) async fn has_held_until(&self, resolved: &Resolved, time: Timestamp) -> Result<bool, Cause> {
-        for (namespace, revision) in &resolved.views {
-            if self.view_at(namespace, time).await?.is_none_or(|(_, then)| then != *revision) {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+        let then = try_join_all(resolved.views.iter().map(|(namespace, _)| self.view_at(namespace, time))).await?;
+        Ok(then
+            .iter()
+            .zip(&resolved.views)
+            .all(|(then, (_, revision))| then.as_ref().is_some_and(|it| it.1 == *revision)))
     }
 
     /// With the revision of its entry.

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use bson::{RawDocumentBuf, rawdoc};
+use waybill_catalog::Route;
 use waybill_document::{Code, field, trusted};
 use waybill_protocol::{Document, Query};
 
@@ -23,16 +24,18 @@ impl Operation {
         hint: Option<Document>,
         batching: Batching,
     ) -> Result<Batch, Cause> {
-        let resolved = self.worker.resolve_view(namespace, self.snapshot()).await?;
+        let met = self.met_view.take();
+        let met = met.as_deref().map(Route::entry);
+        let resolved = self.worker.resolve_view(namespace, self.snapshot(), met).await?;
         // No roll call goes to the catalog, so a change above the snapshot may have been acknowledged before it was taken.
-        if self.must_cover_earlier_writes() && self.worker.resolve_view(namespace, None).await? != resolved {
+        if self.must_cover_earlier_writes() && self.worker.resolve_view(namespace, None, met).await? != resolved {
             return Err(replaced(namespace));
         }
         let all = [&resolved.stages, stages].concat();
         let started = self.start_pipeline(&resolved.source, &all, hint, BTreeMap::new()).await;
         // What was taken for the collection beneath it may have become a view.
         if started.as_ref().is_err_and(|cause| cause.code == Code::CommandNotSupportedOnView)
-            && self.worker.resolve_view(namespace, self.snapshot()).await? != resolved
+            && self.worker.resolve_view(namespace, self.snapshot(), None).await? != resolved
         {
             return Err(replaced(namespace));
         }

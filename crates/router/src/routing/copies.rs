@@ -1,4 +1,4 @@
-//! Routes from the groups, for while the catalog is silent.
+//! Routes from the groups, for while the catalog is silent or slow.
 //!
 //! Invariant: a group's copy of an entry is one that any router might have cached. So it may be stale, and is checked as
 //! a cached route is: by the groups that it leads to. It never stands in for the catalog in a change to the catalog.
@@ -22,12 +22,14 @@ use crate::runtime::lock;
 use crate::worker::Chore;
 
 const CATALOG_PATIENCE: Duration = Duration::from_millis(50);
+/// A primary that is slow is never silent for long, and it leads for seconds before it hands over.
+const SLOW: Duration = Duration::from_millis(150);
 /// A silent group must not keep the others from being asked again.
 const TRY_MAX: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 impl Worker {
-    /// Awaits `usual`, which needs the catalog. While that is silent, `instead` is tried too, until it gives an answer.
+    /// Awaits `usual`, which needs the catalog. While that is silent or slow, `instead` is tried too, until it gives an answer.
     pub(crate) async fn with_stand_in<T>(
         &self,
         usual: impl Future<Output = Result<T, Cause>>,
@@ -44,12 +46,13 @@ impl Worker {
     ) -> Result<T, Cause> {
         let (mut usual, is_down) = (pin!(usual), self.0.links.borrow().serving_term(needed).is_none());
         let mut pause = if is_down { Duration::ZERO } else { CATALOG_PATIENCE };
+        let slow_from = self.now().instant + SLOW;
         loop {
             if let Some(result) = self.until(self.now().instant + pause, usual.as_mut()).await {
                 return result;
             }
             pause = CATALOG_PATIENCE;
-            if self.is_silent(needed) {
+            if self.is_silent(needed) || self.now().instant >= slow_from {
                 let mut answer = Box::pin(instead());
                 match select(usual.as_mut(), pin!(self.until(self.now().instant + TRY_MAX, answer.as_mut()))).await {
                     Either::Left((result, _)) => return result,

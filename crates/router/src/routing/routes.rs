@@ -184,6 +184,7 @@ impl Operation {
         if let Some(route) = &route {
             self.check_history(namespace, route.entry().placed_at)?;
             if !is_served(route) {
+                self.met_view = is_view(route).then(|| route.clone());
                 Box::pin(self.check_view(route.entry())).await?;
             }
             if let Scope::Transaction(transaction) = &mut self.scope {

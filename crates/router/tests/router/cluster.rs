@@ -37,6 +37,10 @@ pub(crate) struct Cluster {
     pub(crate) awake: Option<usize>,
     /// A primary that is in one long turn, and sends nothing until that ends.
     pub(crate) busy: Option<GroupId>,
+    /// All that these groups say reaches the routers so much later.
+    pub(crate) lags: BTreeMap<GroupId, Duration>,
+    /// Each with when it arrives, and at which router.
+    lagging: Vec<(Instant, usize, GroupId, NodeMessage)>,
     /// Every link lacks room for a request of this size.
     pub(crate) no_room_from: usize,
     loss: Loss,
@@ -88,6 +92,8 @@ impl Cluster {
             awake: None,
             no_room_from: usize::MAX,
             busy: None,
+            lags: BTreeMap::new(),
+            lagging: Vec::new(),
             loss: Box::new(|_, _| Lose::Nothing),
             doomed_replies: Vec::new(),
             requests: Vec::new(),
@@ -312,7 +318,10 @@ impl Cluster {
             match &message {
                 RouterMessage::Ping { reaches_catalog, .. } => {
                     self.reaches_catalog = *reaches_catalog;
-                    worker.handle_message(self.now, node(to), leadership);
+                    match self.lags.get(&to) {
+                        Some(&lag) => self.lagging.push((self.now.instant + lag, router, to, leadership)),
+                        None => worker.handle_message(self.now, node(to), leadership),
+                    }
                 }
                 RouterMessage::Request { id, request } => {
                     match (self.loss)(to, request) {
@@ -347,9 +356,16 @@ impl Cluster {
                     && let Some(place) = self.doomed_replies.iter().position(|doomed| *doomed == (router, *id))
                 {
                     self.doomed_replies.swap_remove(place);
+                } else if let Some(&lag) = self.lags.get(&from) {
+                    self.lagging.push((self.now.instant + lag, router, from, message));
                 } else if let Some(worker) = &self.workers[router] {
                     worker.handle_message(self.now, node(from), message);
                 }
+            }
+        }
+        for (_, router, from, message) in self.lagging.extract_if(.., |(due, ..)| *due <= self.now.instant) {
+            if let Some(worker) = &self.workers[router] {
+                worker.handle_message(self.now, node(from), message);
             }
         }
     }

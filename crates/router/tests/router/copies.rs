@@ -297,6 +297,56 @@ fn a_view_is_read_without_the_catalog_in_any_kind_of_session() {
     }
 }
 
+const LAG: Duration = Duration::from_millis(600);
+
+/// These groups answer everything, but late. So they are not silent.
+fn slow_down(cluster: &mut Cluster, groups: &[GroupId]) {
+    cluster.lags.extend(groups.iter().map(|&group| (group, LAG)));
+    cluster.pass(3000);
+}
+
+/// How many times a read of the first site of `NEAR` waits for a slow group, one after another.
+fn lags_in_reading_a_view(cluster: &mut Cluster) -> u32 {
+    let reading =
+        cluster.start(2, async |it| it.begin().await?.count(NEAR, query(rawdoc! { "site": 0 }), 0, None).await);
+    let ends_within_a_lag = |_: &u32| {
+        cluster.pass(LAG.as_millis() as u64);
+        reading.is_done()
+    };
+    let lags = (0..20).find(ends_within_a_lag).unwrap();
+    assert_eq!(cluster.finish(reading).unwrap(), 1);
+    lags
+}
+
+/// `NEAR` has a sponsor that does not own the first site.
+fn with_sponsor_elsewhere() -> Cluster {
+    let mut cluster = with_views();
+    for sites in 3.. {
+        cluster.requests.clear();
+        change(&mut cluster, async move |it| define(it, NEAR, "stock", sites, ViewChange::Replace).await);
+        cluster.pass(5);
+        if cluster.requests.iter().any(|(group, request)| *group == G2 && matches!(request, Request::Install(_))) {
+            break;
+        }
+    }
+    count(&mut cluster, NEAR);
+    cluster
+}
+
+#[test]
+fn a_view_does_not_wait_for_a_catalog_that_is_merely_slow() {
+    let mut cluster = with_sponsor_elsewhere();
+    slow_down(&mut cluster, &[GroupId::CATALOG]);
+    assert_eq!(lags_in_reading_a_view(&mut cluster), 0);
+}
+
+#[test]
+fn a_view_waits_only_twice_if_its_sponsor_is_slow_too() {
+    let mut cluster = with_sponsor_elsewhere();
+    slow_down(&mut cluster, &[GroupId::CATALOG, G2]);
+    assert_eq!(lags_in_reading_a_view(&mut cluster), 2);
+}
+
 #[test]
 fn a_cached_view_is_never_older_than_one_that_has_been_seen() {
     for (drops, after) in [(false, 1), (true, 0)] {
