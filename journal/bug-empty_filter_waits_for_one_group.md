@@ -12,4 +12,4 @@ every owner has the receipts from before the collection had that key, and whatev
 
 **Cost.** One more round trip for such a request, and a quarter of a second if it is the first to meet the silence. A group that fails between its two answers is still waited for.
 
-**What is left.** A malformed filter still uses [the session's receipt group](../tests/bugs/write_by_expr_waits_for_unrelated_group.py).
+A malformed filter was [mended later](bug-write_by_expr_waits_for_unrelated_group.md).

@@ -20,7 +20,7 @@
 If a transaction whose writes all matched nothing loses its router before it commits, learning that it aborted needs every group, as for one that only read.
 Writes by one open-ended range keep their receipts in one group.
 
-**What is left.** A filter that narrows the key only by `$expr` [still uses the session's receipt group](waits-that-remain.md#avoidable-and-open).
+**What is left.** A filter that narrows the key only by `$expr` was [mended later](bug-write_by_expr_waits_for_unrelated_group.md), unless that uses the time.
 One that can match no key, and an insert with an invalid shard key, were [mended later](bug-empty_filter_waits_for_one_group.md).
 
 **Independent check.** By reading: a chosen key's owner changes only by a move, sharding, a drop, a rename or a group's removal, and each passes receipts

@@ -171,3 +171,8 @@ none of it, then `SnapshotUnavailable`, then all of it, in that order. This awai
 ## The replica's test disk, for a copy of nothing
 
 `wipe` no longer panics on a store that holds writes, if the last history that was set aside holds every one of them. A primary [may now offer an empty store](bug-given_up_writes_come_back_by_a_copy.md#independent-check). This awaits an independent check.
+
+## Copies whose expressions differ, in `router/receipts.rs`
+
+`copies_whose_expressions_differ_share_a_receipt` and `an_expression_that_excludes_the_shard_key_does_not_hide_the_receipt` imitated `$$NOW` with a different number in each copy, which no driver sends. The router
+[now tells those apart](bug-write_by_expr_waits_for_unrelated_group.md), so they bind a real `$$NOW` at different times, to the same numbers. Their assertions are unchanged. This awaits an independent check.

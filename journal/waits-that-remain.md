@@ -24,8 +24,9 @@ a second replication round. The brief does not ask that of documents, so it is n
 | [After a group was lost, or the catalog vouched for](#after-lost-disks) | Outside the fault model |
 | [In a restored cluster](#a-restored-cluster) | Needed while a router starts. **Avoidable** past two million sessions, and it has no script |
 | A filter that can match no key, and a refused insert | [Fixed](bug-empty_filter_waits_for_one_group.md) |
+| A write that gives its key in `$expr`, or whose filter is malformed | [Fixed](bug-write_by_expr_waits_for_unrelated_group.md) |
 | A stale route to a range's former owner, which was not listed | [Fixed](bug-stale_route_waits_for_a_former_owner.md) |
-| [Other writes under a dropped name; a rename; `$expr`; a join that falls back](#avoidable-and-open) | **Avoidable, and open** |
+| [Other writes under a dropped name; a rename; a join that falls back](#avoidable-and-open) | **Avoidable, and open** |
 
 ## Seats
 
@@ -113,7 +114,6 @@ No two stories excuse these. Each fix would change a protocol that guards agains
 |---|---|
 | [`dropped_name_waits_for_its_old_group`](../tests/bugs/dropped_name_waits_for_its_old_group.py) | The new collection's entry names the old groups, and only retryable writes wait until their receipts have been passed on. |
 | [`rename_waits_for_a_group_that_fails_late`](../tests/bugs/rename_waits_for_a_group_that_fails_late.py) | Groups first promise to serve neither name until they hear from the catalog, which can then decide either way without them. A wait for the catalog would remain, as for a view. |
-| [`write_by_expr_waits_for_unrelated_group`](../tests/bugs/write_by_expr_waits_for_unrelated_group.py) | The router is told whether a command named `$$NOW`, directly or through `let`. |
 | [`large_join_waits_for_unrelated_group`](../tests/bugs/large_join_waits_for_unrelated_group.py) | A trial run discards its results, and a second at the same time hands them out. That one may take its documents in another order, and so search for other keys; its cursor would have to check each. |
 
 ## The ten seconds in the chaos drill

@@ -2,7 +2,7 @@
 brief's fifth promise. So does one whose filter is malformed. This is what is left of `writes_need_an_unrelated_group`.
 
 Cause: every copy must pick the same group for the receipt. `$$NOW` differs between copies, and the router no longer knows whether an
-expression named it, so it ignores them all (`Route::receipt_home`). See journal/waits-that-remain.md."""
+expression named it, so it ignores them all (`Route::receipt_home`)."""
 from _cluster import Cluster, run
 from _outages import PATIENCE_S, electing, is_served, require_served, through
 

@@ -1,11 +1,12 @@
 //! A collection's entry, parsed once, for finding the groups that a document or a filter belongs to.
 
-use std::borrow::Cow;
 use std::sync::OnceLock;
 
-use bson::{RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf};
+use bson::{RawBsonRef, RawDocument};
 use smallvec::{SmallVec, smallvec};
-use waybill_document::{Filter, FilterCache, IndexSpec, KeyPattern, KeyRange, Result, Validator, WorkMeter, field};
+use waybill_document::{
+    Filter, FilterCache, IndexSpec, KeyPattern, KeyRange, Result, Validator, WorkMeter, field, timeless_clauses,
+};
 use waybill_protocol::{CollectionRef, GlobalIndex, GroupId, Posting, SessionId, SightingKey, Timestamp};
 
 use crate::fields::malformed;
@@ -209,7 +210,7 @@ impl Route {
     /// one target today, such a filter has one target however the ranges are split and moved, and so has every copy of it.
     pub fn pinned_owner(&self, filter: &RawDocument) -> Result<Option<GroupId>> {
         let Some(key) = &self.shard_key else { return Ok(Some(self.groups[0])) };
-        let filter = Filter::parse(&without_expressions(filter)?)?;
+        let filter = Filter::parse(&timeless_clauses(filter)?)?;
         let pinned = key.paths().all(|path| filter.equality(path).is_some());
         Ok(if let (true, [group]) = (pinned, &self.owners_of_matches(&filter)[..]) { Some(*group) } else { None })
     }
@@ -245,7 +246,7 @@ impl Route {
         if let Some(owner) = self.pinned_owner(filter)? {
             return Ok(owner);
         }
-        let filter = Filter::parse(&without_expressions(filter)?)?;
+        let filter = Filter::parse(&timeless_clauses(filter)?)?;
         let ranges = self.shard_key.as_ref().map(|key| key.ranges(&filter)).unwrap_or_default();
         Ok(match ranges.is_empty() || ranges == [KeyRange::full()] {
             true => self.receipt_group(session),
@@ -256,7 +257,7 @@ impl Route {
     /// Whether no copy of a write with this filter can match any key.
     pub fn excludes_every_key(&self, filter: &RawDocument) -> Result<bool> {
         let Some(key) = &self.shard_key else { return Ok(false) };
-        Ok(key.ranges(&Filter::parse(&without_expressions(filter)?)?).is_empty())
+        Ok(key.ranges(&Filter::parse(&timeless_clauses(filter)?)?).is_empty())
     }
 
     /// Where a session's retryable writes leave their receipts, when they could be in any group.
@@ -267,30 +268,6 @@ impl Route {
 
 fn pick<T>(choices: &[T], session: SessionId) -> &T {
     &choices[(u128::from_be_bytes(session.0) % choices.len() as u128) as usize]
-}
-
-/// The clauses that every copy of a filter has alike. In an `$expr`, each has its own value in place of `$$NOW`.
-fn without_expressions(filter: &RawDocument) -> Result<Cow<'_, RawDocument>> {
-    let may_have_one = |bytes: &[u8]| bytes.windows(6).any(|text| text == b"$expr\0");
-    if !may_have_one(filter.as_bytes()) {
-        return Ok(Cow::Borrowed(filter));
-    }
-    let mut kept = RawDocumentBuf::new();
-    for clause in filter {
-        let (name, value) = clause?;
-        match (name.as_str(), value.as_array().filter(|list| may_have_one(list.as_bytes()))) {
-            ("$expr", _) | ("$or" | "$nor", Some(_)) => {}
-            ("$and", Some(list)) => {
-                let is_alike = |it: &RawBsonRef| !it.as_document().is_some_and(|it| may_have_one(it.as_bytes()));
-                let alike: RawArrayBuf = list.into_iter().flatten().filter(is_alike).collect();
-                if !alike.is_empty() {
-                    kept.append(name, alike);
-                }
-            }
-            _ => kept.append(name, value),
-        }
-    }
-    Ok(Cow::Owned(kept))
 }
 
 /// Two paths into one array can match different elements, and the index has no key for that pair of values.

@@ -2,10 +2,13 @@
 //!
 //! Each is a constant by the time that anything uses it, so its value is written in place of its name. Groups then
 //! never hear of variables, and a comparison with one can use an index or a shard key like any other.
+//!
+//! Invariant: two copies of a command are bound alike but for what comes from the time, and that is marked in both.
 
+use std::borrow::Cow;
 use std::cell::Cell;
 
-use bson::{RawBsonRef, RawDocument, RawDocumentBuf};
+use bson::{RawArray, RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, rawdoc};
 
 use crate::{
     Result, UpdateContext,
@@ -18,13 +21,26 @@ use crate::{
 
 #[derive(Default)]
 pub struct Variables {
-    /// A later one hides an earlier one of its name. One without a value is not known yet.
-    values: Vec<(Box<str>, Option<ValueBuf>)>,
+    /// A later one hides an earlier one of its name.
+    values: Vec<Variable>,
     time: Option<UpdateContext>,
     written: Cell<usize>,
     /// A batch binds all of its statements with no pause, so they share one budget.
     spent: Cell<usize>,
 }
+
+struct Variable {
+    name: Box<str>,
+    /// Absent if it is not known yet.
+    value: Option<ValueBuf>,
+    /// Whether it may come from the time.
+    is_timed: bool,
+}
+
+/// It means the same as `$literal`, and marks a value that may come from the time.
+const TIMED: &str = "$const";
+/// What is written for a missing value, which has no room for that mark.
+const MISSING: &str = "$$REMOVE";
 
 /// A value can be named any number of times, so what is written for them all must be bounded.
 const WRITTEN_BYTES_MAX: usize = 64 << 20;
@@ -52,10 +68,11 @@ impl Variables {
             let mut variables = Self { time: Some(time), ..Self::default() };
             for (name, definition) in definitions.into_iter().flat_map(|definitions| Value::from(definitions).fields())
             {
-                let value = variables.evaluate(definition)?.ok_or_else(|| {
+                let bound = variables.bind_expression(definition)?;
+                let value = constant(&bound)?.ok_or_else(|| {
                     error!(4890500, "Command let Expression tried to access a field, but this is not allowed")
                 })?;
-                variables.define(name, Some(value))?;
+                variables.define(name, Some(value), is_timed(bound.as_bytes()))?;
             }
             Ok(variables)
         })
@@ -85,21 +102,23 @@ impl Variables {
 
     /// An expression's value, if it needs no document.
     pub(crate) fn evaluate(&self, expression: Value) -> Result<Option<ValueBuf>> {
-        work::bounded(|| {
-            let bound = self.bind(ValueBuf::document([("", expression)]).view(), Role::Expression)?;
-            Expression::parse(Value::from(&bound).get(""))?.constant()
-        })
+        work::bounded(|| constant(&self.bind_expression(expression)?))
+    }
+
+    /// The result is a document of one field, whose name is empty.
+    fn bind_expression(&self, expression: Value) -> Result<RawDocumentBuf> {
+        self.bind(ValueBuf::document([("", expression)]).view(), Role::Expression)
     }
 
     pub(crate) fn bytes(&self) -> usize {
         self.written.get() + self.values.len() * size_of::<(Box<str>, ValueBuf)>()
     }
 
-    fn define(&mut self, name: &str, value: Option<ValueBuf>) -> Result<()> {
+    fn define(&mut self, name: &str, value: Option<ValueBuf>, is_timed: bool) -> Result<()> {
         check_variable_name(name, |first| first.is_ascii_lowercase())?;
         ensure!(self.values.len() < VARIABLES_MAX, BadValue, "at most {VARIABLES_MAX} variables may be defined");
         self.count(value.as_ref().map_or(0, |value| value.view().bytes.len()))?;
-        self.values.push((name.into(), value));
+        self.values.push(Variable { name: name.into(), value, is_timed });
         Ok(())
     }
 
@@ -157,11 +176,11 @@ impl Variables {
         let now = self.time.map(|time| ValueBuf::date(time.now.timestamp_millis()));
         let cluster_time = self.time.map(|time| ValueBuf::from(RawBsonRef::Timestamp(time.timestamp)));
         let known = reference.and_then(|(variable, _)| match variable {
-            "NOW" => now.as_ref().map(Some),
-            "CLUSTER_TIME" => cluster_time.as_ref().map(Some),
-            _ => self.values.iter().rfind(|(known, _)| **known == *variable).map(|(_, value)| value.as_ref()),
+            "NOW" => now.as_ref().map(|now| (Some(now), true)),
+            "CLUSTER_TIME" => cluster_time.as_ref().map(|time| (Some(time), true)),
+            _ => self.values.iter().rfind(|it| *it.name == *variable).map(|it| (it.value.as_ref(), it.is_timed)),
         });
-        let (Some(known), Some((_, path))) = (known, reference) else {
+        let (Some((known, is_timed)), Some((_, path))) = (known, reference) else {
             out.field(name, value);
             return Ok(());
         };
@@ -169,11 +188,11 @@ impl Variables {
         match known.map(|known| follow(known.view(), path)) {
             // Any expression that is not constant will do, for checking the rest.
             None => out.field(name, ValueBuf::from("$_id").view()),
-            Some(value) if value.view().is_missing() => out.field(name, ValueBuf::from("$$REMOVE").view()),
+            Some(value) if value.view().is_missing() => out.field(name, ValueBuf::from(MISSING).view()),
             Some(value) => {
                 self.count(value.view().bytes.len())?;
                 let literal = out.open(name, Kind::Document);
-                out.field("$literal", value.view());
+                out.field(if is_timed { TIMED } else { "$literal" }, value.view());
                 out.close(literal);
             }
         }
@@ -187,6 +206,61 @@ impl Variables {
         ensure!(fits, ExceededMemoryLimit, "the variables come to over {WRITTEN_BYTES_MAX} bytes, counting each use");
         Ok(())
     }
+}
+
+/// The clauses of a bound filter that are the same whenever it was bound. It is borrowed if they all are.
+pub fn timeless_clauses(filter: &RawDocument) -> Result<Cow<'_, RawDocument>> {
+    let may_vary = |bytes: &[u8]| contains(bytes, "$expr\0") && is_timed(bytes);
+    if !may_vary(filter.as_bytes()) {
+        return Ok(Cow::Borrowed(filter));
+    }
+    let others = |list: &RawArray, varies: &dyn Fn(&[u8]) -> bool| {
+        let kept: RawArrayBuf = list.into_iter().flatten().filter(|&it| !varies(bytes_of(it))).collect();
+        Some(kept).filter(|kept| !kept.is_empty())
+    };
+    let mut kept = RawDocumentBuf::new();
+    for clause in filter {
+        let (name, value) = clause?;
+        match name.as_str() {
+            "$expr" if is_timed(bytes_of(value)) => {
+                let conjuncts = value.as_document().and_then(|it| it.get_array("$and").ok());
+                if let Some(conjuncts) = conjuncts.and_then(|list| others(list, &is_timed)) {
+                    kept.append(name, rawdoc! { "$and": conjuncts });
+                }
+            }
+            "$and" if may_vary(bytes_of(value)) => {
+                if let Some(conjuncts) = value.as_array().and_then(|list| others(list, &may_vary)) {
+                    kept.append(name, conjuncts);
+                }
+            }
+            "$or" | "$nor" if may_vary(bytes_of(value)) => {}
+            _ => kept.append(name, value),
+        }
+    }
+    Ok(Cow::Owned(kept))
+}
+
+/// Errs towards yes, and in the same way for every copy.
+fn is_timed(bound: &[u8]) -> bool {
+    contains(bound, TIMED) || contains(bound, MISSING)
+}
+
+fn contains(bytes: &[u8], text: &str) -> bool {
+    bytes.windows(text.len()).any(|window| window == text.as_bytes())
+}
+
+/// Those in which a variable could have been bound.
+fn bytes_of(value: RawBsonRef<'_>) -> &[u8] {
+    match value {
+        RawBsonRef::Document(document) => document.as_bytes(),
+        RawBsonRef::Array(array) => array.as_bytes(),
+        RawBsonRef::String(text) => text.as_bytes(),
+        _ => &[],
+    }
+}
+
+fn constant(bound: &RawDocumentBuf) -> Result<Option<ValueBuf>> {
+    Expression::parse(Value::from(bound).get(""))?.constant()
 }
 
 impl Role {
@@ -236,7 +310,7 @@ impl Definitions {
         let mut variables = Variables::default();
         for (name, expression) in &self.0 {
             let value = document.as_ref().map(|scope| expression.evaluate(scope));
-            variables.define(name, value.transpose()?)?;
+            variables.define(name, value.transpose()?, false)?;
         }
         Ok(variables)
     }
@@ -247,5 +321,48 @@ impl Definitions {
 
     pub(crate) fn paths<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> bool {
         self.0.iter().all(|(_, expression)| expression.paths(visit))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn timeless_at(moment: u32, filter: &RawDocument) -> RawDocumentBuf {
+        let now = bson::DateTime::from_millis(moment.into());
+        let time = UpdateContext { now, timestamp: bson::Timestamp { time: moment, increment: 1 } };
+        let definitions = rawdoc! {
+            "moment": { "$toLong": "$$NOW" },
+            "site": 7,
+            "next": { "$add": ["$$moment", 1] },
+            "at_first": { "$cond": [{ "$eq": ["$$moment", 1] }, { "a": 1 }, "$$REMOVE"] },
+        };
+        let bound = Variables::new(Some(&definitions), time).unwrap().bind_filter(filter).unwrap().unwrap();
+        timeless_clauses(&bound).unwrap().into_owned()
+    }
+
+    #[test]
+    fn every_copy_of_a_filter_keeps_the_clauses_that_owe_nothing_to_the_time() {
+        let (given, bound) = (rawdoc! { "$eq": ["$k", "$$site"] }, rawdoc! { "$eq": ["$k", { "$literal": 7 }] });
+        for timed in ["$$NOW", "$$CLUSTER_TIME", "$$next", "$$at_first", "$$at_first.a"] {
+            let is_it = rawdoc! { "$eq": ["$k", timed] };
+            let cases = [
+                (rawdoc! { "$expr": given.clone() }, rawdoc! { "$expr": bound.clone() }),
+                (rawdoc! { "$expr": timed, "k": 1 }, rawdoc! { "k": 1 }),
+                (rawdoc! { "$expr": { "$and": timed } }, rawdoc! {}),
+                (rawdoc! { "$or": [{ "$expr": is_it.clone() }, { "k": 1 }] }, rawdoc! {}),
+                (
+                    rawdoc! { "$expr": { "$and": [timed, is_it.clone(), given.clone()] } },
+                    rawdoc! { "$expr": { "$and": [bound.clone()] } },
+                ),
+                (
+                    rawdoc! { "$and": [{ "$expr": is_it }, { "$expr": given.clone() }] },
+                    rawdoc! { "$and": [{ "$expr": bound.clone() }] },
+                ),
+            ];
+            for (filter, kept) in cases {
+                assert_eq!([timeless_at(1, &filter), timeless_at(2, &filter)], [kept.clone(), kept], "{timed}");
+            }
+        }
     }
 }

@@ -6,7 +6,8 @@ use bson::oid::ObjectId;
 use bson::{RawDocumentBuf, cstr, rawdoc};
 use waybill_catalog::Route;
 use waybill_document::{
-    Code, Filter, Origin, Update, UpdateContext, field, fill_timestamps, storable, storable_as, trusted,
+    Code, Filter, Origin, Update, UpdateContext, field, fill_timestamps, storable, storable_as, timeless_clauses,
+    trusted,
 };
 use waybill_protocol::{Change, Document, GroupId, Image, Query, SessionId, StatementResult, Target};
 
@@ -187,7 +188,11 @@ impl WriteOp {
         let can_change_nothing = match self.query() {
             // An insert fails by its document and the shard key alone.
             None => has_failed,
-            Some(query) => !self.is_upsert() && route.excludes_every_key(trusted(&query.filter)) == Ok(true),
+            Some(query) => match route.excludes_every_key(trusted(&query.filter)) {
+                Ok(excludes) => excludes && !self.is_upsert(),
+                // It is malformed, and so is every copy if they are alike.
+                Err(_) => matches!(timeless_clauses(trusted(&query.filter)), Ok(Cow::Borrowed(_))),
+            },
         };
         if can_change_nothing {
             return Box::pin(worker.any_that_answers(route.groups())).await;

@@ -472,3 +472,36 @@ fn a_write_that_can_match_no_key_keeps_its_answer_whichever_group_is_asked() {
         assert_eq!(cluster.counts(), [0]);
     }
 }
+
+#[test]
+fn a_write_that_names_its_key_in_an_expression_needs_only_that_keys_group() {
+    for (mut cluster, lost, [site, _]) in outages() {
+        let is_site = rawdoc! { "$eq": ["$site", site] };
+        let is_due = rawdoc! { "$lt": ["$count", { "$const": bson::DateTime::MAX }] };
+        let filters = [rawdoc! { "$expr": is_site.clone() }, rawdoc! { "$expr": { "$and": [is_due, is_site] } }];
+        let mut writes = 0;
+        for (number, filter) in (1..).zip(filters) {
+            for id in sessions().map(|id| TransactionId { number, ..id }) {
+                for router in [0, 1] {
+                    let write = update(filter.clone(), rawdoc! { "$inc": { "count": 1 } }, false, false);
+                    let applied = cluster.run(router, async move |it| it.retryable(id).write(write).await);
+                    assert_eq!(applied.unwrap().modified, 1);
+                }
+                writes += 1;
+            }
+        }
+        cluster.elect(lost);
+        assert_eq!(cluster.counts()[site as usize], writes);
+    }
+}
+
+#[test]
+fn a_write_whose_filter_is_malformed_needs_no_particular_group() {
+    for (mut cluster, _, _) in outages() {
+        for (id, upsert) in sessions().flat_map(|id| [(id, false), (TransactionId { number: 2, ..id }, true)]) {
+            let write = update(rawdoc! { "site": { "$in": 1 } }, rawdoc! { "$inc": { "count": 1 } }, upsert, false);
+            let refused = cluster.run(0, async move |it| it.retryable(id).write(write).await);
+            assert_eq!(refused.unwrap_err().cause.code, Code::BadValue);
+        }
+    }
+}

@@ -1,7 +1,7 @@
 //! Late copies of retryable writes, as a paused router or a slow network would deliver them.
 
-use bson::rawdoc;
-use waybill_document::Code;
+use bson::{RawDocumentBuf, rawdoc};
+use waybill_document::{Code, UpdateContext, Variables};
 use waybill_protocol::{Request, Timestamp, TransactionId, Transfer, Write, WriteScope};
 use waybill_router::*;
 
@@ -116,6 +116,22 @@ fn a_write_whose_filter_gains_a_target_finds_its_receipt() {
 }
 
 #[test]
+fn a_write_by_an_expression_finds_its_receipt_wherever_its_keys_move() {
+    for (last, (site, to)) in (0..2).flat_map(|last| [(last, (0, "g2")), (last, (1, "g2")), (last, (0, "g1"))]) {
+        let mut cluster = Cluster::with_sites();
+        let filter = rawdoc! { "$expr": { "$in": ["$site", [0, 1]] } };
+        let session = waybill_protocol::SessionId(u128::to_be_bytes(last));
+        let change = update(filter, rawdoc! { "$inc": { "count": 1 } }, false, false);
+        let sent = Sent::new(&cluster, TransactionId { session, number: 1 }, change);
+        assert_eq!(sent.deliver(&mut cluster).unwrap().matched, 0);
+        empty_and_move(&mut cluster, site, to);
+        cluster.run(0, async move |client| client.write(stock_site(site)).await).unwrap();
+        assert_eq!(sent.deliver_late(&mut cluster).unwrap().matched, 0);
+        assert_eq!(cluster.counts(), [1]);
+    }
+}
+
+#[test]
 fn a_write_to_a_list_of_keys_finds_its_receipt_wherever_they_move() {
     for (last, (site, to)) in (0..2).flat_map(|last| [(last, (0, "g2")), (last, (1, "g2")), (last, (0, "g1"))]) {
         let mut cluster = Cluster::with_sites();
@@ -130,10 +146,18 @@ fn a_write_to_a_list_of_keys_finds_its_receipt_wherever_they_move() {
     }
 }
 
-/// As they do if they name `$$NOW`.
+/// That the site is the present millisecond, as it is bound in this one.
+fn is_site_of(millisecond: i32) -> RawDocumentBuf {
+    let now = bson::DateTime::from_millis(millisecond.into());
+    let time = UpdateContext { now, timestamp: bson::Timestamp { time: 1, increment: 1 } };
+    let filter = rawdoc! { "$expr": { "$eq": ["$site", { "$toLong": "$$NOW" }] } };
+    let bound = Variables::new(None, time).unwrap().bind_filter(&filter).unwrap().unwrap();
+    bound.get_document("$expr").unwrap().to_owned()
+}
+
 #[test]
 fn copies_whose_expressions_differ_share_a_receipt() {
-    let bare = |site: i32| rawdoc! { "$expr": { "$eq": ["$site", site] } };
+    let bare = |site: i32| rawdoc! { "$expr": is_site_of(site) };
     for is_nested in [false, true] {
         let mut cluster = Cluster::with_stock();
         for site in 0..3 {
@@ -155,7 +179,7 @@ fn an_expression_that_excludes_the_shard_key_does_not_hide_the_receipt() {
         for is_nested in [false, true] {
             let mut cluster = Cluster::with_stock();
             for (router, site) in sites.into_iter().enumerate() {
-                let is_site = rawdoc! { "$eq": ["$site", site] };
+                let is_site = is_site_of(site);
                 let filter = match is_nested {
                     true => rawdoc! { "$and": [{ "site": 2 }, { "$expr": is_site }] },
                     false => rawdoc! { "site": 2, "$expr": is_site },

@@ -1,0 +1,14 @@
+# A write that gave its shard key in `$expr` waited for an unrelated group
+
+**How it showed.** `updateOne({$expr: {$eq: ["$warehouse", 0]}}, ...)`, if it was retryable, waited in some sessions for the election of a group that it could not match in. So did one with a malformed filter.
+
+**Cause.** Every copy must pick the same group for the receipt. Each has its own value in place of `$$NOW`, and the router could not tell which expressions had named it, so it ignored them all.
+
+**Fix.** A value that comes from the time, directly or through `let`, is now written as `$const`, and any other as `$literal`. They mean the same. Only clauses with that mark are ignored
+(`timeless_clauses` in `document/src/variables.rs`), and every copy has it in the same places. Nothing else can differ: `$rand` is refused. A filter that is malformed, and has no mark, fails in every copy and under any
+shard key, so any owner may keep its receipt.
+
+**Tests.** The last two in `router/outages.rs`, which fail without the fix; the one in `variables.rs`, which binds each kind of clause at two times; and `a_write_by_an_expression_finds_its_receipt_wherever_its_keys_move`.
+
+**Cost.** Such a write's receipt is now in another group, so a retry must not cross from a router of an earlier build to one of this. Builds with different format versions never share a cluster.
+If only the time narrows the key, [copies can match in any group](waits-that-remain.md#receipts), and so any may keep the receipt.
