@@ -108,8 +108,8 @@ impl Operation {
                 None if create && let Some(id) = repeated => {
                     Box::pin(self.replay_or_create(namespace, &mut batch, index, id)).await?;
                 }
-                None if self.retryable_id().is_some() && batch.writes[index].check().is_ok() => {
-                    Box::pin(self.miss_for_good(namespace, &mut batch, index)).await?;
+                None if let Some(id) = repeated.filter(|_| batch.writes[index].check().is_ok()) => {
+                    Box::pin(self.miss_for_good(namespace, &mut batch, index, id)).await?;
                 }
                 None => {
                     if pacer.is_due() {
@@ -138,12 +138,18 @@ impl Operation {
     }
 
     /// Takes the next run of well-formed writes to a collection that does not exist, starting at `first`, which is one.
-    async fn miss_for_good(&mut self, namespace: &str, batch: &mut Batch, first: usize) -> Result<(), Cause> {
+    async fn miss_for_good(
+        &mut self,
+        namespace: &str,
+        batch: &mut Batch,
+        first: usize,
+        id: TransactionId,
+    ) -> Result<(), Cause> {
         let pacer = self.worker.pacer();
         let others = batch.writes[first + 1..][..batch.run_from(first) - 1].iter();
         let well_formed = 1 + others.take_while(|write| !pacer.is_due() && write.check().is_ok()).count();
         let number = batch.first_number + first as u32;
-        batch.take_run(first, self.record_misses(namespace, number..number + well_formed as u32).await?)
+        batch.take_run(first, self.record_misses(namespace, id, number..number + well_formed as u32).await?)
     }
 
     /// Takes the next run of writes that have receipts, starting at `first`, or else tries to make their collection.
@@ -266,7 +272,7 @@ impl Operation {
                 }
                 _ if !round.is_empty() => break,
                 Ok(Path::Many) => Box::pin(self.write_many(route, write, &mut done)).await,
-                _ => Box::pin(self.search_and_write(route, write, id, number)).await.map(Some),
+                _ => Box::pin(self.search_and_write(route, write, repeated, number)).await.map(Some),
             };
             match result {
                 Err(Fault::Moved) | Ok(None) => {}

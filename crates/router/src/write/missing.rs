@@ -1,4 +1,4 @@
-//! Retryable writes to a collection that does not exist.
+//! Writes to a collection that does not exist, if they are retryable or their router has sent them before.
 //!
 //! Invariant: a write that was told "no match" never takes effect. A late copy of it could find the collection made, in
 //! any group, so every group is given its receipt first: the write is run there against a collection that is always
@@ -31,6 +31,7 @@ impl Operation {
     pub(super) async fn record_misses(
         &mut self,
         namespace: &str,
+        id: TransactionId,
         numbers: Range<u32>,
     ) -> Result<Vec<StatementResult>, Cause> {
         let worker = self.worker.clone();
@@ -40,12 +41,12 @@ impl Operation {
             worker.check_fence(id).await?;
         }
         let groups = open_among(&listed);
-        if let Some(results) = worker.unless_silent(&groups, self.miss_in(&groups, numbers.clone())).await {
+        if let Some(results) = worker.unless_silent(&groups, self.miss_in(&groups, id, numbers.clone())).await {
             return results;
         }
         // Such a name can have no entry.
         if check_namespace(namespace).is_err() {
-            return self.miss_in(&groups, numbers).await;
+            return self.miss_in(&groups, id, numbers).await;
         }
         let found = worker.load_or_vacancy(namespace, IfProvisional::Use).await?;
         if found.entry().stage != Stage::Dropped || found.entry().view().is_some() {
@@ -56,14 +57,19 @@ impl Operation {
         if holders.is_empty() {
             holders.push(worker.first_to_answer(&worker.active_groups().await?).await);
         } else if !holders.iter().all(|holder| groups.contains(holder)) {
-            return self.miss_in(&groups, numbers).await;
+            return self.miss_in(&groups, id, numbers).await;
         }
         self.check_receipts_reach(&found)?;
-        let results = self.miss_in(&holders, numbers).await?;
+        let results = self.miss_in(&holders, id, numbers).await?;
         Ok(if worker.list_as_holders(found.entry(), &holders).await? { results } else { Vec::new() })
     }
 
-    async fn miss_in(&mut self, groups: &[GroupId], numbers: Range<u32>) -> Result<Vec<StatementResult>, Cause> {
+    async fn miss_in(
+        &mut self,
+        groups: &[GroupId],
+        id: TransactionId,
+        numbers: Range<u32>,
+    ) -> Result<Vec<StatementResult>, Cause> {
         let query = Query { filter: rawdoc! { "_id": 0 }.into_bytes().into(), sort: None, hint: None };
         let change = Change::Delete { target: Target { query, only: None }, image: false };
         let mut round = Round::default();
@@ -72,7 +78,7 @@ impl Operation {
         }
         let nothing = self.worker.process().routes.system(SystemCollection::Nothing);
         let mut results = vec![StatementResult::NO_MATCH; numbers.len()];
-        for run in self.send_round(&nothing, round, self.retryable_id(), false).await? {
+        for run in self.send_round(&nothing, round, Some(id), false).await? {
             for (result, answered) in results.iter_mut().zip(run.results.ok_or_else(unexpected_reply)?) {
                 keep_better(result, answered);
             }

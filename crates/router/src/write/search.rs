@@ -51,6 +51,8 @@ struct Standing {
 }
 
 impl Operation {
+    /// There is an `id` if the write may have a rival. Even one that its client will not retry has, once it has been sent
+    /// directly: that request may have run, under any shard key or none, or a late copy of it still can.
     pub(super) async fn search_and_write(
         &mut self,
         route: &Arc<Route>,
@@ -88,10 +90,8 @@ impl Operation {
         id: Option<TransactionId>,
         number: u32,
     ) -> Result<StatementResult, Fault> {
-        let owner = write.query().map(|query| route.pinned_owner(trusted(&query.filter))).transpose()?.flatten();
-        // Even a write that its client will not retry has a rival, if a late copy of its direct request can still run.
         let mut home = None;
-        if let Some(id) = id.filter(|_| self.retryable_id().is_some() || owner.is_some()) {
+        if let Some(id) = id {
             let group = write.receipt_home(&self.worker, route, id.session, false).await;
             home = Some(Home { group, id, statement: number, route });
         }

@@ -13,6 +13,7 @@ mod dates;
 mod definitions;
 mod foundings;
 mod global;
+mod in_flight;
 mod livelocks;
 mod lookups;
 mod losses;

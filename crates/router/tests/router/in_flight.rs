@@ -1,0 +1,142 @@
+//! A write whose request or reply is held up, while its collection changes in every way.
+
+use std::cell::OnceCell;
+use std::rc::Rc;
+
+use bson::rawdoc;
+use waybill_protocol::{GroupId, Request};
+use waybill_router::*;
+
+use crate::client::*;
+use crate::cluster::{Cluster, Lose, Pending};
+
+const OTHER: &str = "freight.other";
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Move(i32, &'static str),
+    RenameAndBack,
+    /// A new collection takes the name and the documents.
+    CopyOver,
+}
+
+async fn take(step: Step, operation: &mut Operation) -> Result<()> {
+    match step {
+        Step::Move(site, to) => {
+            operation.move_range(STOCK, RangeChoice::Holding(bytes(rawdoc! { "site": site })), to).await
+        }
+        Step::RenameAndBack => {
+            operation.rename_collection(STOCK, OTHER, false).await?;
+            operation.rename_collection(OTHER, STOCK, false).await
+        }
+        Step::CopyOver => {
+            operation.aggregate(STOCK, &[bytes(rawdoc! { "$out": "other" })], None, Batching::default()).await?;
+            operation.drop_collection(STOCK).await?;
+            operation.rename_collection(OTHER, STOCK, false).await
+        }
+    }
+}
+
+/// Each adds one to the counts.
+fn writes() -> Vec<WriteOp> {
+    let add = |filter, upsert| update(filter, rawdoc! { "$inc": { "count": 1 } }, upsert, false);
+    vec![
+        add(rawdoc! { "site": 0 }, false),
+        add(rawdoc! { "_id": 0 }, false),
+        add(rawdoc! { "site": { "$lt": 1 } }, false),
+        add(rawdoc! { "_id": 7 }, true),
+        add(rawdoc! { "site": 0, "count": 0, "is_new": true }, true),
+        insert(rawdoc! { "site": 0, "count": 1 }),
+    ]
+}
+
+fn unsharded_stock() -> Cluster {
+    let mut cluster = Cluster::new(3);
+    for site in 0..3 {
+        let document = insert(rawdoc! { "_id": site, "site": site, "count": 0 });
+        cluster.run(site as usize, async |client| client.write(document).await).unwrap();
+    }
+    cluster
+}
+
+/// Loses the first request that would write it, or that one's reply, and pauses its router. Also returns that request.
+fn hold_up(
+    cluster: &mut Cluster,
+    write: WriteOp,
+    is_retryable: bool,
+    loss: Lose,
+) -> (Pending<Result<Applied>>, (GroupId, Request)) {
+    let held = Rc::new(OnceCell::new());
+    let first = held.clone();
+    cluster.lose(move |group, request| {
+        let is_write = group != GroupId::CATALOG && matches!(request, Request::Write(_));
+        if is_write && first.set((group, request.clone())).is_ok() { loss } else { Lose::Nothing }
+    });
+    let writing =
+        cluster.start(1, async move |it| if is_retryable { it.retryable(id(1)) } else { it }.write(write).await);
+    cluster.pass(20);
+    cluster.paused = Some(1);
+    (writing, held.get().unwrap().clone())
+}
+
+/// Calls `check` with each write, whether it is retryable, and what is lost.
+fn for_each_case(check: impl Fn(WriteOp, bool, Lose) -> (Applied, Cluster)) {
+    for (number, write) in writes().into_iter().enumerate() {
+        for (is_retryable, loss) in [false, true].into_iter().flat_map(|it| [(it, Lose::Request), (it, Lose::Reply)]) {
+            let (applied, mut cluster) = check(write.clone(), is_retryable, loss);
+            let told = applied.modified + u64::from(applied.upserted_id.is_some());
+            assert_eq!((told, cluster.counts().iter().sum()), (1, 1), "write {number}, retryable: {is_retryable}");
+        }
+    }
+}
+
+#[test]
+fn a_write_applies_once_though_its_collection_is_sharded_meanwhile() {
+    for_each_case(|write, is_retryable, loss| {
+        let mut cluster = unsharded_stock();
+        let (writing, (group, late_copy)) = hold_up(&mut cluster, write, is_retryable, loss);
+        let mut cluster = cluster.split_by_site();
+        cluster.paused = None;
+        let applied = cluster.finish(writing).unwrap();
+        cluster.deliver_again(group, late_copy);
+        (applied, cluster)
+    });
+}
+
+#[test]
+fn a_write_applies_once_though_its_router_answers_for_a_silent_group() {
+    use Step::*;
+    let stories: [&[Step]; 5] = [
+        &[Move(0, "g1")],
+        &[Move(0, "g1"), Move(0, "g0")],
+        &[Move(1, "g0"), Move(1, "g2")],
+        &[Move(0, "g2"), RenameAndBack],
+        &[Move(0, "g2"), CopyOver],
+    ];
+    for story in stories {
+        for_each_case(|write, is_retryable, loss| {
+            let mut cluster = Cluster::with_stock();
+            let (writing, (group, late_copy)) = hold_up(&mut cluster, write, is_retryable, loss);
+            for &step in story {
+                cluster.run(0, async move |client| take(step, &mut client.begin().await?).await).unwrap();
+            }
+            cluster.paused = None;
+            cluster.lose_primary(group);
+            cluster.pass(1500);
+            cluster.elect(group);
+            cluster.deliver_again(group, late_copy);
+            (cluster.finish(writing).unwrap(), cluster)
+        });
+    }
+}
+
+#[test]
+fn a_write_that_ran_before_its_collection_was_renamed_is_not_told_that_it_matched_nothing() {
+    for is_retryable in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        let (writing, _) = hold_up(&mut cluster, add(0, 1), is_retryable, Lose::Reply);
+        cluster.run(0, async |it| it.begin().await?.rename_collection(STOCK, OTHER, false).await).unwrap();
+        cluster.paused = None;
+        assert_eq!(cluster.finish(writing).unwrap().modified, 1);
+    }
+}
