@@ -13,3 +13,6 @@ every owner has the receipts from before the collection had that key, and whatev
 **Cost.** One more round trip for such a request, and a quarter of a second if it is the first to meet the silence. A group that fails between its two answers is still waited for.
 
 A malformed filter was [mended later](bug-write_by_expr_waits_for_unrelated_group.md).
+
+**Independent check.** By reading: a receipt is refused under a stale route in any group; a group that gives up its last range passes its receipts on; and nothing that differs between copies decides whether an insert is refused or a
+filter excludes every key. No way was found for two copies to give different answers.

@@ -10,3 +10,5 @@ stored and its sponsor not told, a router's first read did, until the view was n
 **Test.** `a_view_soon_needs_no_catalog_wherever_its_change_lost_its_router`, in `router/copies.rs`. It fails without the fix.
 
 **Cost.** One listing of the views, and one probe for each, every 30 s. Before, every router did that twice an hour. Not measured.
+
+**Independent check.** By reading: a renewal that races a change, a copy that arrives after its token's drop or at a successor, and a vouched catalog. None gives a stale definition. A renewal that meets a change half way makes it start again.

@@ -156,7 +156,8 @@ An independent check read every change to a file that the harness already had. *
 ## Ten seconds under three more faults
 
 Chaos's `cut_primary_from_routers`, `full_disk` and `lose_packets` now last 11 to 12 s, and no longer excuse their group, except at 30% loss, [which always did](waits-that-remain.md#the-ten-seconds-in-the-chaos-drill).
-This awaits an independent check.
+An independent check read both commits (aab9db5, 8fc102b) and found them **stricter** than before. Two excuses and two thirds of another are gone, and none is new. The one that was put back after a failed run is the old one, and its
+ten seconds still start when the loss ends. Each fault draws as many random numbers as it did. A full primary's ten seconds start once its disk is full, as a killed one's do at the kill.
 
 ## `sorted_write_starves_behind_long_transactions`
 

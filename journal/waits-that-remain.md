@@ -2,7 +2,7 @@
 
 The rule: a request waits for a group only if it needs data that the group owns, or a document that a transaction prepared with that group
 has written. A transaction may also need a majority of its ID's seats. This page sorts every exception under
-[promise 5](../docs/guarantees.md#5-an-election-takes-under-10-seconds-and-other-groups-keep-serving) by that rule. It awaits an independent check.
+[promise 5](../docs/guarantees.md#5-an-election-takes-under-10-seconds-and-other-groups-keep-serving) by that rule. An [independent check](#independent-check) is at the end.
 
 *Needed* means that the rule allows the wait. Nearly any such wait could be ended by keeping the fact in a majority of three groups, at the price of
 a second replication round. The brief does not ask that of documents, so it is not asked here of any other fact that has one owner.
@@ -19,6 +19,7 @@ a second replication round. The brief does not ask that of documents, so it is n
 | [The range whose handover only its donor knows of](#the-end-of-a-move) | Unavoidable. The recipient's other ranges are [fixed](bug-recipient_waits_for_its_donor.md) |
 | [Changing collections, and a missing one](#the-catalog) | Needed |
 | [A view while it changes](#a-view-while-it-changes) | Needed. That it could last for half an hour, or for good, is [fixed](bug-view_left_without_its_sponsor.md) |
+| [A view, while the catalog and its sponsor are both down](#a-view-without-the-catalog-or-its-sponsor) | Allowed by the rule, but the chaos drill asks for more. **Open** |
 | [Listing a collection that a transaction has just made](#a-collection-that-a-transaction-has-just-made) | Needed |
 | [A retryable write under a dropped name](#receipts), or with a filter that leaves several groups open | Needed |
 | [After a group was lost, or the catalog vouched for](#after-lost-disks) | Outside the fault model |
@@ -72,6 +73,15 @@ In one story it stored nothing. In the other it stored the change, and a client 
 new one shows, in the first, a change that never happens. It is a transaction prepared with the catalog, and the definition is its document. If its router dies, another settles it within about 30 s.
 Nor can either group change the view alone, or the other could not answer for it.
 
+## A view without the catalog or its sponsor
+
+A reader in G hears from neither. In one story the view is as its router last saw it. In the other those two have changed it, and told a client. So a group can vouch for a view only if every change waits for that
+group. If all could, a change would wait for any one group's election. A majority of three sponsors would let reads outlast the catalog and any one group, and changes any one group, but would leave the same wait when
+the catalog and two are down. It changes the catalog's entries, removal and salvage, and was not built.
+
+The chaos drill does strike the catalog and other groups at once, and `others-serve` has no excuse for this. So `--seed 1 --seconds 50 --faults kill_majority` fails, as may any run that keeps both down for 2.5 s.
+The rule was left as it is. [A script](../tests/bugs/view_waits_for_the_catalog_and_its_sponsor.py) shows the wait.
+
 ## A collection that a transaction has just made
 
 It exists if its group has committed a write to it, and that group is silent. In one story the transaction committed, and its client was told. In the other it aborted.
@@ -112,7 +122,7 @@ No two stories excuse these. Each fix would change a protocol that guards agains
 
 | Script | What would end the wait |
 |---|---|
-| [`dropped_name_waits_for_its_old_group`](../tests/bugs/dropped_name_waits_for_its_old_group.py) | The new collection's entry names the old groups, and only retryable writes wait until their receipts have been passed on. |
+| [`dropped_name_waits_for_its_old_group`](../tests/bugs/dropped_name_waits_for_its_old_group.py) | The new collection's entry names the old groups, and only writes that may be repeats wait until their receipts have been passed on. So must every move, rename, drop and removal. |
 | [`rename_waits_for_a_group_that_fails_late`](../tests/bugs/rename_waits_for_a_group_that_fails_late.py) | Groups first promise to serve neither name until they hear from the catalog, which can then decide either way without them. A wait for the catalog would remain, as for a view. |
 | [`large_join_waits_for_unrelated_group`](../tests/bugs/large_join_waits_for_unrelated_group.py) | A trial run discards its results, and a second at the same time hands them out. That one may take its documents in another order, and so search for other keys; its cursor would have to check each. |
 
@@ -132,3 +142,18 @@ So that run failed, and **the last case keeps the excuse that it had**. The boun
 every router, so no choice of primary is better than another. TCP doubles its wait from 200 ms with each loss, and holds up all that follows, so no time bounds one message. The group's ten seconds start when the loss ends.
 If only the primary's links lose 30%, an election does help, and `--grey` holds that to the bound.
 With that one excuse, and with the fixes above, the same seed broke no rule.
+
+## Independent check
+
+Each argument was read against the code. None of the two-story arguments was found wrong.
+
+| Section | Verdict |
+|---|---|
+| The table | **It missed two waits.** A view waited for a catalog that was only slow, which is [fixed](bug-views-wait-for-a-slow-catalog.md), and [waits](#a-view-without-the-catalog-or-its-sponsor) if its sponsor is down too. |
+| Seats; a silent client; a router that has lost some groups; the end of a move; the catalog; a new collection; lost disks | They hold. |
+| A view while it changes | It holds. The 30 s count only while the catalog and the sponsor have primaries. |
+| Receipts | It holds. The seats cannot show that a write is a first try, since an earlier copy may have gone on without them. But not only drivers repeat: [a router does too](bug-plain-write-applies-twice-across-sharding.md), so a write that is not retryable needs the same groups once it has been sent. |
+| A restored cluster | True. The wait past two million sessions is a bug by this page's own rule, and still has no script. |
+| `$expr` | Avoidable, as it said, and now [fixed](bug-write_by_expr_waits_for_unrelated_group.md). |
+| A dropped name | Avoidable, but the remedy was understated, and has been corrected. Today a collection has its name's receipts before it exists, and every change that passes receipts on rests on that. One that forgot the debt would apply a retry twice. Drivers retry writes by default, so few requests would gain. It was not attempted. |
+| The ten seconds | The measurements were not repeated. "No two members are in touch" says too much: they are, at times. But every choice of primary is as bad, so the excuse is sound. |
