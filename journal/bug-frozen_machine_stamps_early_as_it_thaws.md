@@ -35,5 +35,13 @@ than its request or later than its reply, and no count was off.
 **Cost.** `$currentDate` takes one more round trip, to a backup's memory, and a transaction holds its earlier locks meanwhile. A stored `$$NOW`, `$merge` and `$out` take
 two. On one busy machine that was about 0.1 ms and up to 0.6 ms, on 2.3 ms. Other writes pay nothing. `Request::Date` and `Reply::Date` are new messages.
 
-If one member is down and the other backup's clock jumps ahead, the primary's dates follow that clock, since it cannot tell this from a freeze. Late dates
-delete nothing early. It already did so if it had never heard the absent member.
+If one member is down and the other backup is *restarted* with a fast clock, or its stopwatch is fast too, the primary's dates follow that clock, since it cannot tell this from a freeze.
+They would also if that backup were elected. Late dates delete nothing early.
+
+## Independent check
+
+Of the first part; the second has had none yet.
+- **Found and fixed.** With one member down, a backup whose clock was set 700 days ahead was taken for a freeze of the primary, whose dates followed it. At a200c8f they had been right. Members now
+  send their stopwatch with their wall clock (`PeerMessage::uptime`, a change of format), and a leap of the wall clock alone is no sign of a freeze.
+  `test_a_backup_whose_clock_is_set_ahead_dates_nothing_though_the_other_is_down` failed before; see also `a_witness_whose_wall_clock_alone_has_leapt_is_not_taken_for_a_freeze_here`.
+- No early deletion was found, by reading. Forgetting a witness can only lower what is surely past, the speaker is never forgotten, and a stamp is never below the machine's own clock.

@@ -13,3 +13,8 @@ latest readings. Those were not carried forward, and the best of them was the ab
 in `test_wrong_clocks.py`. Both fail without the fix.
 
 **Cost.** A fast primary that has heard from only one backup since it started tells routers its own date. They follow only if most primaries do that. Late dates delete nothing early.
+
+## Independent check
+
+By reading, and under the load in [the page on freezes](bug-frozen_machine_stamps_early_as_it_thaws.md). The date that is carried forward goes only into stamps, never into what expiry takes to be past, and it is still
+no later than the primary's own stamp. Nothing was found.

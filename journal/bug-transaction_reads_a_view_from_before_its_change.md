@@ -13,3 +13,8 @@ data groups. The view's sponsor is told the catalog's time, which usually hid th
 
 **Cost.** A transaction's read of a view looks up each name once more. One that began before the view was changed is run again, where it was given the old
 definition. Snapshot sessions, and transactions that name an `atClusterTime`, are as they were. Speed was not measured.
+
+## Independent check
+
+By reading; nothing was found. `find`, `count`, `distinct` and `aggregate` all pass through `aggregate_view`, and a view cannot be joined. The snapshot is fixed when a name proves to be a view, so it cannot
+move past a change after the comparison. Revisions are compared, so a change and its undoing are noticed. `check_view` refuses a name that has become a view, or stopped being one, since the snapshot.

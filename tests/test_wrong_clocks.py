@@ -209,3 +209,20 @@ def test_a_frozen_machine_stamps_nothing_early_as_it_thaws(own, tmp_path):
                 each.result()
         early = {lease["_id"]: sent - lease["at"] for lease in client.db.leases.find()}
     assert max(early.values()) < datetime.timedelta(seconds=1), early
+
+
+def test_a_backup_whose_clock_is_set_ahead_dates_nothing_though_the_other_is_down(own, tmp_path):
+    lead = tmp_path / "lead"
+    lead.write_text("+0d\n")
+    fast, absent = sorted({f"g0-{letter}" for letter in "abc"} - {own.primary("g0")})
+    kill(own, fast)
+    start_with_clock(own, fast, None, FAKETIME_TIMESTAMP_FILE=str(lead), FAKETIME_NO_CACHE="1")
+    with own.router(0, tz_aware=True) as client, own.killed(absent):
+        leases = client.db.leases
+        leases.insert_one({"_id": 0})
+        (tmp_path / "next").write_text("+700d\n")
+        (tmp_path / "next").replace(lead)
+        time.sleep(1.5)
+        leases.update_one({"_id": 0}, {"$currentDate": {"at": True}})
+        late = leases.find_one()["at"] - datetime.datetime.now(datetime.timezone.utc)
+        assert late.days < 1 or own.primary("g0") == fast, late

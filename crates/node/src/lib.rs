@@ -187,7 +187,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     }
 
     pub fn handle_peer_message(&mut self, now: Now, message: PeerMessage) {
-        self.replica.set_wall_clock(now.wall);
+        self.replica.set_clocks(now);
         match self.replica.handle_message(now.instant, message) {
             Some(Relayed::FromRouter { tunnel, message }) => {
                 if let Ok(message) = RouterMessage::decode(&message) {
@@ -286,7 +286,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         }
         let (direct, relayed) = (self.links.len() - self.tunnels.count_open(), self.tunnels.count_in_use());
         self.replica.set_router_links(RouterLinks { direct: direct as u32, relayed: relayed as u32 });
-        self.replica.set_wall_clock(now.wall);
+        self.replica.set_clocks(now);
         self.date = self.replica.testimony().median(now);
         self.replica.advance(now.instant);
         self.drop_deposed_primary();

@@ -37,6 +37,15 @@ struct Heard {
     leaps_from: Duration,
     /// The latest question that it has answered.
     answered: u64,
+    /// As of its latest message.
+    setting: Option<Setting>,
+}
+
+/// How a process's wall clock stands to its own stopwatch. It changes only when that clock is set.
+#[derive(Clone, Copy, Debug)]
+struct Setting {
+    run: u64,
+    origin: Duration,
 }
 
 /// All that they come to. The default is that of no witness, and leaves a clock as it is.
@@ -70,6 +79,17 @@ impl<K> Default for Witnesses<K> {
 
 impl<K: Ord> Witnesses<K> {
     pub fn hear(&mut self, now: Instant, witness: K, wall: Timestamp) {
+        self.hear_with(now, witness, wall, None);
+    }
+
+    /// As `hear`, for a witness that also gives its stopwatch, and the run of its process that this belongs to. If only
+    /// its wall clock has leapt, that is no sign of a freeze here.
+    pub fn hear_both_clocks(&mut self, now: Instant, witness: K, theirs: Now, run: u64) {
+        let origin = theirs.wall.to_unix().saturating_sub(theirs.instant.0);
+        self.hear_with(now, witness, theirs.wall, Some(Setting { run, origin }));
+    }
+
+    fn hear_with(&mut self, now: Instant, witness: K, wall: Timestamp, setting: Option<Setting>) {
         let origin = wall.to_unix().saturating_sub(now.0);
         if !self.testimony.is_empty()
             && origin > self.testimony.origin + SLOWNESS_MAX
@@ -84,11 +104,19 @@ impl<K: Ord> Witnesses<K> {
             behind: None,
             leaps_from: origin,
             answered: 0,
+            setting,
         });
         (heard.at, heard.latest) = (now, wall);
         heard.leaps_from = heard.leaps_from.min(heard.origin);
+        let settings =
+            std::mem::replace(&mut heard.setting, setting).zip(setting).filter(|(old, new)| old.run == new.run);
+        let set_ahead_by = settings.map_or(Duration::ZERO, |(old, new)| new.origin.saturating_sub(old.origin));
         if origin > heard.leaps_from + SLOWNESS_MAX {
-            (self.leapt_at, heard.leaps_from) = (Some(now), origin);
+            // A little of it is no excuse, or gains that add up would be lost.
+            if set_ahead_by <= SLOWNESS_MAX || origin > heard.leaps_from + set_ahead_by + SLOWNESS_MAX {
+                self.leapt_at = Some(now);
+            }
+            heard.leaps_from = origin;
         }
         let (since, highest) = heard.behind.get_or_insert((now, origin));
         *highest = origin.max(*highest);
@@ -320,6 +348,21 @@ mod tests {
             witnesses.hear(at(1, 0).instant, 1, at(1, 7200).wall);
             assert!(witnesses.testimony().is_settled_since(1), "{other:?}");
             assert_eq!(witnesses.testimony().stamp(at(1, 0)), at(1, other.unwrap_or(7200)).wall);
+        }
+    }
+
+    /// The other witness has been silent from the first.
+    #[test]
+    fn a_witness_whose_wall_clock_alone_has_leapt_is_not_taken_for_a_freeze_here() {
+        let frozen = at(7210, 0);
+        let restarted = Now { instant: at(1, 0).instant, ..frozen };
+        for (theirs, run, truth) in [(at(10, 7200), 0, at(10, 0)), (frozen, 0, frozen), (restarted, 1, frozen)] {
+            let mut witnesses = Witnesses::default();
+            (1..3).for_each(|peer| witnesses.hear_both_clocks(at(0, 0).instant, peer, at(0, 0), 0));
+            for _ in 0..2 {
+                witnesses.hear_both_clocks(at(10, 0).instant, 1, theirs, run);
+                assert_eq!(witnesses.testimony().stamp(at(10, 0)), truth.wall, "{theirs:?}");
+            }
         }
     }
 

@@ -23,6 +23,8 @@ pub struct PeerMessage {
     pub(crate) roster_version: u32,
     /// The sender's wall clock, at some time before it sent this.
     pub(crate) wall: Timestamp,
+    /// Its stopwatch at that time.
+    pub(crate) uptime: Duration,
     pub(crate) sender: Incarnation,
     /// The run that the sender believes it is talking to.
     pub(crate) addressee: Option<Incarnation>,

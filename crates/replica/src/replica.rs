@@ -5,7 +5,7 @@ use std::time::Duration;
 use raft::{Raft, StateRole};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use waybill_protocol::{Instant, LogIndex, MemberId, Term, Testimony, Timestamp, Witnesses};
+use waybill_protocol::{Instant, LogIndex, MemberId, Now, Term, Testimony, Witnesses};
 use waybill_storage::{Log, LogConfig, LogFiles, LogPosition, MarkFile, ReplicaStore};
 
 use crate::admission::Claim;
@@ -36,7 +36,8 @@ pub struct Replica<S, F: LogFiles, M> {
     /// The time of the latest input.
     pub(crate) now: Instant,
     /// Replicas only carry wall clocks between their nodes, and decide nothing by them.
-    pub(crate) wall: Timestamp,
+    /// Read together, which `now` and the wall clock need not be.
+    pub(crate) clocks: Now,
     pub(crate) witnesses: Witnesses<MemberId>,
     pub(crate) random: SmallRng,
     pub(crate) incarnation: Incarnation,
@@ -97,7 +98,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let others = config.members.iter().filter(|member| **member != config.member);
         let mut replica = Self {
             now,
-            wall: Timestamp::ZERO,
+            clocks: Now::default(),
             witnesses: Witnesses::default(),
             incarnation: Incarnation(random.random()),
             store,
@@ -152,7 +153,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if let Body::Echo { round } = message.body {
             self.witnesses.note_answer(from, round);
         }
-        self.witnesses.hear(now, from, message.wall);
+        let theirs = Now { instant: Instant(message.uptime), wall: message.wall };
+        self.witnesses.hear_both_clocks(now, from, theirs, message.sender.0);
         let mut relayed = None;
         match message.body {
             Body::Probe { nonce } => self.handle_probe(from, message.sender, nonce),
@@ -265,8 +267,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     /// For the messages that it sends from now on.
-    pub fn set_wall_clock(&mut self, wall: Timestamp) {
-        self.wall = wall;
+    pub fn set_clocks(&mut self, now: Now) {
+        self.clocks = now;
     }
 
     /// What the other members' wall clocks say. A primary has heard from at least one.
