@@ -23,7 +23,7 @@ why it ends, and so was each way in which a group makes a request wait. That fou
 
 - The stale routes and the catalog's changes show that *somebody* gets on, and not that each does. To starve one request, another client
   must change the same collection's definition without a break, faster than one round trip. The balancer's handovers are spaced.
-- A write gives its right of way back while it is queued, even behind a prepared transaction. To starve it, each next one must begin just then, and be prepared between its search and its lock.
+- A write gives its right of way back behind a decision that is overdue, lest an election spread. So it gets on only once commits take less than a second again.
 
 ## The simulator's check
 

@@ -14,7 +14,7 @@ use waybill_protocol::{
 
 use crate::locks::LockKey;
 use crate::shard::Shard;
-use crate::waiting::Wait;
+use crate::waiting::{Wait, wounds_from};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 
@@ -48,6 +48,12 @@ impl Shard {
         let Request::Read(read) = request else { return false };
         self.rights_of_way.held_since(read.collection.id, Timestamp::MAX, self.now.instant).is_some()
             && self.first_prepared_holder(lock).is_some_and(|sealed| sealed.doubted)
+    }
+
+    /// Whether this is a write that has long been losing, and is behind a decision that is not overdue. It then counts as
+    /// running, and keeps its right of way. Otherwise each next transaction could begin meanwhile, and be prepared in time.
+    pub(crate) fn keeps_right_of_way(&self, request: &Request, lock: &LockKey) -> bool {
+        wounds_from(request).is_some() && self.first_prepared_holder(lock).is_some_and(|sealed| !sealed.doubted)
     }
 
     pub(crate) fn give_way(&mut self, write: &Write, rank: Timestamp) -> Result<(), Wait> {

@@ -202,7 +202,7 @@ fn writer(request: &Request) -> Option<(Attempt, Timestamp)> {
     }
 }
 
-fn wounds_from(request: &Request) -> Option<Timestamp> {
+pub(crate) fn wounds_from(request: &Request) -> Option<Timestamp> {
     match request {
         Request::Write(Write { scope: WriteScope::Transaction { wounds_from, .. }, .. }) => *wounds_from,
         _ => None,
@@ -320,7 +320,11 @@ impl Shard {
         }
         let mut newly_stalled = None;
         let (waiter, waited) = (writer(&task.request), self.now.instant - task.arrived);
-        let stall = if waiter.is_some() && self.is_stuck(key) { Stall::Stranded } else { Stall::Waiting };
+        let stall = match waiter {
+            Some(_) if self.keeps_right_of_way(&task.request, key) => Stall::Running,
+            Some(_) if self.is_stuck(key) => Stall::Stranded,
+            _ => Stall::Waiting,
+        };
         if let Some((attempt, _)) = waiter
             && self.open.get(attempt).is_some_and(|open| open.stall.0 != stall)
         {

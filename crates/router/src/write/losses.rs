@@ -65,8 +65,8 @@ impl Losses {
         self.first_asked
     }
 
-    /// Waits for a try. The right is given back if one of the groups has no primary, the write is queued for a lock, or its
-    /// search is behind an overdue decision. Otherwise the collection's writers would all wait for that too.
+    /// Waits for a try. The right is given back if one of the groups has no primary, or the write is behind an open
+    /// transaction or an overdue decision. Otherwise the collection's writers would all wait for that too.
     pub(super) async fn await_try<F: Future>(&mut self, mut work: Pin<&mut F>) -> F::Output {
         while let Some(spell) = self.spell.as_ref().filter(|spell| self.worker.now().instant < spell.until) {
             let holds_it_up = |&group| {

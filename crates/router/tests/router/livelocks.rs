@@ -304,6 +304,46 @@ fn a_sorted_write_wins_though_each_transaction_has_its_document_before_the_last_
 }
 
 #[test]
+fn and_though_each_is_prepared_between_its_search_and_its_lock() {
+    let mut cluster = Cluster::with_stock();
+    let jobs = (10..40).map(|id| insert(rawdoc! { "_id": id, "site": 0, "count": 1 })).collect();
+    cluster.run(0, async |client| client.write_all(jobs, true).await).unwrap();
+    let begin = |cluster: &mut Cluster, job: u32| {
+        let (filter, change) = (rawdoc! { "site": 0, "_id": job as i32 }, rawdoc! { "$set": { "count": 0 } });
+        let writes = vec![update(filter, change, false, false), insert(rawdoc! { "site": 1, "count": 0 })];
+        cluster.start(1, async move |client| client.in_transaction(id(job)).write_all(writes, true).await);
+        cluster.pass(20);
+    };
+    begin(&mut cluster, 10);
+    let mut write = update_first(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "taken": true } });
+    if let WriteOp::Update { query, .. } = &mut write {
+        query.filter = bytes(rawdoc! { "count": 1 });
+    }
+    let write = cluster.start(0, async |client| client.write(write).await);
+    let is_behind_one = |job: &u32| {
+        let asked = cluster.requests.len();
+        cluster
+            .pass_until(|it| it.requests[asked..].iter().any(|(to, it)| *to == G0 && matches!(it, Request::Read(_))));
+        if *job > 10 && cluster.statuses().all(|status| status.open == 0) {
+            return false;
+        }
+        cluster.paused = Some(0);
+        cluster.worker(1).router().hold(HoldPoint::AfterVotes, None).unwrap();
+        let job = *job;
+        cluster.start(1, async move |client| client.worker.commit_transaction(id(job), None, None).await);
+        cluster.pass(10);
+        cluster.paused = None;
+        cluster.pass(400);
+        begin(&mut cluster, job + 1);
+        cluster.worker(1).router().lift(HoldPoint::AfterVotes);
+        !write.is_done()
+    };
+    let lost = (10..39).take_while(is_behind_one).count();
+    assert!((10..20).contains(&lost), "it lost {lost} times");
+    assert_eq!(cluster.finish(write).unwrap().matched, 1);
+}
+
+#[test]
 fn a_sorted_write_whose_vote_has_no_room_says_so() {
     let mut cluster = Cluster::with_stock();
     cluster.set_room(G1, 100);
