@@ -19,5 +19,11 @@ A handover that is outrun at its longest pause halves the time that writes get b
 ## Writes that outran even that
 
 A later hunt showed that 20 ms is enough. The writes that a pause has held back all go at once, so 300 clients that each wrote once a second kept a move to a slow recipient from ending, and were themselves
-paused for ever. Now, if the shortest respite brings back half as many changes as the next pause sends, the pause is doubled. The router renews its lease after each parcel (`Transfer::Prolong`, a new message), so a
+paused for ever. Now, if the shortest respite brings back half as many changes as the next pause sends, the pause persists. The router renews its lease after each parcel that leaves less than any before (`Transfer::Prolong`, a new message), so a
 router or a recipient that stops still frees the writes within 2 s. The cost is one pause as long as the last changes take to send. `and_though_they_change_all_of_it_between_any_two_pauses` fails without it.
+
+### Independent check
+
+At first the pause was doubled, and its lease renewed whether or not it gained. So a transaction that got into the range, and then sat idle, kept the collection's writes paused for the rest of it, and nothing bounded the doubling.
+`a_long_pause_ends_once_it_gains_nothing` fails on that. Two moves that are both outrun end. A move's patience with another's turn now has a test, `two_moves_that_keep_trying_take_each_others_turn_ever_more_seldom`,
+which fails if each try begins it afresh. A parcel in a pause cannot report a first pass: only a new leg or term begins one, and the old one's steps are then refused.

@@ -16,7 +16,7 @@ why it ends, and so was each way in which a group makes a request wait. That fou
 | A read whose time or page was wrong (`read/scan.rs`, `read/mod.rs`) | Each group is asked again without a trim at most once. A read starts afresh at most 8 times. |
 | Whatever met a stale route | Each try needs a strictly later route, so a move or a change of definition has ended since the last. |
 | A change to the catalog, by compare and swap | Each try that fails lost to another change of the same entry, which succeeded. |
-| A move's handover (`reshape/carry.rs`) | Its pause grows with each try, up to 2 s. After 2 s it aborts open transactions. If writes still outrun it, they get ever less time between pauses, and then the pauses double until each gains ground. |
+| A move's handover (`reshape/carry.rs`) | Its pause grows with each try, up to 2 s. After 2 s it aborts open transactions. If writes still outrun it, they get ever less time between pauses, and then a pause lasts for as long as it gains ground. |
 | A sweep of orphans, a parcel, an index build (`shard/src/deference.rs`) | Each gives way while the log is behind, but [takes a step all the same](bug-moves_give_way_for_ever.md) once its last is stored. |
 
 ## What has only a weaker reason

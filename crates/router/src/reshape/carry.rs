@@ -113,20 +113,18 @@ impl Carrier<'_> {
             }
         }
         let (copied_at, mut lease, mut respite) = (self.now(), FIRST_LEASE, LEASE_MAX);
-        let (mut leases, mut was_left) = (1, usize::MAX);
+        let (mut persists, mut was_left) = (false, usize::MAX);
         self.catch_up().await?;
         loop {
             let route = self.take_turn().await?;
             let paused_at = self.now();
-            match self.try_handover(route.entry(), lease, leases, paused_at - copied_at > PATIENCE).await? {
+            match self.try_handover(route.entry(), lease, persists, paused_at - copied_at > PATIENCE).await? {
                 Tried::HandedOver(chosen) => return Ok(Handover { route, chosen, paused_at }),
                 // Catching up would only let the writes get further ahead.
                 Tried::Outrun { first, last } if lease == LEASE_MAX => {
                     // Writes that were held back all go at once, so the shortest respite may undo what a pause has done.
                     let (regained, carried) = (first.saturating_sub(was_left), first.saturating_sub(last));
-                    if respite == RESPITE_MIN && 2 * regained >= carried {
-                        leases *= 2;
-                    }
+                    persists |= respite == RESPITE_MIN && 2 * regained >= carried;
                     was_left = last;
                     respite = (respite / 2).max(RESPITE_MIN);
                     self.worker.sleep(respite).await;
@@ -184,21 +182,21 @@ impl Carrier<'_> {
         }
     }
 
-    /// Pauses writes for up to this many leases. They wait for no more than one of them if the parcels stop.
+    /// Pauses writes for one lease. If it `persists`, that begins again with each parcel that leaves less than any before.
     async fn try_handover(
         &mut self,
         entry: &CollectionEntry,
         lease: Duration,
-        leases: u32,
+        persists: bool,
         evict: bool,
     ) -> Result<Tried, Cause> {
-        let (worker, donor, until) = (self.worker, self.current.donor, self.now() + lease * leases);
+        let (worker, donor, mut until) = (self.worker, self.current.donor, self.now() + lease);
         let next = entry.handed_over(self.current, Timestamp::MAX)?.definition();
         if !worker.is_ready(donor, Transfer::Pause { step: self.step, lease, evict }).await? {
             return Ok(Tried::HeldUp);
         }
         self.park(HoldPoint::MovePaused).await;
-        let mut first = None;
+        let (mut first, mut least) = (None, usize::MAX);
         loop {
             let Backlog::Changes(left) = self.carry_parcel().await? else { return Err(unexpected_reply()) };
             let first = *first.get_or_insert(left);
@@ -209,11 +207,11 @@ impl Carrier<'_> {
                     return Ok(Tried::HandedOver(placement));
                 }
             }
-            if self.now() >= until {
-                return Ok(Tried::Outrun { first, last: left });
-            } else if leases > 1 {
-                let lease = lease.min(until - self.now());
+            if persists && left < least {
+                (least, until) = (left, self.now() + lease);
                 worker.transfer(donor, Transfer::Prolong { step: self.step, lease }).await?;
+            } else if self.now() >= until {
+                return Ok(Tried::Outrun { first, last: left });
             }
         }
     }

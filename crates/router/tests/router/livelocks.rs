@@ -1,12 +1,13 @@
 //! With no fault, each request ends, however steadily others work on its documents. Times here are simulated.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::Code;
-use waybill_protocol::{Change, Image, Request, TransactionId, Write};
+use waybill_protocol::{Change, GroupId, Image, Request, TransactionId, Transfer, Write};
 use waybill_router::*;
 
 use crate::client::*;
@@ -454,4 +455,145 @@ fn and_though_they_change_all_of_it_between_any_two_pauses() {
     cluster.finish(moving).unwrap();
     writers.into_iter().for_each(|writer| cluster.finish(writer));
     assert_eq!(cluster.counts().iter().sum::<i32>(), written.get());
+}
+
+/// Clients that each add to a document of their own once a second, and so outrun any slow move.
+#[derive(Default)]
+struct Crowd {
+    written: Rc<Cell<i32>>,
+    stops: Rc<Cell<bool>>,
+    writers: Vec<Pending<()>>,
+}
+
+impl Crowd {
+    fn join(&mut self, cluster: &mut Cluster, site: i32, size: i32) {
+        let ids = (0..size).map(|place| 1000 * (site + 1) + place);
+        let inserts = ids.clone().map(|id| insert(rawdoc! { "_id": id, "site": site, "count": 0 })).collect();
+        cluster.run(0, async |client| client.write_all(inserts, true).await).unwrap();
+        cluster.elect_with_turns_of(GroupId(site as u32), 2);
+        for id in ids {
+            let (written, stops) = (self.written.clone(), self.stops.clone());
+            self.writers.push(cluster.start(1, async move |client| {
+                while !stops.get() {
+                    let (filter, change) = (rawdoc! { "site": site, "_id": id }, rawdoc! { "$inc": { "count": 1 } });
+                    Client::new(client.worker.clone()).write(update(filter, change, false, false)).await.unwrap();
+                    written.set(written.get() + 1);
+                    client.worker.sleep(Duration::from_secs(1)).await;
+                }
+            }));
+        }
+    }
+
+    fn leave(self, cluster: &mut Cluster) {
+        self.stops.set(true);
+        self.writers.into_iter().for_each(|writer| cluster.finish(writer));
+        assert_eq!(cluster.counts().iter().sum::<i32>(), self.written.get());
+    }
+}
+
+/// Through the router with the site's number.
+fn start_move(cluster: &mut Cluster, site: i32, to: &'static str) -> Pending<Result<()>> {
+    let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
+    cluster.start(site as usize, async move |client| client.begin().await?.move_range(STOCK, range, to).await)
+}
+
+/// The routers that carry the moves get two round trips in each period.
+#[track_caller]
+fn slow_movers_until(
+    cluster: &mut Cluster,
+    period_ms: u64,
+    seconds_max: u64,
+    mut done: impl FnMut(&mut Cluster) -> bool,
+) {
+    for _ in 0..seconds_max * 1000 / period_ms {
+        if done(cluster) {
+            return;
+        }
+        cluster.awake = Some(1);
+        cluster.pass(period_ms - 2);
+        cluster.awake = None;
+        cluster.pass(2);
+    }
+    panic!("still waiting after {seconds_max} seconds");
+}
+
+#[test]
+fn two_moves_end_though_both_are_outrun() {
+    let (mut cluster, mut crowd) = (Cluster::with_stock(), Crowd::default());
+    cluster.add_group(3);
+    [0, 2].into_iter().for_each(|site| crowd.join(&mut cluster, site, 250));
+    let moves = [(0, "g1"), (2, "g3")].map(|(site, to)| start_move(&mut cluster, site, to));
+    slow_movers_until(&mut cluster, 20, 1000, |_| moves.iter().all(Pending::is_done));
+    moves.into_iter().for_each(|moving| cluster.finish(moving).unwrap());
+    crowd.leave(&mut cluster);
+}
+
+/// Each turn that is taken makes a new version, and may waste the other's pause.
+#[test]
+fn two_moves_that_keep_trying_take_each_others_turn_ever_more_seldom() {
+    let mut cluster = Cluster::with_stock();
+    cluster.add_group(3);
+    cluster.write_in(1, id(1), vec![add(0, 1), add(1, 1), add(2, 1)]).unwrap();
+    cluster.lose(|to, it| match it {
+        Request::Seal(_) | Request::Poll { .. } if to == G1 => Lose::Request,
+        _ => Lose::Nothing,
+    });
+    cluster.start(1, async |client| client.worker.commit_transaction(id(1), None, None).await);
+    let moves = [(0, "g1"), (2, "g3")].map(|(site, to)| start_move(&mut cluster, site, to));
+    let [early, late] = [100_000, 100_000].map(|milliseconds| {
+        let asked = cluster.requests.len();
+        cluster.pass(milliseconds);
+        let versions = cluster.requests[asked..].iter().filter_map(|(_, request)| match request {
+            Request::Install(install) => Some(install.collection.version),
+            _ => None,
+        });
+        BTreeSet::from_iter(versions).len()
+    });
+    assert!(early > 5 && late < 5, "{early} versions, and then {late}");
+    cluster.heal();
+    moves.into_iter().for_each(|moving| cluster.finish(moving).unwrap());
+}
+
+/// A transaction that has a lock in the collection goes on during a pause, and so may get into the range.
+#[test]
+fn a_long_pause_ends_once_it_gains_nothing() {
+    let (mut cluster, mut crowd) = (Cluster::with_stock(), Crowd::default());
+    let middle = bytes(rawdoc! { "site": 0 });
+    cluster.run(0, async |client| client.begin().await?.split(STOCK, middle).await).unwrap();
+    crowd.join(&mut cluster, 0, 100);
+    let moving = start_move(&mut cluster, 0, "g1");
+    let [pauses, renewals, handovers] = [(); 3].map(|()| Rc::new(Cell::new(0)));
+    let seen = [&pauses, &renewals, &handovers].map(Rc::clone);
+    cluster.lose(move |_, request| {
+        let ([pauses, renewals, handovers], Request::Transfer(transfer)) = (&seen, request) else {
+            return Lose::Nothing;
+        };
+        match **transfer {
+            Transfer::Pause { .. } => _ = (pauses.update(|it| it + 1), renewals.take()),
+            Transfer::Prolong { .. } => renewals.update(|it| it + 1),
+            Transfer::HandOver { .. } => handovers.update(|it| it + 1),
+            _ => {}
+        }
+        Lose::Nothing
+    });
+    let mut begun = 0;
+    slow_movers_until(&mut cluster, 300, 2000, |cluster| {
+        if std::mem::replace(&mut begun, pauses.get()) < begun {
+            let (session, renewals) = (begun, renewals.clone());
+            cluster.start(1, async move |client| {
+                let client = client.in_transaction(id(session));
+                client.write(insert(rawdoc! { "site": -1, "count": 0 })).await?;
+                while renewals.get() < 40 {
+                    client.worker.sleep(Duration::from_secs(1)).await;
+                }
+                client.write(insert(rawdoc! { "site": 0, "count": 0 })).await
+            });
+        }
+        handovers.get() > 0
+    });
+    let written = crowd.written.get();
+    slow_movers_until(&mut cluster, 300, 3, |_| crowd.written.get() > written);
+    assert!(!moving.is_done());
+    cluster.finish(moving).unwrap();
+    crowd.leave(&mut cluster);
 }
