@@ -27,3 +27,6 @@ router or a recipient that stops still frees the writes within 2 s. The cost is 
 At first the pause was doubled, and its lease renewed whether or not it gained. So a transaction that got into the range, and then sat idle, kept the collection's writes paused for the rest of it, and nothing bounded the doubling.
 `a_long_pause_ends_once_it_gains_nothing` fails on that. Two moves that are both outrun end. A move's patience with another's turn now has a test, `two_moves_that_keep_trying_take_each_others_turn_ever_more_seldom`,
 which fails if each try begins it afresh. A parcel in a pause cannot report a first pass: only a new leg or term begins one, and the old one's steps are then refused.
+
+A commit in turns, or round an increment, had its session sent by every move from its group, of whatever collection. No pause stops those, so each could make a handover fail. Now only the moves of the collections
+that it wrote send it, since no other has its edits. The test is `a_commit_in_turns_holds_up_the_handover_of_no_other_collection`.

@@ -261,7 +261,7 @@ impl Shard {
         match committed_at {
             Some(time) => {
                 if begun_at.is_some() {
-                    self.note_late_commit(ending.id.session);
+                    self.note_late_commit(&ending);
                 }
                 self.end_committed(store, ending, time)?;
             }
@@ -288,7 +288,7 @@ impl Shard {
             self.overlay.count_operation();
             self.counters.commits_around_increments += 1;
             // Its documents' ranges may now move, and its number must follow them.
-            self.note_late_commit(ending.id.session);
+            self.note_late_commit(&ending);
             self.record_commit(store, ending, time)?;
             self.locks.wake_readers(&LockKey::Turn(attempt));
         }

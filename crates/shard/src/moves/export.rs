@@ -15,6 +15,7 @@ use crate::collections::CollectionState;
 use crate::halt::{Halt, Result, fail};
 use crate::keys::DocumentKey;
 use crate::live_sessions::PAGE_BYTES;
+use crate::sealed::Ending;
 use crate::shard::Shard;
 use crate::statement::key_of;
 use crate::twins::Places;
@@ -94,9 +95,10 @@ impl Shard {
         self.moves.outbound.values_mut().for_each(|outbound| outbound.note_writer(session));
     }
 
-    /// As `note_commit`, if some of the edits were staged in earlier turns, so that any move may have sent them.
-    pub(crate) fn note_late_commit(&mut self, session: SessionId) {
-        self.note_adoption(session);
+    /// As `note_commit`, if some of the edits were staged in earlier turns, so that any move of their collections may have
+    /// sent them. No other move may wait for it, since its pause does not stop such commits.
+    pub(crate) fn note_late_commit(&mut self, ending: &Ending) {
+        ending.collections.iter().for_each(|&collection| self.note_receipt(collection, ending.id.session));
     }
 
     /// A move that is ending does not wait for refusals, since they need never stop coming.

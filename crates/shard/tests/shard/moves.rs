@@ -5,6 +5,7 @@ use waybill_document::{Code, KeyPattern, encode_id};
 use waybill_protocol::*;
 use waybill_shard::ShardConfig;
 
+use crate::prepared::{prepare, write_all};
 use crate::primary::{GROUP, Primary, ROUTER, bytes, update};
 
 #[test]
@@ -102,23 +103,48 @@ fn transfer(primary: &mut Primary, transfer: Transfer) -> Reply {
     primary.call(Request::Transfer(transfer.into())).unwrap()
 }
 
-/// It has just handed over 399 of its 400 documents.
-fn with_orphans() -> Primary {
-    let mut primary = sharded(GROUP);
-    (0..400).for_each(|id| drop(primary.write(Change::Insert(pallet(id, id.min(1))))));
+/// Sends every document from site 1 on. Gives the step that is next.
+fn send_range(primary: &mut Primary) -> (Step, KeySpan) {
     let start = KeyPattern::parse(&rawdoc! { "site": 1 }).unwrap().shard_key(&rawdoc! { "site": 1 }).unwrap();
     let keys = KeySpan { start: start.into(), end: None };
     let leg = Leg { collection: primary.collection.id, of: MoveId(1), number: 0 };
     let offer = Transfer::Offer { leg, keys: keys.clone(), mover: ROUTER, recipient: GroupId(1) };
-    let Reply::Transferred(Transferred::Offered(term)) = transfer(&mut primary, offer) else { panic!("no offer") };
+    let Reply::Transferred(Transferred::Offered(term)) = transfer(primary, offer) else { panic!("no offer") };
     let mut step = Step { leg, term, sequence: 0 };
     loop {
-        let parcel = transfer(&mut primary, Transfer::Export { step, gentle: false, last_took: Default::default() });
+        let parcel = transfer(primary, Transfer::Export { step, gentle: false, last_took: Default::default() });
         step.sequence += 1;
         if matches!(parcel, Reply::Transferred(Transferred::Parcel { left: Backlog::Changes(0), .. })) {
-            break;
+            return (step, keys);
         }
     }
+}
+
+/// A pause does not stop them, so a stream of them would keep the move from ending.
+#[test]
+fn a_commit_in_turns_holds_up_the_handover_of_no_other_collection() {
+    for is_the_same in [true, false] {
+        let mut primary = sharded(GROUP);
+        let ((step, _), mut next) = (send_range(&mut primary), primary.collection.clone());
+        if !is_the_same {
+            primary.collection.id = CollectionId(9);
+            primary.install();
+        }
+        let mut transaction = primary.begin();
+        write_all(&mut primary, &mut transaction, (0..200).map(|id| Change::Insert(pallet(id, 0))));
+        let decision = prepare(&mut primary, &transaction);
+        primary.call(decision).unwrap();
+        next.version += 1;
+        let handover = Transfer::HandOver { step, next: next.into(), floor: Timestamp::ZERO, size: Tally::default() };
+        assert_eq!(matches!(transfer(&mut primary, handover), Reply::Placement(_)), !is_the_same);
+    }
+}
+
+/// It has just handed over 399 of its 400 documents.
+fn with_orphans() -> Primary {
+    let mut primary = sharded(GROUP);
+    (0..400).for_each(|id| drop(primary.write(Change::Insert(pallet(id, id.min(1))))));
+    let (step, keys) = send_range(&mut primary);
     primary.collection.version += 1;
     primary.collection.ownership.starts.push((keys.start.clone(), GroupId(1)));
     let size = Tally { documents: 399, bytes: 399 * pallet(0, 0).len() as u64 };
