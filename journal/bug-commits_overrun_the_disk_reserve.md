@@ -27,3 +27,4 @@ There, a catalog also cannot vote for a removed group, so a ballot that names on
 
 A later hunt found that prepared increments were not counted, though each may store a whole document of up to a mebibyte. Now each counts as if it would, so a crowd on one large document is refused
 sooner on a nearly full disk. `a_prepared_increment_keeps_room_to_store_its_whole_document` fails without that.
+An independent check read that count: it is added once, at a prepare or a takeover, and every end of a share, by a commit, an abort or a drop, takes it away.

@@ -37,3 +37,4 @@ That was [mended too](bug-right_of_way_waits_for_idle_transactions.md), where th
 
 A later hunt found that those who could overtake it were not finitely many after all. An insert does not wait, and a transaction that began with one then had a lock in the collection, so it went on.
 Now it must also have been open before the right was granted. The first test has such rivals too, and fails without that.
+An independent check read that for a deadlock. One that is held back with its insert's lock counts as stalled, so it can be wounded, and a write that queues for it gives the right back.

@@ -21,3 +21,4 @@ So a rename now waits for 30 s at most, and is then refused with `ConflictingOpe
 A later hunt found two faults in that wait. It evicted a target that an open transaction was making, and so aborted that, though the rename was then refused. And the count outlived its drain, so the first rename
 during the next could be refused at once. A rename that waits now only asks about its target, and the count names its group, which changes the entry's field.
 The test is `a_rename_that_waits_for_a_drain_leaves_its_target_alone_and_the_next_drain_starts_afresh`.
+An independent check read that. A target that is still provisional gets past the check only in a rename that waits, which checks again, after evicting it, before it begins.

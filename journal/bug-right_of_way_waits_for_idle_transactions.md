@@ -19,3 +19,6 @@ That was [mended in its turn](bug-sorted_write_starves_behind_long_transactions.
 A later hunt staged what had only been read. If the write's *search* met a transaction that was prepared with some other group, which was electing, the collection's writers waited for as long as the right lasted.
 A group now tells the router when a read of such a collection is behind a decision that is overdue, which takes a second, and the right is given back. Any sooner, and slow disks could starve the write.
 `nor_while_its_search_waits_for_a_transaction_that_is_prepared_with_an_electing_group` fails without that.
+
+**Independent check.** By reading. Any read of the collection from that router can make it give the right back, but only while a decision is overdue. A write that is queued behind a prepared transaction
+now [waits as long](bug-sorted_write_starves_behind_long_transactions.md#independent-check).

@@ -25,3 +25,6 @@ Now a group does not report such a write as queued until the decision is overdue
 
 By reading, the wound itself is sound. It is the ordinary abort, so a lease is honoured, a share is withdrawn, a deferred write is refused, and a prepared holder is left alone. Routers follow the fastest clock,
 so a wrong one shifts only who counts as later. It takes a right to write the collection, with which one could hold its documents anyway. Nor can it starve a transaction, since the write wins by it.
+
+On real processes, three such writers ran for two minutes against overlapping transactions, of two groups, that incremented their job or read and replaced it, while 8 primaries were killed. All 60 writes ended
+within 5.9 s, no transaction ran more than twice, and the counts were exact in 2,067 snapshots and at the end.

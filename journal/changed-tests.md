@@ -161,8 +161,12 @@ ten seconds still start when the loss ends. Each fault draws as many random numb
 
 ## `sorted_write_starves_behind_long_transactions`
 
-It demanded that the write end and that every transaction commit, which [no right answer allows](bug-sorted_write_starves_behind_long_transactions.md). It has the same load and limit, and now
-demands that exactly one is aborted, with `TransientTransactionError`, and that the write takes that one's job. It still fails at a200c8f. This awaits an independent check.
+It demanded that the write end and that every transaction commit, which [no right answer allows](bug-sorted_write_starves_behind_long_transactions.md) in general. It has the same load and limit, and now
+demands that exactly one is aborted, with `TransientTransactionError`, and that the write takes that one's job. It still fails at a200c8f.
+
+**An independent check accepts it, though not as in every way as strict.** It excuses one abort, at which the original gave no verdict. And for this very load a right answer without one does exist: each transaction only
+increments its job, so the write could go ahead of it, as it does of a shared increment. But that would mend the script alone. Once a holder has read its job, as a queue's workers do, it or the write must lose, and no promise
+spares an open transaction an abort that it is told to repeat. The bug was the hang, and the load and the limit that show it are unchanged. At a200c8f the new script gives "no answer in 25 s".
 
 ## `the_groups_that_are_left_commit_at_one_time`
 

@@ -9,6 +9,10 @@ It found no lost data and no wrong answer. It found that the right of way was [h
 
 On real processes, four sorted writes ran for 100 s against overlapping long transactions, while 7 primaries were killed. All 65 ended, within 5.8 s, every count was exact, and a bystander waited 0.4 s at most.
 
+An independent check staged what the table below had only read. For five minutes, real processes committed transactions of 1,200 documents, with a unique and a global index, beside small ones that shared two counters,
+while commits were held at each stage. There were 137 moves, 55 drops of a collection or rebuilds of an index, and 62 primaries killed. In the longer of two runs, primaries counted over 400 pauses of a commit and 300 commits that went round.
+Each of 449 backups and 405 snapshots held every transaction whole and every acknowledged large one. The snapshots agreed with both indexes, and the last counts were exact.
+
 These suspicions were dismissed, by reading unless a line says otherwise.
 
 | Suspicion | Why not |
