@@ -9,6 +9,7 @@ import struct
 import subprocess
 import time
 import urllib.request
+import zlib
 from pathlib import Path
 from unittest import mock
 
@@ -96,6 +97,31 @@ def test_strangers_at_one_address_leave_room_for_others():
         with cluster.router(1, username="admin", password=PASSWORD, serverSelectionTimeoutMS=10_000) as user:
             user.shop.things.insert_one({})
         logs(cluster, "router-1", "have not logged in")
+
+
+@pytest.mark.parametrize("hoard", ["unfinished", "running", "compressed"])
+def test_strangers_that_hold_memory_are_closed_and_monitors_and_users_are_not(hoard):
+    settings = {"auth": "true", "router_threads": 1, "client_timeout_s": 600}
+    with contextlib.ExitStack() as stack:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+        with mock.patch.dict(os.environ, WAYBILL_ADMIN_PASSWORD=PASSWORD):
+            cluster = stack.enter_context(Cluster.running(groups=1, settings=settings))
+        user = stack.enter_context(cluster.router(0, username="admin", password=PASSWORD, retryReads=False))
+        assert user.admin.command("ping", comment="x" * 1_000_000)["ok"]
+        monitor = stack.enter_context(raw.Connection(cluster.ports[0]))
+        for _ in range(200):
+            version = monitor.command("admin", {"hello": 1})["topologyVersion"]
+        waiting = raw.message({"hello": 1, "topologyVersion": version, "maxAwaitTimeMS": 10**9, "pad": "x" * 16_000, "$db": "admin"})
+        packed = raw.frame(raw.OP_COMPRESSED, struct.pack("<iiB", raw.OP_MSG, len(waiting) - 16, 2) + zlib.compress(waiting[16:]))
+        crowd = []
+        for _ in range(3000):
+            crowd.append(stack.enter_context(raw.Connection(cluster.ports[0])))
+            crowd[-1].send({"unfinished": waiting[:-1], "running": waiting, "compressed": packed}[hoard])
+        assert crowd[0].receive() is None
+        logs(cluster, "router-0", "hold too much memory")
+        assert monitor.command("admin", {"hello": 1})["ok"] and user.admin.command("ping")["ok"]
+        with cluster.router(0, username="admin", password=PASSWORD) as newcomer:
+            newcomer.shop.things.insert_one({})
 
 
 def test_a_dropped_users_connections_are_strangers():

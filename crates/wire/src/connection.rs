@@ -104,6 +104,10 @@ impl Connection {
         inbox.wake();
     }
 
+    pub(crate) fn is_idle(&self) -> bool {
+        self.inbox.borrow().reader.is_some()
+    }
+
     pub(crate) fn owes_reply(&self) -> bool {
         self.owes_reply.get()
     }

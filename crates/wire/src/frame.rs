@@ -39,6 +39,12 @@ pub fn frame_length(received: &[u8]) -> Result<Option<usize>, Malformed> {
     }
 }
 
+/// How long a whole frame says that its message is, if it is compressed.
+pub fn unpacked_length(frame: &[u8]) -> Option<usize> {
+    let number_at = |offset: usize| Some(i32::from_le_bytes(*frame.get(offset..)?.first_chunk()?));
+    number_at(20).filter(|_| number_at(12) == Some(OP_COMPRESSED))?.try_into().ok()
+}
+
 /// Bytes that are not a MongoDB message, so that nothing more on their connection can be understood.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed message: {0}")]

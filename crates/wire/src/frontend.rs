@@ -124,6 +124,11 @@ impl Frontend {
         self.connections.get(&id).is_some_and(|(connection, _)| connection.is_stranger())
     }
 
+    /// Whether none of its frames is running or waiting to.
+    pub fn is_idle(&self, id: ConnectionId) -> bool {
+        self.connections.get(&id).is_none_or(|(connection, _)| connection.is_idle())
+    }
+
     /// For a password that the driver has checked itself. Gives how long to wait before answering.
     pub fn record_login(&self, attempt: &LoginAttempt) -> Duration {
         self.host.shared.logins.record(attempt, self.host.worker.now().instant)

@@ -25,7 +25,7 @@ mod writer;
 
 pub use access::LoginAttempt;
 pub use finished::{Finished, Outcome};
-pub use frame::{MESSAGE_BYTES_MAX, Malformed, frame_length};
+pub use frame::{MESSAGE_BYTES_MAX, Malformed, frame_length, unpacked_length};
 pub use frontend::{ConnectionId, Effect, Frontend, Machine, Service};
 pub use leaving::Leaving;
 pub use refusal::Refusal;

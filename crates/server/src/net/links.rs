@@ -372,7 +372,7 @@ impl Links {
             frame::append(&answer, link.stream.output());
             link.stream.flush()?;
         }
-        received
+        received.map(drop)
     }
 
     fn run_timers(&mut self, now: Instant) {

@@ -76,22 +76,23 @@ impl Stream {
         self.readable
     }
 
-    /// Reads once, and offers all unused bytes to `consume`, which says how many of them it used.
+    /// Reads once, and offers all unused bytes to `consume`, which says how many of them it used. Gives how many
+    /// came from the socket.
     pub(crate) fn receive(
         &mut self,
         scratch: &mut [u8],
         consume: impl FnOnce(&[u8]) -> io::Result<usize>,
-    ) -> io::Result<()> {
+    ) -> io::Result<usize> {
         if !self.readable {
-            return Ok(());
+            return Ok(0);
         }
         let count = match self.socket.read(scratch) {
             Ok(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the other end")),
             Ok(count) => count,
-            Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(()),
+            Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(0),
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
                 self.readable = false;
-                return Ok(());
+                return Ok(0);
             }
             Err(error) => return Err(error),
         };
@@ -109,7 +110,7 @@ impl Stream {
             self.incomplete.drain(..used);
             release(&mut self.incomplete, self.kept_bytes_max);
         }
-        Ok(())
+        Ok(count)
     }
 
     /// Bytes appended here go out with the next `flush`.

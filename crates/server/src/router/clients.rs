@@ -14,9 +14,10 @@ use prometheus_client::metrics::gauge::Gauge;
 use rustc_hash::FxHashMap;
 use socket2::{SockRef, TcpKeepalive};
 use waybill_router::ReplyMemory;
-use waybill_wire::{ConnectionId, Effect, Frontend, MESSAGE_BYTES_MAX, Refusal, frame_length};
+use waybill_wire::{ConnectionId, Effect, Frontend, MESSAGE_BYTES_MAX, Refusal, frame_length, unpacked_length};
 
 use super::allowance::{Allowance, Usage};
+use super::burdens::Burdens;
 use super::door::Admission;
 use super::strangers::Stranger;
 use crate::net::{self, Complaints, Source, Stream, tls};
@@ -25,6 +26,8 @@ use crate::net::{self, Complaints, Source, Stream, tls};
 const UNSENT_BYTES_MAX: usize = 2 * MESSAGE_BYTES_MAX;
 /// How soon the kernel starts to check on a client whose machine may have vanished.
 const PROBE_AFTER: std::time::Duration = std::time::Duration::from_secs(120);
+const TOO_BURDENSOME: &str =
+    "connections that have not logged in hold too much memory, and this is the oldest of those";
 
 pub(super) struct Clients {
     clients: FxHashMap<ConnectionId, Client>,
@@ -35,6 +38,7 @@ pub(super) struct Clients {
     connections: Gauge,
     tls: Option<Arc<rustls::ServerConfig>>,
     allowance: Allowance,
+    burdens: Burdens,
     complaints: Complaints,
 }
 
@@ -50,14 +54,23 @@ struct Client {
     turned_away: Option<Refusal>,
     /// Absent without logins.
     stranger: Option<Stranger>,
+    /// What it has sent as a stranger, since it last had nothing under way.
+    unanswered_bytes: usize,
+    /// A whole message is among those.
+    has_asked: bool,
     /// What is still to come of a message that has been refused unread.
     skipped_bytes: usize,
 }
 
 impl Clients {
-    pub(super) fn new(connections: Gauge, tls: Option<Arc<rustls::ServerConfig>>, allowance: Allowance) -> Self {
+    pub(super) fn new(
+        connections: Gauge,
+        tls: Option<Arc<rustls::ServerConfig>>,
+        allowance: Allowance,
+        workers: usize,
+    ) -> Self {
         let (clients, ready, complaints) = Default::default();
-        Self { clients, last_id: 0, ready, connections, tls, allowance, complaints }
+        Self { clients, last_id: 0, ready, connections, tls, allowance, burdens: Burdens::new(workers), complaints }
     }
 
     pub(super) fn adopt(
@@ -93,6 +106,8 @@ impl Clients {
                         unsent,
                         turned_away,
                         stranger,
+                        unanswered_bytes: 0,
+                        has_asked: false,
                         skipped_bytes,
                     },
                 );
@@ -124,7 +139,11 @@ impl Clients {
             let Some(client) = self.clients.get_mut(&id) else { continue };
             client.is_ready = false;
             match client.receive(id, frontend, scratch) {
-                Ok(()) => client.settle(id, &mut self.ready, &mut self.allowance),
+                Ok(()) => {
+                    self.burdens.note(id, client.unanswered_bytes, 0);
+                    client.settle(id, &mut self.ready, &mut self.allowance);
+                    self.close_burdensome(frontend);
+                }
                 Err(error) => {
                     if error.kind() == ErrorKind::InvalidData
                         && let Some(unlogged) = self.complaints.allow(now)
@@ -132,6 +151,7 @@ impl Clients {
                         tracing::warn!(%error, client = client.stream.peer(), unlogged, "closed a client's connection");
                     }
                     self.allowance.record(&mut client.usage, 0);
+                    self.burdens.release(id);
                     self.clients.remove(&id);
                     self.connections.dec();
                     frontend.handle_closed(id);
@@ -143,7 +163,7 @@ impl Clients {
 
     /// A client has one request in flight, so there is nothing to gather: each reply is written at once.
     pub(super) fn send(&mut self, frontend: &mut Frontend) {
-        frontend.drain_effects(|_, effect| {
+        frontend.drain_effects(|frontend, effect| {
             let (Effect::Send { connection, .. } | Effect::Resume { connection } | Effect::Close { connection, .. }) =
                 effect;
             let Some(client) = self.clients.get_mut(&connection) else { return };
@@ -151,6 +171,9 @@ impl Clients {
                 Effect::Send { frame, memory, .. } => {
                     client.unsent.extend(memory);
                     client.send(frame);
+                    if client.stream.unsent_bytes() > 0 && frontend.is_stranger(connection) {
+                        self.burdens.note(connection, client.unanswered_bytes, client.stream.unsent_bytes());
+                    }
                 }
                 Effect::Resume { .. } => client.is_paused = false,
                 Effect::Close { cause: Some(cause), .. } => client.failure = Some(net::invalid(cause)),
@@ -158,6 +181,7 @@ impl Clients {
             }
             client.settle(connection, &mut self.ready, &mut self.allowance);
         });
+        self.close_burdensome(frontend);
     }
 
     /// Whether `receive` must be called again without waiting for an event.
@@ -165,9 +189,24 @@ impl Clients {
         !self.ready.is_empty()
     }
 
+    fn close_burdensome(&mut self, frontend: &Frontend) {
+        while let Some(id) = self.burdens.take_excess() {
+            if frontend.is_stranger(id) {
+                let client = self.clients.get_mut(&id).expect("a charge ends with its connection");
+                client.failure.get_or_insert_with(|| net::invalid(TOO_BURDENSOME));
+                client.settle(id, &mut self.ready, &mut self.allowance);
+            }
+        }
+    }
+
     fn review(&mut self, frontend: &Frontend) {
         for (&id, client) in &mut self.clients {
-            if client.stranger.as_mut().is_some_and(|stranger| !stranger.review(frontend.is_stranger(id))) {
+            let Some(stranger) = &mut client.stranger else { continue };
+            let is_stranger = frontend.is_stranger(id);
+            if !is_stranger {
+                self.burdens.release(id);
+            }
+            if !stranger.review(is_stranger) {
                 client.failure.get_or_insert_with(|| net::invalid(Refusal::TooManyStrangers));
                 client.settle(id, &mut self.ready, &mut self.allowance);
             }
@@ -201,8 +240,12 @@ impl Client {
         if !self.may_read() {
             return Ok(());
         }
-        let mut refusals = Vec::new();
-        self.stream.receive(scratch, |bytes| {
+        let is_stranger = self.stranger.is_some() && frontend.is_stranger(id);
+        if !is_stranger || self.has_asked && self.stream.held_bytes() == 0 && frontend.is_idle(id) {
+            (self.unanswered_bytes, self.has_asked) = (0, false);
+        }
+        let (mut refusals, mut unpacked_bytes) = (Vec::new(), 0);
+        let received_bytes = self.stream.receive(scratch, |bytes| {
             let mut rest = bytes;
             loop {
                 let skipped = self.skipped_bytes.min(rest.len());
@@ -214,6 +257,8 @@ impl Client {
                     self.skipped_bytes = length;
                 } else if let Some(frame) = rest.split_off(..length) {
                     self.usage.note_message();
+                    self.has_asked = true;
+                    unpacked_bytes += unpacked_length(frame).unwrap_or_default();
                     self.is_paused |= !frontend.handle_frame(id, Bytes::copy_from_slice(frame));
                 } else {
                     break;
@@ -221,6 +266,9 @@ impl Client {
             }
             Ok(bytes.len() - rest.len())
         })?;
+        if is_stranger {
+            self.unanswered_bytes += received_bytes + unpacked_bytes;
+        }
         if !refusals.is_empty() {
             self.send(refusals);
             if self.turned_away.is_some() {

@@ -65,7 +65,7 @@ pub(super) fn deal(
     settings: &Settings,
 ) -> ! {
     let mut events = Events::with_capacity(1);
-    let (mut complaints, strangers) = (Complaints::default(), Strangers::default());
+    let (mut complaints, strangers) = (Complaints::default(), Strangers::new(settings.connections_max));
     let mut told = Told { since: Instant::now(), count: 0 };
     loop {
         net::wait(&mut poll, &mut events, &[listener.retry_at()]);

@@ -3,6 +3,7 @@
 
 mod admin;
 mod allowance;
+mod burdens;
 mod clients;
 mod console;
 mod door;
@@ -108,7 +109,7 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
             .with_tls(link_tls.clone());
         let (router, service, connections) = (router.clone(), service.clone(), Gauge::default());
         workers.push(WorkerThread { mailbox, connections: connections.clone() });
-        let clients = Clients::new(connections, client_tls.clone(), allowance.clone());
+        let clients = Clients::new(connections, client_tls.clone(), allowance.clone(), settings.router_threads);
         let meter = traffic.meter();
         process::spawn(&format!("worker-{number}"), move || {
             EventLoop::new(&router, &service, clocks, poll, links, inbox, clients).run(meter)

@@ -2,6 +2,9 @@
 //!
 //! An address may have only as many as the router has room left. So one address can take half of the room, two can take
 //! two thirds, and there is always some for others. Strangers are not simply closed to make room: drivers' monitors never log in.
+//!
+//! Each takes some memory, so an address also has a *ration* of them. Its logins add to that, since the many drivers
+//! behind a load balancer have one address.
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
@@ -11,18 +14,35 @@ use parking_lot::Mutex;
 
 /// An address may have this many however little room is left, so that the last of it can still be used.
 const ALWAYS_ALLOWED: i64 = 64;
+const RATION_MIN: i64 = 8192;
+/// A driver has two monitors, and some of its neighbours may have no other connection to this router.
+const RATION_PER_LOGIN: i64 = 8;
 
-#[derive(Clone, Default)]
-pub(super) struct Strangers(Arc<Mutex<HashMap<IpAddr, i64>>>);
+#[derive(Clone)]
+pub(super) struct Strangers {
+    /// Of an address with no login.
+    ration: i64,
+    by_origin: Arc<Mutex<HashMap<IpAddr, Counts>>>,
+}
 
-/// Counts one connection for as long as it has no login.
+#[derive(Default, PartialEq)]
+struct Counts {
+    strangers: i64,
+    logins: i64,
+}
+
+/// Counts one connection, as a stranger for as long as it has no login.
 pub(super) struct Stranger {
     all: Strangers,
     origin: IpAddr,
-    is_counted: bool,
+    has_login: bool,
 }
 
 impl Strangers {
+    pub(super) fn new(connections_max: usize) -> Self {
+        Self { ration: RATION_MIN.max(connections_max as i64 / 8), by_origin: Arc::default() }
+    }
+
     /// `room` is how many more connections the router could take.
     pub(super) fn admit(&self, address: IpAddr, room: i64) -> Option<Stranger> {
         // One host can use every address of its IPv6 network.
@@ -30,41 +50,60 @@ impl Strangers {
             IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
             address => address,
         };
-        let mut stranger = Stranger { all: self.clone(), origin, is_counted: false };
-        stranger.count(room).then_some(stranger)
+        let mut by_origin = self.by_origin.lock();
+        let counts = by_origin.entry(origin).or_default();
+        if counts.strangers >= room.min(self.ration + RATION_PER_LOGIN * counts.logins).max(ALWAYS_ALLOWED) {
+            return None;
+        }
+        counts.strangers += 1;
+        Some(Stranger { all: self.clone(), origin, has_login: false })
     }
 }
 
 impl Stranger {
     /// Whether the connection may stay. One that has lost its login may only if its address has few strangers.
     pub(super) fn review(&mut self, is_stranger: bool) -> bool {
-        if !is_stranger {
-            self.uncount();
+        if self.has_login != is_stranger {
+            return true;
         }
-        !is_stranger || self.is_counted || self.count(0)
-    }
-
-    fn count(&mut self, room: i64) -> bool {
-        let mut counts = self.all.0.lock();
-        let count = counts.entry(self.origin).or_default();
-        self.is_counted = *count < room.max(ALWAYS_ALLOWED);
-        *count += i64::from(self.is_counted);
-        self.is_counted
-    }
-
-    fn uncount(&mut self) {
-        if std::mem::take(&mut self.is_counted) {
-            let mut counts = self.all.0.lock();
-            counts.entry(self.origin).and_modify(|count| *count -= 1);
-            if counts.get(&self.origin) == Some(&0) {
-                counts.remove(&self.origin);
-            }
+        let mut by_origin = self.all.by_origin.lock();
+        let counts = by_origin.entry(self.origin).or_default();
+        if is_stranger && counts.strangers >= ALWAYS_ALLOWED {
+            return false;
         }
+        *counts.of(self.has_login) -= 1;
+        self.has_login = !is_stranger;
+        *counts.of(self.has_login) += 1;
+        true
+    }
+}
+
+impl Counts {
+    fn of(&mut self, has_login: bool) -> &mut i64 {
+        if has_login { &mut self.logins } else { &mut self.strangers }
     }
 }
 
 impl Drop for Stranger {
     fn drop(&mut self) {
-        self.uncount();
+        let mut by_origin = self.all.by_origin.lock();
+        let counts = by_origin.entry(self.origin).or_default();
+        *counts.of(self.has_login) -= 1;
+        if *counts == Counts::default() {
+            by_origin.remove(&self.origin);
+        }
     }
+}
+
+#[test]
+fn an_address_has_a_ration_of_strangers_and_its_logins_add_to_it() {
+    let strangers = Strangers::new(65_536);
+    let fill = |host| Vec::from_iter((0..30_000).map_while(|_| strangers.admit([10, 0, 0, host].into(), 60_000)));
+    let mut crowd = fill(1);
+    assert_eq!([crowd.len(), fill(2).len()], [8192; 2]);
+    assert!(crowd[..100].iter_mut().all(|stranger| stranger.review(false)));
+    assert_eq!(fill(1).len(), 100 + 800);
+    assert!(!crowd[0].review(true), "logging out is no way round it");
+    drop(crowd);
+    assert!(strangers.by_origin.lock().is_empty());
 }

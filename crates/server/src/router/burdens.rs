@@ -1,0 +1,51 @@
+//! The memory that one worker's strangers take, beyond what a driver's monitor or login does.
+//!
+//! Invariant: all of it, from whatever addresses, fits a budget. The oldest connections that take any are closed to keep it so.
+//!
+//! It may be in TLS, the stream, a queue or a running command. So a stranger is charged for all that it sends without
+//! waiting for an answer, and for replies that it leaves unread. It keeps its highest charge, since buffers stay grown.
+
+use std::collections::BTreeMap;
+
+use waybill_wire::ConnectionId;
+
+/// Of all workers together.
+const BUDGET_BYTES: usize = 32 << 20;
+/// Room for a TLS handshake and the first `hello`.
+const FREE_BYTES: usize = 4 << 10;
+/// Other limits keep a stranger from having more kept, however much it sends.
+const KEPT_BYTES_MAX: usize = 96 << 10;
+
+pub(super) struct Burdens {
+    budget: usize,
+    total: usize,
+    /// Oldest first.
+    charges: BTreeMap<ConnectionId, usize>,
+}
+
+impl Burdens {
+    pub(super) fn new(workers: usize) -> Self {
+        Self { budget: (BUDGET_BYTES / workers).max(KEPT_BYTES_MAX), total: 0, charges: BTreeMap::new() }
+    }
+
+    pub(super) fn note(&mut self, id: ConnectionId, unanswered_bytes: usize, unsent_bytes: usize) {
+        let bytes = unanswered_bytes.min(KEPT_BYTES_MAX) + unsent_bytes;
+        if bytes > FREE_BYTES {
+            let charge = self.charges.entry(id).or_default();
+            let growth = (bytes - FREE_BYTES).saturating_sub(*charge);
+            *charge += growth;
+            self.total += growth;
+        }
+    }
+
+    pub(super) fn release(&mut self, id: ConnectionId) {
+        self.total -= self.charges.remove(&id).unwrap_or_default();
+    }
+
+    /// The next connection to close, unless it has logged in since.
+    pub(super) fn take_excess(&mut self) -> Option<ConnectionId> {
+        let id = *self.charges.first_key_value().filter(|_| self.total > self.budget)?.0;
+        self.release(id);
+        Some(id)
+    }
+}
