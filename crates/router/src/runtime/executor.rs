@@ -1,7 +1,8 @@
 //! Runs one thread's tasks, in the order in which they were woken, so that one seed gives one trace.
 //!
 //! Invariant: a tenant's tasks get one share of each *round*, which lasts until no other task is ready. The rest wait for
-//! the next, in the same order, so its many connections hold up others for no longer than one would.
+//! the next, in the same order, so its many connections hold up others for no longer than one would. There, tenants who have
+//! done least of late go first, so that a database's busy users do not keep its share from the rest.
 //!
 //! No borrow is held while a task is polled or dropped, since either may spawn or cancel others.
 
@@ -26,6 +27,8 @@ const SHARE_WORK: usize = 8 << 20;
 const DATABASE_SHARE_WORK: usize = 2 * WORK_MAX;
 /// Ordinary steps are smaller, and are not worth the counting.
 const COUNTED_STEP_WORK: usize = 16 << 10;
+/// Work that is remembered loses one part in so many with each heavy round.
+const FADING_ROUNDS: usize = 64;
 
 type Task = Pin<Box<dyn Future<Output = ()>>>;
 
@@ -38,6 +41,8 @@ pub(crate) struct Executor {
     /// Of the task that is being polled.
     payer: Cell<Option<Payer>>,
     round: RefCell<Round>,
+    /// Of the rounds that were heavy.
+    recent_work: RefCell<FxHashMap<Tenant, usize>>,
 }
 
 #[derive(Clone, Copy)]
@@ -136,8 +141,22 @@ impl Executor {
                 }
             }
         }
-        let Round { put_off, .. } = self.round.take();
+        self.end_round();
+    }
+
+    fn end_round(&self) {
+        let Round { mut put_off, by_tenant, .. } = self.round.take();
+        let (mut recent, slots) = (self.recent_work.borrow_mut(), self.slots.borrow());
+        // Light rounds come thousands to the second, even between a busy user's commands.
+        if by_tenant.values().sum::<usize>() >= SHARE_WORK {
+            recent.retain(|_, work| {
+                *work -= *work / FADING_ROUNDS;
+                *work >= COUNTED_STEP_WORK
+            });
+            by_tenant.into_iter().for_each(|(tenant, work)| *recent.entry(tenant).or_default() += work);
+        }
         if !put_off.is_empty() {
+            put_off.sort_by_key(|&slot| slots[slot].payer.and_then(|payer| recent.get(&payer.tenant)));
             lock(&self.ready).extend(put_off);
         }
     }
@@ -221,4 +240,36 @@ fn one_databases_many_users_take_turns_with_other_databases() {
         executor.run();
     }
     assert_eq!(*order.borrow(), [1, 2, 5, 3, 4]);
+}
+
+#[test]
+fn a_quiet_user_does_not_wait_for_each_busy_user_of_its_database() {
+    let (executor, steps) = (std::rc::Rc::new(Executor::default()), std::rc::Rc::new(RefCell::new([0; 21])));
+    let start = |user: u8, work: usize| {
+        let (this, steps, mut has_begun) = (executor.clone(), steps.clone(), false);
+        executor.spawn(Box::pin(std::future::poll_fn(move |context| {
+            this.work_for(std::net::IpAddr::from([10, 0, 0, user]).into(), Some("shop"));
+            if std::mem::replace(&mut has_begun, true) {
+                WorkMeter::note(work);
+                steps.borrow_mut()[usize::from(user)] += 1;
+            }
+            context.waker().wake_by_ref();
+            std::task::Poll::Pending
+        })));
+    };
+    let run_rounds = |rounds| (0..rounds).for_each(|_| executor.run());
+    (1..=20).for_each(|user| start(user, WORK_MAX));
+    run_rounds(100);
+    executor.clear();
+    run_rounds(1000);
+    (1..=20).for_each(|user| start(user, WORK_MAX));
+    start(0, SHARE_WORK);
+    steps.take();
+    run_rounds(6);
+    assert!(steps.borrow()[0] > 0, "a pause made it forget who is busy");
+    run_rounds(120);
+    let [quiet, busy @ ..] = steps.take();
+    assert!(busy.iter().sum::<usize>() <= 3 * quiet, "{quiet} steps, against {busy:?}");
+    assert!(!busy.contains(&0), "one was starved: {busy:?}");
+    executor.clear();
 }
