@@ -12,12 +12,20 @@ whose filters or documents are costly share another fifth, so that ordinary ones
 **Tests.** `an_expiry_pass_scans_its_index_and_compiles_nothing_until_a_document_is_due` and
 `costly_expiry_rests_between_requests_and_holds_up_nothing_else`, in `crates/shard/tests/shard/definitions.rs`. Each failed without its half of the fix.
 
-**Cost.** Costly collections delay each other's expiry, whoever owns them. One whose documents alone are costly delays ordinary expiry once in a term, for five times its first costly request.
+**Cost.** One database's costly collections delay each other's expiry. One whose documents alone are costly delays ordinary expiry once in a term, for five times its first costly request.
 A pass no longer leaves out the groups that a partial filter on the shard key rules out. **Format:** a query's `hint` may be `{expiring, costly}`.
 
-**Other sizes**, tried by the fix's author, so it still awaits an independent check. With 12 costly indexes on one collection, a due document went in under a second, and one outside the filter stayed.
+**Other sizes**, tried by the fix's author. With 12 costly indexes on one collection, a due document went in under a second, and one outside the filter stayed.
 With 3,000 documents falling due at once under 30 costly indexes, after an election, other writes waited 0.3 s at most and ordinary expiry went on. The 3,000 went at about eight a second.
 
 8,000 collections with 40 *cheap* TTL indexes each kept a primary's thread full, before this fix too, and another database's batch of inserts did not end in 20 s. So a database now has 64 passes at once on a
 router, and its other collections take turns; and requests that wait for their lane look again 0.1 ms apart. Others' writes then waited 0.1 s. `a_database_has_only_so_many_passes_at_once_and_none_is_left_out`
 (router) failed without the first.
+
+## Independent check
+
+It read the hint for a wrong delete, with a hidden, partial, unready or dropped index, and found none: each delete tests the whole filter, and no client can send the hint. It found two faults, whose mends await a check of their own.
+
+**One database could fill a lane**, even the ordinary one, with requests just short of costly. Another's then queued behind them all. Now each database has a debt of its own in each lane, which grows faster
+the more of them are in debt. `a_database_that_wants_little_of_a_lane_does_not_queue_behind_those_that_want_all` (shard) failed without that. Three databases with costly backlogs each
+lost 45 documents a second, and a fourth's went in 2 s. The cost is that several such databases together get about half of their lane.

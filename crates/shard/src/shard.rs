@@ -483,7 +483,7 @@ impl Shard {
             self.park(task, wait);
             return Ok(());
         }
-        if let Some(end) = self.expiry.rest_before(&task.request, self.now.instant) {
+        if let Some(end) = self.expiry.rest_before(&task.request, &self.collections, self.now.instant) {
             self.park(task, Wait::Until(end));
             return Ok(());
         }
@@ -494,7 +494,7 @@ impl Shard {
         let effort_before = self.effort;
         let mut outcome = self.metered(|shard, meter| {
             let outcome = shard.serve(store, in_memory, &mut task);
-            shard.expiry.charge(&task.request, meter.read(), shard.now.instant);
+            shard.expiry.charge(&task.request, &shard.collections, meter.read(), shard.now.instant);
             outcome
         });
         if let (Err(Halt::Store(StoreError::Miss)), Some(cached)) = (&outcome, cached) {
