@@ -13,4 +13,4 @@ Keeping large definitions out of a primary's memory was considered. It would not
 **Test.** `test_a_databases_definitions_may_take_only_so_much` in `tests/test_authentication.py`, which failed without the fix.
 
 **Cost.** A router reads the database's entries at its first such change, and again after each sixteenth of the room that was left. A full database refuses the write that would create a
-collection. The script for routers is now refused two thirds of its collections; `large_definitions_are_abridged_in_lists_and_few_are_cached_and_none_is_lost` still covers that fix.
+collection. The script for routers [now uses four databases](changed-tests.md#large_validators_fill_every_router).

@@ -181,3 +181,8 @@ none of it, then `SnapshotUnavailable`, then all of it, in that order. This awai
 
 `copies_whose_expressions_differ_share_a_receipt` and `an_expression_that_excludes_the_shard_key_does_not_hide_the_receipt` imitated `$$NOW` with a different number in each copy, which no driver sends. The router
 [now tells those apart](bug-write_by_expr_waits_for_unrelated_group.md), so they bind a real `$$NOW` at different times, to the same numbers. Their assertions are unchanged. This awaits an independent check.
+
+## `large_validators_fill_every_router`
+
+[The limit on a database's definitions](bug-large_definitions_fill_every_primary.md) refused 67 of its 100 collections, and it ignored refusals. It now spreads the same 100 over four databases, and a refusal
+stops it. Its sizes and its limit are unchanged. With the abridging of entries turned off it fails, at about 500 MiB; as built, routers reach 80. This awaits an independent check.
