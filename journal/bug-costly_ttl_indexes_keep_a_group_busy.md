@@ -29,3 +29,7 @@ It read the hint for a wrong delete, with a hidden, partial, unready or dropped 
 **One database could fill a lane**, even the ordinary one, with requests just short of costly. Another's then queued behind them all. Now each database has a debt of its own in each lane, which grows faster
 the more of them are in debt. `a_database_that_wants_little_of_a_lane_does_not_queue_behind_those_that_want_all` (shard) failed without that. Three databases with costly backlogs each
 lost 45 documents a second, and a fourth's went in 2 s. The cost is that several such databases together get about half of their lane.
+
+**An ordinary database's expiry had become far slower** beyond its 64th collection, since the same ones were always left to take turns. With 1,500 documents due in each of 200 collections, 37,500 were left after 90 s;
+before the fix, all had gone 3 s after the last insert. Now the 64 change with each round, and all go in 16 s. `each_of_a_databases_many_collections_gets_a_pass_of_its_own_in_turn` (router) failed without that.
+A pass lasts up to 30 s, so those of several rounds can overlap while they have documents to delete.

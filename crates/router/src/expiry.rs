@@ -51,7 +51,7 @@ const PASS_MAX: Duration = Duration::from_secs(30);
 /// How many times as long as a pass over a costly collection took, its database then rests.
 const COSTLY_REST_RATIO: u32 = 4;
 
-/// So many of a database's collections have passes of their own. Any more take turns, as costly ones do.
+/// So many of a database's collections are given passes of their own in each round. The others take turns, as costly ones do.
 const PASSES_AT_ONCE: usize = 64;
 
 /// After a pass that failed on some document, which the next would meet again.
@@ -92,24 +92,32 @@ impl Worker {
         if entries.is_empty() {
             return Ok(());
         }
-        let (now, mut pacer, mut costly) = (self.agreed_time().await?, self.pacer(), BTreeMap::<_, Vec<_>>::new());
-        let mut started = BTreeMap::<_, usize>::new();
+        let (now, mut pacer) = (self.agreed_time().await?, self.pacer());
+        let mut by_database = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
         for entry in entries {
             if pacer.is_due() {
                 pacer.pause().await;
             }
-            let database = FxBuildHasher.hash_one(database_of(&entry.namespace));
-            let started = started.entry(database).or_default();
-            if self.process().stopped_expiry.includes(&entry, self.now().instant) {
-                continue;
-            } else if *started >= PASSES_AT_ONCE || entry.is_abridged || !entry.has_cheap_indexes() {
-                costly.entry(database).or_default().push(entry);
-            } else {
-                *started += 1;
-                self.start_chore(Chore::Expire(entry.id), async move |worker| worker.make_pass(&entry, now).await);
+            if !self.process().stopped_expiry.includes(&entry, self.now().instant) {
+                let (cheap, costly) =
+                    by_database.entry(FxBuildHasher.hash_one(database_of(&entry.namespace))).or_default();
+                if entry.is_abridged || !entry.has_cheap_indexes() { costly } else { cheap }.push(entry);
             }
         }
-        for (database, entries) in costly {
+        let round = (now.to_unix().as_secs() / EXPIRY_INTERVAL.as_secs()) as usize;
+        for (database, (mut cheap, mut entries)) in by_database {
+            if cheap.len() > PASSES_AT_ONCE {
+                // Taking turns is far slower, so none is left to it for good.
+                let first = round * PASSES_AT_ONCE % cheap.len();
+                cheap.rotate_left(first);
+                entries.extend(cheap.drain(PASSES_AT_ONCE..));
+            }
+            for entry in cheap {
+                self.start_chore(Chore::Expire(entry.id), async move |worker| worker.make_pass(&entry, now).await);
+            }
+            if entries.is_empty() {
+                continue;
+            }
             self.start_chore(Chore::ExpireCostly(database), async move |worker| {
                 for entry in entries {
                     let began = worker.now().instant;

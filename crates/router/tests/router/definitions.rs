@@ -116,3 +116,25 @@ fn a_database_has_only_so_many_passes_at_once_and_none_is_left_out() {
     }
     assert_eq!(passed.len(), 100);
 }
+
+#[test]
+fn each_of_a_databases_many_collections_gets_a_pass_of_its_own_in_turn() {
+    let (mut cluster, spec) = (Cluster::new(1), bytes(rawdoc! { "key": { "at": 1 }, "expireAfterSeconds": 1 }));
+    for number in 0..100 {
+        let (name, spec) = (format!("freight.c{number}"), spec.clone());
+        cluster.run(0, async move |client| client.begin().await?.create_indexes(&name, vec![spec]).await).unwrap();
+    }
+    (cluster.awake, cluster.requests) = (Some(0), Vec::new());
+    let mut passed_together = std::collections::BTreeSet::new();
+    for _ in 0..21_000 {
+        cluster.pass(1);
+        let reads = Vec::from_iter(cluster.requests.drain(..).filter_map(|(_, request)| match request {
+            Request::Read(read) => Some(read.collection.id),
+            _ => None,
+        }));
+        if reads.len() > 32 {
+            passed_together.extend(reads);
+        }
+    }
+    assert_eq!(passed_together.len(), 100);
+}
