@@ -22,3 +22,5 @@ every application, and the catalog is promised to be off the data path.
 
 But a catalog that answered a router's pings and failed its reads was not noticed. Now a router says that it reaches the catalog only if it has read users there in the last two seconds,
 so one with `auth` reads four times a second even if it knows nobody. `a_router_whose_reads_of_the_catalog_fail_says_that_it_is_cut_off` (router) failed without that.
+
+A second check set `stale_roles_s` to 3, killed or froze the catalog's primary six times, and then froze all three members for 10 s. None of 2,958 logins and writes, through both routers, was refused.

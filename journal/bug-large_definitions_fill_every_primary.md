@@ -14,3 +14,11 @@ Keeping large definitions out of a primary's memory was considered. It would not
 
 **Cost.** A router reads the database's entries at its first such change, and again after each sixteenth of the room that was left. A full database refuses the write that would create a
 collection. The script for routers [now uses four databases](changed-tests.md#large_validators_fill_every_router).
+
+## Independent check
+
+No way round it was found. A full database refused `$out` and `$merge`, from another database too, upserts, `bulkWrite`, a transaction's insert, `createIndexes` and `shardCollection` of a new name, and none left a collection.
+It still served writes, renames within it and out of it, drops, the sharding of a collection that exists, and an index that exists. After 100 creations and drops of 4 MB definitions, 40 of views, 60 renames
+and 20 `$out`s, all of the room was still there. A backup of a database beyond the limit was restored by a user with only `restore`.
+
+`$out` needs room for a second copy of its target's definition while it runs. The rule that a permit takes the right to get one was read only; the tools send one only after `getPermit` has given it.

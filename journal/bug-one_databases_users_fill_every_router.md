@@ -11,3 +11,5 @@ users are exempt, since they can become `root`; so every backup restores.
 **Test.** `test_a_databases_owner_may_make_only_so_much_of_users` in `tests/test_authentication.py`.
 
 **Cost.** Those commands read the database's users first, and run one at a time for a database on each router.
+
+**Independent check.** Read only, for a turn that is never given back and a user who is counted twice. Neither was found. Users were backed up, and a restore by a user with only `restore` accepted them.

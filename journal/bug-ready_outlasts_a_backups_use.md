@@ -17,3 +17,4 @@ stalled, reports `fallen_behind`, says what it waits for, and fails `/ready`. `w
 On a machine with three times as many runnable threads as cores, and a cluster that could not keep up with its load, two replacements and a rolling restart went through, and none of 1,035 samples of a backup said `fallen_behind`.
 A backup whose sync stalls for over three seconds made `waybill cluster restart` refuse. It now waits a minute for a member that is running;
 `test_a_restart_waits_for_a_backup_that_has_stalled` failed without that.
+An independent check froze a backup for 12 s, and the restart waited and then went through.
