@@ -26,7 +26,7 @@ As before, a run's last stage takes the holes out, and a run is never divided be
 since the group then spills. Its manual, under "Field Order in Queries", says not to rely on the order. Waybill always gives the second, and the script now takes
 either [for that case](changed-tests.md). A sharded MongoDB was not tried; it sends a group's state and a joined document as BSON, which has no holes.
 
-**Tests.** The last 25 cases of `crates/document/tests/golden/found.jsonl`, recorded from MongoDB, and `test_an_error_shows_no_removed_field`.
+**Tests.** 25 cases of `crates/document/tests/golden/found.jsonl`, recorded from MongoDB, and `test_an_error_shows_no_removed_field`.
 
 28,000 random aggregations and updates that remove, copy, compare, measure and set fields ran on MongoDB, and on two groups. About 485 differed before. Two do now, and
 MongoDB agrees with both once its optimiser cannot leave a field out. Earlier batches also met [the holes that MongoDB leaves in arrays](../docs/query-language.md#what-differs).
@@ -34,3 +34,11 @@ MongoDB agrees with both once its optimiser cannot leave a field out. Earlier ba
 **Cost.** In a run of stages that keep holes, and in an expression with `$setField`, a document that goes to an operator which is no carrier is copied once more. No expression is
 evaluated twice any longer. More pipelines have a run that ends on the router, and so begins there: those that set a field within a `$facet`'s results, or use `$setField` in a
 `$group`, after a stage that may remove one. Not measured.
+
+## Independent check
+
+No hole was seen to reach a reply, a stored document, a key or a size. Every carrier was read, and every use of a scope's root. About 14,000 new random commands, which hand holes to all the carriers, ran on MongoDB and in two
+layouts: updates, `$facet`, `$group`, joins, `$out` and `$merge`. A sort and a group of 130 MB with holes spilled, and gave the right answers.
+
+The ordinary comparison found one place that was still forgotten: `$unwind` removes an empty array that it preserves, and `includeArrayIndex` may set that very field. It now keeps the place
+within the stage (the three cases of `includeArrayIndex` that follow those 25).

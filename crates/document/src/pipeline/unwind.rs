@@ -86,6 +86,13 @@ impl Unwind {
             None => Ok(document),
         }
     }
+
+    /// An empty array is removed, but the index may take its place.
+    fn without_array(&self, document: &RawDocumentBuf) -> Result<RawDocumentBuf> {
+        let emptied = path::with_or_hole(document.into(), &self.path, Value::MISSING, true);
+        let indexed = self.indexed(emptied, ValueBuf::null())?;
+        Ok(if self.has_holes { indexed } else { Value::from(&indexed).without_holes() })
+    }
 }
 
 impl Stage for Unwind {
@@ -98,7 +105,7 @@ impl Stage for Unwind {
                 return Ok(None);
             }
             _ if (value.is_array() || value.is_nullish()) && !self.preserves => return Ok(None),
-            Kind::Array => path::with_or_hole((&document).into(), &self.path, Value::MISSING, self.has_holes),
+            Kind::Array => return self.without_array(&document).map(Some),
             _ => document,
         };
         self.indexed(single, ValueBuf::null()).map(Some)
