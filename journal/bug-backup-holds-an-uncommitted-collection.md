@@ -12,3 +12,5 @@ of the time that it picks, and picks another if one of them was empty and is no 
 
 **Cost.** Picking a time takes a probe and a read for each provisional collection, and may be repeated. It is repeated at most 16 times, so that nobody can put
 backups off by making collections. If all 16 are used, a collection that was both made and emptied in the moment between the last two is left out. It has no document, option or index.
+
+**Independent check.** [Backups were taken](third-hunt-tools.md#backups-during-changes-staged) while transactions made collections and others emptied, renamed and dropped them. None had one too many or too few.

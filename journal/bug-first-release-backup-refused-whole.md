@@ -41,3 +41,5 @@ Admitting such a key instead would let a database's owner hold up a group again.
 Nothing was found. The deepest document, `_id`, shard key, partial filter, validator, view and `customData` that a client can send were stored. The documents went through 14 pipelines,
 updates, index builds, sharding and failovers, and all of it through a backup and a restore. What would have grown or been written again failed alone, with error 15.
 So `$out` cannot replace a collection that has such a validator.
+
+A second check restored twenty documents with 1,500 to 6,250 decimals in their shard key, on both sides of the limit, with twins and without, and again with `--drop`. Each came back once, byte for byte.

@@ -10,3 +10,5 @@ collection, and was then refused its `create`. It exited 1, with neither the old
 **Test.** `test_an_import_drops_nothing_where_no_collection_can_be_made`, in `tests/test_tools_lose_nothing.py`. A fail point stands in for the limit.
 
 **Cost.** One more `create` and `drop` for each such collection. A database with no room for one more definition cannot be replaced by an import until something is dropped.
+
+**Independent check.** Read: every trial is made before the first drop. Eleven imports with `--drop` left no trial behind.

@@ -15,3 +15,6 @@ through an export and an import as BSON, JSON and compressed JSON. The indexes a
 
 **A second** found that the bug remained if the index had `1.0` where the shard key had `1`, as MongoDB's old shell writes it. Keys are now compared by meaning
 (`test_a_shard_keys_index_keeps_its_ttl_however_its_direction_is_written`).
+
+**A third** tried eleven shapes of index: directions written as a long, a decimal, 5 and -1, and compound, hashed, sparse, partial and hidden ones. Each came back as it was. Where only a descending or a
+longer index served the shard key, the import adds the key's own beside it.

@@ -10,3 +10,5 @@ at a time, as the restore itself does.
 **Test.** `test_indexes_that_are_too_much_work_for_one_command_are_restored`, in `tests/test_tools_lose_nothing.py`.
 
 **Cost.** None.
+
+**Independent check.** Read: an index that repeats another still refuses the backup. Two new seeds of the random test restored all their backups.

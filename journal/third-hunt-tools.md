@@ -28,3 +28,15 @@ Where backup, restore, import and export meet this round's other changes.
 | A lost group's successor gives a backup an empty part | `read_snapshot` fails unless the group was listed at that time | Read |
 | A backup of a restored cluster loses the first one's outcomes | They are listed again, with the mark of a backup that had none | `test_outcomes_outlive_a_removed_group_and_two_restores` |
 | Enough large validators stop every backup | Its listing goes to the router's disk past 8 MiB. The tool does hold all definitions in memory | Read |
+
+## Backups during changes, staged
+
+An independent check staged what the table had only read, on three groups.
+
+| Load | Faults | Backups | Each was compared with |
+|---|---|---|---|
+| Eight clients, each with two databases: renames, `$out`, `collMod`, indexes, views, drops, `dropDatabase`, sharding, moves, and transactions that make collections | 90 kills of primaries and routers | Over 1,000 read, 48 restored | The states that its client saw, from the last acknowledged before the backup began to the last begun before it had its time |
+| Four collections, renamed, indexed, copied, sharded and moved beneath 19,000 transfers | 79 kills and pauses, the catalog's too; six groups added and six drained | 357 read, 87 restored | Exactly one name, every document once, a constant sum, every transfer acknowledged before it began, and each in two collections or neither |
+
+None failed, started again or lost anything. The only states between two commands were those that any reader can see, of a command not yet acknowledged: half of a `dropDatabase`, and
+a `shardCollection` that had made its collection or its index and had no key yet.
