@@ -137,7 +137,7 @@ Any twins were excused if an upsert's filter so much as mentioned `"k"`. Now the
 twins' keys must differ. That was meant only to take excuses away.
 
 **An independent check found that it added some.** A filter with no `k`, whose `_id` is in an `$in`, `$all` or `$or`, counted as giving no `_id`, and its twins were excused. They had not been.
-It now excuses only what both the old rule and the new did, and its test has those three filters.
+It now excuses only what both the old rule and the new did, and its test has those three filters. A second reader agrees: each way through `may_make` implies the old condition.
 
 ## The simulator's harness, from 59a52e3 to a200c8f
 
@@ -185,4 +185,5 @@ none of it, then `SnapshotUnavailable`, then all of it, in that order. This awai
 ## `large_validators_fill_every_router`
 
 [The limit on a database's definitions](bug-large_definitions_fill_every_primary.md) refused 67 of its 100 collections, and it ignored refusals. It now spreads the same 100 over four databases, and a refusal
-stops it. Its sizes and its limit are unchanged. With the abridging of entries turned off it fails, at about 500 MiB; as built, routers reach 80. This awaits an independent check.
+stops it. Its sizes and its limit are unchanged. With the abridging of entries turned off it fails, at about 500 MiB; as built, routers reach 80. An independent check read it, and found it as strict:
+the routers hold the same entries under the same limit, and it can no longer pass by being refused.
