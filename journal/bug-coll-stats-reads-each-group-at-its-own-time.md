@@ -11,7 +11,9 @@ Any transaction across groups could be half counted in this way.
 
 **Cost.** One more round trip.
 
-**Still open.** The running tallies of a large collection have no past versions, so each group gives its latest. And `dbStats` measures one collection after another.
-Both may count a part of a transaction that overlaps the command: [a script](../tests/bugs/db_stats_counts_half_of_a_transaction.py) shows it. No fix has been built. One would
-have a first round of tallies make each primary note its sizes' changes for a while, with their times. A second round would ask for the tallies at one time, and the
-collections would be listed at that time too. A collection that is dropped, renamed or moved between the rounds must not make it start again, or a busy database could never be measured.
+**Since replaced.** That left large collections and `dbStats`. [Their fix](bug-db_stats_counts_half_of_a_transaction.md) serves small collections too, so `read_through`
+is gone, and the test is in `figures.rs`.
+
+## Independent check
+
+Read for what else could be torn. `collStats` took the indexes and ranges from one reading of the name and the documents from another, so a rename between them mixed two collections. Both are now of one time.

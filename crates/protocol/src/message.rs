@@ -160,6 +160,9 @@ pub enum Request {
     DecideWithout { attempt: Attempt, decision: Decision, lost: BTreeSet<GroupId> },
     /// Answered with `Date`, by a primary that has since checked its clock against a backup's.
     Date,
+    /// As `Tally`, but the tally is that of this time. It fails with `SnapshotTooOld` unless this primary answered a
+    /// `Tally` shortly before that.
+    TallyAt { collection: CollectionRef, time: Timestamp },
 }
 
 impl Request {

@@ -6,7 +6,9 @@ use bson::{RawDocumentBuf, rawdoc};
 use futures::future::try_join_all;
 use waybill_catalog::{GroupEntry, Route};
 use waybill_document::{Code, Digest, Filter, FilterCache, IndexSpec, Sort, Validator, trusted};
-use waybill_protocol::{Document, GroupId, IndexId, Query, Read, ReadTime, Reply, Request, Tally, Timestamp, Yield};
+use waybill_protocol::{
+    CollectionId, Document, GroupId, IndexId, Query, Read, ReadTime, Reply, Request, Tally, Timestamp, Yield,
+};
 
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::operation::{Scope, perform};
@@ -73,36 +75,33 @@ impl Operation {
         })
     }
 
-    /// As `explain` of a query for everything, but with all groups at one time.
-    pub async fn read_through(&mut self, namespace: &str) -> Result<Vec<GroupPlan>> {
-        perform!(self, async {
-            while let Some(route) = self.route(namespace, false).await? {
-                if let Some(plans) = Fault::unless_moved(self.read_through_by(&route).await)? {
-                    return Ok(plans);
-                }
-            }
-            Ok(Vec::new())
-        })
-    }
-
     /// Quick whatever the collection's size: these are the stores' own estimates.
     pub async fn measure(&mut self, collection: &CollectionInfo) -> Result<Vec<GroupSize>> {
         let groups = collection.groups.iter();
         perform!(self, try_join_all(groups.map(|&group| self.measure_in(collection, group))))
     }
 
-    /// As `measure`, with tallies that are exact while ranges move and transactions commit.
+    /// As `measure`, with each group's latest tally, which has every acknowledged write. `figures` gives those of one time.
     pub async fn tally(&mut self, collection: &CollectionInfo) -> Result<Vec<GroupSize>> {
-        perform!(self, async {
-            while let Some(route) = self.route(&collection.namespace, false).await? {
-                let groups = route.groups();
-                let sizes = try_join_all(groups.iter().map(|&group| self.tally_in(collection, &route, group)));
-                if let Some(sizes) = Fault::unless_moved(sizes.await)? {
-                    return Ok(sizes);
-                }
+        perform!(self, async { Ok(self.tally_by_name(collection).await?.map_or(Vec::new(), |(_, sizes)| sizes)) })
+    }
+
+    /// Of whichever collection has that one's name now.
+    pub(crate) async fn tally_by_name(
+        &mut self,
+        collection: &CollectionInfo,
+    ) -> Result<Option<(CollectionId, Vec<GroupSize>)>, Cause> {
+        loop {
+            let route = match self.route(&collection.namespace, false).await {
+                Ok(Some(route)) => route,
+                Err(cause) if cause.code != Code::CommandNotSupportedOnView => return Err(cause),
+                _ => return Ok(None),
+            };
+            let sizes = try_join_all(route.groups().iter().map(|&group| self.tally_in(collection, &route, group)));
+            if let Some(sizes) = Fault::unless_moved(sizes.await)? {
+                return Ok(Some((route.entry().id, sizes)));
             }
-            Ok(Vec::new())
-        })
+        }
     }
 
     /// Reads every document and every index at one snapshot, and checks them against each other. `None` if there is
@@ -145,14 +144,6 @@ impl Operation {
         Ok(digest)
     }
 
-    async fn read_through_by(&self, route: &Arc<Route>) -> Result<Vec<GroupPlan>, Fault> {
-        let everything = Query { filter: rawdoc! {}.into_bytes().into(), sort: None, hint: None };
-        let time = self.fresh_time(route).await?;
-        let _pin = self.worker.process().pins.pin(time);
-        let read = |&group| self.explain_in(route, group, &everything, ReadTime::At(time), None, true);
-        try_join_all(route.groups().iter().map(read)).await
-    }
-
     async fn explain_by(
         &mut self,
         route: &Arc<Route>,
@@ -171,8 +162,7 @@ impl Operation {
             Some(scan) => scan.parts(),
             None => (route.targets(trusted(&query.filter))?, query),
         };
-        let time = ReadTime::Fresh { floor: self.worker.floor() };
-        let explain = |&group| self.explain_in(route, group, query, time, limit, to_the_end);
+        let explain = |&group| self.explain_in(route, group, query, limit, to_the_end);
         let plans = try_join_all(groups.iter().map(explain)).await?;
         let global_index = narrowed.and_then(|scan| scan.narrowed_by);
         Ok(plans.into_iter().map(|plan| GroupPlan { global_index: global_index.clone(), ..plan }).collect())
@@ -183,14 +173,13 @@ impl Operation {
         route: &Arc<Route>,
         group: GroupId,
         query: &Query,
-        time: ReadTime,
         limit: Option<u64>,
         to_the_end: bool,
     ) -> Result<GroupPlan, Fault> {
         let mut read = Read {
             collection: route.reference(group),
             query: query.clone(),
-            time,
+            time: ReadTime::Fresh { floor: self.worker.floor() },
             transaction: None,
             yields: Yield::Plan,
             limit,
@@ -213,7 +202,7 @@ impl Operation {
         }
     }
 
-    async fn measure_in(&self, collection: &CollectionInfo, group: GroupId) -> Result<GroupSize, Cause> {
+    pub(crate) async fn measure_in(&self, collection: &CollectionInfo, group: GroupId) -> Result<GroupSize, Cause> {
         self.worker.find_groups(&[group]).await?;
         GroupSize::of(collection, group, self.worker.call(group, Request::Measure(collection.id), None).await.reply()?)
     }
@@ -278,7 +267,7 @@ impl Operation {
 }
 
 impl GroupSize {
-    fn of(collection: &CollectionInfo, group: GroupId, reply: Reply) -> Result<Self, Cause> {
+    pub(crate) fn of(collection: &CollectionInfo, group: GroupId, reply: Reply) -> Result<Self, Cause> {
         let Reply::Footprint(footprint) = reply else { return Err(unexpected_reply()) };
         let each_index = |figures: &[(IndexId, u64)]| {
             let of = |id| figures.iter().find(|(index, _)| index == id).map_or(0, |(_, figure)| *figure);

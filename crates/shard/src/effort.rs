@@ -67,9 +67,11 @@ impl Shard {
     /// Votes and decisions wait for a break only once it is overdue: others are waiting for their locks.
     pub(crate) fn run_or_defer(&mut self, store: &dyn Store, task: Task) -> Result<(), StoreError> {
         let waits = match task.request {
-            Request::Read(_) | Request::Write(_) | Request::Measure(_) | Request::Tally(_) => {
-                self.break_is_due() || self.waiting.has_backlog()
-            }
+            Request::Read(_)
+            | Request::Write(_)
+            | Request::Measure(_)
+            | Request::Tally(_)
+            | Request::TallyAt { .. } => self.break_is_due() || self.waiting.has_backlog(),
             _ => self.break_is_overdue(),
         };
         if waits {
@@ -120,7 +122,7 @@ impl Shard {
                 write.statements.len() <= SHORT_BATCH && matches!(write.scope, WriteScope::Transaction { .. })
             }
             Request::Read(read) => read.resume.is_none() && matches!(read.time, ReadTime::At(_)),
-            Request::Measure(_) | Request::Tally(_) => false,
+            Request::Measure(_) | Request::Tally(_) | Request::TallyAt { .. } => false,
             _ => true,
         };
         if in_transaction { self.now.instant } else { self.now.instant + HEAD_START }

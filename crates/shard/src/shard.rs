@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, CollectionId, Failure, Founding, GroupId, IndexId, Instant, LinkId, NodeMessage, Now, Reply, Request,
-    RequestId, RouterMessage, Rule, StatementResult, Term, Testimony, Timestamp, Vote, WriteScope, check_size,
+    Attempt, CollectionId, Failure, Footprint, Founding, GroupId, IndexId, Instant, LinkId, NodeMessage, Now, Reply,
+    Request, RequestId, RouterMessage, Rule, StatementResult, Term, Testimony, Timestamp, Vote, WriteScope, check_size,
     encoded_size,
 };
 use waybill_storage::{Store, StoreError};
@@ -667,8 +667,16 @@ impl Shard {
             }
             Request::Tally(collection) => {
                 let id = self.collections.routed(&self.overlay, *collection)?.id();
+                self.keep_growth();
                 self.await_whole_commits(id, *progress.arrival_time.get_or_insert(self.timeline.clock()))?;
                 (Reply::Footprint(self.measure(store, id)?), self.confirmed_if(true, self.gate_on_all()))
+            }
+            Request::TallyAt { collection, time } => {
+                let id = self.collections.routed(&self.overlay, *collection)?.id();
+                self.timeline.read_at(&mut self.overlay, self.now, *time);
+                self.await_whole_commits(id, *time)?;
+                let footprint = Footprint { tally: self.tally_at(id, *time)?, ..self.measure(store, id)? };
+                (Reply::Footprint(footprint), self.confirmed_if(true, self.gate_on_all()))
             }
             Request::Post(post) => {
                 let collection = self.collections.routed(&self.overlay, post.collection)?;

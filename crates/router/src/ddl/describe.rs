@@ -127,21 +127,16 @@ impl Worker {
         self.list_matching(within(database, rawdoc! { "stage": { "$ne": "dropped" } })).await
     }
 
-    /// The same, with the views.
-    pub(super) async fn list_in_use(&self, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
-        self.list_matching(within(database, in_use())).await
-    }
-
-    /// The same again, for a time from after such a listing.
-    pub(super) async fn list_in_use_at(
+    /// The same, for a time from after such a listing.
+    pub(super) async fn list_matching_at(
         &self,
-        database: Option<&str>,
+        filter: RawDocumentBuf,
         time: Timestamp,
     ) -> Result<Vec<CollectionEntry>, Cause> {
-        self.read_and_continue(Scope::Snapshot(Some(time)), within(database, in_use())).await.map(each_once)
+        self.read_and_continue(Scope::Snapshot(Some(time)), filter).await.map(each_once)
     }
 
-    async fn list_matching(&self, filter: RawDocumentBuf) -> Result<Vec<CollectionEntry>, Cause> {
+    pub(super) async fn list_matching(&self, filter: RawDocumentBuf) -> Result<Vec<CollectionEntry>, Cause> {
         let mut entries = self.read_and_continue(Scope::Plain, filter.clone()).await?;
         if entries.iter().any(is_changing_name) {
             // That has decided the renames whose routers had died. There is no waiting for a moment with none at all.
@@ -189,11 +184,11 @@ impl Worker {
 }
 
 /// Matches the entries of collections, at whatever stage, and of views.
-pub(super) fn in_use() -> RawDocumentBuf {
+pub(crate) fn in_use() -> RawDocumentBuf {
     rawdoc! { "$or": [{ "stage": { "$ne": "dropped" } }, { "options.viewOn": { "$exists": true } }] }
 }
 
-fn within(database: Option<&str>, mut filter: RawDocumentBuf) -> RawDocumentBuf {
+pub(crate) fn within(database: Option<&str>, mut filter: RawDocumentBuf) -> RawDocumentBuf {
     if let Some(name) = database {
         // A slash is the character after a dot.
         filter.append(bson::cstr!("_id"), rawdoc! { "$gt": format!("{name}."), "$lt": format!("{name}/") });

@@ -6,10 +6,12 @@
 //! Invariant: the entry leaves that stage only on a final word from the group. The group drops the collection only while
 //! it has never been written and no prepared transaction has written to it, so no acknowledged write goes with it.
 
+use bson::RawDocumentBuf;
 use futures::{StreamExt, TryStreamExt, stream};
 use waybill_catalog::{CollectionEntry, Stage};
 use waybill_protocol::{CollectionRef, GroupId, Occupancy, Probe, Reply, Request, Timestamp};
 
+use super::{in_use, within};
 use crate::Worker;
 use crate::error::{Cause, unexpected_reply};
 use crate::worker::Chore;
@@ -45,24 +47,46 @@ impl Worker {
         });
     }
 
-    /// As `list_in_use`, without the provisional collections that did not exist at that moment.
+    /// The collections and views of one moment, without the provisional collections that did not exist then.
     pub(crate) async fn list_existing(&self, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
-        let mut entries = self.list_in_use(database).await?;
-        let provisional = entries.extract_if(.., |entry| entry.stage == Stage::Provisional);
-        let settle = async |entry| self.settle_provisional(&entry, false).await;
-        let settled: Vec<_> = stream::iter(provisional).map(settle).buffered(PROBES_AT_ONCE).try_collect().await?;
-        if !settled.contains(&true) {
+        let filter = within(database, in_use());
+        let mut entries = self.list_matching(filter.clone()).await?;
+        if !self.settle_listed(&entries).await? {
+            entries.retain(|entry| entry.stage != Stage::Provisional);
             return Ok(entries);
         }
         // Those may have been used since they were listed. Others could be by the next listing, and so on without end,
         // so this one asks about a fixed time. A collection that is provisional then was unused when this began.
         let time = self.tick();
         let _pin = self.process().pins.pin(time);
+        self.list_existing_at(filter, time).await
+    }
+
+    /// As `list_matching`. Any provisional collection that had been used is so no longer in the catalog.
+    pub(crate) async fn list_settled(&self, filter: RawDocumentBuf) -> Result<Vec<CollectionEntry>, Cause> {
+        let entries = self.list_matching(filter).await?;
+        self.settle_listed(&entries).await.map(|_| entries)
+    }
+
+    /// False if every provisional collection among them is still unused.
+    async fn settle_listed(&self, entries: &[CollectionEntry]) -> Result<bool, Cause> {
+        let provisional = entries.iter().filter(|entry| entry.stage == Stage::Provisional);
+        let settle = async |entry| self.settle_provisional(entry, false).await;
+        let settled: Vec<_> = stream::iter(provisional).map(settle).buffered(PROBES_AT_ONCE).try_collect().await?;
+        Ok(settled.contains(&true))
+    }
+
+    /// For a pinned time from after `list_settled`.
+    pub(crate) async fn list_existing_at(
+        &self,
+        filter: RawDocumentBuf,
+        time: Timestamp,
+    ) -> Result<Vec<CollectionEntry>, Cause> {
         let keep = async |entry: CollectionEntry| {
             let exists = entry.stage != Stage::Provisional || self.had_documents(&entry, time).await?;
             Ok(exists.then_some(entry))
         };
-        let entries = stream::iter(self.list_in_use_at(database, time).await?).map(keep).buffered(PROBES_AT_ONCE);
+        let entries = stream::iter(self.list_matching_at(filter, time).await?).map(keep).buffered(PROBES_AT_ONCE);
         entries.try_filter_map(async |entry| Ok(entry)).try_collect().await
     }
 

@@ -82,12 +82,6 @@ impl Operation {
         }
     }
 
-    /// A time that covers every acknowledged write to the collection.
-    pub(crate) async fn fresh_time(&self, route: &Arc<Route>) -> Result<Timestamp, Fault> {
-        let probe = |&group| Probe { route: route.clone(), group, filter: super::shared(bson::rawdoc! {}) };
-        self.time_after(self.worker.floor(), &Vec::from_iter(route.groups().iter().map(probe))).await
-    }
-
     async fn time_after(&self, floor: Timestamp, probes: &[Probe]) -> Result<Timestamp, Fault> {
         let times = try_join_all(probes.iter().map(|probe| self.ask_probe(floor, probe))).await?;
         Ok(times.into_iter().fold(earliest(floor, probes), Timestamp::max))

@@ -147,7 +147,7 @@ impl Operation {
     /// gives ranges up, and a time that may have fallen in such a moment is passed over.
     ///
     /// So is one at which a provisional collection was empty and yet may have existed, since a listing goes by its documents.
-    async fn settled_time(&self) -> Result<Timestamp, Cause> {
+    pub(crate) async fn settled_time(&self) -> Result<Timestamp, Cause> {
         let mut doubts = 0;
         'pick: loop {
             let time = self.latest_time().await?;
@@ -186,7 +186,7 @@ impl Operation {
     }
 
     /// It is never abridged.
-    async fn entry_at(&self, time: Timestamp, namespace: &str) -> Result<CollectionEntry, Cause> {
+    pub(crate) async fn entry_at(&self, time: Timestamp, namespace: &str) -> Result<CollectionEntry, Cause> {
         let found =
             self.worker.read_catalog_at(SystemCollection::Collections, rawdoc! { "_id": namespace }, time).await?;
         CollectionEntry::from_document(trusted(found.first().ok_or_else(|| missing(namespace))?))

@@ -35,7 +35,8 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
         | Request::Recall { .. }
         | Request::Post(_)
         | Request::LookUp(_)
-        | Request::Tally(_) => Err(Failure::StaleRouting),
+        | Request::Tally(_)
+        | Request::TallyAt { .. } => Err(Failure::StaleRouting),
         Request::WriteOff { .. } => Ok(Reply::Ballots(Vec::new())),
         Request::Decide { .. }
         | Request::DecideWithout { .. }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bson::rawdoc;
 use waybill_catalog::View;
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Request, Timestamp, Yield};
+use waybill_protocol::{GroupId, Request, Timestamp};
 use waybill_router::*;
 
 use crate::client::*;
@@ -136,22 +136,6 @@ fn an_ordinary_read_of_a_view_uses_the_definition_that_held_at_its_time() {
             assert_eq!(cluster.finish(reading), Ok(1), "after {steps} and {more_steps} steps");
         }
     }
-}
-
-#[test]
-fn a_collections_figures_count_a_document_once_while_it_changes_groups() {
-    let mut cluster = Cluster::with_stock();
-    cluster.lose(|group, request| match request {
-        Request::Read(read) if group == G1 && matches!(read.yields, Yield::Plan) => Lose::Request,
-        _ => Lose::Nothing,
-    });
-    let figures = cluster.start(0, async |client| client.begin().await?.read_through(STOCK).await);
-    cluster.pass(10);
-    let to_g1 = update(rawdoc! { "site": 0, "_id": 0 }, rawdoc! { "$set": { "site": 1 } }, false, false);
-    cluster.run(1, async |client| client.write(to_g1).await).unwrap();
-    assert!(!figures.is_done());
-    cluster.heal();
-    assert_eq!(cluster.finish(figures).unwrap().iter().map(|group| group.matched).sum::<u64>(), 3);
 }
 
 /// The catalog's clock jumps at each step of the change. No roll call goes there, so the snapshot may be beneath it.

@@ -65,7 +65,11 @@ impl Shard {
         time: Timestamp,
     ) {
         let Some(collection) = self.collections.known(key.collection()) else { return };
+        let tally = self.moves.growth.is_kept(self.now.instant).then(|| self.tally(key.collection()));
         self.moves.sizes.note(&mut self.overlay, collection, before, after);
+        if let Some(tally) = tally {
+            self.moves.growth.note(key.collection(), time, tally, self.moves.sizes.of_owned(key.collection()));
+        }
         if let Some(shard_key) = collection.required_key() {
             relist(&mut self.overlay, shard_key, key, [before, after], time);
         }

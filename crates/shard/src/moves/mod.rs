@@ -6,6 +6,7 @@
 mod closing;
 mod custody;
 mod export;
+mod growth;
 mod handover;
 mod import;
 mod meter;
@@ -19,12 +20,14 @@ mod walk;
 use std::sync::Arc;
 use std::time::Duration;
 
+use waybill_document::Code;
 use waybill_protocol::{
-    CollectionId, Holding, Instant, Leg, MoveId, Parcel, Reply, Tally, Transfer, Transferred, Usage,
+    CollectionId, Holding, Instant, Leg, MoveId, Parcel, Reply, Tally, Timestamp, Transfer, Transferred, Usage,
 };
 use waybill_storage::{Store, StoreError, Table};
 
 pub(crate) use self::custody::Custody;
+use self::growth::Growth;
 use self::meter::Meter;
 use self::outbound::{Outbound, Outbounds};
 pub(crate) use self::sizes::SizeChanges;
@@ -33,7 +36,8 @@ use self::throttle::Throttle;
 use self::walk::{Limits, Stretch, Walk};
 use crate::collections::{CollectionState, Collections};
 use crate::deference::Deference;
-use crate::halt::{Result, disk_full};
+use crate::effort::KEYS_PER_ROW;
+use crate::halt::{Result, disk_full, fail};
 use crate::keys::{self, DocumentKey};
 use crate::outbox::Gate;
 use crate::rota::Rota;
@@ -59,6 +63,7 @@ pub(crate) struct Moves {
     imports_defer: Deference,
     primary_since: Instant,
     sizes: Sizes,
+    growth: Growth,
     sent: Meter,
     received: Meter,
     throttle: Throttle,
@@ -83,6 +88,7 @@ impl Moves {
             imports_defer: Deference::default(),
             primary_since: now,
             sizes: Sizes::load(store, collections)?,
+            growth: Growth::default(),
             closed: store.get(Table::Records, keys::CLOSED)?.is_some(),
         })
     }
@@ -211,6 +217,19 @@ impl Shard {
 
     pub(crate) fn tally(&self, collection: CollectionId) -> Tally {
         self.moves.sizes.of_owned(collection)
+    }
+
+    /// Lets `tally_at` answer for the times from now on, for a while.
+    pub(crate) fn keep_growth(&mut self) {
+        self.moves.growth.keep(self.timeline.clock(), self.now.instant);
+    }
+
+    /// Right only if the group has owned the same keys since then.
+    pub(crate) fn tally_at(&mut self, collection: CollectionId, time: Timestamp) -> Result<Tally> {
+        let undone = self.moves.growth.undo(collection, self.tally(collection), time);
+        let (tally, examined) = undone.ok_or_else(|| fail(Code::SnapshotTooOld, "no tally of that time is kept"))?;
+        self.effort += examined / KEYS_PER_ROW;
+        Ok(tally)
     }
 
     fn is_busy(&self) -> bool {

@@ -1,18 +1,15 @@
 //! How large collections and databases are, and whether they are sound.
 //!
-//! A small collection's count and data size are exact, since they come from reading it. A large one's are the groups'
-//! running tallies, so that a monitor which asks every few seconds costs nothing. Storage sizes are estimates.
+//! Counts and data sizes are the groups' running tallies at one time, so they are exact, and a monitor which asks every
+//! few seconds costs little. Storage sizes are estimates.
 
 use bson::raw::CString;
 use bson::{RawArrayBuf, RawBson, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::{Code, Error, trusted};
-use waybill_router::{CollectionInfo, Contents, GroupSize, Operation, Result};
+use waybill_router::{CollectionInfo, Extent, GroupSize, Measured, Operation, Result};
 
 use crate::arguments::{Arguments, LooseBool};
 use crate::call::{Call, check_database};
-
-const READ_DOCUMENTS_MAX: u64 = 100_000;
-const READ_BYTES_MAX: u64 = 128 << 20;
 
 /// Of a collection or a database, in one group or in several.
 #[derive(Clone, Default)]
@@ -28,11 +25,8 @@ pub(super) async fn coll_stats(call: &mut Call<'_>, operation: &mut Operation) -
     let scale = read_scale(&mut call.arguments)?;
     call.arguments.ignore::<LooseBool>(&["verbose"])?;
     call.finish_arguments()?;
-    let collection = operation.describe_collection(&namespace).await?;
-    let groups = match &collection {
-        Some(collection) => figures(operation, collection).await?,
-        None => Vec::new(),
-    };
+    let (collection, groups) = measure(operation, &namespace).await?.unzip();
+    let groups = groups.unwrap_or_default();
     let shards = by_name(groups.iter().map(|(group, figures)| (group, figures.storage_stats(scale))));
     call.reply
         .string("ns", &namespace)
@@ -58,8 +52,8 @@ pub(super) async fn coll_stats_stage(
         return Err(Error::unsupported(format_args!("{name} in $collStats")).into());
     }
     options.finish()?;
-    let collection = operation.describe_collection(&namespace).await?.ok_or_else(|| not_found(&namespace))?;
-    let documents = figures(operation, &collection).await?.into_iter().map(|(group, figures)| {
+    let (_, groups) = measure(operation, &namespace).await?.ok_or_else(|| not_found(&namespace))?;
+    let documents = groups.into_iter().map(|(group, figures)| {
         let mut document = rawdoc! { "ns": namespace.as_str(), "shard": group, "localTime": call.wall_clock() };
         if let Some(scale) = scale {
             document.append(cstr!("storageStats"), figures.storage_stats(scale));
@@ -105,8 +99,8 @@ pub(super) async fn distribution_stage(
 ) -> Result<Vec<RawDocumentBuf>> {
     options.finish()?;
     let mut documents = Vec::new();
-    for collection in operation.list_collections(None).await?.iter().filter(|it| it.shard_key.is_some()) {
-        let shards = figures(operation, collection).await?.into_iter().map(|(group, Figures { count, data, .. })| {
+    for (collection, sizes) in operation.figures(Extent::Sharded).await?.collections {
+        let shards = by_group(sizes).into_iter().map(|(group, Figures { count, data, .. })| {
             rawdoc! { "shardName": group, "numOwnedDocuments": number(count), "ownedSizeBytes": number(data) }
         });
         documents.push(rawdoc! { "ns": collection.namespace.as_str(), "shards": shards.collect::<RawArrayBuf>() });
@@ -122,16 +116,14 @@ pub(super) async fn db_stats(call: &mut Call<'_>, operation: &mut Operation) -> 
     let scale = read_scale(&mut call.arguments)?;
     call.arguments.ignore::<LooseBool>(&["freeStorage"])?;
     call.finish_arguments()?;
-    let Contents { collections, views } = operation.list_contents(Some(call.database)).await?;
-    let mut total = Figures::default();
-    for collection in &collections {
-        total = figures(operation, collection).await?.iter().fold(total, |sum, (_, part)| sum.plus(part));
-    }
+    let Measured { collections, views } = operation.figures(Extent::Database(call.database)).await?;
+    let (collections, sizes): (Vec<_>, Vec<_>) = collections.into_iter().unzip();
+    let total = sizes.into_iter().flat_map(by_group).fold(Figures::default(), |sum, (_, part)| sum.plus(&part));
     let scaled = |bytes: u64| bytes as f64 / scale as f64;
     call.reply.fields(&rawdoc! {
         "db": call.database,
         "collections": number(collections.len() as u64),
-        "views": number(views.len() as u64),
+        "views": number(views as u64),
         "objects": number(total.count),
         "avgObjSize": total.data as f64 / total.count.max(1) as f64,
         "dataSize": scaled(total.data),
@@ -199,25 +191,24 @@ pub(super) async fn validate(call: &mut Call<'_>, operation: &mut Operation) -> 
     Ok(())
 }
 
-/// For each of the collection's groups.
-async fn figures(operation: &mut Operation, collection: &CollectionInfo) -> Result<Vec<(String, Figures)>> {
-    let mut sizes = operation.tally(collection).await?;
-    let tallies = || sizes.iter().map(|size| size.tally);
-    if tallies().map(|tally| tally.documents).sum::<u64>() > READ_DOCUMENTS_MAX
-        || tallies().map(|tally| tally.bytes).sum::<u64>() > READ_BYTES_MAX
-    {
-        let figures = sizes.into_iter().map(|GroupSize { group, documents: storage, indexes, tally, .. }| {
-            (group, Figures { count: tally.documents, data: tally.bytes, storage, indexes })
-        });
-        return Ok(figures.collect());
+/// `None` if there is no such collection. A view is refused.
+async fn measure(
+    operation: &mut Operation,
+    namespace: &str,
+) -> Result<Option<(CollectionInfo, Vec<(String, Figures)>)>> {
+    while operation.describe_collection(namespace).await?.is_some() {
+        if let Some((collection, sizes)) = operation.figures(Extent::Collection(namespace)).await?.collections.pop() {
+            return Ok(Some((collection, by_group(sizes))));
+        }
     }
-    let scans = operation.read_through(&collection.namespace).await?;
-    let figures = scans.into_iter().map(|scan| {
-        let size = sizes.iter_mut().find(|size| size.group == scan.group).map(std::mem::take).unwrap_or_default();
-        let (count, data) = (scan.matched, scan.bytes_matched);
-        (scan.group, Figures { count, data, storage: size.documents, indexes: size.indexes })
+    Ok(None)
+}
+
+fn by_group(sizes: Vec<GroupSize>) -> Vec<(String, Figures)> {
+    let figures = sizes.into_iter().map(|GroupSize { group, documents: storage, indexes, tally, .. }| {
+        (group, Figures { count: tally.documents, data: tally.bytes, storage, indexes })
     });
-    Ok(figures.collect())
+    figures.collect()
 }
 
 impl Figures {
