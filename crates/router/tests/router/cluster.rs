@@ -12,7 +12,9 @@ use waybill_shard::{Shard, ShardConfig, ShardStatus};
 use waybill_storage::{MemoryStore, Scan, Store, Table};
 
 use crate::client::Client;
+use crate::jitter::{Held, Jitter};
 
+pub(crate) const ROUTERS: usize = 3;
 const MEMBER: MemberId = MemberId(1);
 pub(crate) const SESSION_TIMEOUT: Duration = Duration::from_secs(40);
 const STEP: Duration = Duration::from_millis(1);
@@ -29,8 +31,14 @@ pub(crate) enum Lose {
 pub(crate) struct Cluster {
     now: Now,
     groups: BTreeMap<GroupId, Group>,
-    /// A router's place is also its link's id at every group. A dead one is `None`.
+    /// A dead one is `None`.
     workers: Vec<Option<Worker>>,
+    /// Each router's at every group: its place, and `ROUTERS` more for each restart.
+    links: [LinkId; ROUTERS],
+    configs: Vec<Config>,
+    pub(crate) jitter: Jitter,
+    /// For the primaries that are elected from now on. It is small, so that a few dozen documents take several pages.
+    pub(crate) rows_per_turn: u32,
     /// A router that does nothing, and finds its replies waiting when it goes on.
     pub(crate) paused: Option<usize>,
     /// All the routers but this one are paused.
@@ -88,6 +96,10 @@ impl Cluster {
             now: Now { instant: Instant::default(), wall: Timestamp::new(1_000_000, 0) },
             groups: BTreeMap::new(),
             workers: Vec::new(),
+            links: [0, 1, 2].map(LinkId),
+            configs: Vec::new(),
+            jitter: Jitter::default(),
+            rows_per_turn: 40,
             paused: None,
             awake: None,
             no_room_from: usize::MAX,
@@ -111,7 +123,9 @@ impl Cluster {
                 retry_window: SESSION_TIMEOUT,
                 ..Config::new(vec!["catalog".into()])
             };
-            cluster.workers.push(Some(Router::new(change(config), seed).worker(cluster.now)));
+            let config = change(config);
+            cluster.configs.push(config.clone());
+            cluster.workers.push(Some(Router::new(config, seed).worker(cluster.now)));
         }
         (0..groups).for_each(|group| cluster.add_group(group));
         cluster.pass(1500);
@@ -172,9 +186,8 @@ impl Cluster {
         self.worker(router).handle_link_up(self.now, node(id));
     }
 
-    /// With small turns, so that a few dozen documents take several pages.
     pub(crate) fn elect(&mut self, id: GroupId) {
-        self.elect_with_turns_of(id, 40);
+        self.elect_with_turns_of(id, self.rows_per_turn);
     }
 
     pub(crate) fn elect_with_turns_of(&mut self, id: GroupId, rows_per_turn: u32) {
@@ -213,6 +226,22 @@ impl Cluster {
 
     pub(crate) fn kill_router(&mut self, router: usize) {
         self.workers[router].take().unwrap().shut_down();
+    }
+
+    pub(crate) fn restart_router(&mut self, router: usize) {
+        self.kill_router(router);
+        for group in self.groups.values_mut() {
+            let now = group.local(self.now);
+            if let Some(shard) = &mut group.shard {
+                shard.handle_link_closed(&group.store, now, self.links[router]).unwrap();
+            }
+        }
+        self.links[router].0 += ROUTERS as u64;
+        self.workers[router] = Some(Router::new(self.configs[router].clone(), self.links[router].0).worker(self.now));
+    }
+
+    pub(crate) fn instant(&self) -> Instant {
+        self.now.instant
     }
 
     pub(crate) fn lose(&mut self, loss: impl FnMut(GroupId, &Request) -> Lose + 'static) {
@@ -291,6 +320,7 @@ impl Cluster {
         for _ in 0..milliseconds {
             self.now = Now { instant: self.now.instant + STEP, wall: self.now.wall.after(STEP) };
             (0..self.workers.len()).for_each(|router| self.run_router(router));
+            self.deliver_held();
             self.run_groups();
         }
     }
@@ -333,7 +363,29 @@ impl Cluster {
                 }
                 _ => {}
             }
-            shard.handle_message(&group.store, now, LinkId(router as u64), message).unwrap();
+            let link = self.links[router];
+            if let Some(message) = self.jitter.carry_request(now.instant, (link, to, group.term), message) {
+                shard.handle_message(&group.store, now, link, message).unwrap();
+            }
+        }
+    }
+
+    fn deliver_held(&mut self) {
+        for held in self.jitter.take_due(self.now.instant) {
+            match held {
+                Held::Request { link, to, term, message } => {
+                    let group = self.groups.get_mut(&to).unwrap();
+                    let now = group.local(self.now);
+                    if let Some(shard) = group.shard.as_mut().filter(|_| term.is_none_or(|term| term == group.term)) {
+                        shard.handle_message(&group.store, now, link, message).unwrap();
+                    }
+                }
+                Held::Reply { link, from, message } => {
+                    if let Some(router) = self.links.iter().position(|it| *it == link) {
+                        self.worker(router).handle_message(self.now, node(from), message);
+                    }
+                }
+            }
         }
     }
 
@@ -350,15 +402,17 @@ impl Cluster {
             if let Some(round) = shard.take_confirmation() {
                 shard.handle_confirmed(round);
             }
-            while let Some((LinkId(router), message)) = shard.poll_message() {
-                let router = router as usize;
+            while let Some((link, message)) = shard.poll_message() {
+                let Some(router) = self.links.iter().position(|it| *it == link) else { continue };
                 if let NodeMessage::Reply { id, .. } = &message
                     && let Some(place) = self.doomed_replies.iter().position(|doomed| *doomed == (router, *id))
                 {
                     self.doomed_replies.swap_remove(place);
                 } else if let Some(&lag) = self.lags.get(&from) {
                     self.lagging.push((self.now.instant + lag, router, from, message));
-                } else if let Some(worker) = &self.workers[router] {
+                } else if let Some(worker) = &self.workers[router]
+                    && let Some(message) = self.jitter.carry_reply(now.instant, (link, from), message)
+                {
                     worker.handle_message(self.now, node(from), message);
                 }
             }
