@@ -92,7 +92,14 @@ impl Operation {
         let (mut routed_by, mut pacer) = (None, self.worker.pacer());
         while let Some((index, _)) = batch.peek() {
             let repeated = self.id_if_repeated(&batch, index, id);
-            match self.route(namespace, create && repeated.is_none()).await? {
+            let route = match (self.route(namespace, create && repeated.is_none()).await, repeated) {
+                (Err(cause), Some(id)) if cause.code == Code::CommandNotSupportedOnView => {
+                    Box::pin(self.replay_or_create(namespace, &mut batch, index, id, false)).await?;
+                    continue;
+                }
+                (route, _) => route?,
+            };
+            match route {
                 Some(route) => {
                     let is_another = |earlier: &Arc<Route>| earlier.entry().id != route.entry().id;
                     if self.worker.permit().is_some() && routed_by.as_ref().is_none_or(is_another) {
@@ -106,7 +113,7 @@ impl Operation {
                     routed_by = Some(route);
                 }
                 None if create && let Some(id) = repeated => {
-                    Box::pin(self.replay_or_create(namespace, &mut batch, index, id)).await?;
+                    Box::pin(self.replay_or_create(namespace, &mut batch, index, id, true)).await?;
                 }
                 None if let Some(id) = repeated.filter(|_| batch.writes[index].check().is_ok()) => {
                     Box::pin(self.miss_for_good(namespace, &mut batch, index, id)).await?;
@@ -152,16 +159,17 @@ impl Operation {
         batch.take_run(first, self.record_misses(namespace, id, number..number + well_formed as u32).await?)
     }
 
-    /// Takes the next run of writes that have receipts, starting at `first`, or else tries to make their collection.
+    /// Takes the next run of writes that have receipts, starting at `first`, or else does as `recall_or_create` says.
     async fn replay_or_create(
         &self,
         namespace: &str,
         batch: &mut Batch,
         first: usize,
         id: TransactionId,
+        creates: bool,
     ) -> Result<(), Cause> {
         let (number, count) = (batch.first_number + first as u32, batch.run_from(first) as u32);
-        batch.take_run(first, self.recall_or_create(namespace, id, number..number + count).await?)
+        batch.take_run(first, self.recall_or_create(namespace, id, number..number + count, creates).await?)
     }
 
     /// A transaction that sent a write statement needs a record of its commit, or its status would be "aborted".

@@ -8,7 +8,8 @@
 //! The entry is then revised to list them. Whoever uses the name next must replace that revision, and passes their receipts on.
 //!
 //! Nor does a copy of an insert that has run make its collection again. The groups of the name's last collection are asked
-//! for its receipt first, and the new entry is stored only over the one that named those groups.
+//! for its receipt first, and the new entry is stored only over the one that named those groups. They are asked too if
+//! the name has become a view's, since a write that has run must not be refused.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -86,13 +87,14 @@ impl Operation {
         Ok(results)
     }
 
-    /// The receipts of these statements, from the first on, for as long as each has one. If the first has none, it tries
-    /// once to make the collection.
+    /// The receipts of these statements, from the first on, for as long as each has one. If the first has none, it fails
+    /// for a view, and otherwise tries once to make the collection if it `creates`.
     pub(super) async fn recall_or_create(
         &self,
         namespace: &str,
         id: TransactionId,
         numbers: Range<u32>,
+        creates: bool,
     ) -> Result<Vec<StatementResult>, Cause> {
         check_namespace(namespace)?;
         let _loading = self.worker.await_other_load(namespace).await;
@@ -100,7 +102,6 @@ impl Operation {
         if found.entry().stage != Stage::Dropped {
             return Ok(Vec::new());
         }
-        check_not_view(found.entry())?;
         let mut holders = found.entry().layout.receipt_holders();
         holders.retain(|&group| group != GroupId::CATALOG);
         let request = Request::ListReceipts { id, first: numbers.start, end: numbers.end };
@@ -116,8 +117,11 @@ impl Operation {
         let results: Vec<_> = numbers.map_while(|number| kept.remove(&number)).collect();
         if results.is_empty() {
             refused.map_or(Ok(()), Err)?;
-            self.check_receipts_reach(&found)?;
-            self.worker.create_over(found.entry(), &Ok).await?;
+            check_not_view(found.entry())?;
+            if creates {
+                self.check_receipts_reach(&found)?;
+                self.worker.create_over(found.entry(), &Ok).await?;
+            }
         }
         Ok(results)
     }

@@ -279,6 +279,23 @@ fn a_late_copy_applies_neither_after_its_collection_is_renamed_nor_after_another
 }
 
 #[test]
+fn a_write_that_has_run_is_not_refused_because_a_view_has_since_taken_its_name() {
+    for write in [insert(rawdoc! { "_id": 9, "site": 1, "count": 0 }), add(2, 1)] {
+        let mut cluster = Cluster::with_stock();
+        let sent = Sent::new(&cluster, id(1), write.clone());
+        let answer = sent.deliver(&mut cluster).unwrap();
+        rename_stock(&mut cluster);
+        let view = View { source: "other".into(), stages: Vec::new() };
+        cluster
+            .run(0, async |client| client.begin().await?.define_view(STOCK, view, ViewChange::Create).await)
+            .unwrap();
+        assert_eq!(sent.deliver_late(&mut cluster), Ok(answer));
+        let refused = Sent::new(&cluster, id(2), write).deliver(&mut cluster);
+        assert_eq!(refused.unwrap_err().cause.code, Code::CommandNotSupportedOnView);
+    }
+}
+
+#[test]
 fn a_late_copy_does_not_repeat_an_update_of_many_that_changed_a_shard_key() {
     let mut cluster = Cluster::with_stock();
     cluster.requests.clear();

@@ -1,0 +1,12 @@
+# A write that had run was refused, once its name was a view's
+
+**How it showed.** In [the randomised test](randomised-orders.md). A retryable write ran. Its collection was then renamed or dropped, and a view took the name, as in an ordinary migration.
+The driver's retry was refused with `CommandNotSupportedOnView`, which says that nothing was written.
+
+**Cause.** The router refused a write to a view before it looked for a receipt.
+
+**Fix.** It first asks the groups that the name's entry lists for receipts, as it does for a name that is unused (`recall_or_create`, in `router/src/write/missing.rs`).
+
+**Test.** `a_write_that_has_run_is_not_refused_because_a_view_has_since_taken_its_name`, in `crates/router/tests/router/receipts.rs`.
+
+**Cost.** A retryable write to a view is refused only after a read of the catalog and a request to those groups, so it waits while one of them elects.
