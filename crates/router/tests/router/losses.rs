@@ -5,7 +5,7 @@ use std::time::Duration;
 use bson::rawdoc;
 use waybill_document::Code;
 use waybill_protocol::{Decision, GroupId, Request};
-use waybill_router::{Advice, Mode, RecoveryToken, Status};
+use waybill_router::{Advice, Mode, RangeChoice, RecoveryToken, Status};
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose};
@@ -278,5 +278,53 @@ fn shared_increments_have_one_fate_and_one_time_wherever_a_group_is_lost() {
                 Err(error) => assert!(loses && error.cause.code == Code::SnapshotUnavailable, "{error:?}"),
             }
         }
+    }
+}
+
+/// The drop waits for the transaction, so nothing that settles the transaction may wait for the drop.
+#[test]
+fn a_drop_ends_whatever_becomes_of_a_transaction_that_is_prepared_in_its_collection() {
+    const NOTES: &str = "freight.notes";
+    for (trouble, is_replaced) in
+        ["loss", "full disks", "election"].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut cluster = Cluster::with_stock();
+        cluster.run(1, async |client| {
+            let mut operation = client.begin().await.unwrap();
+            for namespace in [NOTES, "freight.next"] {
+                operation.create_collection(namespace).await.unwrap();
+                operation.move_range(namespace, RangeChoice::Everything, "g0").await.unwrap();
+            }
+            let global = bytes(rawdoc! { "key": { "count": 1 }, "name": "count", "global": true });
+            operation.create_indexes(STOCK, vec![global]).await.unwrap();
+        });
+        cluster.write_in(0, id(1), vec![add(1, 1), add(2, 1)]).unwrap();
+        cluster.run(0, async |client| {
+            let mode = Mode::Transaction { number: 1, start: false, at: None };
+            let mut operation = client.in_mode(id(1).session, mode).begin().await.unwrap();
+            operation.write(NOTES, vec![insert(rawdoc! { "_id": 1 })], true).await.unwrap();
+            operation.succeed()
+        });
+        lose_decisions(&mut cluster);
+        cluster.commit(0, id(1), None).unwrap();
+        cluster.kill_router(0);
+        let dropping = cluster.start(2, async move |client| match is_replaced {
+            true => client.begin().await?.rename_collection("freight.next", NOTES, true).await,
+            false => client.begin().await?.drop_collection(NOTES).await.map(drop),
+        });
+        cluster.pass(50);
+        assert!(!dropping.is_done());
+        match trouble {
+            "loss" => cluster.form_again(G2),
+            "full disks" => [G0, G1, G2].into_iter().for_each(|group| cluster.set_disk_full(group, true)),
+            _ => cluster.elect(G0),
+        }
+        cluster.heal();
+        if trouble == "loss" {
+            cluster.pass(3000);
+            accept_loss_of(&mut cluster, G2);
+        }
+        assert_eq!(cluster.finish(dropping), Ok(()), "{trouble}");
+        assert_eq!(cluster.counts()[..2], [0, 1]);
     }
 }
