@@ -262,3 +262,31 @@ fn a_parcel_is_stored_under_steady_load() {
         primary.answer(id).map(Result::unwrap).is_some()
     });
 }
+
+/// A router that was paused could ask it to, and nobody would hear of the choice once the group had been removed.
+#[test]
+fn a_closed_group_refuses_to_hand_over() {
+    // It has not heard that the catalog gives it these keys.
+    let mut primary = sharded(GroupId(9));
+    let leg = Leg { collection: primary.collection.id, of: MoveId(1), number: 0 };
+    let offer = Transfer::Offer { leg, keys: KeySpan::default(), mover: ROUTER, recipient: GroupId(1) };
+    let Reply::Transferred(Transferred::Offered(term)) = transfer(&mut primary, offer) else { panic!("no offer") };
+    let mut step = Step { leg, term, sequence: 0 };
+    loop {
+        let parcel = transfer(&mut primary, Transfer::Export { step, gentle: false, last_took: Default::default() });
+        step.sequence += 1;
+        if matches!(parcel, Reply::Transferred(Transferred::Parcel { left: Backlog::Changes(0), .. })) {
+            break;
+        }
+    }
+    let unsharded = Collection { id: CollectionId(7), version: 9, dropped: true, ..primary.collection.clone() };
+    primary.call(Request::Install(Install::of(unsharded))).unwrap();
+    primary.pass(600);
+    let closed = transfer(&mut primary, Transfer::Close { await_readers: false });
+    assert!(matches!(closed, Reply::Transferred(Transferred::Ready(true))), "{closed:?}");
+
+    let next = Collection { version: primary.collection.version + 1, ..primary.collection.clone() }.into();
+    let hand_over = Transfer::HandOver { step, next, floor: Timestamp::ZERO, size: Tally::default() };
+    let answer = primary.call(Request::Transfer(hand_over.into()));
+    assert!(matches!(&answer, Err(Failure::Error(cause)) if *cause == Failure::closed()), "{answer:?}");
+}
