@@ -134,7 +134,7 @@ def test_the_catalog_fails_over_too(cluster, db):
 
 
 def test_a_large_collections_figures_outlive_a_primary(cluster, db):
-    """It is too large for `collStats` to read, and the last few writes change its size by very little."""
+    """The last few writes change its size by very little."""
     db.things.insert_many({"_id": key} for key in range(100_100))
     for key in range(20):
         db.things.insert_one({"_id": -1 - key})

@@ -351,7 +351,6 @@ def test_a_collections_entry_always_has_room_for_a_move(client, db):
 
 
 def test_a_large_collections_figures_count_a_moving_range_once(cluster, db):
-    """It is too large for `collStats` to read."""
     stock = shard(db.stock, {"site": 1})
     move(stock, "g0", min={"site": MinKey()})
     stock.insert_many({"_id": key, "site": SITES * (key < 2000)} for key in range(100_100))
