@@ -103,11 +103,9 @@ impl ManyWrite<'_> {
         // The filter and the update are sent once for all of a round's statements, so long ones get longer rounds.
         let stretch = self.write.bytes().div_ceil(BYTES_PER_STRETCH).clamp(1, STRETCH_MAX);
         let (mut ids, mut bytes) = (Vec::new(), 0);
-        let tenure = self.follows().then_some(Tenure(self.scanned_at));
-        let with_tenure = |(_, id)| tenure.map(|tenure| tenure.add_to(&id)).unwrap_or(id);
         while Round::has_room(ids.len() / stretch, bytes) {
             let next = match self.found.pop_front() {
-                None => self.scan.next(self.operation).await?.map(with_tenure),
+                None => self.next_scanned().await?,
                 found => found,
             };
             let Some(id) = next else { break };
@@ -115,6 +113,15 @@ impl ManyWrite<'_> {
             ids.push(id);
         }
         Ok(ids)
+    }
+
+    async fn next_scanned(&mut self) -> Result<Option<Document>, Cause> {
+        let Some((_, id)) = self.scan.next(self.operation).await? else { return Ok(None) };
+        // Sharding moves nothing, so the scan has gone on by the later route. A document that is named with its key may leave it.
+        while self.route.shard_key().is_none() && trusted(&id).get_binary("key").is_ok() {
+            self.update_route().await?;
+        }
+        Ok(Some(if self.follows() { Tenure(self.scanned_at).add_to(&id) } else { id }))
     }
 
     /// Returns those whose statements matched nothing. A failure stops only its own group's statements, since the others'

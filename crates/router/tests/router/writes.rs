@@ -136,3 +136,29 @@ fn update_many_in_a_transaction_meets_each_document_once_as_it_moves_along_an_in
     cluster.commit(0, id(1), None).unwrap();
     assert_eq!(cluster.counts(), [1; 150]);
 }
+
+/// Sharding moves nothing, so the scan goes on by the later route, and names each document with its shard key.
+#[test]
+fn a_write_of_many_follows_a_new_shard_key_though_its_router_had_not_heard_of_the_sharding() {
+    for (steps, deletes) in (0..12).flat_map(|steps| [(steps, false), (steps, true)]) {
+        let mut cluster = Cluster::new(2);
+        let documents = (0..3).map(|id| insert(rawdoc! { "_id": id, "site": id, "count": 0 })).collect();
+        cluster.run(0, async |client| client.write_all(documents, true).await).unwrap();
+        cluster.paused = Some(0);
+        let key = bytes(rawdoc! { "site": 1 });
+        cluster.run(1, async |client| client.begin().await?.shard_collection(STOCK, key, false).await).unwrap();
+        cluster.paused = None;
+        let all = match deletes {
+            true => WriteOp::Delete { query: query(rawdoc! {}), multi: true, image: false },
+            false => update(rawdoc! {}, rawdoc! { "$inc": { "count": 1 } }, false, true),
+        };
+        let writing = cluster.start(0, async |client| client.write(all).await);
+        cluster.pass(steps);
+        cluster.paused = Some(0);
+        let rekey = update(rawdoc! { "_id": 1, "site": 1 }, rawdoc! { "$set": { "site": 7 } }, false, false);
+        cluster.run(1, async |client| client.write(rekey).await).unwrap();
+        cluster.paused = None;
+        assert_eq!(cluster.finish(writing).unwrap().matched, 3, "after {steps} steps");
+        assert_eq!(cluster.counts(), if deletes { vec![] } else { vec![1; 3] });
+    }
+}
