@@ -12,3 +12,9 @@ Only then does the entry leave its stage, so nobody sees the drop earlier. No ne
 
 **Cost.** One more round trip for a drop, and for a rename or an `$out` that replaces a collection. They wait while such a transaction is in doubt, which can be for another group's election,
 as they already did for a pin. So do requests for their names, and listings that cover them.
+
+## Independent check
+
+A drop, and a rename over the collection, were left waiting for a transaction whose router was dead. Then another of its groups was lost and replaced, or every disk filled, or the
+group elected. Each ended: `a_drop_ends_whatever_becomes_of_a_transaction_that_is_prepared_in_its_collection`, in `losses.rs`. Writing off a lost group's votes loads no collection's entry, so it cannot
+wait for the drop, and what stands in for a removed group answers the probe at once. [The randomised test](randomised-orders.md) met no deadlock either. Nothing was found.

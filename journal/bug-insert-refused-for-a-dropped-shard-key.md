@@ -10,3 +10,7 @@ fields of its shard key, until some other request for that name reached a group.
 **Test.** `an_insert_is_not_refused_for_the_shard_key_of_a_dropped_collection`, in `crates/router/tests/router/changes.rs`.
 
 **Cost.** One read of the catalog for a batch that has such a document.
+
+## Independent check
+
+By reading only. The route is checked once for a batch, and the write is then planned afresh, so there is no loop. Nothing was found.

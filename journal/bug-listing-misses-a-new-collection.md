@@ -17,3 +17,7 @@ in `crates/router/tests/router/changes.rs`.
 **Views too.** They were read from the catalog after the collections. So a name that became a view meanwhile was listed twice, and `listDatabases` missed a database
 whose only view gave way to a collection. Both now come from one read: `a_name_that_becomes_a_view_is_not_listed_twice` and
 `a_database_is_listed_while_a_collection_takes_over_from_its_only_view`.
+
+## Independent check
+
+Both fixes were read, and listings ran in [the randomised test](randomised-orders.md) beside transactions that make collections, views, renames and drops. No listing was wrong.

@@ -9,7 +9,7 @@ choice, and gave it to the recipient before the catalog could refuse it. The rec
 **Fix.** Such an answer is shared with nobody, and no route is worked out from it, until the catalog has stored it (`router/src/reshape/moves.rs`). A closed
 group hands nothing over, so a turn that the catalog still shows after its donor's removal has indeed been missed.
 
-**Test.** `a_paused_router_takes_no_choice_from_a_donor_that_has_been_removed`, in `crates/router/tests/router/changes.rs`. The closed group's refusal has no test of its own.
+**Test.** `a_paused_router_takes_no_choice_from_a_donor_that_has_been_removed`, in `crates/router/tests/router/changes.rs`. And `a_closed_group_refuses_to_hand_over`, in `crates/shard/tests/shard/moves.rs`, which is given a placement without the refusal.
 
 **Cost.** None.
 

@@ -13,3 +13,8 @@ a document that was inserted only after the view had been changed to hide it.
 
 **Cost.** One more read of the catalog for each view that a read goes through, or of its sponsor while the catalog is silent. Not measured.
 A read that meets a change nine times in a row fails with `SnapshotUnavailable`, as one that meets `$out` does.
+
+## Independent check
+
+Read for nested views, a source that is missing or becomes a view, and a revision that comes round again once a name is forgotten: the catalog keeps the highest.
+In [the randomised test](randomised-orders.md) views were replaced under finds, `$out` and `$merge`. No read was wrong, and none started again without end.

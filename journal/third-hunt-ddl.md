@@ -5,7 +5,7 @@ The changes since 59a52e3 were read for a cache or a shortcut that could give a 
 A throwaway test also ran about 30 kinds of command at random on the router's harness, up to six at once over four names: writes, late retries, transactions, snapshots, joins,
 backups, drops, renames, views, `$out`, validators, unique and global indexes, sharding, moves and removals. Meanwhile primaries were lost, the catalog's most often, routers were
 paused and restarted, clocks disagreed, and requests and replies were delayed and requests repeated. It looked for one order of a sequential model that explained every answer.
-Over 8,000 runs had up to 150 commands each; the later ones had more kinds. It had no twins, `updateMany`, `$merge`, expiry or vouching.
+Over 8,000 runs had up to 150 commands each; the later ones had more kinds. It had no twins, `updateMany`, `$merge`, expiry or vouching. It has since [been extended, and kept](randomised-orders.md).
 
 ## Found
 

@@ -28,7 +28,7 @@ pub(super) enum Fault {
 
 impl Faults {
     pub(super) fn new(dice: &mut Dice) -> Self {
-        let (period, stops_removed) = (dice.pick(&[100_000, 400, 100, 40]), dice.one_in(2));
+        let (period, stops_removed) = (dice.pick(&[100_000, 400, 100, 40, 10]), dice.one_in(2));
         let (stopped, electing_until, paused_until, busy_until) = Default::default();
         Self { period, stops_removed, stopped, electing_until, paused_until, busy_until }
     }

@@ -28,7 +28,8 @@ use crate::jitter::{Dice, Jitter};
 const SEEDS: &str = "0..16";
 const COMMANDS: Ticket = 150;
 const RUNNING_MAX: usize = 6;
-const UNKNOWN_MAX: usize = 3;
+/// With this many unknown outcomes, no router is made to lose another.
+const UNKNOWN_MAX: usize = 2;
 /// Faults can keep cutting a command short. They stop while one is this old, and it must then end within as long again.
 const PATIENCE: Duration = Duration::from_secs(45);
 
@@ -116,7 +117,7 @@ impl Run {
 
     fn go(&mut self) {
         while self.begun < COMMANDS || !self.running.is_empty() {
-            if self.oracle.is_overwhelmed() || self.unknown() > UNKNOWN_MAX {
+            if self.oracle.is_overwhelmed() {
                 return;
             }
             let oldest = self.running.values().map(|it| self.cluster.instant() - it.since).max().unwrap_or_default();
@@ -153,7 +154,8 @@ impl Run {
         let since = self.cluster.instant();
         let new = self.running.values().filter(|it| since - it.since < Duration::from_millis(150)).count();
         let is_in_burst = !self.running.is_empty() && self.begun % 8 < 5;
-        if new >= self.width
+        if !self.running.is_empty() && self.oracle.is_strained()
+            || new >= self.width
             || self.running.len() >= RUNNING_MAX
             || !self.dice.one_in(if is_in_burst { 3 } else { self.pace })
         {
@@ -185,7 +187,8 @@ impl Run {
             Some(Fault::Restart(router)) => {
                 let may_repeat =
                     |it: &Running| is_retryable(&it.sending.command) || changes_nothing(&it.sending.command);
-                if !self.loses_outcomes && !self.running.values().filter(|it| it.router == router).all(may_repeat) {
+                let may_lose = self.loses_outcomes && self.unknown() < UNKNOWN_MAX;
+                if !may_lose && !self.running.values().filter(|it| it.router == router).all(may_repeat) {
                     return;
                 }
                 self.cluster.restart_router(router);
@@ -224,7 +227,7 @@ impl Run {
             Ok((answer, time)) => (Some(Outcome::Answered(answer)), time),
         };
         let Some(outcome) = outcome else { return };
-        let is_view = outcome == Outcome::Answered(Answer::Refused(Code::CommandNotSupportedOnView.0 as i32));
+        let is_view = outcome == Outcome::Answered(Answer::Refused(Code::CommandNotSupportedOnView.0));
         if let Some(expected) = expected {
             // One that found no collection has its receipts in groups that the name's entry need not list.
             let has_missed =
@@ -272,7 +275,7 @@ fn outcome_of_error(command: &Command, error: &Error) -> Option<Outcome> {
             | Code::NamespaceExists
             | Code::DocumentValidationFailure
             | Code::CommandNotSupportedOnView,
-        ) => Outcome::Answered(Answer::Refused(code.0 as i32)),
+        ) => Outcome::Answered(Answer::Refused(code.0)),
         _ => Outcome::NoEffect,
     })
 }

@@ -209,7 +209,7 @@ enum Setting {
 type Steps = Vec<(State, Phase)>;
 
 fn refused(code: Code) -> Answer {
-    Answer::Refused(code.0 as i32)
+    Answer::Refused(code.0)
 }
 
 impl State {

@@ -62,6 +62,11 @@ impl Oracle {
         Ok(())
     }
 
+    /// Whether one more command at once might overwhelm it.
+    pub(super) fn is_strained(&self) -> bool {
+        self.worlds.len() > WORLDS_MAX / 100
+    }
+
     pub(super) fn is_overwhelmed(&self) -> bool {
         self.worlds.len() > WORLDS_MAX
     }

@@ -140,7 +140,7 @@ impl Sending {
             Command::Create(name) => Answer::Number(it.create_collection(NAMES[name]).await?.into()),
             Command::List => Answer::Names(it.list_collections(Some("d")).await?.iter().filter_map(name_of).collect()),
             Command::Describe(name) => match it.describe_collection(NAMES[name]).await? {
-                None => Answer::Refused(Code::NamespaceNotFound.0 as i32),
+                None => Answer::Refused(Code::NamespaceNotFound.0),
                 Some(info) => {
                     let has = |name| info.indexes.iter().any(|spec| trusted(spec).get_str("name").unwrap() == name);
                     let mut features = INDEX_NAMES.map(has);

@@ -1,0 +1,24 @@
+# A randomised test that looks for one order
+
+`crates/router/tests/router/orders` grew from the throwaway test of [a hunt](third-hunt-ddl.md). A run sends 150 commands, up to six at once, over four names on the router's harness.
+Meanwhile primaries are lost, routers are paused and restarted, clocks disagree, and messages are delayed and repeated. An oracle keeps every state of a sequential model that explains the
+answers so far, and the run fails when none is left. CI runs 16 seeds. For more:
+
+    WAYBILL_ORDER_SEEDS=1000..2000 scripts/cargo test -p waybill-router --test router some_order
+
+It now also has twins, `updateMany`, `deleteMany`, `$merge`, TTL indexes and `dbStats`, and a backup is checked even while collections are dropped and renamed.
+
+## Found
+
+- [`updateMany` and `deleteMany` skipped a document](bug-write-of-many-by-an-unsharded-route.md), in one run of about 900.
+- [A write that had run was refused](bug-retry-refused-once-its-name-is-a-view.md), once its name was a view's.
+
+## Commands that last
+
+Faults that come without a break can keep cutting a move short. So they now stop while any command is 45 s old, and it must end within another 45 s.
+
+## What it does not check
+
+- A refusal needs no reason: the model asks only that the command had no effect. The exceptions are a missing or taken name, a view, and the validator.
+- A run whose oracle would need over 30,000 states ends early.
+- Replication is the simulator's to test. No group is lost for good or vouched for, and no disk fills.
