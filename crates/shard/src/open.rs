@@ -107,11 +107,15 @@ pub(crate) struct Writes {
 }
 
 impl Writes {
-    /// Those of this first place that it has edited, in order.
+    /// Those of this first place that it has edited, in order. The store and its listing may know nothing of them.
     pub(crate) fn numbered_places(&self, first: &DocumentKey) -> Vec<DocumentKey> {
+        self.numbered_edits(first).map(|edit| edit.key.clone()).collect()
+    }
+
+    pub(crate) fn numbered_edits(&self, first: &DocumentKey) -> impl Iterator<Item = &Edit> + use<'_> {
         let [start, end] = first.numbered_places();
         let bounds = (Bound::Included(&start[..]), Bound::Excluded(&end[..]));
-        self.edits.range::<[u8], _>(bounds).map(|(place, _)| place.clone()).collect()
+        self.edits.range::<[u8], _>(bounds).map(|(_, edit)| edit)
     }
 
     pub(crate) fn insert(&mut self, mut edit: Edit) {

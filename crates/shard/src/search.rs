@@ -505,7 +505,15 @@ impl Run<'_, '_, '_> {
 
     /// The document that a router has named, without reading the others that have its `_id`.
     fn twin(&mut self, first: DocumentKey, shard_key: &[u8]) -> Result<()> {
-        for place in listed_places(self.source.view, &first, shard_key)?.into_iter().chain([first]) {
+        let mut places = listed_places(self.source.view, &first, shard_key)?;
+        for edit in self.source.own.into_iter().flat_map(|own| own.numbered_edits(&first)) {
+            let Some(body) = &edit.after else { continue };
+            self.searched.rows += 1 + rows_in(body.len());
+            if self.search.collection.shard_key_of(body) == shard_key && !places.contains(&edit.key) {
+                places.push(edit.key.clone());
+            }
+        }
+        for place in places.into_iter().chain([first]) {
             let version = self.fetch(&place)?;
             if self.offer(place, version, |_| Ok(true))?.is_break() {
                 break;

@@ -351,6 +351,10 @@ impl Shard {
 
     /// It stops at the first that it finds, and so passes only orphans and what the transaction has deleted.
     fn has_numbered_twin(&mut self, context: Context<'_>, first: &DocumentKey) -> Result<bool> {
+        let own = self.own_writes(context.attempt);
+        if own.is_some_and(|own| own.numbered_edits(first).any(|edit| edit.after.is_some())) {
+            return Ok(true);
+        }
         let (mut after, effort_before) = (first.clone(), self.effort);
         while let Some(place) = next_place_in_use(self.overlay.view(context.store), first, &after, context.snapshot)? {
             if self.claim_place(context, &place)?.1.is_some() {

@@ -306,3 +306,24 @@ fn twins_that_race_for_one_shard_key_do_not_both_get_it() {
     let found = cluster.run(2, async |client| client.find(find(rawdoc! { "_id": 10 })).await);
     assert_eq!(numbers(&found.unwrap(), "site"), [1, 5]);
 }
+
+/// In one transaction, after a write that sends document 10 of site 0 to the group that has its twin of site 2.
+fn beside_a_new_twin(writes: Vec<WriteOp>) -> Result<Vec<i32>> {
+    let mut cluster = Cluster::with_stock();
+    [0, 2].into_iter().for_each(|site| fill(&mut cluster, site, 10..11));
+    let token = cluster.write_in(0, id(1), [vec![send_to_site(10, 0, 5)], writes].concat())?;
+    cluster.commit(0, id(1), Some(token)).map(|()| cluster.counts())
+}
+
+#[test]
+fn a_write_to_many_reaches_a_twin_that_its_transaction_has_brought() {
+    let raise = update(rawdoc! { "count": 10 }, rawdoc! { "$inc": { "count": 1 } }, false, true);
+    assert_eq!(beside_a_new_twin(vec![raise]).unwrap(), [0, 0, 0, 11, 11]);
+}
+
+#[test]
+fn an_insert_is_refused_for_a_twin_that_its_transaction_has_brought() {
+    let remove = WriteOp::Delete { query: query(rawdoc! { "_id": 10, "site": 2 }), multi: false, image: false };
+    let refused = beside_a_new_twin(vec![remove, insert(rawdoc! { "_id": 10, "site": 5, "count": 1 })]).unwrap_err();
+    assert_eq!(refused.cause.code, waybill_document::Code::DuplicateKey);
+}
