@@ -327,3 +327,26 @@ fn an_insert_is_refused_for_a_twin_that_its_transaction_has_brought() {
     let refused = beside_a_new_twin(vec![remove, insert(rawdoc! { "_id": 10, "site": 5, "count": 1 })]).unwrap_err();
     assert_eq!(refused.cause.code, waybill_document::Code::DuplicateKey);
 }
+
+#[test]
+fn an_upsert_over_an_orphan_posts_what_a_global_index_never_had_from_the_orphan() {
+    let mut cluster = Cluster::with_stock();
+    cluster.run(0, async |client| client.begin().await?.split(STOCK, bytes(rawdoc! { "site": 3 })).await).unwrap();
+    fill(&mut cluster, 3, 10..5000);
+    let tag =
+        |site: i32| update(rawdoc! { "_id": 4999, "site": site }, rawdoc! { "$set": { "tag": [1] } }, true, false);
+    cluster.run(0, async move |client| client.write(tag(3)).await).unwrap();
+    // Beside live traffic, a build overtakes a sweep.
+    cluster.start(1, async |client| while client.write(add(2, 0)).await.is_ok() {});
+    let moving = start_move(&mut cluster, 3, "g0");
+    cluster.finish(moving).unwrap();
+    let found = cluster.run(0, async move |client| {
+        client.write(WriteOp::Delete { query: query(rawdoc! { "_id": 4999 }), multi: false, image: false }).await?;
+        let spec = bytes(rawdoc! { "key": { "tag": 1 }, "global": true });
+        client.begin().await?.create_indexes(STOCK, vec![spec]).await?;
+        client.write(tag(2)).await?;
+        assert!(client.begin().await?.shares().await?.iter().any(|share| !share.settled), "the sweep is over");
+        client.find(find(rawdoc! { "tag": 1 })).await
+    });
+    assert_eq!(numbers(&found.unwrap(), "site"), [2]);
+}

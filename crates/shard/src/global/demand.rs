@@ -1,7 +1,7 @@
 //! The entries that an edit needs.
 
 use waybill_document::{Error, trusted};
-use waybill_protocol::{Posting, PostingDigest, Rule};
+use waybill_protocol::{Posting, PostingDigest, Rule, Timestamp};
 
 use crate::collections::CollectionState;
 use crate::edit::Edit;
@@ -16,10 +16,12 @@ pub(crate) fn unposted(
     let (Some(Edit { before, after: Some(after), .. }), Some(shard_key)) = (edit, &collection.shard_key) else {
         return Ok(unposted);
     };
+    // A generation that was filled while it was an orphan has passed it by.
+    let before = || before.body.as_ref().filter(|body| collection.shows(body, Timestamp::MAX));
     for global in collection.definition.global_indexes.iter().filter(|_| Rule::DemandPostings.holds()) {
         let Some(index) = collection.index(global.index) else { continue };
         let postings = |body: &[u8]| global.postings(&index.spec, shard_key, trusted(body));
-        let had = before.body.as_ref().and_then(|before| postings(before).ok()).unwrap_or_default();
+        let had = before().and_then(|before| postings(before).ok()).unwrap_or_default();
         let is_missing = |posting: &Posting| {
             had.binary_search(posting).is_err() && posted.binary_search(&posting.digest(collection.id())).is_err()
         };

@@ -1,0 +1,13 @@
+# A global index hid a document that was upserted over an orphan
+
+**How it showed.** A document with an array in some field moved to another group, and was deleted there. A global index on the field was made before the donor had swept its orphan. An upsert then gave the donor a
+document with that `_id`, another shard key, and the same array. A query for an item of the array did not find it, for as long as that generation of the index served.
+
+**Cause.** A group demands only the postings that a document did not need before, and took the orphan in its place for what it was before. An ordinary entry holds the shard key, so those always differed. But the posting
+that tells a keeper of an array, or of a long key, holds none. The fill had never seen the orphan, so no keeper had been told. A router posts for an insert by itself, unless its keys are very costly.
+
+**Fix.** An orphan counts as having had no postings, as it already did for the entries of a local index (`shard/src/global/demand.rs`).
+
+**Test.** `an_upsert_over_an_orphan_posts_what_a_global_index_never_had_from_the_orphan`, in `router/crossings.rs`.
+
+**Cost.** While a group holds orphans or arriving copies, a write works out one more shard key for each global index. No format changes.
