@@ -9,14 +9,14 @@ So did a retryable write.
 meets a new collection, and once a second, so it knows of the restore before it can write to a restored collection. If the count is not zero,
 a transaction's first statement and each numbered write are refused with `TransactionTooOld` if the backup's session had reached that number,
 under any user. A commit that follows says what the status does. Each router loads every session's highest number in the background,
-and then asks the catalog only about a number that it will refuse (`router/src/replays.rs`).
+and then asks the catalog only about a number that it will refuse (`router/src/replays/`).
 
 **Tests.** `test_a_number_that_a_backup_had_reached_does_not_run_again`, the end of `test_a_restored_outcome_is_its_own_users`, and
 `a_restored_cluster_refuses_replays_and_needs_no_catalog_for_other_writes`.
 
 **Cost.** Every router makes one more read of the catalog each second, and one for each new route. In a restored cluster it also keeps about 50
 bytes for each of the backup's sessions. Until it has loaded them, after a restore or its own start, each numbered write takes three or more reads
-of the catalog, and waits for its elections. With over two million sessions, that lasts for good. Not measured.
+of the catalog, and waits for its elections. Those beyond two million [go to its disk](bug-many-restored-sessions-wait-for-the-catalog.md). Not measured.
 
 **Limits.** A backup of format 1 has no outcomes, so nothing can be refused by it. Until a router has next read the count, a replay that writes
 only to collections that were *not* restored can still run there; the cluster holds no earlier copy of those writes.

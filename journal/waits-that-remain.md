@@ -23,7 +23,7 @@ a second replication round. The brief does not ask that of documents, so it is n
 | [Listing a collection that a transaction has just made](#a-collection-that-a-transaction-has-just-made) | Needed |
 | [A retryable write under a dropped name](#receipts), or with a filter that leaves several groups open | Needed |
 | [After a group was lost, or the catalog vouched for](#after-lost-disks) | Outside the fault model |
-| [In a restored cluster](#a-restored-cluster) | Needed while a router starts. **Avoidable** past two million sessions, and it has no script |
+| [In a restored cluster](#a-restored-cluster) | Needed while a router starts. That it lasted for good past two million sessions is [fixed](bug-many-restored-sessions-wait-for-the-catalog.md) |
 | A filter that can match no key, and a refused insert | [Fixed](bug-empty_filter_waits_for_one_group.md) |
 | A write that gives its key in `$expr`, or whose filter is malformed | [Fixed](bug-write_by_expr_waits_for_unrelated_group.md) |
 | A stale route to a range's former owner, which was not listed | [Fixed](bug-stale_route_waits_for_a_former_owner.md) |
@@ -114,8 +114,6 @@ The first need not last for good either: a pass that told the successor what the
 A numbered write arrives. In one story its session had passed that number in the backup, and to run it breaks promise 4. In the other it is new. Only the restored outcomes tell, and the catalog owns them, so it is that ID's arbiter.
 A router loads them as it starts, when it needs the catalog anyway, or as the restore ends.
 
-Past two million sessions it does not, and asks for good. That is avoidable: a restore could give each session's highest number to its seats. It was not built, and no short script can make so many sessions.
-
 ## Avoidable, and open
 
 No two stories excuse these. Each fix would change a protocol that guards against lost data or a wrong answer, and none was attempted.
@@ -153,7 +151,7 @@ Each argument was read against the code. None of the two-story arguments was fou
 | Seats; a silent client; a router that has lost some groups; the end of a move; the catalog; a new collection; lost disks | They hold. |
 | A view while it changes | It holds. The 30 s count only while the catalog and the sponsor have primaries. |
 | Receipts | It holds. The seats cannot show that a write is a first try, since an earlier copy may have gone on without them. But not only drivers repeat: [a router does too](bug-plain-write-applies-twice-across-sharding.md), so a write that is not retryable needs the same groups once it has been sent. |
-| A restored cluster | True. The wait past two million sessions is a bug by this page's own rule, and still has no script. |
+| A restored cluster | True. The wait past two million sessions was a bug by this page's own rule, and is now [fixed](bug-many-restored-sessions-wait-for-the-catalog.md). |
 | `$expr` | Avoidable, as it said, and now [fixed](bug-write_by_expr_waits_for_unrelated_group.md). |
 | A dropped name | Avoidable, but the remedy was understated, and has been corrected. Today a collection has its name's receipts before it exists, and every change that passes receipts on rests on that. One that forgot the debt would apply a retry twice. Drivers retry writes by default, so few requests would gain. It was not attempted. |
 | The ten seconds | The measurements were not repeated. "No two members are in touch" says too much: they are, at times. But every choice of primary is as bad, so the excuse is sound. |

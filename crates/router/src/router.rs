@@ -67,6 +67,8 @@ pub struct Config {
     pub retry_window: Duration,
     /// With more sessions than this, an idle one is remembered only for `transaction_lifetime`.
     pub sessions_ample: usize,
+    /// Of a restored backup's sessions, at about 50 bytes each. The rest go to the disk.
+    pub restored_sessions_in_memory: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -170,6 +172,7 @@ impl Config {
             transit_bytes_max: 256 << 20,
             retry_window: Duration::from_secs(30 * 60),
             sessions_ample: 50_000,
+            restored_sessions_in_memory: 2_000_000,
         }
     }
 }

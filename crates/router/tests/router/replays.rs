@@ -1,24 +1,98 @@
 //! What a restored backup's outcomes cost the sessions that it did not know.
 
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
 use bson::rawdoc;
-use waybill_document::Code;
+use waybill_document::{Code, Resources, Scratch, ScratchFile};
 use waybill_protocol::{Document, GroupId, SessionId, TransactionId};
+use waybill_router::Config;
 
 use crate::client::*;
 use crate::cluster::Cluster;
 
 /// Of a backup in which the session of `id(1)` had committed its number 2.
 fn outcomes() -> Vec<Document> {
+    outcomes_of([id(1).session])
+}
+
+fn outcomes_of(sessions: impl IntoIterator<Item = SessionId>) -> Vec<Document> {
     let binary = |bytes: &[u8]| bson::Binary { subtype: bson::spec::BinarySubtype::Generic, bytes: bytes.to_vec() };
-    let session = id(1).session;
-    let prefix: String = session.with_tag(0).0.map(|byte| format!("{byte:02x}")).concat();
-    let block = rawdoc! { "session": binary(&session.0), "first": 0_i64, "bits": binary(&[0b100]) };
-    [
-        rawdoc! { "_id": "o.1", "stems": binary(&[0; 32]), "removed": [] },
-        rawdoc! { "_id": format!("s.{prefix}.1"), "certain": true, "blocks": [block] },
-    ]
-    .map(bytes)
-    .into()
+    let listings = sessions.into_iter().map(|session| {
+        let prefix: String = session.with_tag(0).0.map(|byte| format!("{byte:02x}")).concat();
+        let block = rawdoc! { "session": binary(&session.0), "first": 0_i64, "bits": binary(&[0b100]) };
+        rawdoc! { "_id": format!("s.{prefix}.1"), "certain": true, "blocks": [block] }
+    });
+    listings.chain([rawdoc! { "_id": "o.1", "stems": binary(&[0; 32]), "removed": [] }]).map(bytes).collect()
+}
+
+#[derive(Clone, Debug, Default)]
+struct Disk {
+    is_broken: Arc<AtomicBool>,
+}
+
+struct File(Disk, Vec<u8>);
+
+impl Disk {
+    fn check(&self) -> io::Result<()> {
+        if self.is_broken.load(SeqCst) { Err(io::ErrorKind::Other.into()) } else { Ok(()) }
+    }
+}
+
+impl Scratch for Disk {
+    fn create(&self) -> io::Result<Box<dyn ScratchFile>> {
+        Ok(Box::new(File(self.clone(), Vec::new())))
+    }
+
+    fn new_share(&self) -> Arc<dyn Scratch> {
+        Arc::new(self.clone())
+    }
+}
+
+impl ScratchFile for File {
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.0.check().map(|()| self.1.extend(bytes))
+    }
+
+    fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        self.0.check().map(|()| bytes.copy_from_slice(&self.1[offset as usize..][..bytes.len()]))
+    }
+}
+
+#[test]
+fn sessions_that_do_not_fit_in_memory_need_no_catalog_and_a_broken_disk_forgets_none() {
+    let disk = Disk::default();
+    let resources = Resources::new(1 << 30, 50_000, Some(Arc::new(disk.clone())));
+    let mut cluster = Cluster::configured(1, |config| Config {
+        restored_sessions_in_memory: 10,
+        resources: resources.clone(),
+        ..config
+    });
+    cluster.run(0, async |client| client.write(insert(rawdoc! { "_id": 0 })).await).unwrap();
+    let session = |place: u128| SessionId((place << 112).to_be_bytes());
+    let outcomes = outcomes_of((0..600).map(|place| session(2 * place)));
+    let may_be_restored = |cluster: &mut Cluster, place, number| {
+        cluster.worker(0).may_be_restored(TransactionId { session: session(place), number })
+    };
+
+    disk.is_broken.store(true, SeqCst);
+    cluster.run(1, async |client| client.begin().await?.restore_outcomes(outcomes).await).unwrap();
+    cluster.pass(2000);
+    assert!((0..1200).step_by(2).all(|place| may_be_restored(&mut cluster, place, 2)));
+
+    disk.is_broken.store(false, SeqCst);
+    cluster.pass(62_000);
+    cluster.lose_primary(GroupId::CATALOG);
+    for place in 0..1200 {
+        let found = [2, 3].map(|number| may_be_restored(&mut cluster, place, number));
+        assert_eq!(found, [place % 2 == 0, false], "session {place}");
+    }
+    let next = TransactionId { session: session(2), number: 3 };
+    cluster.run(0, async move |client| client.retryable(next).write(insert(rawdoc! { "_id": 1 })).await).unwrap();
+
+    disk.is_broken.store(true, SeqCst);
+    assert!((0..1200).step_by(2).all(|place| may_be_restored(&mut cluster, place, 2)));
 }
 
 #[test]

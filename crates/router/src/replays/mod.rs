@@ -5,25 +5,28 @@
 //! A group's copy of an entry comes with a count that was read so.
 //!
 //! So a cluster that was never restored pays nothing more. In one that was, each router soon has every session's highest
-//! number in memory, and asks the catalog only about a number that is not above it.
+//! number at hand, and asks the catalog only about a number that is not above it.
 
-use std::collections::BTreeMap;
+mod highest;
+
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_catalog::SystemCollection::Counters;
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Outcomes, SessionId, TransactionId};
+use waybill_protocol::{Instant, Outcomes, TransactionId};
 
+use self::highest::Highest;
 use crate::error::Cause;
 use crate::outcomes::Naming;
 use crate::runtime::lock;
 use crate::{Operation, Worker};
 
 const COUNTER: &str = "restoredBatches";
-/// About 100 MB.
-const SESSIONS_MAX: usize = 2_000_000;
+/// A try reads all the restored outcomes from the catalog.
+const RETRY_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct Restored {
@@ -39,8 +42,9 @@ struct Summary {
     /// It covers at least this many.
     batches: u64,
     namings: Vec<Naming>,
-    /// By session without its tag. Absent if there are too many.
-    highest: Option<BTreeMap<SessionId, u64>>,
+    /// By session without its tag. Absent if the disk refused them.
+    highest: Option<Highest>,
+    retry_at: Option<Instant>,
 }
 
 impl Worker {
@@ -54,7 +58,7 @@ impl Worker {
         let summary = lock(&restored.summary).clone();
         let Some(highest) = summary.highest.as_ref().filter(|_| summary.batches >= batches) else { return true };
         let mut names = summary.namings.iter().flat_map(|naming| naming.names_of(given.session));
-        names.any(|name| highest.get(&name.with_tag(0)).is_some_and(|&highest| given.number <= highest))
+        names.any(|name| highest.of(name.with_tag(0)).map_or(true, |highest| Some(given.number) <= highest))
     }
 
     pub(crate) async fn count_restored_batch(&self) -> Result<(), Cause> {
@@ -82,17 +86,21 @@ impl Worker {
         let Some(_alone) = restored.summarizing.try_lock() else { return Ok(()) };
         self.learn_of_restores().await?;
         let batches = restored.batches.load(SeqCst);
-        if lock(&restored.summary).batches < batches {
-            let (namings, mut highest) = (self.namings().await?, Some(BTreeMap::<_, u64>::new()));
+        let is_due =
+            |last: &Summary| last.batches < batches || last.retry_at.is_some_and(|at| at <= self.now().instant);
+        if is_due(&lock(&restored.summary)) {
+            // It is of no more use, and its file may take the room that the next one needs.
+            *lock(&restored.summary) = Arc::default();
+            let (namings, config) = (self.namings().await?, &self.process().config);
+            let mut highest = Some(Highest::new(config.restored_sessions_in_memory, config.resources.clone()));
             let note = |block: Outcomes| {
-                if let Some((sessions, number)) = highest.as_mut().zip(block.highest()) {
-                    let known = sessions.entry(block.session.with_tag(0)).or_default();
-                    *known = number.max(*known);
+                if let Some(number) = block.highest() {
+                    highest.take_if(|highest| highest.note(block.session.with_tag(0), number).is_err());
                 }
-                highest.take_if(|sessions| sessions.len() > SESSIONS_MAX);
             };
             self.walk_restored_blocks(note).await?;
-            *lock(&restored.summary) = Arc::new(Summary { batches, namings, highest });
+            let retry_at = highest.is_none().then(|| self.now().instant + RETRY_AFTER);
+            *lock(&restored.summary) = Arc::new(Summary { batches, namings, highest, retry_at });
         }
         Ok(())
     }
