@@ -12,7 +12,7 @@ use waybill_document::{
 };
 use waybill_protocol::{Document, Query, Timestamp};
 
-use super::freshness::Coverage;
+use super::freshness::{Answers, Coverage};
 use super::pins::Pin;
 use super::results::{Found, Results, shared};
 use crate::error::{Cause, unexpected_reply};
@@ -29,6 +29,8 @@ pub(crate) enum Aggregation {
         pipeline: Pipeline,
         /// Present if it may open more collections, outside a transaction.
         time: Option<(Timestamp, Pin)>,
+        /// As in `Reader`.
+        confined: Option<Box<Answers>>,
     },
     Finished(Box<Sorter>),
 }
@@ -43,6 +45,8 @@ pub(super) enum Start {
     /// Its one scan, or its transaction, picks the time.
     Unfixed,
     At(Timestamp),
+    /// At a time that is fresh only in the groups that have answered.
+    Confined(Box<Answers>),
     /// It has run already, with these results.
     Finished(Timestamp, Box<Sorter>),
 }
@@ -54,6 +58,8 @@ pub(super) struct Reader<'a> {
     pub(super) pacer: &'a mut Pacer,
     /// Present if `time` is not yet known to be fresh.
     pub(super) coverage: Option<&'a mut Coverage>,
+    /// Present if `time` is fresh only for some searches, and can no longer be raised.
+    pub(super) confined: Option<&'a Answers>,
 }
 
 impl Operation {
@@ -142,8 +148,9 @@ impl Operation {
             }
         };
         let aggregation = match start {
-            Start::Unfixed => self.open_pipeline(pipeline, None, hint).await?,
-            Start::At(time) => self.open_pipeline(pipeline, Some(time), hint).await?,
+            Start::Unfixed => self.open_pipeline(pipeline, None, None, hint).await?,
+            Start::At(time) => self.open_pipeline(pipeline, Some(time), None, hint).await?,
+            Start::Confined(answers) => self.open_pipeline(pipeline, Some(answers.time()), Some(answers), hint).await?,
             Start::Finished(time, results) => {
                 self.read_time = time;
                 Aggregation::Finished(results)
@@ -172,13 +179,16 @@ impl Operation {
         &mut self,
         mut pipeline: Pipeline,
         time: Option<Timestamp>,
+        confined: Option<Box<Answers>>,
         hint: Option<Document>,
     ) -> Result<Aggregation, Cause> {
         let pin = time.map(|time| (time, self.worker.process().pins.pin(time)));
         self.read_time = time.or(self.snapshot()).unwrap_or_else(|| self.worker.cluster_time());
         let pacer = &mut self.worker.pacer();
-        pipeline.open(&mut Reader { operation: self, time, hint, pacer, coverage: None }).await?;
-        Ok(Aggregation::Running { pipeline, time: pin })
+        pipeline
+            .open(&mut Reader { operation: self, time, hint, pacer, coverage: None, confined: confined.as_deref() })
+            .await?;
+        Ok(Aggregation::Running { pipeline, time: pin, confined })
     }
 
     fn check_may_write_results(&self) -> Result<(), Cause> {
@@ -208,9 +218,12 @@ impl Aggregation {
         pacer: &mut Pacer,
     ) -> Result<Option<Document>, Cause> {
         match self {
-            Self::Running { pipeline, time } => {
-                let time = time.as_ref().map(|(time, _)| *time);
-                Ok(pipeline.next(&mut Reader { operation, time, hint: None, pacer, coverage: None }).await?.map(shared))
+            Self::Running { pipeline, time, confined } => {
+                let (time, confined) = (time.as_ref().map(|(time, _)| *time), confined.as_deref());
+                Ok(pipeline
+                    .next(&mut Reader { operation, time, hint: None, pacer, coverage: None, confined })
+                    .await?
+                    .map(shared))
             }
             Self::Finished(results) => {
                 if pacer.is_due() {
@@ -229,6 +242,9 @@ impl Host for Reader<'_> {
             let query = Query { filter: shared(filter), sort: sort.map(shared), hint: self.hint.take() };
             if let Some(coverage) = &mut self.coverage {
                 Box::pin(coverage.extend_to(self.operation, namespace, &query.filter)).await?;
+            }
+            if let Some(answers) = self.confined {
+                answers.check_covers(namespace, &query.filter)?;
             }
             let find = Find { query, projection: projection.map(shared), skip, limit };
             let mut fixed = self.time.map(|time| self.operation.reading_at(time));

@@ -7,6 +7,9 @@
 //! What a join will search for is not known beforehand, so each joined collection is probed whole. If that is slow, as when a
 //! group elects, the pipeline meanwhile makes *trial runs*, which probe for just what they search. A run whose probes have not
 //! raised the time is good. Its results are held back until it ends, since a later search could still show it to be stale.
+//!
+//! If there is no room for them, they are thrown away. If that run searched only in groups that have answered, another at the same
+//! time hands its results out as they come. It is *confined* to those groups, since it may take its documents in another order.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,7 +41,8 @@ struct Probe {
 }
 
 /// What the probes have shown so far.
-struct Answers {
+#[derive(Clone)]
+pub(crate) struct Answers {
     time: Timestamp,
     /// By their places among the first probes.
     awaited: BTreeMap<usize, (Arc<Route>, GroupId)>,
@@ -105,7 +109,7 @@ impl Operation {
         outcome
     }
 
-    /// `None` if what it searches for keeps changing, or there is no room to hold its results back.
+    /// `None` if what it searches for keeps changing, or if it needs probes of its own and has no room to hold its results back.
     async fn try_runs(
         &mut self,
         mut coverage: Coverage,
@@ -114,16 +118,19 @@ impl Operation {
     ) -> Option<Result<Start, Cause>> {
         let is_any_down = self.worker.0.links.borrow().any_troubled();
         self.worker.sleep(if is_any_down { PATIENCE_IN_OUTAGE } else { PATIENCE }).await;
+        let mut has_room = true;
         for _ in 0..TRIAL_RUNS_MAX {
             let time = coverage.answers.borrow().time;
             let (_pin, pacer) = (self.worker.process().pins.pin(time), &mut self.worker.pacer());
             let (hint, covering) = (hint.clone(), Some(&mut coverage));
-            let reader = Reader { operation: self, time: Some(time), hint, pacer, coverage: covering };
-            match async { run_to_end(parse()?, reader).await }.await {
+            let reader = Reader { operation: self, time: Some(time), hint, pacer, coverage: covering, confined: None };
+            match async { run_to_end(parse()?, reader, has_room).await }.await {
+                Err(cause) if is_short_of_room(cause.code) && has_room => has_room = false,
                 Err(cause) if is_short_of_room(cause.code) => break,
                 Err(cause) if is_outage(cause.code) => return Some(Err(cause)),
                 // Even an error may have come of stale documents.
                 _ if coverage.answers.borrow().time > time => {}
+                Ok(_) if !has_room => return coverage.confined().map(|answers| Ok(Start::Confined(answers))),
                 results => return Some(results.map(|results| Start::Finished(time, results))),
             }
         }
@@ -190,9 +197,31 @@ impl Coverage {
         self.probed.insert(search);
         Ok(())
     }
+
+    /// The answers so far, if they alone cover all that has been searched for.
+    fn confined(&self) -> Option<Box<Answers>> {
+        let answers = self.answers.borrow();
+        let is_covered =
+            |(namespace, filter): &(String, Document)| matches!(answers.awaits(namespace, filter), Ok(false));
+        self.probed.iter().all(is_covered).then(|| Box::new(answers.clone()))
+    }
 }
 
 impl Answers {
+    pub(super) fn time(&self) -> Timestamp {
+        self.time
+    }
+
+    /// Fails unless the time covers every acknowledged write that this search could find.
+    pub(super) fn check_covers(&self, namespace: &str, filter: &Document) -> Result<(), Cause> {
+        if !self.awaits(namespace, filter)? {
+            return Ok(());
+        }
+        let message =
+            format!("the pipeline began without a group that was not answering, and now needs it for {namespace}");
+        Err(Cause::new(Code::QueryPlanKilled, message))
+    }
+
     /// By the route that the first probes went by: a group that has answered under it owned its keys then.
     fn awaits(&self, namespace: &str, filter: &Document) -> Result<bool, Cause> {
         for (route, group) in self.awaited.values().filter(|(route, _)| route.entry().namespace == namespace) {
@@ -206,10 +235,14 @@ impl Answers {
     }
 }
 
-async fn run_to_end(mut pipeline: Pipeline, mut reader: Reader<'_>) -> Result<Box<Sorter>, Cause> {
+async fn run_to_end(mut pipeline: Pipeline, mut reader: Reader<'_>, keeps: bool) -> Result<Box<Sorter>, Cause> {
     let mut results = Box::new(Sorter::new(None, &reader.operation.resources()));
     pipeline.open(&mut reader).await?;
     while let Some(document) = pipeline.next(&mut reader).await? {
+        if !keeps {
+            reader.pacer.pause_if_due().await;
+            continue;
+        }
         // Equal keys keep their order.
         results.push(Vec::new(), document.as_bytes())?;
         while results.spill()? {

@@ -221,6 +221,85 @@ fn a_join_waits_only_for_the_groups_that_it_reads_in_and_is_fresh_in_those() {
     }
 }
 
+/// Joins each of 200 copies of the first of site 0's documents to the site that it names. That is too much to hold back.
+fn start_large_join(cluster: &mut Cluster) -> Pending<waybill_router::Result<Vec<i32>>> {
+    let stages = [
+        rawdoc! { "$match": { "site": 0, "other": { "$exists": true } } },
+        rawdoc! { "$limit": 1 },
+        rawdoc! { "$lookup": { "from": "stock", "localField": "other", "foreignField": "site", "as": "joined" } },
+        rawdoc! { "$set": { "copy": { "$range": [0, 200] }, "padding": "x".repeat(1000) } },
+        rawdoc! { "$unwind": "$copy" },
+        rawdoc! { "$set": { "count": { "$first": "$joined.count" } } },
+    ]
+    .map(bytes);
+    cluster.start(0, async move |client| {
+        let mut batch = client.begin().await?.aggregate(STOCK, &stages, None, Batching::default()).await?;
+        let mut counts = numbers(&batch.documents, "count");
+        while let Some(cursor) = batch.cursor {
+            batch = client.begin().await?.get_more(STOCK, cursor, None).await?;
+            counts.extend(numbers(&batch.documents, "count"));
+        }
+        Ok(counts)
+    })
+}
+
+#[test]
+fn and_so_does_one_whose_results_cannot_be_held_back() {
+    for other in [1, 2] {
+        let mut cluster = Cluster::with_stock();
+        cluster.run(0, async move |it| it.write(insert(rawdoc! { "site": 0, "other": other })).await).unwrap();
+        for (site, group) in [(1, G1), (2, G2)] {
+            cluster.paused = Some(0);
+            cluster.set_clock_ahead(group, Duration::from_secs(site as u64 * 100));
+            cluster.run(1, async move |client| client.write(add(site, 7)).await).unwrap();
+        }
+        cluster.lose_primary(G2);
+        cluster.paused = None;
+        let join = start_large_join(&mut cluster);
+        cluster.pass(2000);
+        assert_eq!(join.is_done(), other == 1);
+        cluster.elect(G2);
+        assert_eq!(cluster.finish(join).unwrap(), [7; 200]);
+    }
+}
+
+/// Which document passes the `$limit` depends on where G0 cuts its pages, and only the one in G1 leads to G2.
+#[test]
+fn a_join_that_began_without_a_group_reads_nothing_stale_there_if_its_order_changes() {
+    let mut cluster = Cluster::with_stock();
+    let fillers = (100..200).map(|id| rawdoc! { "_id": id, "site": 0 });
+    let leads = [0, 1].map(|site| rawdoc! { "_id": 200, "site": site, "other": site + 1 });
+    let inserts = fillers.chain(leads).map(insert).collect();
+    cluster.run(0, async |client| client.write_all(inserts, true).await).unwrap();
+    cluster.elect_with_turns_of(G0, 10_000);
+    cluster.pass(100);
+    cluster.paused = Some(0);
+    cluster.set_clock_ahead(G2, Duration::from_secs(100));
+    cluster.run(1, async |client| client.write(add(2, 7)).await).unwrap();
+    cluster.kill_router(1);
+    cluster.kill_router(2);
+    cluster.lose_primary(G2);
+    cluster.paused = None;
+    let stages = [
+        rawdoc! { "$match": { "site": 0, "_id": 0 } },
+        rawdoc! { "$set": { "copy": { "$range": [0, 200] }, "padding": "x".repeat(1000) } },
+        rawdoc! { "$unwind": "$copy" },
+        rawdoc! { "$unionWith": { "coll": "stock", "pipeline": [
+            { "$match": { "site": { "$in": [0, 1] }, "other": { "$exists": true } } },
+            { "$limit": 1 },
+            { "$lookup": { "from": "stock", "localField": "other", "foreignField": "site", "as": "joined" } },
+        ] } },
+    ]
+    .map(bytes);
+    let first =
+        cluster.run(0, async move |it| it.begin().await?.aggregate(STOCK, &stages, None, Batching::default()).await);
+    let cursor = first.unwrap().cursor.unwrap();
+    cluster.elect(G2);
+    cluster.elect_with_turns_of(G0, 2);
+    let rest = cluster.run(0, async move |client| client.begin().await?.get_more(STOCK, cursor, None).await);
+    assert_eq!(rest.err().map(|error| error.cause.code), Some(Code::QueryPlanKilled));
+}
+
 /// A transaction has committed, at a time that only G2 has reached, and G0 has not been told.
 #[test]
 fn a_join_waits_only_for_the_prepared_writes_that_it_reads_and_then_sees_them() {

@@ -1,0 +1,16 @@
+# A join too large to hold back waited for a group that it did not read
+
+**How it showed.** A `$lookup` within one group, with 200 MB of results and `allowDiskUse: false`, waited for another group's election.
+
+**Cause.** Only a [trial run](bug-join_waits_for_unrelated_group.md) that has ended is known to be fresh, so its results were held back. With no room for them, it waited for all the probes.
+
+**Fix.** It now makes trial runs that throw their results away. If one ends without having raised the time, and all its searches were in groups that have answered, a last run at that time hands its results out as they come.
+That run is *confined*: each search is checked against the same answers, and one that could reach any other group fails the cursor with `QueryPlanKilled`. So no answer rests on the two runs being alike (`router/src/read/freshness.rs`).
+
+**Tests.** `and_so_does_one_whose_results_cannot_be_held_back` fails without the fix. `a_join_that_began_without_a_group_reads_nothing_stale_there_if_its_order_changes` fails without the check.
+
+**Cost.** None while the probes are prompt. Otherwise such a pipeline runs up to three times, once only in part. And there is a new way to fail. If what it joins on depends on the order of unsorted documents, as after a `$limit`,
+the last run may need the silent group though the trial did not. That used to wait. It is now started again if no batch has gone out and it writes nothing, and otherwise gets the error.
+
+**What is left.** A group that holds a stranded prepared write answers only a probe for one search. A join searches for a batch of keys at a time, so the last run would often make other searches there, and fail.
+Such a pipeline therefore still waits: [`large_join_waits_for_a_stranded_write`](../tests/bugs/large_join_waits_for_a_stranded_write.py).
