@@ -181,8 +181,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     pub(crate) fn handle_application(&mut self, from: MemberId, application: Application) {
         let member = application.member;
-        let is_seated = self.roster().replacement(member).is_some_and(|holder| holder.address == application.address);
-        if is_seated || !self.gate.is_open() || !self.config.members.contains(&member) {
+        let seats_it = |roster: &Roster| roster.replacement(member).is_some_and(|it| it.address == application.address);
+        let is_logged = self.is_replacing() && self.log().last_roster_entry().is_some_and(|(_, next)| seats_it(next));
+        if seats_it(self.roster()) || !self.gate.is_open() || !self.config.members.contains(&member) {
             return;
         }
         if !self.is_primary() {
@@ -193,6 +194,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         } else if member == self.config.member {
             // Its successor decides, and can answer.
             self.handover.is_wanted = self.mistake_in(&application).is_none();
+        } else if is_logged {
+            // Too late to refuse: the newcomer would give up, and the entry could still shut its predecessor out.
         } else if let Some(reason) = self.mistake_in(&application).or_else(|| self.danger_in_replacing(member)) {
             self.counters.replacements_refused += 1;
             self.send(member, Body::Refusal { application, reason });

@@ -118,3 +118,14 @@ fn so_it_is_whatever_happens_meanwhile_and_the_group_does_not_stay_stuck() {
         group.run_until("it goes on", |group| group.history.len() > goal || has_taken_effect(group));
     });
 }
+
+/// The harness fails if the newcomer stops, as it would if it were refused.
+#[test]
+fn a_replacement_that_has_been_logged_is_not_refused_when_the_third_member_falls_silent() {
+    let (mut group, [primary, _, laggard]) = replace_beside_a_laggard(1);
+    group.isolate(laggard);
+    group.run(20_000);
+    assert_eq!(group.status(primary).counters.replacements_refused, 0);
+    group.heal();
+    group.run_until("the old node is shut out", has_taken_effect);
+}
