@@ -1,10 +1,12 @@
 """Launcher commands that fail or die half way, and are repeated."""
 
 import contextlib
+import fcntl
 import os
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -41,6 +43,18 @@ def is_running(cluster, name):
     )
 
 
+def is_well(cluster, name):
+    process = cluster.process(name)
+    return process["state"] in ("primary", "backup") and not process["waiting_for"]
+
+
+def add_by_hand(cluster, group):
+    members = ",".join(f"{it['ip']}:7400" for it in cluster.processes() if it.get("group") == group)
+    cluster.primary(group)
+    with cluster.router(0) as client:
+        client.admin.command("addShard", f"{group}/{members}")
+
+
 def has_a_caller(port):
     established = "01"
     sockets = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines())
@@ -67,10 +81,8 @@ def test_a_first_start_that_fails_keeps_what_was_acknowledged(unmade):
     cluster, flags = unmade
     with held_at(cluster, "router-1") as log, launching(cluster, "up", *flags) as launcher:
         eventually(lambda: is_running(cluster, "router-0"), "a router runs")
-        members = ",".join(f"{it['ip']}:7400" for it in cluster.processes() if it.get("group") == "g0")
-        cluster.primary("g0")
+        add_by_hand(cluster, "g0")
         with cluster.router(0) as client:
-            client.admin.command("addShard", f"g0/{members}")
             client.db.pallets.insert_one({"_id": 1})
         os.kill(cluster.process("g0-a")["pid"], signal.SIGKILL)
         eventually(lambda: not is_running(cluster, "g0-a"), "it is gone")
@@ -132,3 +144,34 @@ def test_a_group_comes_back_from_a_reboot_before_it_has_accepted_a_replacement(i
         assert cluster.run("replace", "g0-a").strip() == "g0-d"
         with cluster.router(0) as client:
             assert ids(client.db.pallets.find()) == [1]
+
+
+def test_a_refused_newcomer_is_not_deleted_once_another_command_has_started_it_again():
+    with Cluster.running(groups=1) as cluster, contextlib.ExitStack() as stack:
+        with held_at(cluster, "g0-d"), launching(cluster, "replace", "g0-a"):
+            eventually(lambda: "g0-d" in [process["name"] for process in cluster.processes()], "it is recorded")
+        # With no majority, the group can neither accept it nor refuse it.
+        for name in ("g0-b", "g0-c"):
+            os.kill(cluster.process(name)["pid"], signal.SIGKILL)
+        watcher = stack.enter_context(launching(cluster, "replace", "g0-a"))
+        eventually(lambda: is_running(cluster, "g0-d"), "it has been started")
+        other_command = os.open(cluster.directory, os.O_RDONLY)
+        stack.callback(os.close, other_command)
+        fcntl.flock(other_command, fcntl.LOCK_EX)
+
+        newcomer = cluster.process("g0-d")
+        os.kill(watcher.pid, signal.SIGSTOP)
+        os.kill(newcomer["pid"], signal.SIGKILL)
+        eventually(lambda: not is_running(cluster, "g0-d"), "it is gone")
+        with open(newcomer["log_file"], "a") as log:
+            log.write("the group refuses this replacement: a majority needs member 1\n")
+        os.kill(watcher.pid, signal.SIGCONT)
+        time.sleep(0.5)  # For it to reach the lock. It must end well even if it has not.
+        for name in ("g0-b", "g0-c"):
+            cluster.run("start", name)
+        eventually(lambda: all(is_well(cluster, name) for name in ("g0-b", "g0-c")), "they are back")
+        cluster.run("start", "g0-d")
+        eventually(lambda: is_well(cluster, "g0-d"), "it is a member")
+        fcntl.flock(other_command, fcntl.LOCK_UN)
+        assert watcher.wait(120) == 0
+        assert (cluster.directory / "g0-d").exists() and is_well(cluster, "g0-d")

@@ -23,9 +23,8 @@ pub(crate) fn run(dir: &std::path::Path, name: &str) -> anyhow::Result<()> {
     loop {
         let status = ProcessStatus::ask(&layout, new.clone());
         if status.pid.is_none() {
-            return give_up(&layout, &old, &new);
-        }
-        if status.is_healthy() {
+            give_up_unless_restarted(&layout, &old, &new)?;
+        } else if status.is_healthy() {
             break;
         }
         if let Some(wait) = status.wait().filter(|_| reported_at.is_none_or(|at| at.elapsed() >= REPORT_EVERY)) {
@@ -98,12 +97,16 @@ fn check_majority(layout: &Layout, old: &Process) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn give_up(layout: &Layout, old: &Process, new: &Process) -> anyhow::Result<()> {
+/// It looks again under the lock, since the command that had that may have started the newcomer, and seen it become a member.
+fn give_up_unless_restarted(layout: &Layout, old: &Process, new: &Process) -> anyhow::Result<()> {
+    let _lock = Layout::lock(&layout.dir)?;
+    if launch::pid(layout, new).is_some() {
+        return Ok(());
+    }
     let last_words = launch::last_words(layout, new);
     let Some((_, reason)) = last_words.lines().last().and_then(|line| line.split_once(REFUSAL)) else {
         bail!("{last_words}\nRepeat this command to start it again.");
     };
-    let _lock = Layout::lock(&layout.dir)?;
     let mut latest = Layout::load(&layout.dir)?;
     // Later ones take their names and addresses from their places in the list.
     if latest.replacements.len() == layout.replacements.len()
