@@ -16,3 +16,6 @@ router is told of it. Its members get `--new-group` until then, and never afterw
 **The cost.** One more field in `cluster.toml`.
 
 **An independent check** ran the script and read the fix, and found nothing. It staged nothing else.
+
+**Later.** If the group of an interrupted `add-group` was then removed, every later `add-group` started its nodes again and failed, until the next `cluster up`. Removing a group now
+ends its adding. `test_a_group_can_be_added_after_one_whose_adding_was_interrupted_has_been_removed` failed without that.

@@ -175,3 +175,17 @@ def test_a_refused_newcomer_is_not_deleted_once_another_command_has_started_it_a
         fcntl.flock(other_command, fcntl.LOCK_UN)
         assert watcher.wait(120) == 0
         assert (cluster.directory / "g0-d").exists() and is_well(cluster, "g0-d")
+
+
+def test_a_group_can_be_added_after_one_whose_adding_was_interrupted_has_been_removed():
+    with Cluster.running(groups=1) as cluster:
+        routers = [process["pid"] for process in cluster.processes() if process["kind"] == "router"]
+        for router in routers:
+            os.kill(router, signal.SIGSTOP)
+        with launching(cluster, "add-group"):
+            eventually(lambda: has_a_caller(cluster.ports[0]), "it is sending addShard")
+        for router in routers:
+            os.kill(router, signal.SIGCONT)
+        add_by_hand(cluster, "g1")
+        cluster.run("remove-group", "g1")
+        assert cluster.run("add-group").strip() == "g2"

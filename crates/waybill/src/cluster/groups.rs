@@ -140,6 +140,7 @@ pub(crate) fn retire(layout: &mut Layout, groups: &[GroupId]) -> anyhow::Result<
     nodes.retain(|node| node.group().is_some_and(|group| groups.contains(&group)));
     launch::stop(layout, &nodes)?;
     layout.removed.extend(groups);
+    layout.forming.take_if(|group| groups.contains(group));
     layout.save()
 }
 
