@@ -189,3 +189,20 @@ def test_a_group_can_be_added_after_one_whose_adding_was_interrupted_has_been_re
         add_by_hand(cluster, "g1")
         cluster.run("remove-group", "g1")
         assert cluster.run("add-group").strip() == "g2"
+
+
+def test_emptied_members_count_as_lost_once_a_repeated_first_start_has_run_a_router(unmade):
+    cluster, flags = unmade
+    with held_at(cluster, "g0-c"), launching(cluster, "up", *flags):
+        eventually(lambda: is_running(cluster, "g0-b"), "two members run")
+    with held_at(cluster, "router-1"), launching(cluster, "up", *flags):
+        eventually(lambda: is_running(cluster, "router-0"), "a router runs")
+        add_by_hand(cluster, "g0")
+        with cluster.router(0) as client:
+            client.db.pallets.insert_one({"_id": 1})
+    lose_power(cluster)
+    for name in ("g0-a", "g0-b", "g0-c"):
+        shutil.rmtree(cluster.directory / name)
+    with launching(cluster, "up", "--detach"):
+        eventually(lambda: "lost their disks" in (cluster.process("g0-a")["waiting_for"] or ""), "it says so")
+        eventually(lambda: all(process["pid"] for process in cluster.processes()), "all have been started")

@@ -119,7 +119,8 @@ pub(crate) fn bring_up(args: &Args, interrupted: &AtomicBool) -> anyhow::Result<
     let mut serve = || {
         start_all(&layout, &leaving)?;
         children.extend(start_all(&layout, &nodes)?);
-        if is_new {
+        // This is the first start, or finishes it.
+        if layout.unformed.contains(&GroupId::CATALOG) {
             wait_until_formed(&layout, interrupted)?;
             layout.note_formed(|_| true)?;
         }
