@@ -11,11 +11,13 @@ It now also has twins, `updateMany`, `deleteMany`, `$merge`, TTL indexes and `db
 ## Found
 
 - [`updateMany` and `deleteMany` skipped a document](bug-write-of-many-by-an-unsharded-route.md), in one run of about 900.
+- [A backup lacked a collection that was still in use](bug-backup-amid-a-drop.md), in two runs of about 5,000.
 - [A write that had run was refused](bug-retry-refused-once-its-name-is-a-view.md), once its name was a view's.
 
 ## Commands that last
 
 Faults that come without a break can keep cutting a move short. So they now stop while any command is 45 s old, and it must end within another 45 s.
+In about 700 runs, of which a fifth had a fault every 10 ms, some 90 commands got that old: half of them moves, and most of the rest backups and `dbStats`. All ended.
 
 ## What it does not check
 

@@ -76,6 +76,11 @@ impl Operation {
         // The first way needs no group but those that were just asked, and covers only what they were asked about.
         let time = if reading == Reading::Never { self.worker.tick() } else { self.settled_time().await? };
         let _pin = self.worker.process().pins.pin(time);
+        if reading == Reading::Never
+            && self.worker.finish_drops_among(&self.entries_at(time, extent.filter()).await?).await?
+        {
+            return Ok(None);
+        }
         let mut entries = self.worker.list_existing_at(extent.filter(), time).await?;
         let views = entries.iter().filter(|entry| entry.view_source().is_some()).count();
         entries.retain(|entry| extent.measures(entry));

@@ -148,14 +148,23 @@ impl Worker {
     /// By the time it returns, every group knows of the drops and the decided renames that the entries show.
     async fn read_and_continue(&self, scope: Scope, filter: RawDocumentBuf) -> Result<Vec<CollectionEntry>, Cause> {
         let entries = self.read_entries_in(scope, filter).await?;
+        self.continue_each(entries.iter().filter(|entry| is_changing_name(entry))).await?;
+        Ok(entries)
+    }
+
+    /// Also the renames that replace a collection. False if the entries show none.
+    pub(crate) async fn finish_drops_among(&self, entries: &[CollectionEntry]) -> Result<bool, Cause> {
+        self.continue_each(entries.iter().filter(|entry| is_dropping(entry))).await?;
+        Ok(entries.iter().any(is_dropping))
+    }
+
+    async fn continue_each(&self, changing: impl Iterator<Item = &CollectionEntry>) -> Result<(), Cause> {
         let continue_change = async |entry: &CollectionEntry| {
             let Some(entry) = self.whole_or_later(entry).await? else { return Ok(()) };
             self.find_groups(&entry.holders()).await?;
             self.continue_change(&entry).await
         };
-        let changing = entries.iter().filter(|entry| is_changing_name(entry));
-        stream::iter(changing).map(Ok).try_for_each_concurrent(CHANGES_AT_ONCE, &continue_change).await?;
-        Ok(entries)
+        stream::iter(changing).map(Ok).try_for_each_concurrent(CHANGES_AT_ONCE, &continue_change).await
     }
 
     /// Those of one database, or of all, that match. Large ones are abridged, since nothing limits their number.
@@ -206,6 +215,13 @@ fn each_once(mut entries: Vec<CollectionEntry>) -> Vec<CollectionEntry> {
     });
     entries.sort_by(|a, b| a.namespace.cmp(&b.namespace));
     entries
+}
+
+fn is_dropping(entry: &CollectionEntry) -> bool {
+    match &entry.stage {
+        Stage::Arriving(arrival) => arrival.replaced.is_some(),
+        stage => *stage == Stage::Dropping,
+    }
 }
 
 fn is_changing_name(entry: &CollectionEntry) -> bool {

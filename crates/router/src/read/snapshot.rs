@@ -29,7 +29,8 @@ const HOLD: Duration = Duration::from_secs(20);
 const REPLY_BYTES: usize = 1 << 20;
 const REPLY_PAGES_MAX: usize = 64;
 /// Transactions that make collections must not put a backup off for ever. After this many tries, it could lack only an
-/// empty collection that was both made and emptied between the last two.
+/// empty collection that was both made and emptied between the last two. Nor must drops: it could lack a
+/// collection whose drop had begun, and ended before the time was given out.
 const DOUBTS_MAX: u32 = 16;
 
 /// What the catalog held.
@@ -147,12 +148,14 @@ impl Operation {
     /// gives ranges up, and a time that may have fallen in such a moment is passed over.
     ///
     /// So is one at which a provisional collection was empty and yet may have existed, since a listing goes by its documents.
+    /// And one at which a collection was being dropped or replaced: a listing leaves it out, but its groups may have gone on serving it.
     pub(crate) async fn settled_time(&self) -> Result<Timestamp, Cause> {
         let mut doubts = 0;
         'pick: loop {
             let time = self.latest_time().await?;
             let entries = self.entries_at(time, rawdoc! { "stage": { "$ne": "dropped" } }).await?;
-            if doubts < DOUBTS_MAX && self.worker.settle_empty_provisional(&entries, time).await? {
+            let has_drops = self.worker.finish_drops_among(&entries).await?;
+            if doubts < DOUBTS_MAX && (has_drops || self.worker.settle_empty_provisional(&entries, time).await?) {
                 doubts += 1;
                 continue;
             }
@@ -181,7 +184,11 @@ impl Operation {
         }
     }
 
-    async fn entries_at(&self, time: Timestamp, filter: RawDocumentBuf) -> Result<Vec<CollectionEntry>, Cause> {
+    pub(crate) async fn entries_at(
+        &self,
+        time: Timestamp,
+        filter: RawDocumentBuf,
+    ) -> Result<Vec<CollectionEntry>, Cause> {
         self.worker.read_entries_in(Scope::Snapshot(Some(time)), filter).await
     }
 

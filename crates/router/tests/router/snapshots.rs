@@ -174,3 +174,27 @@ fn a_transaction_reads_no_view_as_it_was_before_a_change_that_had_been_acknowled
         }
     }
 }
+
+/// Its groups serve it until they hear of the drop, so a backup that lacks it must have all that was written until then.
+#[test]
+fn a_backup_lacks_no_collection_that_was_still_in_use_after_its_time() {
+    let mut cluster = Cluster::with_stock();
+    cluster.lose(|_, request| match request {
+        Request::Install(install) if install.collection.dropped => Lose::Request,
+        _ => Lose::Nothing,
+    });
+    let dropping = cluster.start(1, async |client| client.begin().await?.drop_collection(STOCK).await);
+    cluster.pass(20);
+    let backup = cluster.start(0, async |client| {
+        let time = client.begin().await.unwrap().hold_snapshot().await.unwrap();
+        let mut snapshot = client.in_mode(id(1).session, Mode::Snapshot { at: Some(time) }).begin().await.unwrap();
+        (time, snapshot.list_snapshot().await.unwrap().collections.len())
+    });
+    cluster.pass(50);
+    assert_eq!(cluster.run(2, async |client| client.write(add(2, 1)).await).unwrap().matched, 1);
+    let in_use_at = cluster.worker(2).cluster_time();
+    cluster.heal();
+    let (time, collections) = cluster.finish(backup);
+    assert!(collections == 1 || time > in_use_at);
+    cluster.finish(dropping).unwrap();
+}
