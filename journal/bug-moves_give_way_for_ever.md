@@ -30,3 +30,6 @@ which fails if each try begins it afresh. A parcel in a pause cannot report a fi
 
 A commit in turns, or round an increment, had its session sent by every move from its group, of whatever collection. No pause stops those, so each could make a handover fail. Now only the moves of the collections
 that it wrote send it, since no other has its edits. The test is `a_commit_in_turns_holds_up_the_handover_of_no_other_collection`.
+
+Another check, by reading, found no fault in either change. A commit's `collections` has every edit and increment, even those that were staged before a failover, and its receipt is noted by itself. So a late commit is sent by
+every move that would send a prompt one. A pause ends, since it is prolonged only as a count falls. A session of many pages gains no ground while it is sent, but it has only its latest number's receipts, so the next number ends that.

@@ -28,3 +28,5 @@ so a wrong one shifts only who counts as later. It takes a right to write the co
 
 On real processes, three such writers ran for two minutes against overlapping transactions, of two groups, that incremented their job or read and replaced it, while 8 primaries were killed. All 60 writes ended
 within 5.9 s, no transaction ran more than twice, and the counts were exact in 2,067 snapshots and at the end.
+
+Another check read `keeps_right_of_way`, and found no fault. It changes only what is reported of a wait, and who may wound the waiter. It ends when the holder is doubted, which is at once for one that a new primary has inherited or whose router has died.

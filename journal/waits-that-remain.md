@@ -76,12 +76,27 @@ Nor can either group change the view alone, or the other could not answer for it
 
 ## A view without the catalog or its sponsor
 
-A reader in G hears from neither. In one story the view is as its router last saw it. In the other those two have changed it, and told a client. So a group can vouch for a view only if every change waits for that
-group. If all could, a change would wait for any one group's election. A majority of three sponsors would let reads outlast the catalog and any one group, and changes any one group, but would leave the same wait when
-the catalog and two are down. It changes the catalog's entries, removal and salvage, and was not built.
+**Some group must be able to hold up either a view's reads or its changes.** Say that a read in G is answered within 2.5 s though every other group is silent, and that a change is acknowledged within 2.5 s though G is.
+Cut G and one router off from the rest, which cannot tell that from an election in G. Change the view on their side, and then read it through that router. The router and G see just what they would if the rest were
+down and nothing had changed, so they answer by the old definition, against promise 3. That takes 5 s and good clocks, so no lease helps: one that outlasts an election makes a change wait as long.
+The same story shows that every set of groups that is enough for a read must share one with every set that is enough for a change. A change always needs the catalog, which leaves these choices:
 
-The chaos drill does strike the catalog and other groups at once, and `others-serve` has no excuse for this. So `--seed 1 --seconds 50 --faults kill_majority` fails, as may any run that keeps both down for 2.5 s.
-The rule was left as it is. [A script](../tests/bugs/view_waits_for_the_catalog_and_its_sponsor.py) shows the wait.
+| Who vouches | Reads wait if these are down | Changes wait for the catalog, or for |
+|---|---|---|
+| The catalog alone | The catalog | Nothing else |
+| One sponsor, as now | The catalog and the sponsor | The sponsor |
+| Two of three sponsors | The catalog and two of them | Two of them at once |
+| Every group | None but their own | Any one group |
+
+Promise 5 speaks of one group's election. By that the third row is the least harmful, since no one data group holds up anything. It needs three data groups, and was not built: it changes the catalog's entries, renewal, removal and
+salvage, where a slip serves an old definition. With two groups, as in [the script](../tests/bugs/view_waits_for_the_catalog_and_its_sponsor.py), the second row is the best.
+
+**The chaos drill's `others-serve` asks for the last row**, since a round may strike the catalog and all the data groups but one. There every election would hold up every change of a view, and the drill would not notice, since it changes none.
+So the rule can be met only by breaking the promise that it guards more often. It has been left as it is, and `--seed 1 --seconds 50 --faults kill_majority` fails. In that run the view was silent for 5.6 s while the catalog and g2 were down, and answered
+as soon as the catalog was back. It was served while the catalog and g1 were down, and while any one group was.
+
+A rule that would be as strict, and has not been adopted: one data group, the same for the whole run unless it is removed, may excuse a view's reads, and only for the time in which both it and the catalog are struck.
+A new errand changes a second view, and may wait only for the catalog and for that view's sponsor. Each change appoints a new one, so the drill would need a way to ask which.
 
 ## A collection that a transaction has just made
 
