@@ -28,7 +28,7 @@ Three requests, a reply, a vote and a row are new, which changes the format.
 **Limits.** What the lost group knew stays lost.
 
 - A transaction that it had refused, unknown to anyone else, commits in the others. Its client has been told nothing, or that the outcome is unknown. That looks like a commit whose
-  other part went with the disks, unless the keys of that part had moved to another group in the meantime. That is an open bug; see below.
+  other part went with the disks, unless the keys of that part had moved to another group in the meantime. [Then it aborts](bug-lost_refusal_commits_half_of_a_transaction.md).
 - A client that repeats its commit must bring the recovery token that it brought at first, or a later one, or none. Drivers do.
 
 ## Independent check
@@ -39,10 +39,9 @@ logged before its time is given as a vote. `shared_increments_have_one_fate_and_
 **Mended.** After an election, a snapshot read at a time after the acknowledgement saw none of the transaction, in groups that had lost nothing. It now fails (`Losses::is_uncertain`), and a plain read starts again.
 `no_read_after_the_acknowledgement_misses_the_transaction` failed before. The losses' row has a new field. An abort that was reported by an early token, and then committed, was also staged; the rule above for such tokens mends it.
 
-**Open.** Each takes the loss of all of a group's disks, and a wrong answer follows about data that is left.
+**Found.** Each takes the loss of all of a group's disks, and a wrong answer follows about data that is left.
 
-- [Half of a transaction](../tests/bugs/lost_refusal_commits_half_of_a_transaction.py), if a move had aborted it in the lost group. **This fix brought it**, and stays because the old bug was worse: that struck every commit in flight, and this needs a move too.
-  To abort whenever the lost group has given a range away would lose acknowledged commits again. A true fix has each handover record, outside the donor, the attempts that outlive it, and each prepare say since when it has been writing. It was not tried.
+- [Half of a transaction](../tests/bugs/lost_refusal_commits_half_of_a_transaction.py), if a move had aborted it in the lost group. **This fix brought it.** It is [fixed](bug-lost_refusal_commits_half_of_a_transaction.md).
 - [A retry applies twice](../tests/bugs/retry_applies_twice_once_its_receipt_is_lost.py), if only the lost group had its receipt. A fix would keep the receipt in the written group too, and look in every group once the home is a successor.
   It was not tried: a status query leaves refusals in such groups, which would then bar a batch's later statements in clusters that have lost nothing.
 - [A commit that only the lost group knew of reads `aborted`](../tests/bugs/lost_group_calls_its_commits_aborted.py), even if its writes had moved. An ID has no date, so nobody can tell it from one that never ran. To refuse the answer would be to refuse every `aborted` for good,

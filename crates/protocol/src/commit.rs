@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, CollectionRef, DeferredWrite, GroupId, NameHash, Participation, Pin, StatementResult, Timestamp,
+    Attempt, CollectionRef, DeferredWrite, Foothold, GroupId, NameHash, Participation, Pin, StatementResult, Timestamp,
     TransactionId,
 };
 
@@ -33,6 +33,8 @@ pub struct Seal {
     pub contended: bool,
     /// These take effect first.
     pub deferred: Vec<DeferredWrite>,
+    /// In the other groups that it has written to.
+    pub footholds: Vec<Foothold>,
 }
 
 /// A retryable statement that a router ran as a transaction of its own, because it spans groups.

@@ -12,6 +12,7 @@ mod commit;
 mod global;
 mod ids;
 mod message;
+mod muster;
 mod ownership;
 mod place;
 mod read;
@@ -45,6 +46,7 @@ pub use ids::{
     SessionId, Term, TransactionId,
 };
 pub use message::{Failure, Identity, NodeMessage, RELAY_NEWS_LIFETIME, Reply, Request, RightOfWay, RouterMessage};
+pub use muster::{Foothold, Muster};
 pub use ownership::{Handovers, KeySpan, MovesBegun, Ownership, PastMove};
 pub use place::{Lead, Place};
 pub use read::{Expiry, Page, Pin, Query, Read, ReadTime, Sighting, SightingKey, Yield};

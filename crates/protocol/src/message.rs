@@ -9,7 +9,7 @@ use waybill_document::{Code, Error};
 
 use crate::{
     Attempt, Ballot, Claim, CollectionId, CollectionRef, Decision, Entries, EntryCopy, Footprint, Founding, GroupId,
-    InDoubt, IndexId, IndexTraffic, Install, Lead, LiveSession, Lookup, MemberId, NameHash, Occupancy, Page,
+    InDoubt, IndexId, IndexTraffic, Install, Lead, LiveSession, Lookup, MemberId, Muster, NameHash, Occupancy, Page,
     Participation, Pin, Placement, Post, Probe, Read, RequestId, Roster, RouterId, Ruling, SEATS_PER_BUCKET, Seal,
     SessionCursor, SessionId, SessionPage, Sighting, SightingKey, Stall, StatementResult, Survivors, Term, Timestamp,
     TransactionId, Transfer, Transferred, Vote, Write, Written,
@@ -152,8 +152,8 @@ pub enum Request {
     /// any later primary's answer to a `RollCall` would cover it too.
     Foretell(Timestamp),
     /// That founding of another group has been lost. Every open transaction aborts, and each prepared one that names the
-    /// group is `Bereft` from now on. Answered with their `Ballots`.
-    WriteOff { lost: GroupId, founding: Founding },
+    /// group is `Bereft` from now on, or aborts if the `muster` misses it. Answered with their `Ballots`.
+    WriteOff { lost: GroupId, founding: Founding, muster: Option<Box<Muster>> },
     /// As `Poll`, but a prepared attempt is first made `Bereft` of these groups.
     PollWithout { id: TransactionId, attempt: Attempt, lost: BTreeSet<GroupId> },
     /// As `Decide`, for an attempt that is `Bereft` of exactly these groups.
@@ -163,6 +163,8 @@ pub enum Request {
     /// As `Tally`, but the tally is that of this time. It fails with `SnapshotTooOld` unless this primary answered a
     /// `Tally` shortly before that.
     TallyAt { collection: CollectionRef, time: Timestamp },
+    /// Answered with `Muster`, by a primary that has made sure of its lead: the latest that it keeps of that group.
+    FetchMuster { of: GroupId, founding: Founding },
 }
 
 impl Request {
@@ -295,6 +297,7 @@ pub enum Reply {
     Ballots(Vec<Ballot>),
     /// While only one clock is wrong, it is no earlier than when the request arrived.
     Date(Timestamp),
+    Muster(Option<Box<Muster>>),
 }
 
 /// Why a request was not served. It speaks of this copy of the request only: an earlier copy may have taken effect.

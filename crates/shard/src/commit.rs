@@ -94,7 +94,8 @@ impl Shard {
         let documents = locks.iter().filter(|lock| matches!(lock, LockKey::Document(_)));
         documents.for_each(|lock| self.locks.note_prepared(lock));
         let sealed = Sealed::new(ballot.clone(), time, now, now + self.config.decision_overdue);
-        self.prepare(Sealed { rows, shares: writes.shares, receipt, locks, ..sealed }, edits);
+        let footholds = seal.footholds.clone();
+        self.prepare(Sealed { rows, shares: writes.shares, receipt, locks, footholds, ..sealed }, edits);
         Ok(Vote::Prepared { ballot, time })
     }
 
@@ -267,6 +268,7 @@ impl Shard {
             }
             None => {
                 self.record_refusal(store, ending.id)?;
+                self.moves.note_abort(&ending.locks);
                 self.locks.release(ending.locks, attempt);
             }
         }

@@ -49,6 +49,7 @@ mod load;
 mod locks;
 mod losses;
 mod moves;
+mod musters;
 mod open;
 mod outbox;
 mod outcomes;

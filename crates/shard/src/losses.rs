@@ -8,12 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{Attempt, Ballot, Bereft, CollectionId, Decision, Founding, GroupId, Timestamp, Vote};
+use waybill_protocol::{Attempt, Ballot, Bereft, CollectionId, Decision, Founding, GroupId, Muster, Timestamp, Vote};
 use waybill_storage::{Store, StoreError};
 
+use crate::halt::Result;
 use crate::keys;
 use crate::overlay::Overlay;
-use crate::shard::Shard;
+use crate::shard::{Progress, Shard};
 
 pub(crate) struct Losses {
     row: LossesRow,
@@ -49,7 +50,14 @@ impl Losses {
 
 impl Shard {
     /// Returns the ballots that name the group. A repeat changes nothing, since it may come after the successor is listed.
-    pub(crate) fn write_off(&mut self, lost: GroupId, founding: Founding) -> Vec<Ballot> {
+    pub(crate) fn write_off(
+        &mut self,
+        store: &dyn Store,
+        lost: GroupId,
+        founding: Founding,
+        muster: Option<&Muster>,
+        progress: &mut Progress,
+    ) -> Result<Vec<Ballot>> {
         let naming = self.sealed.iter().filter(|it| it.is_undecided() && it.ballot.groups.contains(&lost));
         let mut ballots: Vec<_> = naming.map(|sealed| sealed.ballot.clone()).collect();
         ballots.sort_by_key(|ballot| ballot.attempt);
@@ -60,11 +68,21 @@ impl Shard {
             }
             self.losses.row.bereft.retain(|&attempt, _| self.sealed.get(attempt).is_some());
             for ballot in &ballots {
-                self.note_bereft(ballot.attempt, &BTreeSet::from([lost]));
+                if muster.is_some_and(|muster| self.is_missed_by(muster, ballot.attempt)) {
+                    self.decide(store, ballot.attempt, Decision::Abort, progress)?;
+                } else {
+                    self.note_bereft(ballot.attempt, &BTreeSet::from([lost]));
+                }
             }
             self.overlay.log_record(keys::LOSSES, &self.losses.row);
         }
-        ballots
+        Ok(ballots)
+    }
+
+    /// One that is bereft of the group already may be committing elsewhere, by a write-off that had an earlier muster.
+    fn is_missed_by(&self, muster: &Muster, attempt: Attempt) -> bool {
+        self.sealed.get(attempt).is_some_and(|sealed| muster.misses(attempt, &sealed.footholds))
+            && self.losses.row.bereft.get(&attempt).is_none_or(|it| !it.lost.contains(&muster.group))
     }
 
     /// Does nothing unless the attempt is prepared here.

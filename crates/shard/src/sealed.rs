@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use waybill_protocol::{Attempt, Ballot, CollectionId, Instant, Receipt, Rule, Timestamp, TransactionId};
+use waybill_protocol::{Attempt, Ballot, CollectionId, Foothold, Instant, Receipt, Rule, Timestamp, TransactionId};
 use waybill_storage::{Mutation, Rows, Scan, Store, StoreError, Table};
 
 use crate::burden::Burden;
@@ -80,6 +80,7 @@ pub(crate) struct Prepare {
     /// Documents that it holds without changing them.
     pub(crate) pins: Vec<DocumentKey>,
     pub(crate) receipt: Option<Receipt>,
+    pub(crate) footholds: Vec<Foothold>,
 }
 
 /// How far a commit that takes several turns has got.
@@ -134,6 +135,7 @@ pub(crate) struct Sealed {
     pub(crate) staged: Option<Staged>,
     pub(crate) locks: Vec<LockKey>,
     pub(crate) receipt: Option<Receipt>,
+    pub(crate) footholds: Vec<Foothold>,
 }
 
 pub(crate) type CollectionIds = SmallVec<[CollectionId; 4]>;
@@ -165,6 +167,7 @@ impl Sealed {
             staged: None,
             locks: Vec::new(),
             receipt: None,
+            footholds: Vec::new(),
         }
     }
 
@@ -461,6 +464,7 @@ impl Shard {
             increments: shares.iter().map(increment).collect(),
             pins: pins.collect(),
             receipt: sealed.receipt.clone(),
+            footholds: sealed.footholds.clone(),
         };
         let record = Record { ballot: sealed.ballot.clone(), prepared_at, stage: Stage::Prepared(prepare) };
         self.overlay.log_record(&keys::sealed(prepared_at), &record);

@@ -591,9 +591,14 @@ impl Shard {
             Request::Namesakes(session) => {
                 (Reply::Namesakes(self.namesakes(store, *session)?), self.confirmed_if(true, self.gate_on_all()))
             }
-            Request::WriteOff { lost, founding } => {
-                (Reply::Ballots(self.write_off(*lost, *founding)), self.gate_on_all())
+            Request::FetchMuster { of, founding } => {
+                let muster = self.muster_of(store, *of, *founding)?.map(Box::new);
+                (Reply::Muster(muster), self.confirmed_if(true, self.gate_on_all()))
             }
+            Request::WriteOff { lost, founding, muster } => (
+                Reply::Ballots(self.write_off(store, *lost, *founding, muster.as_deref(), progress)?),
+                self.gate_on_all(),
+            ),
             Request::PollWithout { id, attempt, lost } => {
                 self.bereave(*attempt, lost);
                 (Reply::Vote(self.poll(store, *id, Some(*attempt))?), self.gate_on_all())

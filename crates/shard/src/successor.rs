@@ -150,7 +150,8 @@ impl Heir {
 
     /// A write that has been staged keeps only its locks, until the rest have been too or it has let them go.
     fn list(&mut self, mut sealed: Sealed, prepare: Prepare) {
-        let Prepare { rows, mut edits, mut increments, mut pins, receipt } = prepare;
+        let Prepare { rows, mut edits, mut increments, mut pins, receipt, footholds } = prepare;
+        sealed.footholds = footholds;
         let attempt = sealed.ballot.attempt;
         let mut hold = |holding| self.holdings.push_back((attempt, holding));
         hold(Holding::Session(sealed.ballot.id));

@@ -72,7 +72,8 @@ impl Worker {
         let Move { donor, recipient, ref keys, .. } = *current;
         self.call_each(&[donor, recipient], |_| Request::Install(entry.install())).all().await?;
         let (term, size) = loop {
-            let offer = Transfer::Offer { leg, keys: keys.clone(), mover: self.process().id, recipient };
+            let founding = self.process().foundings.of(donor).ok_or_else(called_off)?;
+            let offer = Transfer::Offer { leg, keys: keys.clone(), mover: self.process().id, recipient, founding };
             let Transferred::Offered(term) = self.transfer(donor, offer).await? else { return Err(unexpected_reply()) };
             match self.transfer(recipient, Transfer::Receive { leg, keys: keys.clone() }).await? {
                 Transferred::Receiving(Some(size)) => break (term, size),
@@ -222,7 +223,7 @@ impl Carrier<'_> {
         let Transferred::Parcel { parcel, left, mut rest } = worker.transfer(self.current.donor, export).await? else {
             return Err(unexpected_reply());
         };
-        if !(parcel.documents.is_empty() && parcel.departed.is_empty() && parcel.sessions.is_empty()) {
+        if !parcel.is_empty() {
             let import = Transfer::Import { leg: self.step.leg, sequence: self.imported, parcel };
             let Transferred::Imported { rest: wanted, size } = worker.transfer(self.current.recipient, import).await?
             else {

@@ -37,6 +37,7 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
         | Request::LookUp(_)
         | Request::Tally(_)
         | Request::TallyAt { .. } => Err(Failure::StaleRouting),
+        Request::FetchMuster { .. } => Ok(Reply::Muster(None)),
         Request::WriteOff { .. } => Ok(Reply::Ballots(Vec::new())),
         Request::Decide { .. }
         | Request::DecideWithout { .. }

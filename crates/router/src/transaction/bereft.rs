@@ -2,6 +2,7 @@
 //!
 //! Invariant: nobody is told of an abort while any listed group might still hold a prepare. So if all the groups that are
 //! left hold one, the transaction may have been acknowledged, and cannot have been called aborted: it commits.
+//! The exception is one that the lost group's last `Muster` misses, so that no key which has moved lacks its write.
 //!
 //! Those groups are told of the loss before its successor is listed. From then on they take no decision but one that is
 //! reached here, from votes that no longer change; see `losses` in the shard's crate.
@@ -10,7 +11,7 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use waybill_catalog::{GroupEntry, Groups};
-use waybill_protocol::{Ballot, Bereft, Decision, GroupId, Reply, Request, Timestamp, Vote};
+use waybill_protocol::{Ballot, Bereft, Decision, GroupId, Muster, Reply, Request, Timestamp, Vote};
 
 use super::settle::vote_of;
 use crate::Worker;
@@ -28,7 +29,9 @@ impl Worker {
         }
         let is_left = |group: &GroupId| *group != lost.id && !self.0.links.borrow().is_usurped(*group);
         let left: Vec<_> = listed.iter().map(|group| group.id).filter(is_left).collect();
-        let mut calls = self.call_each(&left, |_| Request::WriteOff { lost: lost.id, founding: lost.founding });
+        let muster = self.last_muster_of(lost, &left).await?;
+        let write_off = |_| Request::WriteOff { lost: lost.id, founding: lost.founding, muster: muster.clone() };
+        let mut calls = self.call_each(&left, write_off);
         let mut ballots = Vec::new();
         while let Some((_, answer)) = calls.next().await {
             let Reply::Ballots(named) = answer.reply()? else { return Err(unexpected_reply()) };
@@ -44,6 +47,16 @@ impl Worker {
             stream::iter(ballots).map(close).buffer_unordered(BALLOTS_IN_FLIGHT_MAX).try_collect::<()>().await?;
         }
         Ok(())
+    }
+
+    async fn last_muster_of(&self, lost: &GroupEntry, left: &[GroupId]) -> Result<Option<Box<Muster>>, Cause> {
+        let mut calls = self.call_each(left, |_| Request::FetchMuster { of: lost.id, founding: lost.founding });
+        let mut musters = Vec::new();
+        while let Some((_, answer)) = calls.next().await {
+            let Reply::Muster(kept) = answer.reply()? else { return Err(unexpected_reply()) };
+            musters.extend(kept);
+        }
+        Ok(musters.into_iter().max_by_key(|muster| muster.moment()))
     }
 
     /// Returns once the groups that are left have stored the decision. They forget it in the usual way.

@@ -182,6 +182,7 @@ impl Commit {
             groups: self.groups.to_vec(),
             contended: self.transaction.is_contended(),
             deferred: self.transaction.copies.deferred(group),
+            footholds: self.transaction.footholds_outside(group),
             snapshot: self.transaction.snapshot,
             posted_at: self.transaction.posted_at,
             receipt: self.receipt.as_ref().filter(|(home, _)| *home == group).map(|(_, receipt)| receipt.clone()),

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use waybill_catalog::{Groups, Route};
 use waybill_protocol::{
-    Attempt, CollectionId, GroupId, Instant, Participation, Pin, Query, Request, Term, Timestamp, TransactionId,
-    WriteScope, Written,
+    Attempt, CollectionId, Foothold, GroupId, Instant, Participation, Pin, Query, Request, Term, Timestamp,
+    TransactionId, WriteScope, Written,
 };
 
 use super::copies::Copies;
@@ -64,6 +64,7 @@ pub(super) struct Participant {
     pub(super) group: GroupId,
     pub(super) sequence: u32,
     pub(super) term: Option<Term>,
+    foothold: Option<Foothold>,
     /// As in `Written`.
     locked_until: Timestamp,
 }
@@ -149,9 +150,13 @@ impl Transaction {
         }
         match self.participants.iter_mut().find(|participant| participant.group == group) {
             Some(participant) => participant.locked_until = Timestamp::ZERO,
-            None => {
-                self.participants.push(Participant { group, sequence: 0, term: None, locked_until: Timestamp::ZERO })
-            }
+            None => self.participants.push(Participant {
+                group,
+                sequence: 0,
+                term: None,
+                foothold: None,
+                locked_until: Timestamp::ZERO,
+            }),
         }
         if worker.process().config.test_commands && !self.namespaces.contains(&route.entry().namespace) {
             self.namespaces.push(route.entry().namespace.clone());
@@ -200,6 +205,7 @@ impl Transaction {
             participant.sequence += 1;
             participant.locked_until = written.locked_until;
             participant.term.get_or_insert(written.term);
+            participant.foothold.get_or_insert(Foothold { group, term: written.term, time: written.ran_at });
         }
     }
 
@@ -234,6 +240,10 @@ impl Transaction {
 
     pub(super) fn groups(&self) -> Groups {
         self.participants.iter().map(|participant| participant.group).collect()
+    }
+
+    pub(super) fn footholds_outside(&self, group: GroupId) -> Vec<Foothold> {
+        self.participants.iter().filter_map(|it| it.foothold).filter(|it| it.group != group).collect()
     }
 
     pub(crate) fn lacks_voter(&self) -> bool {

@@ -328,3 +328,54 @@ fn a_drop_ends_whatever_becomes_of_a_transaction_that_is_prepared_in_its_collect
         assert_eq!(cluster.counts()[..2], [0, 1]);
     }
 }
+
+fn move_site(cluster: &mut Cluster, site: i32, to: &'static str) {
+    let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
+    cluster.run(1, async move |it| it.begin().await?.move_range(STOCK, range, to).await).unwrap();
+}
+
+/// Nothing settles the transaction, and its last group is never sealed.
+#[test]
+fn a_transaction_that_its_lost_group_had_dropped_before_a_move_commits_nowhere() {
+    for (moves_first, fails_over) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = Cluster::with_stock();
+        cluster.write_in(0, id(1), vec![add(0, 1), add(2, 1)]).unwrap();
+        let is_held_up = |to, it: &Request| match it {
+            Request::Seal(_) => to == G2,
+            _ => matches!(it, Request::Poll { .. }),
+        };
+        cluster.lose(move |to, it| if is_held_up(to, it) { Lose::Request } else { Lose::Nothing });
+        moves_first.then(|| move_site(&mut cluster, 2, "g1"));
+        cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+        cluster.pass(50);
+        fails_over.then(|| [G0, G2].map(|group| cluster.elect(group)));
+        (!moves_first).then(|| move_site(&mut cluster, 2, "g1"));
+        fails_over.then(|| cluster.elect(G1));
+        cluster.kill_router(0);
+        cluster.form_again(G2);
+        cluster.heal();
+        accept_loss_of(&mut cluster, G2);
+        assert_eq!(cluster.counts(), [0; 3]);
+    }
+}
+
+#[test]
+fn an_acknowledged_transaction_commits_whenever_its_lost_group_gave_a_range_away() {
+    for moves_at in 0..4 {
+        let mut cluster = Cluster::with_stock();
+        cluster.run(0, async |it| it.begin().await?.split(STOCK, bytes(rawdoc! { "site": 3 })).await).unwrap();
+        cluster.lose(
+            |to, it| if to == G0 && matches!(it, Request::Decide { .. }) { Lose::Request } else { Lose::Nothing },
+        );
+        (moves_at == 0).then(|| move_site(&mut cluster, 3, "g1"));
+        cluster.write_in(0, id(1), vec![add(0, 1), add(2, 1)]).unwrap();
+        (moves_at == 1).then(|| move_site(&mut cluster, 3, "g1"));
+        cluster.commit(0, id(1), None).unwrap();
+        (moves_at > 1).then(|| move_site(&mut cluster, moves_at, "g1"));
+        cluster.kill_router(0);
+        cluster.form_again(G2);
+        cluster.heal();
+        accept_loss_of(&mut cluster, G2);
+        assert_eq!(cluster.counts(), [1, 0, 1][..if moves_at == 2 { 3 } else { 2 }]);
+    }
+}

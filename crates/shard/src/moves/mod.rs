@@ -29,7 +29,7 @@ use waybill_storage::{Store, StoreError, Table};
 pub(crate) use self::custody::Custody;
 use self::growth::Growth;
 use self::meter::Meter;
-use self::outbound::{Outbound, Outbounds};
+use self::outbound::{MusterState, Outbound, Outbounds};
 pub(crate) use self::sizes::SizeChanges;
 use self::sizes::Sizes;
 use self::throttle::Throttle;
@@ -39,6 +39,7 @@ use crate::deference::Deference;
 use crate::effort::KEYS_PER_ROW;
 use crate::halt::{Result, disk_full, fail};
 use crate::keys::{self, DocumentKey};
+use crate::locks::{LockKey, documents_in};
 use crate::outbox::Gate;
 use crate::rota::Rota;
 use crate::seats::list_claims;
@@ -97,6 +98,17 @@ impl Moves {
         (!self.sweeps.is_empty()).then_some(self.sweep_due)
     }
 
+    /// For an attempt that held these locks. The musters that have been sent would let it commit in the other groups.
+    pub(crate) fn note_abort(&mut self, locks: &[LockKey]) {
+        for (&(collection, _), outbound) in &mut self.outbound {
+            if let Some(carrier) = outbound.carrier.as_mut().filter(|it| it.muster == MusterState::Sent)
+                && documents_in(locks, collection).next().is_some()
+            {
+                carrier.muster = MusterState::Outdated;
+            }
+        }
+    }
+
     fn outbound_of(&mut self, collection: CollectionId) -> impl Iterator<Item = &mut Outbound> {
         self.outbound.range_mut(moves_of(collection)).map(|(_, outbound)| outbound)
     }
@@ -114,7 +126,9 @@ impl Shard {
         progress: &mut Progress,
     ) -> Result<(Reply, Gate)> {
         let answer = match transfer {
-            Transfer::Offer { leg, keys, mover, recipient } => self.offer_range(*leg, keys, *mover, *recipient)?,
+            Transfer::Offer { leg, keys, mover, recipient, founding } => {
+                self.offer_range(*leg, keys, *mover, *recipient, *founding)?
+            }
             Transfer::Receive { leg, keys } => Transferred::Receiving(self.receive(*leg, keys)?),
             Transfer::Export { step, gentle, last_took } => {
                 self.export(store, *step, self.rows_per_step(*gentle, *last_took))?

@@ -278,6 +278,7 @@ impl Primary {
     ) -> Request {
         let Transaction { participation, snapshot, .. } = *transaction;
         Request::Seal(Seal {
+            footholds: Vec::new(),
             contended: false,
             participation,
             groups: groups.to_vec(),

@@ -1,0 +1,22 @@
+# Half of a transaction committed, once the group that had dropped it was lost
+
+**How it showed.** A transaction was prepared in one group. A move aborted it in another, which then lost all its disks. Once that loss was accepted, the transaction
+committed in the first group, and the range that had moved lacked its write.
+
+**Cause.** The groups that are left [commit what all of them have prepared](bug-lost_group_aborts_an_acknowledged_transaction.md), in case it was acknowledged. That is harmless
+if the rest went with the disks, but not if its keys had moved. The donor need not even know what it dropped, since an election takes open transactions with it.
+
+**Fix.** The donor says what it still has.
+
+- A parcel that empties the backlog carries a *muster*: the attempts that the donor has open, prepared, or committed and not yet forgotten (`protocol/src/muster.rs`).
+  If an attempt with locks in the collection aborts after that, another muster must be stored before the handover. The recipient keeps the latest, and passes it on in its own moves.
+- Each prepare records a *foothold* in every other group that was written to: that group's term and clock at the first reply.
+- Accepting a loss fetches the lost group's latest muster from the others. A prepared transaction that had a foothold before it, and is not in it, aborts.
+  That is no guess: the lost group would have refused it. Nor can it have committed there and been forgotten, since that needs every group's decision.
+
+**Tests.** `a_transaction_that_its_lost_group_had_dropped_before_a_move_commits_nowhere`, which fails without the fix, and
+`an_acknowledged_transaction_commits_whenever_its_lost_group_gave_a_range_away`, both in `crates/router/tests/router/losses.rs`; and the script.
+
+**Cost.** About 15 bytes in each seal and prepare for every other group. A handover takes one more parcel for each round in which a transaction on its collection aborts,
+and a muster is about 12 bytes for each attempt. Not measured. `Written`, `Seal`, `Offer`, `Parcel`, `WriteOff` and the prepare record have new fields,
+and `FetchMuster` and the muster's row are new, which changes the format.
