@@ -42,8 +42,7 @@ logged before its time is given as a vote. `shared_increments_have_one_fate_and_
 **Found.** Each takes the loss of all of a group's disks, and a wrong answer follows about data that is left.
 
 - [Half of a transaction](../tests/bugs/lost_refusal_commits_half_of_a_transaction.py), if a move had aborted it in the lost group. **This fix brought it.** It is [fixed](bug-lost_refusal_commits_half_of_a_transaction.md).
-- [A retry applies twice](../tests/bugs/retry_applies_twice_once_its_receipt_is_lost.py), if only the lost group had its receipt. A fix would keep the receipt in the written group too, and look in every group once the home is a successor.
-  It was not tried: a status query leaves refusals in such groups, which would then bar a batch's later statements in clusters that have lost nothing.
+- [A retry applies twice](../tests/bugs/retry_applies_twice_once_its_receipt_is_lost.py), if only the lost group had its receipt. It is [fixed](bug-retry_applies_twice_once_its_receipt_is_lost.md).
 - [A commit that only the lost group knew of reads `aborted`](../tests/bugs/lost_group_calls_its_commits_aborted.py), even if its writes had moved. An ID has no date, so nobody can tell it from one that never ran. To refuse the answer would be to refuse every `aborted` for good,
   and to know it would take a second group in every commit.
 

@@ -187,3 +187,8 @@ none of it, then `SnapshotUnavailable`, then all of it, in that order. This awai
 [The limit on a database's definitions](bug-large_definitions_fill_every_primary.md) refused 67 of its 100 collections, and it ignored refusals. It now spreads the same 100 over four databases, and a refusal
 stops it. Its sizes and its limit are unchanged. With the abridging of entries turned off it fails, at about 500 MiB; as built, routers reach 80. An independent check read it, and found it as strict:
 the routers hold the same entries under the same limit, and it can no longer pass by being refused.
+
+## `retry_applies_twice_once_its_receipt_is_lost`
+
+The script stopped at any error, and so demanded a reply that went with the disks. It now lets a retry after the loss fail with `OutcomeUnknown`, unlabelled, and with nothing else.
+It still fails on any write that is applied twice, as it does at a200c8f. This awaits an independent check.

@@ -7,6 +7,7 @@ import contextlib
 import shutil
 
 from bson import Int64
+from pymongo.errors import OperationFailure
 
 from _cluster import Cluster, run
 from _members import ByHand, command_of, flag, kill, require
@@ -14,6 +15,7 @@ from _outages import one_warehouse_each, through
 
 # Each session has its receipt in one of the two groups, at random.
 SESSIONS = 40
+OUTCOME_UNKNOWN = 900_021
 
 
 def finding():
@@ -24,10 +26,14 @@ def finding():
         client.freight.pallets.insert_many([{"warehouse": 0, "label": label, "scans": 0} for label in range(SESSIONS)])
         sessions = [client.start_session() for _ in range(SESSIONS)]
 
-        def scan_each():
+        def scan_each(excused=None):
             for label, session in enumerate(sessions):
                 update = {"q": {"warehouse": {"$in": [0, 1]}, "label": label}, "u": {"$inc": {"scans": 1}}}
-                client.freight.command("update", "pallets", updates=[update], txnNumber=Int64(1000), session=session)
+                try:
+                    client.freight.command("update", "pallets", updates=[update], txnNumber=Int64(1000), session=session)
+                except OperationFailure as error:
+                    if error.code != excused or error.has_error_label("RetryableWriteError"):
+                        raise
 
         scan_each()
         nodes = cluster.nodes("g1")
@@ -38,7 +44,7 @@ def finding():
         started = [stack.enter_context(ByHand(command + ["--new-group"])) for command in lost]
         require(lambda: all(node.is_ready() for node in started), "the group to serve again")
         client.admin.command("addShard", host, acceptDataLoss=True)
-        scan_each()
+        scan_each(excused=OUTCOME_UNKNOWN)
         twice = client.freight.pallets.count_documents({"scans": {"$gt": 1}})
         return twice > 0, f"{twice} of {SESSIONS} writes were applied twice in the group that kept its disks"
 

@@ -32,10 +32,12 @@ pub enum SystemCollection {
     Drops,
     /// The one `Seating`.
     Seating,
+    /// Pages of the highest numbers that sessions had used when a group was lost.
+    OldNumbers,
 }
 
 impl SystemCollection {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::Groups,
         Self::Collections,
         Self::Counters,
@@ -49,6 +51,7 @@ impl SystemCollection {
         Self::Outcomes,
         Self::Drops,
         Self::Seating,
+        Self::OldNumbers,
     ];
 
     /// Users' collections have ids above this.
@@ -68,6 +71,7 @@ impl SystemCollection {
             Self::Keys => "catalog.keys",
             Self::Bulletins => "catalog.bulletins",
             Self::Renames => "catalog.renames",
+            Self::OldNumbers => "catalog.oldNumbers",
             Self::Drops => "catalog.drops",
         };
         let entry = CollectionEntry::new(namespace, CollectionId(self as u32 + 1), GroupId::CATALOG, None);

@@ -91,6 +91,13 @@ impl Seat {
     }
 }
 
+impl ClaimRow {
+    /// The seat has let no higher number commit.
+    pub fn highest_committable(&self) -> Option<u64> {
+        if matches!(self.grant, Grant::Committing(_)) { Some(self.number) } else { self.number.checked_sub(1) }
+    }
+}
+
 impl Claim {
     /// A seat's ruling, and what its row must first become. Only the highest number is kept, since no lower is granted,
     /// except to a retryable write that only others have overtaken. A group refuses that itself, if it has had those.

@@ -59,6 +59,9 @@ pub enum Transfer {
     YieldSeats { version: u64, seats: Vec<Seat>, resume: Option<(Seat, SessionId)> },
     /// Stores such a page, and then opens the seats that have no more to come. Answered with `Ready`.
     TakeSeats { version: u64, rows: ClaimRows, open: Vec<Seat> },
+    /// One page of the rows of every seat that has ever been here.
+    /// Answered with `Claims`, by a primary that has made sure of its lead.
+    ListClaims { resume: Option<(Seat, SessionId)> },
 }
 
 /// One router's stretch of a move. When it is cut short, the catalog numbers another, which goes on from there.

@@ -784,7 +784,7 @@ impl Shard {
         Gate { entry: self.overlay.latest(), ..Gate::default() }
     }
 
-    fn confirmed_if(&mut self, needed: bool, gate: Gate) -> Gate {
+    pub(crate) fn confirmed_if(&mut self, needed: bool, gate: Gate) -> Gate {
         if needed && Rule::ConfirmLeadership.holds() {
             Gate { round: self.outbox.request_round(), ..gate }
         } else {

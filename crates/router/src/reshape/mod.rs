@@ -51,7 +51,7 @@ impl Worker {
         })
     }
 
-    async fn transfer(&self, group: GroupId, transfer: Transfer) -> Result<Transferred, Cause> {
+    pub(crate) async fn transfer(&self, group: GroupId, transfer: Transfer) -> Result<Transferred, Cause> {
         match self.transfer_reply(group, transfer).await? {
             Reply::Transferred(answer) => Ok(answer),
             _ => Err(unexpected_reply()),

@@ -29,6 +29,7 @@ impl Worker {
         }
         let is_left = |group: &GroupId| *group != lost.id && !self.0.links.borrow().is_usurped(*group);
         let left: Vec<_> = listed.iter().map(|group| group.id).filter(is_left).collect();
+        self.record_old_numbers(&left).await?;
         let muster = self.last_muster_of(lost, &left).await?;
         let write_off = |_| Request::WriteOff { lost: lost.id, founding: lost.founding, muster: muster.clone() };
         let mut calls = self.call_each(&left, write_off);

@@ -6,6 +6,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use waybill_catalog::{GroupEntry, Groups};
+use waybill_document::Code;
 use waybill_protocol::{Ballot, Decision, GroupId, NameHash, Receipt, Request, Rule, Seal, Vote};
 
 use super::settle::{Tally, vote_of};
@@ -15,6 +16,8 @@ use crate::error::Cause;
 
 /// Only for showing that a test notices a coordinator which aborts on a timer.
 const UNSAFE_PATIENCE: Duration = Duration::from_millis(200);
+
+pub(crate) const RECEIPT_MAY_BE_LOST: &str = "the write may or may not have been applied: it was first sent before a group was lost, which may have had its receipt";
 
 pub(crate) enum Outcome {
     Committed,
@@ -35,7 +38,7 @@ impl Worker {
     /// Calls `report` as soon as the outcome is known, and tells the groups afterwards.
     pub(crate) fn commit(
         &self,
-        transaction: Box<Transaction>,
+        mut transaction: Box<Transaction>,
         receipt: Option<(GroupId, Receipt)>,
         report: impl FnOnce(Outcome) + 'static,
     ) {
@@ -53,6 +56,10 @@ impl Worker {
         self.release(transaction.attempt, &others);
         if groups.is_empty() {
             return report(Outcome::Committed);
+        }
+        if let Some((home, _)) = receipt.as_ref().filter(|_| groups.len() > 1) {
+            // If it refused a repeat and was then lost, the others would commit that.
+            transaction.votes_first = Some(*home);
         }
         self.spawn(Commit { worker: self.clone(), transaction, groups, receipt }.run(report));
     }
@@ -134,6 +141,11 @@ impl Commit {
     /// Nothing may be awaited between this and the seals, or one could go to a successor that was not known here.
     async fn check_groups(&self) -> Result<(), Cause> {
         self.await_silent_groups().await?;
+        if let Some((_, receipt)) = &self.receipt
+            && self.worker.may_precede_loss(receipt.id).await?
+        {
+            return Err(Cause::new(Code::OutcomeUnknown, RECEIPT_MAY_BE_LOST));
+        }
         if self.groups.iter().any(|&group| self.worker.process().foundings.is_joining_successor(group)) {
             let id = self.receipt.as_ref().map_or(self.transaction.id, |(_, receipt)| receipt.id);
             Box::pin(self.worker.check_fence(id)).await?;

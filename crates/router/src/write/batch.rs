@@ -223,6 +223,16 @@ impl Operation {
             }
             // A retry would be given another `_id`, and so might not find its receipt in the document's group.
             let search = search || self.retryable_id().is_some() && write.is_placed_by_new_id(route);
+            // A lost group may have sent its document to another, and have kept the receipt.
+            let search = search
+                || match self.retryable_id().filter(|_| self.worker.process().foundings.has_successors()) {
+                    Some(id)
+                        if !matches!(write, WriteOp::Update { multi: true, .. }) && write.may_change_key(route) =>
+                    {
+                        self.worker.may_precede_loss(id).await?
+                    }
+                    _ => false,
+                };
             let origin = if self.allows_twins { Origin::Restored } else { Origin::Written };
             let path = checked.and_then(|()| {
                 if search {
@@ -396,9 +406,9 @@ impl Batch {
 
 /// Whether an error is the whole command's: drivers do not retry for one among a reply's `writeErrors`, and
 /// applications take one there to be final. A full disk leaves no receipt to make it so, and nobody knows
-/// what became of a statement that stopped its primary, or whose reply could not be decoded.
+/// what became of a statement that stopped its primary, whose reply could not be decoded, or whose receipt may be lost.
 pub(super) fn is_unsettled(code: Code) -> bool {
     is_transient(code)
         || matches!(code, Code::TransactionTooOld | Code::OutOfDiskSpace)
-        || matches!(code, Code::RequestStoppedPrimary | Code::Undecodable)
+        || matches!(code, Code::RequestStoppedPrimary | Code::Undecodable | Code::OutcomeUnknown)
 }

@@ -148,7 +148,8 @@ impl Operation {
                 Ok(Some(StatementResult::Failed(cause))) | Err(Fault::Failed(cause))
                     if unreachable || !is_transient(cause.code) =>
                 {
-                    let home = home.filter(|_| !unreachable && cause.code != Code::OutOfDiskSpace);
+                    let home = home
+                        .filter(|_| !unreachable && !matches!(cause.code, Code::OutOfDiskSpace | Code::OutcomeUnknown));
                     if home.is_none() || self.fail_for_good(home, &cause, age).await? {
                         return Err(cause.into());
                     }
@@ -259,6 +260,9 @@ impl Operation {
             }
             Outcome::Aborted(reason) if reason == crate::transaction::FENCED => {
                 Err(Cause::new(Code::TransactionTooOld, reason))
+            }
+            Outcome::Aborted(reason) if reason == crate::transaction::RECEIPT_MAY_BE_LOST => {
+                Err(Cause::new(Code::OutcomeUnknown, reason))
             }
             Outcome::Aborted(_) => Ok(false),
             Outcome::Unknown(_, cause) => {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_document::Code;
-use waybill_protocol::{Decision, GroupId, Request};
+use waybill_protocol::{Decision, GroupId, Request, SessionId, TransactionId};
 use waybill_router::{Advice, Mode, RangeChoice, RecoveryToken, Status};
 
 use crate::client::*;
@@ -378,4 +378,62 @@ fn an_acknowledged_transaction_commits_whenever_its_lost_group_gave_a_range_away
         accept_loss_of(&mut cluster, G2);
         assert_eq!(cluster.counts(), [1, 0, 1][..if moves_at == 2 { 3 } else { 2 }]);
     }
+}
+
+/// A write without the shard key keeps its receipt at this site.
+fn with_home(site: u8, number: u64) -> TransactionId {
+    TransactionId { session: SessionId(u128::from(30 + site).to_be_bytes()), number }
+}
+
+fn add_without_key() -> waybill_router::WriteOp {
+    update(rawdoc! { "site": { "$in": [0, 1, 2] }, "_id": 0 }, rawdoc! { "$inc": { "count": 1 } }, false, false)
+}
+
+#[test]
+fn a_write_whose_receipt_may_be_lost_is_not_applied_again() {
+    let mut cluster = Cluster::with_stock();
+    let send = |cluster: &mut Cluster, id| {
+        let applied = cluster.run(2, async move |it| it.retryable(id).write(add_without_key()).await);
+        applied.map(|it| it.modified).map_err(|error| (error.cause.code, error.advice))
+    };
+    for site in 0..3 {
+        send(&mut cluster, with_home(site, 1)).unwrap();
+    }
+    cluster.form_again(G2);
+    accept_loss_of(&mut cluster, G2);
+    let repeats = [0, 1, 2].map(|site| send(&mut cluster, with_home(site, 1)));
+    assert_eq!(repeats, [Ok(1), Ok(1), Err((Code::OutcomeUnknown, Advice::None))]);
+    assert_eq!([2, 2].map(|number| send(&mut cluster, with_home(2, number))), [Ok(1), Ok(1)]);
+    assert_eq!(cluster.counts(), [4, 0]);
+}
+
+#[test]
+fn nor_is_an_upsert_that_took_its_document_out_of_the_lost_group() {
+    let mut cluster = Cluster::with_stock();
+    let rekey = || update(rawdoc! { "site": 2 }, rawdoc! { "$set": { "site": 0 } }, true, false);
+    cluster.run(2, async move |it| it.retryable(id(1)).write(rekey()).await).unwrap();
+    cluster.form_again(G2);
+    accept_loss_of(&mut cluster, G2);
+    let repeat = cluster.run(2, async move |it| it.retryable(id(1)).write(rekey()).await);
+    assert_eq!((repeat.unwrap_err().cause.code, cluster.counts().len()), (Code::OutcomeUnknown, 3));
+    let missing = update(rawdoc! { "site": 2 }, rawdoc! { "$set": { "site": 0 } }, false, false);
+    let repeat = cluster.run(2, async move |it| it.retryable(id(1)).write(missing).await);
+    assert_eq!(repeat.unwrap_err().cause.code, Code::OutcomeUnknown);
+}
+
+#[test]
+fn nor_is_a_repeat_that_the_lost_group_would_have_refused() {
+    let mut cluster = Cluster::with_stock();
+    let send = async |it: Client| it.retryable(with_home(2, 1)).write(add_without_key()).await;
+    cluster.run(0, send).unwrap();
+    cluster.pass(50);
+    let is_held_up = |it: &Request| matches!(it, Request::Seal(_) | Request::Poll { .. });
+    cluster.lose(move |to, it| if to == G2 && is_held_up(it) { Lose::Request } else { Lose::Nothing });
+    cluster.start(0, send);
+    cluster.pass(50);
+    cluster.kill_router(0);
+    cluster.form_again(G2);
+    cluster.heal();
+    accept_loss_of(&mut cluster, G2);
+    assert_eq!(cluster.counts(), [1, 0]);
 }

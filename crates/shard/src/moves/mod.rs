@@ -22,7 +22,8 @@ use std::time::Duration;
 
 use waybill_document::Code;
 use waybill_protocol::{
-    CollectionId, Holding, Instant, Leg, MoveId, Parcel, Reply, Tally, Timestamp, Transfer, Transferred, Usage,
+    CollectionId, Holding, Instant, Leg, MoveId, Parcel, Reply, Seat, SessionId, Tally, Timestamp, Transfer,
+    Transferred, Usage,
 };
 use waybill_storage::{Store, StoreError, Table};
 
@@ -171,9 +172,11 @@ impl Shard {
             Transfer::KeepLedger { of, rows } => self.keep_ledger(*of, rows)?,
             Transfer::YieldSeats { version, seats, resume } => {
                 self.seats.close(&mut self.overlay, *version, seats);
-                self.effort += self.config.rows_per_turn as usize;
-                let rows_max = CLAIMS_PER_ROW * self.config.rows_per_turn as usize;
-                list_claims(self.overlay.view(store), seats, *resume, rows_max)?
+                self.claims_page(store, seats, *resume)?
+            }
+            Transfer::ListClaims { resume } => {
+                let page = self.claims_page(store, &Seat::all().collect::<Vec<_>>(), *resume)?;
+                return Ok((Reply::Transferred(page), self.confirmed_if(true, self.gate_on_all())));
             }
             Transfer::TakeSeats { version, rows, open } => {
                 self.seats.import(&mut self.overlay, *version, rows);
@@ -183,6 +186,17 @@ impl Shard {
             }
         };
         Ok((Reply::Transferred(answer), self.gate_on_all()))
+    }
+
+    fn claims_page(
+        &mut self,
+        store: &dyn Store,
+        seats: &[Seat],
+        resume: Option<(Seat, SessionId)>,
+    ) -> Result<Transferred, StoreError> {
+        let rows = self.config.rows_per_turn as usize;
+        self.effort += rows;
+        list_claims(self.overlay.view(store), seats, resume, CLAIMS_PER_ROW * rows)
     }
 
     /// The collection, unless the move has ended. The leg's router has brought the group up to the version that it saw.
