@@ -43,8 +43,7 @@ logged before its time is given as a vote. `shared_increments_have_one_fate_and_
 
 - [Half of a transaction](../tests/bugs/lost_refusal_commits_half_of_a_transaction.py), if a move had aborted it in the lost group. **This fix brought it.** It is [fixed](bug-lost_refusal_commits_half_of_a_transaction.md).
 - [A retry applies twice](../tests/bugs/retry_applies_twice_once_its_receipt_is_lost.py), if only the lost group had its receipt. It is [fixed](bug-retry_applies_twice_once_its_receipt_is_lost.md).
-- [A commit that only the lost group knew of reads `aborted`](../tests/bugs/lost_group_calls_its_commits_aborted.py), even if its writes had moved. An ID has no date, so nobody can tell it from one that never ran. To refuse the answer would be to refuse every `aborted` for good,
-  and to know it would take a second group in every commit.
+- [A commit that only the lost group knew of reads `aborted`](../tests/bugs/lost_group_calls_its_commits_aborted.py), even if its writes had moved. It is [fixed](bug-lost_group_calls_its_commits_aborted.md).
 
 **Read, and not staged.** With an early token, an abort that was reported can still commit in a third group, if the token's groups and the one that refused are all lost before it hears. And once a group on the ballot has been a successor,
 `spread_refusal` takes another use of the same number for this attempt's commit, which needs [a number that was used twice](bug-retryable_write_takes_a_transactions_number.md).

@@ -192,3 +192,7 @@ the routers hold the same entries under the same limit, and it can no longer pas
 
 The script stopped at any error, and so demanded a reply that went with the disks. It now lets a retry after the loss fail with `OutcomeUnknown`, unlabelled, and with nothing else.
 It still fails on any write that is applied twice, as it does at a200c8f. This awaits an independent check.
+
+## `lost_group_calls_its_commits_aborted`
+
+The script stopped at any error. It now lets the status fail with `OutcomeUnknown`, and with nothing else. It still fails on `aborted`, as it does at a200c8f. This awaits an independent check.

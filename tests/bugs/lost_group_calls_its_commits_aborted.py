@@ -6,9 +6,13 @@ crates/shard/src/sessions.rs). The successor refuses any ID that it does not kno
 import contextlib
 import shutil
 
+from pymongo.errors import OperationFailure
+
 from _cluster import Cluster, run
 from _members import ByHand, command_of, flag, kill, require
 from _outages import one_warehouse_each, through
+
+OUTCOME_UNKNOWN = 900_021
 
 
 def finding():
@@ -32,7 +36,13 @@ def finding():
         started = [stack.enter_context(ByHand(command + ["--new-group"])) for command in lost]
         require(lambda: all(node.is_ready() for node in started), "the group to serve again")
         client.admin.command("addShard", host, acceptDataLoss=True)
-        status, found = client.admin.command(question)["status"], client.freight.pallets.count_documents({"label": 1})
+        try:
+            status = client.admin.command(question)["status"]
+        except OperationFailure as error:
+            if error.code != OUTCOME_UNKNOWN:
+                raise
+            status = "unknown"
+        found = client.freight.pallets.count_documents({"label": 1})
         return status == "aborted" and found == 1, f"its status is {status}, and {found} of its 1 document is there"
 
 

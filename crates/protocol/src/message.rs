@@ -165,6 +165,9 @@ pub enum Request {
     TallyAt { collection: CollectionRef, time: Timestamp },
     /// Answered with `Muster`, by a primary that has made sure of its lead: the latest that it keeps of that group.
     FetchMuster { of: GroupId, founding: Founding },
+    /// Whether the group has refused a `Poll` of this ID that named an attempt, and so was on its ballot. Changes nothing.
+    /// Answered with `Vetoed`.
+    HasVetoed(TransactionId),
 }
 
 impl Request {
@@ -298,6 +301,7 @@ pub enum Reply {
     /// While only one clock is wrong, it is no earlier than when the request arrived.
     Date(Timestamp),
     Muster(Option<Box<Muster>>),
+    Vetoed(bool),
 }
 
 /// Why a request was not served. It speaks of this copy of the request only: an earlier copy may have taken effect.

@@ -137,12 +137,16 @@ impl Shard {
         if let Some(lock) = self.sealed.receipt_lock(id) {
             return Err(Wait::ToRead(lock).into());
         }
-        match self.vote_cast(store, id, attempt)? {
-            Some(vote) => Ok(vote),
+        let vote = match self.vote_cast(store, id, attempt)? {
+            Some(vote) => vote,
             // Any client can ask a status. A ballot is polled only to free the locks that it holds elsewhere.
-            None if attempt.is_none() && !self.has_room_to_rule() => Err(disk_full()),
-            None => Ok(self.refuse(store, id, FENCED)?),
+            None if attempt.is_none() && !self.has_room_to_rule() => return Err(disk_full()),
+            None => self.refuse(store, id, FENCED)?,
+        };
+        if attempt.is_some() && matches!(vote, Vote::Refused { .. }) && self.sealed.attempt_of(id).is_none() {
+            self.sessions.veto(store, &mut self.overlay, id)?;
         }
+        Ok(vote)
     }
 
     pub(crate) fn namesakes(&mut self, store: &dyn Store, of: SessionId) -> Result<Vec<u64>> {

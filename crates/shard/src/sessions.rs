@@ -71,6 +71,8 @@ struct Head {
 struct Block {
     committed: Bits,
     refused: Bits,
+    /// Refused by a voter on its ballot. Other refusals are left by status queries, even of a number that committed elsewhere.
+    vetoed: Bits,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -168,6 +170,28 @@ impl Sessions {
         session.commit(store, overlay, id.number, receipts, names, time)?;
         self.put_back(session);
         Ok(())
+    }
+
+    /// For a number that is refused here.
+    pub(crate) fn veto(
+        &mut self,
+        store: &dyn Store,
+        overlay: &mut Overlay,
+        id: TransactionId,
+    ) -> Result<(), StoreError> {
+        let mut session = self.take(overlay.view(store), id.session)?;
+        if !session.block(overlay.view(store), id.number)?.vetoed.contains(id.number) {
+            session.change_block(store, overlay, id.number, |block| block.vetoed.insert(id.number))?;
+        }
+        self.put_back(session);
+        Ok(())
+    }
+
+    pub(crate) fn has_vetoed(&mut self, view: View<'_>, id: TransactionId) -> Result<bool, StoreError> {
+        let session = self.take(view, id.session)?;
+        let has_vetoed = session.block(view, id.number)?.vetoed.contains(id.number);
+        self.put_back(session);
+        Ok(has_vetoed)
     }
 
     /// Does nothing to a number that already has a fate, and returns whether it had none.
@@ -495,7 +519,7 @@ impl Session {
         if !self.heads(number) {
             let next = self.stored_block(overlay.view(store), number)?;
             let last = std::mem::replace(&mut self.head.block, next);
-            if !(last.committed.0.is_empty() && last.refused.0.is_empty()) {
+            if !(last.committed.0.is_empty() && last.refused.0.is_empty() && last.vetoed.0.is_empty()) {
                 overlay.put_record(keys::ledger(self.id, self.head.highest / BLOCK_NUMBERS), &last);
             }
         }

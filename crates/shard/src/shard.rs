@@ -591,6 +591,9 @@ impl Shard {
             Request::Namesakes(session) => {
                 (Reply::Namesakes(self.namesakes(store, *session)?), self.confirmed_if(true, self.gate_on_all()))
             }
+            Request::HasVetoed(id) => {
+                (Reply::Vetoed(self.sessions.has_vetoed(self.overlay.view(store), *id)?), self.gate_on_all())
+            }
             Request::FetchMuster { of, founding } => {
                 let muster = self.muster_of(store, *of, *founding)?.map(Box::new);
                 (Reply::Muster(muster), self.confirmed_if(true, self.gate_on_all()))

@@ -38,6 +38,7 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
         | Request::Tally(_)
         | Request::TallyAt { .. } => Err(Failure::StaleRouting),
         Request::FetchMuster { .. } => Ok(Reply::Muster(None)),
+        Request::HasVetoed(_) => Ok(Reply::Vetoed(false)),
         Request::WriteOff { .. } => Ok(Reply::Ballots(Vec::new())),
         Request::Decide { .. }
         | Request::DecideWithout { .. }

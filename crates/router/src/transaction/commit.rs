@@ -80,12 +80,12 @@ impl Commit {
             Box::pin(self.await_handover()).await;
         }
         if let Some(group) = self.doomed_by() {
-            worker.discard(&self.transaction);
+            self.give_up();
             let name = GroupEntry::name_of(group);
             return report(Outcome::Aborted(format!("group {name} lost the primary that held its writes")));
         }
         if let Err(cause) = self.check_groups().await {
-            worker.discard(&self.transaction);
+            self.give_up();
             return report(Outcome::Aborted(cause.message));
         }
         if self.groups.len() > 1 && self.is_held(HoldPoint::AfterFirstPrepare) {
@@ -97,6 +97,11 @@ impl Commit {
             Ok(tally) => tally,
             Err(cause) => return report(Outcome::Unknown(ballot(), cause)),
         };
+        if tally.refusal.is_some()
+            && let Err(cause) = worker.check_refusal(self.transaction.id, &self.groups).await
+        {
+            return report(Outcome::Unknown(ballot(), cause));
+        }
         self.park(HoldPoint::AfterVotes).await;
         if self.groups.len() > 1 && self.is_held(HoldPoint::AfterFirstDecide) {
             worker.call(self.groups[0], Request::Decide { attempt, decision: tally.decision }, None).await;
@@ -116,6 +121,16 @@ impl Commit {
         if self.groups.len() > 1 || self.transaction.shared || tally.is_prepared {
             worker.announce(attempt, &self.groups, tally.decision).await;
         }
+    }
+
+    /// In place of sealing it. Its seats have let it commit, so if the group that is missing is lost for good, only the
+    /// others' refusals will show that it did not.
+    fn give_up(&self) {
+        let (worker, id, attempt) = (&self.worker, self.transaction.id, Some(self.transaction.attempt));
+        worker.discard(&self.transaction);
+        let is_serving = |group: &GroupId| worker.0.links.borrow().serving_term(*group).is_some();
+        let serving: Groups = self.groups.iter().copied().filter(is_serving).collect();
+        worker.call_each(&serving, |_| Request::Poll { id, attempt }).detach();
     }
 
     /// A primary that hands over waits for the transactions that it holds, but not for those that need only its vote.

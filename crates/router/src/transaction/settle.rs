@@ -41,10 +41,13 @@ impl Worker {
 
     /// Returns once the decision may be reported. The groups are told of a commit afterwards.
     pub(super) async fn settle(&self, ballot: Ballot) -> Result<Decision, Cause> {
-        let decision = match self.poll(&ballot).await? {
-            Decision::Abort if ballot.groups.len() > 1 => return self.spread_refusal(&ballot).await,
-            decision => decision,
-        };
+        let decision = self.poll(&ballot).await?;
+        if decision == Decision::Abort {
+            self.check_refusal(ballot.id, &ballot.groups).await?;
+            if ballot.groups.len() > 1 {
+                return self.spread_refusal(&ballot).await;
+            }
+        }
         self.start_chore(Chore::Settle(ballot.attempt), async move |worker| {
             worker.announce(ballot.attempt, &ballot.groups, decision).await;
             Ok(())

@@ -13,7 +13,7 @@ use bson::spec::BinarySubtype;
 use bson::{Binary, RawDocumentBuf, rawdoc};
 use waybill_catalog::SystemCollection;
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Decision, Document, GroupId, Request, TransactionId, Vote, decode, encode};
+use waybill_protocol::{Decision, Document, GroupId, Reply, Request, TransactionId, Vote, decode, encode};
 
 use super::session::Stage;
 use super::settle::vote_of;
@@ -92,6 +92,9 @@ impl Worker {
         if self.canvass(id, &known, false).await? {
             return Ok(true);
         }
+        if self.may_precede_loss(id).await? && !self.is_known_aborted(id, &known).await? {
+            return Err(lost_outcome());
+        }
         self.add_fence(id).await?;
         self.load_groups().await?;
         let listed = self.process().directory.groups().into_iter();
@@ -126,6 +129,23 @@ impl Worker {
         missing.map_or(Ok(false), Err)
     }
 
+    /// For a ballot that has been refused. Successors alone cannot say that their predecessors had not committed it.
+    pub(super) async fn check_refusal(&self, id: TransactionId, groups: &[GroupId]) -> Result<(), Cause> {
+        let are_successors = groups.iter().all(|&group| self.process().foundings.is_successor(group));
+        if are_successors && self.may_precede_loss(id).await? { Err(lost_outcome()) } else { Ok(()) }
+    }
+
+    /// Whether it has been called so before, or one of the groups that its commit needed has refused it.
+    async fn is_known_aborted(&self, id: TransactionId, groups: &[GroupId]) -> Result<bool, Cause> {
+        let mut calls = self.call_each(groups, |_| Request::HasVetoed(id));
+        while let Some((group, answer)) = calls.next().await {
+            if matches!(answer.reply()?, Reply::Vetoed(true)) && !self.process().foundings.is_successor(group) {
+                return Ok(true);
+            }
+        }
+        self.is_fenced(id).await
+    }
+
     async fn add_fence(&self, id: TransactionId) -> Result<(), Cause> {
         let (filter, bit) = fence_of(id);
         let change = rawdoc! { "$bit": { "numbers": { "or": bit } } };
@@ -134,15 +154,19 @@ impl Worker {
 
     /// On behalf of a group that may not have the fences yet.
     pub(crate) async fn check_fence(&self, id: TransactionId) -> Result<(), Cause> {
+        if self.is_fenced(id).await? { Err(Cause::new(Code::TransactionTooOld, FENCED)) } else { Ok(()) }
+    }
+
+    async fn is_fenced(&self, id: TransactionId) -> Result<bool, Cause> {
         for session in [id.session, id.session.anyones()] {
             let (filter, bit) = fence_of(TransactionId { session, ..id });
             for fences in Box::pin(self.read_catalog(SystemCollection::Fences, filter)).await? {
                 if trusted(&fences).get_i64("numbers")? & bit != 0 {
-                    return Err(Cause::new(Code::TransactionTooOld, FENCED));
+                    return Ok(true);
                 }
             }
         }
-        Ok(())
+        Ok(false)
     }
 
     /// Makes a new group refuse every ID that was reported aborted before it was listed.
@@ -168,6 +192,11 @@ impl Worker {
         }
         Ok(())
     }
+}
+
+fn lost_outcome() -> Cause {
+    let message = "the transaction's outcome is unknown: it may have committed in a group that has been lost";
+    Cause::new(Code::OutcomeUnknown, message)
 }
 
 /// The filter that finds its document, and its bit there.

@@ -437,3 +437,51 @@ fn nor_is_a_repeat_that_the_lost_group_would_have_refused() {
     accept_loss_of(&mut cluster, G2);
     assert_eq!(cluster.counts(), [1, 0]);
 }
+
+#[test]
+fn what_may_have_committed_only_in_a_lost_group_is_not_called_aborted() {
+    let mut cluster = Cluster::with_stock();
+    let numbered = |number| TransactionId { number, ..id(1) };
+    let mut tokens = Vec::new();
+    for number in 1..=4 {
+        tokens.push(cluster.write_in(0, numbered(number), vec![add(2, 1)]).unwrap());
+        match number {
+            2 => assert_eq!(cluster.status(1, numbered(number)), Status::Aborted),
+            4 => move_site(&mut cluster, 2, "g0"),
+            _ => cluster.commit(0, numbered(number), None).unwrap(),
+        }
+    }
+    assert_eq!(cluster.status(1, numbered(1)), Status::Committed);
+    cluster.form_again(G2);
+    accept_loss_of(&mut cluster, G2);
+    for router in [1, 2] {
+        let statuses = [1, 2, 3, 4, 5].map(|number| {
+            let status =
+                cluster.run(router, async move |it| it.worker.transaction_status(numbered(number), None).await);
+            status.map_err(|error| error.cause.code)
+        });
+        let [aborted, committed] = [Ok(Status::Aborted), Ok(Status::Committed)];
+        assert_eq!(statuses, [Err(Code::OutcomeUnknown), aborted, committed, aborted, aborted]);
+    }
+    let repeat = cluster.commit(2, numbered(1), Some(tokens.remove(0))).unwrap_err();
+    assert_eq!((repeat.cause.code, repeat.advice), (Code::OutcomeUnknown, Advice::RepeatCommit));
+}
+
+#[test]
+fn nor_by_the_router_that_was_waiting_for_its_vote() {
+    let mut cluster = Cluster::with_stock();
+    cluster.write_in(0, id(1), vec![add(2, 1)]).unwrap();
+    cluster.lose(|_, it| if matches!(it, Request::Seal(_)) { Lose::Reply } else { Lose::Nothing });
+    let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+    cluster.pass(50);
+    cluster.paused = Some(0);
+    cluster.run(1, async |it| it.retryable(TransactionId { number: 2, ..id(1) }).write(add(2, 1)).await).unwrap();
+    move_site(&mut cluster, 2, "g0");
+    cluster.form_again(G2);
+    cluster.heal();
+    accept_loss_of(&mut cluster, G2);
+    cluster.paused = None;
+    assert_eq!(cluster.counts(), [0, 0, 2]);
+    assert_eq!(cluster.finish(committing).unwrap_err().advice, Advice::RepeatCommit);
+    assert_eq!(cluster.commit(0, id(1), None).unwrap_err().cause.code, Code::OutcomeUnknown);
+}

@@ -89,11 +89,14 @@ pub(super) async fn transaction_status(call: &mut Call<'_>) -> Result<()> {
     let status = match here {
         Ok(Status::Aborted) => Box::pin(worker.restored_status(&inquiry)).await?,
         // Nobody has used the session here, so only a backup can tell whose it is.
-        Err(refusal) if refusal.cause.code == Code::Unauthorized => Box::pin(worker.restored_status(&inquiry))
-            .await
-            .ok()
-            .filter(|it| *it == Status::Committed)
-            .ok_or(refusal)?,
+        // One may know what a lost group knew, too.
+        Err(refusal) if matches!(refusal.cause.code, Code::Unauthorized | Code::OutcomeUnknown) => {
+            Box::pin(worker.restored_status(&inquiry))
+                .await
+                .ok()
+                .filter(|it| *it == Status::Committed)
+                .ok_or(refusal)?
+        }
         here => here?,
     };
     let status = match status {
