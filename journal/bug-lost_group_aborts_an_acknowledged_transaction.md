@@ -45,8 +45,10 @@ logged before its time is given as a vote. `shared_increments_have_one_fate_and_
 - [A retry applies twice](../tests/bugs/retry_applies_twice_once_its_receipt_is_lost.py), if only the lost group had its receipt. It is [fixed](bug-retry_applies_twice_once_its_receipt_is_lost.md).
 - [A commit that only the lost group knew of reads `aborted`](../tests/bugs/lost_group_calls_its_commits_aborted.py), even if its writes had moved. It is [fixed](bug-lost_group_calls_its_commits_aborted.md).
 
-**Read, and not staged.** With an early token, an abort that was reported can still commit in a third group, if the token's groups and the one that refused are all lost before it hears. And once a group on the ballot has been a successor,
-`spread_refusal` takes another use of the same number for this attempt's commit, which needs [a number that was used twice](bug-retryable_write_takes_a_transactions_number.md).
+**Mended later.** With an early token, an abort that was reported could still commit in a third group, if the token's groups and the one that refused were all lost before it heard. Now the group that voted first
+is the last to be told (`Ballot::aborts_last`), so such an abort takes one more round, and holds that group's locks through an election in the others. `an_abort_that_an_early_token_finds_has_reached_the_groups_that_it_lacks` failed before.
+
+**Read, and not staged.** Once a group on the ballot has been a successor, `spread_refusal` takes another use of the same number for this attempt's commit, which needs [a number that was used twice](bug-retryable_write_takes_a_transactions_number.md).
 
 **Under load.** Six times, 48 clients committed across three groups while one group lost its disks, and a router and another group's primary were killed. Of 4,613 acknowledged commits none was missing from the groups that were left,
 none of the 1,479 that were called aborted was there, and each of the 22 unknown ones had the status that its writes showed. A chaos run with no loss (seed 4812, 29 faults, 61,579 operations) had no violation.

@@ -35,6 +35,8 @@ pub struct Seal {
     pub deferred: Vec<DeferredWrite>,
     /// In the other groups that it has written to.
     pub footholds: Vec<Foothold>,
+    /// As in `Ballot`.
+    pub aborts_last: Option<GroupId>,
 }
 
 /// A retryable statement that a router ran as a transaction of its own, because it spans groups.
@@ -96,6 +98,8 @@ pub struct Ballot {
     pub id: TransactionId,
     pub attempt: Attempt,
     pub groups: Vec<GroupId>,
+    /// A recovery token names this group and lacks some other, so its refusal will be taken for everyone's.
+    pub aborts_last: Option<GroupId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -99,6 +99,7 @@ impl Primary {
         }));
         let participation = Participation { sequence: 1, term: Some(Term(1)), ..participation };
         self.ask(Request::Seal(Seal {
+            aborts_last: None,
             footholds: Vec::new(),
             deferred: Vec::new(),
             participation,

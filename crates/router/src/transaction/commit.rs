@@ -92,7 +92,12 @@ impl Commit {
             worker.call(self.groups[0], self.seal(self.groups[0]), None).await;
             self.park(HoldPoint::AfterFirstPrepare).await;
         }
-        let ballot = || Ballot { id: self.transaction.id, attempt, groups: self.groups.to_vec() };
+        let ballot = || Ballot {
+            id: self.transaction.id,
+            attempt,
+            groups: self.groups.to_vec(),
+            aborts_last: self.aborts_last(),
+        };
         let tally = match self.vote().await {
             Ok(tally) => tally,
             Err(cause) => return report(Outcome::Unknown(ballot(), cause)),
@@ -201,6 +206,11 @@ impl Commit {
         worker.until(worker.now().instant + UNSAFE_PATIENCE, tally).await.unwrap_or(Ok(impatient))
     }
 
+    /// It takes the loss of two groups to leave a third prepared. The router's own transactions have no token.
+    fn aborts_last(&self) -> Option<GroupId> {
+        self.transaction.votes_first.filter(|_| self.groups.len() > 2 && self.receipt.is_none())
+    }
+
     fn seal(&self, group: GroupId) -> Request {
         let pins = self.transaction.shown.pins_in(group).filter(|_| self.transaction.shared);
         Request::Seal(Seal {
@@ -209,6 +219,7 @@ impl Commit {
             groups: self.groups.to_vec(),
             contended: self.transaction.is_contended(),
             deferred: self.transaction.copies.deferred(group),
+            aborts_last: self.aborts_last(),
             footholds: self.transaction.footholds_outside(group),
             snapshot: self.transaction.snapshot,
             posted_at: self.transaction.posted_at,

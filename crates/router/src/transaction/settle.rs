@@ -33,6 +33,9 @@ impl Worker {
             self.start_chore(Chore::Settle(ballot.attempt), async move |worker| {
                 let decision = worker.poll(&ballot).await?;
                 worker.process().settled.increment();
+                if decision == Decision::Abort {
+                    worker.abort_all_but_last(&ballot).await?;
+                }
                 worker.announce(ballot.attempt, &ballot.groups, decision).await;
                 Ok(())
             });
@@ -59,6 +62,7 @@ impl Worker {
     /// theirs too. The decision is to abort, unless just that has happened, or the refusal was a successor's.
     pub(super) async fn spread_refusal(&self, ballot: &Ballot) -> Result<Decision, Cause> {
         let (id, attempt, groups) = (ballot.id, ballot.attempt, &ballot.groups);
+        self.abort_all_but_last(ballot).await?;
         'again: loop {
             let aborts = self.call_each(groups, |_| Request::Decide { attempt, decision: Decision::Abort });
             let mut polls = self.call_each(groups, |_| Request::Poll { id, attempt: Some(attempt) });
@@ -82,6 +86,13 @@ impl Worker {
             }
             aborts.all().await?;
         }
+    }
+
+    /// Does nothing unless the ballot has a group that `aborts_last`.
+    async fn abort_all_but_last(&self, ballot: &Ballot) -> Result<(), Cause> {
+        let is_earlier = |group: &GroupId| ballot.aborts_last.is_some_and(|last| last != *group);
+        let earlier: Groups = ballot.groups.iter().copied().filter(is_earlier).collect();
+        self.call_each(&earlier, |_| Request::Decide { attempt: ballot.attempt, decision: Decision::Abort }).all().await
     }
 
     async fn poll(&self, ballot: &Ballot) -> Result<Decision, Cause> {

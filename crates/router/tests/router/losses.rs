@@ -485,3 +485,22 @@ fn nor_by_the_router_that_was_waiting_for_its_vote() {
     assert_eq!(cluster.finish(committing).unwrap_err().advice, Advice::RepeatCommit);
     assert_eq!(cluster.commit(0, id(1), None).unwrap_err().cause.code, Code::OutcomeUnknown);
 }
+
+#[test]
+fn an_abort_that_an_early_token_finds_has_reached_the_groups_that_it_lacks() {
+    let mut cluster = Cluster::with_stock();
+    let token = cluster.write_in(0, id(1), vec![add(2, 1)]).unwrap();
+    cluster.write_in(0, id(1), vec![add(0, 1), add(1, 1)]).unwrap();
+    cluster.deliver_again(G1, Request::Poll { id: id(1), attempt: None });
+    cluster.lose(|to, it| if to == G0 && matches!(it, Request::Decide { .. }) { Lose::Request } else { Lose::Nothing });
+    let brought = Some(token.clone());
+    cluster.start(0, async |it| it.worker.commit_transaction(id(1), brought, None).await);
+    cluster.pass(50);
+    cluster.kill_router(0);
+    let repeat = cluster.start(2, async |it| it.worker.commit_transaction(id(1), Some(token), None).await);
+    cluster.pass(500);
+    assert!(!repeat.is_done());
+    cluster.heal();
+    assert_eq!(cluster.finish(repeat).unwrap_err().advice, Advice::RerunTransaction);
+    assert_eq!(cluster.counts(), [0; 3]);
+}

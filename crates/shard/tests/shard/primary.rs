@@ -278,6 +278,7 @@ impl Primary {
     ) -> Request {
         let Transaction { participation, snapshot, .. } = *transaction;
         Request::Seal(Seal {
+            aborts_last: None,
             footholds: Vec::new(),
             contended: false,
             participation,
