@@ -50,5 +50,7 @@ is the last to be told (`Ballot::aborts_last`), so such an abort takes one more 
 
 **Read, and not staged.** Once a group on the ballot has been a successor, `spread_refusal` takes another use of the same number for this attempt's commit, which needs [a number that was used twice](bug-retryable_write_takes_a_transactions_number.md).
 
+**The refusal of uncertain reads** was read by another check, against moves and renames after the commit, a guessed time on either side of the true one, and kept pages. It found nothing: every page goes through `read_at`, and an earlier time goes to the donor.
+
 **Under load.** Six times, 48 clients committed across three groups while one group lost its disks, and a router and another group's primary were killed. Of 4,613 acknowledged commits none was missing from the groups that were left,
 none of the 1,479 that were called aborted was there, and each of the 22 unknown ones had the status that its writes showed. A chaos run with no loss (seed 4812, 29 faults, 61,579 operations) had no violation.

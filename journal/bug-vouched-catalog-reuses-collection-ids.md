@@ -28,3 +28,6 @@ some group has been told of the drop (`tell_if_dropped` in `router/src/reshape/b
 
 **A third check** lost them again: a group that was removed while it was being asked calls every collection dropped. Now its word counts only if it is still active afterwards.
 `nor_on_the_word_of_a_group_that_is_removed_while_it_is_asked` failed before.
+
+**A fourth check** lost them once more: the catalog may have forgotten the removal too, and list the group as active. A closed group now answers `Occupancy::Closed`, which is no word on a drop, and which changes the format.
+`nor_on_that_of_one_whose_removal_the_catalog_has_forgotten_too` failed before.

@@ -171,7 +171,8 @@ spares an open transaction an abort that it is told to repeat. The bug was the h
 ## `the_groups_that_are_left_commit_at_one_time`
 
 It allowed a read after the acknowledgement to see none of the transaction, which was [a wrong answer](bug-lost_group_aborts_an_acknowledged_transaction.md#independent-check). It has the same reads, and now demands
-none of it, then `SnapshotUnavailable`, then all of it, in that order. This awaits an independent check.
+none of it, then `SnapshotUnavailable`, then all of it, in that order.
+An independent check found it stricter: the faults and the reads are the same, every outcome that it accepts was accepted before but for the refusal, and that must now come, once, between the other two.
 
 ## The replica's test disk, for a copy of nothing
 

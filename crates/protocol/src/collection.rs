@@ -152,8 +152,9 @@ pub enum Occupancy {
     /// No write to it has ever committed here, and it has no later version. The group need not have heard of it.
     Unused,
     Used,
-    /// Or the group has closed, and so will never use it.
     Dropped,
+    /// The group has closed, and so will never use it. That says nothing of whether another does.
+    Closed,
 }
 
 /// The answer to `Install`, sent once it is majority-committed.

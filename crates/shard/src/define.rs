@@ -103,8 +103,10 @@ impl Shard {
             return Ok(Occupancy::Used);
         }
         self.await_whole_commits(id, Timestamp::MAX)?;
-        if self.collections.was_dropped(id) || self.moves.closed {
+        if self.collections.was_dropped(id) {
             return Ok(Occupancy::Dropped);
+        } else if self.moves.closed {
+            return Ok(Occupancy::Closed);
         } else if !probe.evicts {
             return Ok(Occupancy::Unused);
         }

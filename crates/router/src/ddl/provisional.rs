@@ -35,7 +35,7 @@ impl Worker {
         let next = match self.probe_provisional(entry, evicts).await? {
             Occupancy::Unused => return Ok(false),
             Occupancy::Used => entry.confirmed(),
-            Occupancy::Dropped => entry.begin_drop(),
+            Occupancy::Dropped | Occupancy::Closed => entry.begin_drop(),
         };
         self.store_entry(&next).await.map(|_| true)
     }

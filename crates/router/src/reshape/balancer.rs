@@ -80,10 +80,7 @@ impl Worker {
     /// A catalog that was vouched for may lack a collection that nobody dropped. Then it takes some group's word.
     async fn tell_if_dropped(&self, group: GroupId, held: CollectionRef, others: &[GroupId]) -> Result<(), Cause> {
         for &other in others {
-            if self.probe(other, held, false, self.floor()).await? == Occupancy::Dropped
-                // One that has closed says that of any collection.
-                && self.active_groups().await?.contains(&other)
-            {
+            if self.probe(other, held, false, self.floor()).await? == Occupancy::Dropped {
                 return self.call(group, Request::Install(CollectionEntry::gone(held)), None).await.reply().map(drop);
             }
         }

@@ -52,7 +52,7 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
             let collection = install.collection.clone();
             Ok(Reply::Placement(Placement { collection, sessions_complete_from: Timestamp::ZERO }))
         }
-        Request::Probe(_) => Ok(Reply::Occupancy(Occupancy::Dropped)),
+        Request::Probe(_) => Ok(Reply::Occupancy(Occupancy::Closed)),
         Request::ListReceipts { .. } => Ok(Reply::Receipts { receipts: Vec::new(), refusal: None }),
         Request::ListSessions { .. } => {
             Ok(Reply::Sessions(SessionPage { sessions: Vec::new(), next: None, complete_from: Timestamp::ZERO }))

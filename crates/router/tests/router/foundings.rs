@@ -538,7 +538,6 @@ fn the_balancer_drops_no_forgotten_collection_that_was_being_moved() {
     assert_eq!(documents(&cluster, owner), before);
 }
 
-/// A group that has closed calls every collection dropped.
 #[test]
 fn nor_on_the_word_of_a_group_that_is_removed_while_it_is_asked() {
     let mut cluster = Cluster::with_balancer(1, Some(Duration::from_secs(1)));
@@ -566,6 +565,29 @@ fn nor_on_the_word_of_a_group_that_is_removed_while_it_is_asked() {
         cluster.pass(100);
     }
     cluster.heal();
+    cluster.pass(400_000);
+    assert_eq!(cluster.rows(G0, Table::Documents, &[]), before);
+}
+
+#[test]
+fn nor_on_that_of_one_whose_removal_the_catalog_has_forgotten_too() {
+    let mut cluster = Cluster::with_balancer(1, Some(Duration::from_secs(1)));
+    cluster.add_group(1);
+    cluster.add_group(2);
+    let old = cluster.store_of(GroupId::CATALOG);
+    while cluster.run(1, async |it| it.begin().await?.remove_group("g2").await).unwrap().state
+        != RemovalState::Completed
+    {
+        cluster.pass(100);
+    }
+    fill(&mut cluster);
+    cluster.run(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g0").await).unwrap();
+    let (before, mover) = (cluster.rows(G0, Table::Documents, &[]), cluster.worker(0).router().clone());
+    mover.hold(HoldPoint::MoveCopying, None).unwrap();
+    cluster.start(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await);
+    cluster.pass_until(|_| mover.parked(HoldPoint::MoveCopying) == 1);
+    cluster.kill_router(0);
+    cluster.vouch_for(GroupId::CATALOG, old);
     cluster.pass(400_000);
     assert_eq!(cluster.rows(G0, Table::Documents, &[]), before);
 }
