@@ -16,3 +16,5 @@ A router that gives up a commit before sealing it now leaves vetoes in the group
 The ledger's rows have a new field, and `HasVetoed` is new, which changes the format.
 
 **Limit.** A cluster's only group has every seat. If that is lost, no document and no number is left, and every ID is `aborted` until a backup is restored.
+
+**Read, and not staged.** A prepare that holds only pins or a receipt still aborts once the one group with writes is lost. If that group had committed it and given the range away, and its session has gone on, it reads `aborted`.
