@@ -350,3 +350,29 @@ fn an_upsert_over_an_orphan_posts_what_a_global_index_never_had_from_the_orphan(
     });
     assert_eq!(numbers(&found.unwrap(), "site"), [2]);
 }
+
+#[test]
+fn a_transaction_does_not_write_over_an_orphan_that_its_snapshot_still_shows() {
+    let mut cluster = Cluster::with_stock();
+    cluster.run(0, async |client| client.begin().await?.split(STOCK, bytes(rawdoc! { "site": 3 })).await).unwrap();
+    fill(&mut cluster, 3, 10..5000);
+    fill(&mut cluster, 1, 4999..5000);
+    // Beside live traffic, a sweep is slow.
+    cluster.start(1, async |client| while client.write(add(2, 0)).await.is_ok() {});
+    let twins = || find(rawdoc! { "count": 4999 });
+    let found = cluster.run(0, async move |client| client.in_transaction(id(1)).find(twins()).await);
+    assert_eq!(found.unwrap().len(), 2);
+    let moving = start_move(&mut cluster, 3, "g0");
+    cluster.finish(moving).unwrap();
+    let found = cluster.run(0, async move |client| {
+        let within = client.in_mode(id(1).session, Mode::Transaction { number: 1, start: false, at: None });
+        let written = within.write(send_to_site(4999, 1, 2)).await;
+        assert!(client.begin().await?.shares().await?.iter().any(|share| !share.settled), "the sweep is over");
+        written?;
+        within.find(twins()).await
+    });
+    match found {
+        Ok(found) => assert_eq!(numbers(&found, "count"), [4999, 4999]),
+        Err(error) => assert_eq!(error.advice, Advice::RerunTransaction),
+    }
+}

@@ -130,15 +130,15 @@ impl CollectionState {
 impl Shard {
     /// Whether an insert finds its `_id` taken by `latest`. It may write over an orphan, but not over an arriving copy,
     /// which the donor will not send again. That may be of a document since deleted, so it is no duplicate yet either.
-    /// Nor is one that has arrived since a transaction's snapshot: it may be what that deleted in the donor.
+    /// Nor is one that has arrived since a transaction's snapshot: it may be what that deleted in the donor. And a
+    /// transaction may not write over one that has left since, which its own reads must still find here.
     pub(crate) fn is_taken(&self, context: Context<'_>, latest: &Version) -> Result<bool> {
-        let has_arrived = |body: &Document| {
+        let has_moved = |body: &Document| {
             context.attempt.is_some()
-                && context.collection.shows(body, Timestamp::MAX)
                 && context.collection.has_moved_under(&Change::Insert(body.clone()), context.snapshot)
         };
         match &latest.body {
-            Some(body) if context.collection.is_arriving(body) || has_arrived(body) => Err(self.await_move(context)),
+            Some(body) if context.collection.is_arriving(body) || has_moved(body) => Err(self.await_move(context)),
             body => Ok(body.as_ref().is_some_and(|body| context.collection.shows(body, Timestamp::MAX))),
         }
     }

@@ -1,0 +1,13 @@
+# A transaction hid a document from itself, by writing over its orphan
+
+**How it showed.** A transaction read two [twins](twins.md). One's range then moved away, and before the donor had swept it, the transaction gave the other a shard key in that donor. Its next read found only one of them.
+An insert of that `_id` would do the same. Nothing that was stored was wrong.
+
+**Cause.** An insert may write over an orphan, since earlier reads still find its earlier version. But a transaction's own write stands in for every version of its place, and at that transaction's snapshot the orphan was
+a real document, which only the donor could show it.
+
+**Fix.** In a transaction, an insert meets a write conflict if the document in its place has moved since the snapshot, in either direction (`is_taken`, in `shard/src/moves/custody.rs`). It already did if the sweep had come first.
+
+**Test.** `a_transaction_does_not_write_over_an_orphan_that_its_snapshot_still_shows`, in `router/crossings.rs`.
+
+**Cost.** Such a transaction runs again, at a snapshot after the move. No format changes.
