@@ -51,3 +51,5 @@ A stalled log, a stuck store and a full disk were never excused. The first fix w
 
 **On a machine that is itself overloaded,** a primary that alone shared a core with 8, 14 and 30 loops went after 7.6, 6.7 and 3.7 s, at loads of 77 to 121 on 32 cores. On a200c8f it took 4.1 to 4.4. Each was tried once.
 Its backups are then short of a processor too, which can delay the verdict by either rule. `tests/test_grey_failures.py` passed under that load.
+
+A further check read that bound, and found no fault. It only decides when to hand over, so no write rests on it.

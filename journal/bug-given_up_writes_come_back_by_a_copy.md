@@ -42,3 +42,7 @@ and only once it has set them aside (`a_member_with_writes_that_were_given_up_ma
 
 On real processes, the group with the empty primary stayed down before this change, and now serves; `waybill given-up` printed every document. With all the fixes, 26,400 seeded runs lost nothing and stranded nobody. In those A kept
 running through the vouching, stores stuck, checkpoints were slow, and one disk, log or store went back to any of three times.
+
+**A further check read those two fixes, and found no fault.** A store is wiped only straight after `set_aside` has synced a checkpoint of it, with every entry that it lacks. A full disk, or logs that do not part, refuse the
+copy of nothing, and so does a member that has not been contradicted. A crash after the wipe leaves the log and the vote as they were. A copy that fails its second judging has replaced a store that was damaged or too far
+behind, and it fails the same test at each start.

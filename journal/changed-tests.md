@@ -176,7 +176,10 @@ An independent check found it stricter: the faults and the reads are the same, e
 
 ## The replica's test disk, for a copy of nothing
 
-`wipe` no longer panics on a store that holds writes, if the last history that was set aside holds every one of them. A primary [may now offer an empty store](bug-given_up_writes_come_back_by_a_copy.md#independent-check). This awaits an independent check.
+`wipe` no longer panics on a store that holds writes, if the last history that was set aside holds every one of them. A primary [may now offer an empty store](bug-given_up_writes_come_back_by_a_copy.md#independent-check).
+
+**An independent check accepts it.** The assertion guarded the last copy of a write, and still does: the new branch compares the store's whole history with the one set aside, so one write more, or one that differs,
+still panics. It also empties the flushed image, as a real wipe does. After a setting aside it lets an *empty* store be wiped without being called damaged, which can lose nothing.
 
 ## Copies whose expressions differ, in `router/receipts.rs`
 
