@@ -4,6 +4,7 @@ use std::cell::OnceCell;
 use std::rc::Rc;
 
 use bson::rawdoc;
+use waybill_document::Code;
 use waybill_protocol::{GroupId, Request};
 use waybill_router::*;
 
@@ -138,5 +139,26 @@ fn a_write_that_ran_before_its_collection_was_renamed_is_not_told_that_it_matche
         cluster.run(0, async |it| it.begin().await?.rename_collection(STOCK, OTHER, false).await).unwrap();
         cluster.paused = None;
         assert_eq!(cluster.finish(writing).unwrap().modified, 1);
+    }
+}
+
+#[test]
+fn nor_is_it_refused_because_a_view_has_taken_the_name() {
+    for (write, is_retryable) in writes().into_iter().flat_map(|write| [(write.clone(), false), (write, true)]) {
+        for (loss, has_run) in [(Lose::Reply, true), (Lose::Request, false)] {
+            let mut cluster = unsharded_stock();
+            let (writing, _) = hold_up(&mut cluster, write.clone(), is_retryable, loss);
+            let leave_a_view = async |it: Client| {
+                it.begin().await?.rename_collection(STOCK, OTHER, false).await?;
+                let view = View { source: "other".into(), stages: Vec::new() };
+                it.begin().await?.define_view(STOCK, view, ViewChange::Create).await
+            };
+            cluster.run(0, leave_a_view).unwrap();
+            cluster.paused = None;
+            let told = cluster.finish(writing).map(|it| it.modified + u64::from(it.upserted_id.is_some()));
+            let expected = if has_run { Ok(1) } else { Err(Code::CommandNotSupportedOnView) };
+            assert_eq!(told.map_err(|it| it.cause.code), expected, "{write:?}, retryable: {is_retryable}");
+            assert_eq!(cluster.counts().iter().sum::<i32>(), i32::from(has_run));
+        }
     }
 }
