@@ -17,7 +17,9 @@ use std::sync::Arc;
 use bson::{RawArrayBuf, cstr, rawdoc};
 use waybill_catalog::Route;
 use waybill_document::{Code, field, trusted};
-use waybill_protocol::{Document, GroupId, Query, Rule, Statement, StatementResult, Tenure, Timestamp, Yield};
+use waybill_protocol::{
+    Document, GroupId, Query, Reply, Request, Rule, Statement, StatementResult, Tenure, Timestamp, TransactionId, Yield,
+};
 
 use super::batch::is_unsettled;
 use super::families::{Families, Name, name_of};
@@ -30,6 +32,10 @@ use crate::{Applied, Operation, WriteOp};
 const TRANSACTION_DOCUMENTS_MAX: usize = 1_000_000;
 const BYTES_PER_STRETCH: usize = 128 << 10;
 const STRETCH_MAX: usize = 16;
+
+/// The statements whose route was stale, and that have had no result since, each with the last group that said so.
+/// An earlier copy may have run, and that group then has its receipt.
+type TurnedAway = BTreeMap<u32, GroupId>;
 
 /// One `updateMany` or `deleteMany` whose read has begun. From here on it must not start again, so it fails with a
 /// `Cause` and never with `Fault::Moved`.
@@ -124,12 +130,50 @@ impl ManyWrite<'_> {
         Ok(Some(if self.follows() { Tenure(self.scanned_at).add_to(&id) } else { id }))
     }
 
-    /// Returns those whose statements matched nothing. A failure stops only its own group's statements, since the others'
-    /// may have run, and must be counted.
+    /// Returns those whose statements matched nothing.
     async fn write_each(&mut self, ids: &[Document]) -> Result<Vec<Document>, Cause> {
         // A statement that follows its range to another group keeps its number, and so meets its receipt there.
         let lent = self.operation.transaction().is_none().then(|| self.operation.worker.lend_id());
         let lent_id = lent.as_ref().map(|lent| lent.id);
+        let mut turned_away = TurnedAway::new();
+        let missed = self.send_each(ids, lent_id, &mut turned_away).await;
+        if let (Err(cause), Some(id)) = (&missed, lent_id)
+            && !is_unsettled(cause.code)
+            && Box::pin(self.count_earlier_copies(id, &turned_away)).await.is_none()
+        {
+            let message = format!("{}; it is not known how many documents were written", cause.message);
+            return Err(Cause::new(Code::OutcomeUnknown, message));
+        }
+        missed
+    }
+
+    /// For statements that will not be sent again. `None` if some group cannot say whether they ran.
+    async fn count_earlier_copies(&mut self, id: TransactionId, turned_away: &TurnedAway) -> Option<()> {
+        let worker = &self.operation.worker;
+        let groups = Vec::from_iter(BTreeSet::from_iter(turned_away.values().copied()));
+        let end = turned_away.keys().next_back().map_or(0, |last| last + 1);
+        let mut calls = worker.call_each(&groups, |_| Request::ListReceipts { id, first: 0, end });
+        while let Some((group, answer)) = calls.next().await {
+            let Ok(Reply::Receipts { receipts, refusal: None }) = answer.result else { return None };
+            if worker.process().directory.is_removed(group) {
+                return None;
+            }
+            let wanted = receipts.into_iter().filter(|(number, _)| turned_away.get(number) == Some(&group));
+            for applied in wanted.filter_map(|(_, result)| Applied::from_result(result).ok()) {
+                self.total.matched += applied.matched;
+                self.total.modified += applied.modified;
+            }
+        }
+        Some(())
+    }
+
+    /// A failure stops only its own group's statements, since the others' may have run, and must be counted.
+    async fn send_each(
+        &mut self,
+        ids: &[Document],
+        lent_id: Option<TransactionId>,
+        turned_away: &mut TurnedAway,
+    ) -> Result<Vec<Document>, Cause> {
         let (mut numbers, mut missed) = (Vec::from_iter(0..ids.len() as u32), Vec::new());
         let mut failure = None;
         while !numbers.is_empty() {
@@ -141,6 +185,7 @@ impl ManyWrite<'_> {
             }
             for run in self.operation.send_round(&self.route, round, lent_id, true).await? {
                 let Some(mut results) = run.results.map(Vec::into_iter) else {
+                    turned_away.extend(run.numbers.iter().map(|&number| (number, run.group)));
                     numbers.extend(run.numbers);
                     continue;
                 };
@@ -154,6 +199,10 @@ impl ManyWrite<'_> {
                             Fault::unless_moved(writing.await).unwrap_or_else(|it| Some(StatementResult::Failed(it)))
                         }
                         (result, _) => Some(result.ok_or_else(unexpected_reply)?),
+                    };
+                    match result {
+                        None => turned_away.insert(number, run.group),
+                        Some(_) => turned_away.remove(&number),
                     };
                     match result.map(Applied::from_result) {
                         None => numbers.push(number),

@@ -162,3 +162,43 @@ fn nor_is_it_refused_because_a_view_has_taken_the_name() {
         }
     }
 }
+
+/// Adds one to every count. The first request to `held` is lost, or its reply is, and the router is then paused.
+fn hold_up_many(cluster: &mut Cluster, held: GroupId, loss: Lose) -> Pending<Result<Vec<WriteOutcome>>> {
+    let first = OnceCell::new();
+    cluster.lose(move |group, request| {
+        let is_held = group == held && matches!(request, Request::Write(_));
+        if is_held && first.set(()).is_ok() { loss } else { Lose::Nothing }
+    });
+    let write = update(rawdoc! {}, rawdoc! { "$inc": { "count": 1 } }, false, true);
+    let writing = cluster.start(1, async move |it| it.write_all(vec![write], true).await);
+    cluster.pass(20);
+    cluster.paused = Some(1);
+    writing
+}
+
+#[test]
+fn a_write_to_many_that_a_rename_stops_counts_what_its_first_copy_did() {
+    for (loss, changed) in [(Lose::Reply, 3), (Lose::Request, 2)] {
+        let mut cluster = Cluster::with_stock();
+        let writing = hold_up_many(&mut cluster, G1, loss);
+        cluster.run(0, async |it| it.begin().await?.rename_collection(STOCK, OTHER, false).await).unwrap();
+        cluster.paused = None;
+        let outcome = cluster.finish(writing).unwrap().remove(0);
+        assert_eq!(outcome.result.as_ref().unwrap_err().code, Code::QueryPlanKilled);
+        cluster.run(0, async |it| it.begin().await?.rename_collection(OTHER, STOCK, false).await).unwrap();
+        assert_eq!((outcome.applied().modified, cluster.counts().iter().sum()), (changed as u64, changed));
+    }
+}
+
+#[test]
+fn so_does_one_whose_collection_is_sharded_meanwhile() {
+    let mut cluster = unsharded_stock();
+    let group = cluster.requests.iter().rev().find(|it| it.0 != GroupId::CATALOG && matches!(it.1, Request::Write(_)));
+    let group = group.unwrap().0;
+    let writing = hold_up_many(&mut cluster, group, Lose::Reply);
+    let mut cluster = cluster.split_by_site();
+    cluster.paused = None;
+    let outcome = cluster.finish(writing).unwrap().remove(0);
+    assert_eq!((outcome.applied().modified, cluster.counts()), (3, vec![1, 1, 1]));
+}
