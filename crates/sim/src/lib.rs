@@ -46,6 +46,7 @@ mod scenes;
 mod script;
 mod shape;
 mod testbed;
+mod twin;
 mod violation;
 mod workload;
 mod world;
@@ -62,4 +63,5 @@ pub use run::{
 pub use scenes::SCENE_SEEDS;
 pub use script::Script;
 pub use testbed::{Channel, Forger, Testbed};
+pub use twin::DATED_SEEDS;
 pub use violation::{Promise, Violation};

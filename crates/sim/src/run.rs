@@ -10,9 +10,9 @@ use crate::counters::{self, COUNTER_SEEDS};
 use crate::coverage::Coverage;
 use crate::dice::{Dice, millis, seconds};
 use crate::faults::{Fault, Nemesis, Weather};
-use crate::patience::Patience;
 use crate::reshape::{Reshaping, Shift};
 use crate::scenes::{self, SCENE_SEEDS};
+use crate::twin::Twin;
 use crate::violation::{Promise, Violation, violation};
 use crate::workload::{Client, GlobalIndexes, Kind, LEASES, PALLETS, Sharding, Stories, TICKETS, Workload};
 use crate::world::{ClientId, Shape, Stage, World};
@@ -71,20 +71,20 @@ const EXPIRY_LIMIT: Duration = seconds(20);
 
 /// The same seed on the same code gives the same run. With `print_trace`, every message goes to standard output.
 pub fn run(seed: u64, print_trace: bool) -> Result<Report, Violation> {
-    let (patience, seed) = Patience::of(seed);
+    let (twin, seed) = Twin::of(seed);
     let simulate = match seed {
         _ if SCENE_SEEDS.contains(&seed) => scenes::simulate,
         COUNTER_SEEDS.. => counters::simulate,
         _ => simulate,
     };
-    catch_unwind(AssertUnwindSafe(|| simulate(seed, patience, print_trace))).unwrap_or_else(|panic| {
+    catch_unwind(AssertUnwindSafe(|| simulate(seed, twin, print_trace))).unwrap_or_else(|panic| {
         let message =
             panic.downcast_ref::<String>().map(String::as_str).or_else(|| panic.downcast_ref::<&str>().copied());
         Err(violation!(Promise::KeepsRunning, "a panic: {}", message.unwrap_or_default()))
     })
 }
 
-fn simulate(seed: u64, patience: Patience, print_trace: bool) -> Result<Report, Violation> {
+fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violation> {
     let mut dice = Dice::new(seed);
     let mut shape = Shape {
         has_zones: MEMBERSHIP_SEEDS.contains(&seed) || GREY_SEEDS.contains(&seed),
@@ -147,8 +147,7 @@ fn simulate(seed: u64, patience: Patience, print_trace: bool) -> Result<Report, 
         weather.faults.extend(dice.swarm(&Fault::GREY));
         weather.fault_time_max = seconds(dice.pick(&[3, 8]));
     }
-    let mut world = World::new(patience.adapt(shape), dice.fork(), print_trace)?;
-    world.patience = patience;
+    let mut world = twin.world(shape, dice.fork(), print_trace)?;
     world.note(format_args!("{:?}\n{workload:?}\n{weather:?}", world.shape));
 
     let patient = world.patient_habits();

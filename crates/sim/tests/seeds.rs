@@ -3,9 +3,10 @@
 use std::num::NonZero;
 
 use waybill_sim::{
-    BACKUP_SEEDS, Batch, CALM_SEEDS, COUNTER_SEEDS, CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS, HASTY_COUNTER_SEEDS,
-    HEIR_SEEDS, MEMBERSHIP_SEEDS, MOVING_COUNTER_SEEDS, PATIENT_SEEDS, PIPELINE_SEEDS, Path, RESHAPE_SEEDS,
-    SCENE_SEEDS, SILENT_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS, TYING_COUNTER_SEEDS, YARD_SEEDS, run, run_batch,
+    BACKUP_SEEDS, Batch, CALM_SEEDS, COUNTER_SEEDS, CROWDED_SEEDS, DATED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS,
+    HASTY_COUNTER_SEEDS, HEIR_SEEDS, MEMBERSHIP_SEEDS, MOVING_COUNTER_SEEDS, PATIENT_SEEDS, PIPELINE_SEEDS, Path,
+    RESHAPE_SEEDS, SCENE_SEEDS, SILENT_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS, TYING_COUNTER_SEEDS, YARD_SEEDS, run,
+    run_batch,
 };
 
 fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
@@ -130,6 +131,13 @@ fn each_request_ends_though_no_client_gives_up() {
     let workloads = [0, COUNTER_SEEDS, YARD_SEEDS.start, STRAY_SEEDS.start, RESHAPE_SEEDS.start, STOCKTAKE_SEEDS.start];
     let firsts = workloads.into_iter().flat_map(|first| [PATIENT_SEEDS + first, CALM_SEEDS + first]);
     passing(firsts.flat_map(|first| first..first + 10));
+}
+
+#[test]
+fn a_write_that_waits_for_the_date_keeps_the_promises() {
+    let counters = [COUNTER_SEEDS, HASTY_COUNTER_SEEDS.start, CALM_SEEDS + COUNTER_SEEDS];
+    let others = [SCENE_SEEDS.start, RESHAPE_SEEDS.start, GLOBAL_INDEX_SEEDS.start, STOCKTAKE_SEEDS.start];
+    passing(counters.into_iter().chain(others).flat_map(|first| (DATED_SEEDS + first..).take(6)));
 }
 
 #[test]

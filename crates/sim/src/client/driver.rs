@@ -41,6 +41,8 @@ pub(crate) struct Habits {
     pub meets_reshaping: bool,
     /// It sends transactions' commands that are malformed, or that come too late.
     pub strays: bool,
+    /// See `DATED_SEEDS`.
+    pub stores_dates: bool,
     pub routers: usize,
     /// Otherwise each operation knows nothing of the earlier ones, like the first in a new process.
     pub causal: bool,
@@ -111,6 +113,9 @@ impl Driver {
 
     /// Sends a command once.
     pub(crate) async fn call(&mut self, database: &str, mut command: Document) -> Result<Reply, Violation> {
+        if self.habits.stores_dates {
+            crate::twin::add_dates(&mut command);
+        }
         command.insert("$db", database);
         command.insert("lsid", lsid(self.session.session));
         if let Some((_, gossip)) = &self.cluster_time {

@@ -20,9 +20,9 @@ pub(crate) use watch::{path_of_reply, path_of_request};
 use crate::client::Habits;
 use crate::dice::{Dice, millis, seconds};
 use crate::faults::{Fault, Nemesis, Weather};
-use crate::patience::Patience;
 use crate::reshape::{Reshaping, Shift};
 use crate::run::{PROGRESS_LIMIT, Report};
+use crate::twin::Twin;
 use crate::violation::Violation;
 use crate::workload::Sharding;
 use crate::world::{ClientId, Shape, World};
@@ -94,7 +94,7 @@ impl Plan {
     }
 }
 
-pub(crate) fn simulate(seed: u64, patience: Patience, print_trace: bool) -> Result<Report, Violation> {
+pub(crate) fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violation> {
     let mut dice = Dice::new(seed);
     let (mut shape, is_hasty) = (Shape::draw(&mut dice.fork()), HASTY_COUNTER_SEEDS.contains(&seed));
     if is_hasty {
@@ -119,8 +119,7 @@ pub(crate) fn simulate(seed: u64, patience: Patience, print_trace: bool) -> Resu
         (weather.faults, weather.clock_error_max_ms) = (vec![Fault::ResetLinks], 30_000);
     }
     let plan = Rc::new(plan);
-    let mut world = World::new(patience.adapt(shape), dice.fork(), print_trace)?;
-    world.patience = patience;
+    let mut world = twin.world(shape, dice.fork(), print_trace)?;
     world.note(format_args!("{:?}\n{plan:?}\n{weather:?}", world.shape));
     world.register_groups(plan.groups)?;
 

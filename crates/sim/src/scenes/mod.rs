@@ -17,11 +17,11 @@ use waybill_document::Code;
 use crate::client::{ADMIN, DATABASE, Driver, Reply, Transaction};
 use crate::dice::{Dice, seconds};
 use crate::history::Outcome;
-use crate::patience::Patience;
 use crate::run::Report;
+use crate::twin::Twin;
 use crate::violation::{Promise, Violation, ensure, violation};
 use crate::workload::place_sites;
-use crate::world::{Shape, World};
+use crate::world::Shape;
 use model::{Answer, ITEMS, NOTES, NOTES_SITE, Replay, Row, SITES, State, Statement, filter_on, name_of, put};
 use plot::{Plots, Step, Write};
 
@@ -39,11 +39,10 @@ struct Player {
     told: Vec<(Statement, Answer)>,
 }
 
-pub(crate) fn simulate(seed: u64, patience: Patience, print_trace: bool) -> Result<Report, Violation> {
+pub(crate) fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violation> {
     let mut dice = Dice::new(seed);
     let shape = Shape { groups: dice.within(2..=3), ..Shape::draw(&mut dice.fork()) };
-    let mut world = World::new(patience.adapt(shape), dice.fork(), print_trace)?;
-    world.patience = patience;
+    let mut world = twin.world(shape, dice.fork(), print_trace)?;
     world.register_groups(world.shape.groups)?;
     let statements = Rc::new(Cell::new(0));
     let counted = statements.clone();

@@ -66,6 +66,7 @@ impl World {
         Habits {
             meets_reshaping: self.shape.router.balancer_period.is_some(),
             strays: false,
+            stores_dates: self.stores_dates,
             routers: self.routers.len(),
             causal: true,
             timeout: seconds(30),

@@ -68,6 +68,7 @@ pub(crate) struct World {
     /// The share of clients' calls whose connection breaks.
     pub client_trouble: f64,
     pub patience: Patience,
+    pub stores_dates: bool,
     pub watch: watch::Watch,
     pub forger: Option<crate::Forger>,
     agenda: Agenda<Event>,
@@ -124,6 +125,7 @@ impl World {
             ledger: SharedLedger::default(),
             client_trouble: 0.0,
             patience: Patience::default(),
+            stores_dates: false,
             watch: watch::Watch::default(),
             forger: None,
             agenda: Agenda::default(),
