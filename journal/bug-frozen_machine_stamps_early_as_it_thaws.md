@@ -40,8 +40,16 @@ They would also if that backup were elected. Late dates delete nothing early.
 
 ## Independent check
 
-Of the first part; the second has had none yet.
+Of the first part:
 - **Found and fixed.** With one member down, a backup whose clock was set 700 days ahead was taken for a freeze of the primary, whose dates followed it. At a200c8f they had been right. Members now
   send their stopwatch with their wall clock (`PeerMessage::uptime`, a change of format), and a leap of the wall clock alone is no sign of a freeze.
   `test_a_backup_whose_clock_is_set_ahead_dates_nothing_though_the_other_is_down` failed before; see also `a_witness_whose_wall_clock_alone_has_leapt_is_not_taken_for_a_freeze_here`.
 - No early deletion was found, by reading. Forgetting a witness can only lower what is surely past, the speaker is never forgotten, and a stamp is never below the machine's own clock.
+
+Of the second part, and of that mending. Nothing was found.
+- A parked write has touched nothing, like one in the backlog, which others could always overtake. A `Release` leaves its attempt ended, so it cannot join; a cancellation or a closed link takes it
+  out of the queue; a step-down drops it unanswered; a pause or a new route is met when it runs. `$currentDate` is never shared or deferred. A backup confirms from memory, so its disk does not matter.
+- The simulator had never stored a date. `DATED_SEEDS` + any seed now does (`crates/sim/src/twin.rs`), and the other seeds are as they were. 2,700 such seeds passed, over 17 kinds of workload.
+  They check every other promise, but not the dates themselves.
+- 24 clients counted and dated four documents, alone and in transactions, while primaries were killed or paused ten times. All 5,942 increments were there once, and each date
+  that was returned lay between its request and its reply.

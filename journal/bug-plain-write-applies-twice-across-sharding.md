@@ -12,3 +12,7 @@ to a missing collection looked only if the client could retry.
 **Tests.** The first and the last in `router/in_flight.rs`. Both fail without the fix.
 
 **Cost.** Such a write, once it has met a stale route, needs the groups that a retryable one would: the one that keeps its receipt, or those of a collection that is gone. Not measured.
+
+## Independent check
+
+By reading, the fix is sound. A hunt through [every other place that sends a write again](third-hunt-resends.md) found two more of its kind.

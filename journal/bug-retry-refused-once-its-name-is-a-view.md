@@ -10,3 +10,8 @@ The driver's retry was refused with `CommandNotSupportedOnView`, which says that
 **Test.** `a_write_that_has_run_is_not_refused_because_a_view_has_since_taken_its_name`, in `crates/router/tests/router/receipts.rs`.
 
 **Cost.** A retryable write to a view is refused only after a read of the catalog and a request to those groups, so it waits while one of them elects.
+
+## Independent check
+
+[A hunt](third-hunt-resends.md) found the same bug by reading. Its test, `nor_is_it_refused_because_a_view_has_taken_the_name`, has six kinds of write, retryable or not, that
+have run or have not. It failed before this fix, and passes with it.

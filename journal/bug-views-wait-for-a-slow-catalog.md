@@ -13,3 +13,9 @@ entry that it first met, and takes a source whose route is cached for a collecti
 **Tests.** `a_view_does_not_wait_for_a_catalog_that_is_merely_slow` and `a_view_waits_only_twice_if_its_sponsor_is_slow_too`, in `router/copies.rs`. Without the fix each waits four times.
 
 **Cost.** A lookup that takes the catalog over 150 ms asks every group for a copy, up to four times a second. A read of a view costs the catalog half what it did. Not measured.
+
+## Independent check
+
+By reading; nothing was found. No stand-in's answer rests on the catalog's being silent: a copy is checked as a cached route is, and a view by its sponsor. What a stand-in cuts short (making a collection,
+settling a handover, taking a closed group out of entries) is left as a router's death would leave it. The entry that a read met is loaded within the command, used once, and only for its own name.
+A stale cached source is found out by its groups, and the read starts again; in a snapshot session that is a `SnapshotUnavailable`, as it was while the catalog was silent.

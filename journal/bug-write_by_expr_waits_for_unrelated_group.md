@@ -12,3 +12,8 @@ shard key, so any owner may keep its receipt.
 
 **Cost.** Such a write's receipt is now in another group, so a retry must not cross from a router of an earlier build to one of this. Builds with different format versions never share a cluster.
 If only the time narrows the key, [copies can match in any group](waits-that-remain.md#receipts), and so any may keep the receipt.
+
+## Independent check
+
+Nothing was found. One line parses `$literal` and `$const` alike, and nothing else looks for either; eleven kinds of projection, stage and update gave the same answers with each. Whatever differs between two
+copies lies inside a marked clause, and dropping a clause only widens a filter, so they pick one group.

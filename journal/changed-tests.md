@@ -184,7 +184,8 @@ still panics. It also empties the flushed image, as a real wipe does. After a se
 ## Copies whose expressions differ, in `router/receipts.rs`
 
 `copies_whose_expressions_differ_share_a_receipt` and `an_expression_that_excludes_the_shard_key_does_not_hide_the_receipt` imitated `$$NOW` with a different number in each copy, which no driver sends. The router
-[now tells those apart](bug-write_by_expr_waits_for_unrelated_group.md), so they bind a real `$$NOW` at different times, to the same numbers. Their assertions are unchanged. This awaits an independent check.
+[now tells those apart](bug-write_by_expr_waits_for_unrelated_group.md), so they bind a real `$$NOW` at different times, to the same numbers. Their assertions are unchanged.
+An independent check found them **as strict**: with `$literal` in place of the mark, so that the router goes by the expression, both fail.
 
 ## `large_validators_fill_every_router`
 
