@@ -371,3 +371,24 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [A third hunt: the tools](third-hunt-tools.md)
 - [A third hunt: transactions, retries and time](third-hunt-transactions.md)
 - [The waits that remain under promise 5](waits-that-remain.md)
+- [A backup lacked a collection that was still in use](bug-backup-amid-a-drop.md)
+- [`dbStats` counted half of a transaction](bug-db_stats_counts_half_of_a_transaction.md)
+- [A join too large to hold back waited for a group that it did not read](bug-large_join_waits_for_unrelated_group.md)
+- [A lost group's commits were called aborted](bug-lost_group_calls_its_commits_aborted.md)
+- [Half of a transaction committed, once the group that had dropped it was lost](bug-lost_refusal_commits_half_of_a_transaction.md)
+- [A cluster restored with many sessions needed the catalog for good](bug-many-restored-sessions-wait-for-the-catalog.md)
+- [A write that was not retryable could apply twice, or deny that it had applied](bug-plain-write-applies-twice-across-sharding.md)
+- [A replacement that was refused took effect](bug-refused-replacement-takes-effect.md)
+- [`cluster replace` deleted the directory of a live member](bug-replace-deletes-a-live-member.md)
+- [A write that had run was refused, once its name was a view's](bug-retry-refused-once-its-name-is-a-view.md)
+- [A retry applied twice, once the group with its receipt was lost](bug-retry_applies_twice_once_its_receipt_is_lost.md)
+- [A transaction missed a twin that it had itself brought into a group](bug-transaction_misses_its_own_twin.md)
+- [A transaction hid a document from itself, by writing over its orphan](bug-transaction_writes_over_what_its_snapshot_shows.md)
+- [A failed `updateMany` did not count what its first request had changed](bug-update-many-does-not-count-its-first-copy.md)
+- [A global index hid a document that was upserted over an orphan](bug-upsert_over_an_orphan_is_not_posted.md)
+- [Views waited for a catalog that was slow, and not silent](bug-views-wait-for-a-slow-catalog.md)
+- [`updateMany` and `deleteMany` skipped a document, by a route from before the sharding](bug-write-of-many-by-an-unsharded-route.md)
+- [A write that gave its shard key in `$expr` waited for an unrelated group](bug-write_by_expr_waits_for_unrelated_group.md)
+- [A randomised test that looks for one order](randomised-orders.md)
+- [A third hunt: indexes, twins and moves](third-hunt-indexes.md)
+- [Third hunt: writes that are sent again](third-hunt-resends.md)
