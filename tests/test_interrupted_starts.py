@@ -43,6 +43,14 @@ def is_running(cluster, name):
     )
 
 
+def pids_using(path):
+    def uses_it(process):
+        with contextlib.suppress(OSError):
+            return bytes(path) in (process / "cmdline").read_bytes().split(b"\0")
+
+    return [int(process.name) for process in Path("/proc").glob("[0-9]*") if uses_it(process)]
+
+
 def is_well(cluster, name):
     process = cluster.process(name)
     return process["state"] in ("primary", "backup") and not process["waiting_for"]
@@ -206,3 +214,21 @@ def test_emptied_members_count_as_lost_once_a_repeated_first_start_has_run_a_rou
     with launching(cluster, "up", "--detach"):
         eventually(lambda: "lost their disks" in (cluster.process("g0-a")["waiting_for"] or ""), "it says so")
         eventually(lambda: all(process["pid"] for process in cluster.processes()), "all have been started")
+
+
+def test_a_launcher_that_dies_before_it_writes_a_pid_file_leaves_no_process(unmade):
+    cluster, flags = unmade
+    data, pid_file = cluster.directory / "g0-b", cluster.directory / "run/g0-b.pid"
+    with held_at(cluster, "g0-b") as log, launching(cluster, "up", *flags) as launcher:
+        eventually((cluster.directory / "run/g0-a.pid").exists, "it has looked for all, and started one")
+        os.mkfifo(pid_file)
+        with open(log, "rb"):
+            try:
+                eventually(lambda: pids_using(data), "it has started the next")
+                launcher.kill()
+                eventually(lambda: not pids_using(data), "that one has ended too")
+            finally:
+                pid_file.unlink()
+                for pid in pids_using(data):
+                    os.kill(pid, signal.SIGKILL)
+    cluster.run("up", *flags)

@@ -10,6 +10,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+use cluster::launch::await_pid_file;
+
 /// A sharded, replicated document store for MongoDB's drivers, whose transactions survive any failover.
 #[derive(Parser)]
 #[command(name = "waybill", version, after_help = "To try it: `waybill demo`, or `waybill cluster up --dir data`.")]
@@ -44,8 +46,8 @@ enum Command {
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Cluster(command) => cluster::run(command).map(|()| ExitCode::SUCCESS),
-        Command::Node(args) => args.run().map(|()| ExitCode::SUCCESS),
-        Command::Router(args) => args.run().map(|()| ExitCode::SUCCESS),
+        Command::Node(args) => await_pid_file().and_then(|()| args.run()).map(|()| ExitCode::SUCCESS),
+        Command::Router(args) => await_pid_file().and_then(|()| args.run()).map(|()| ExitCode::SUCCESS),
         Command::Certificates(args) => certificates::run(&args).map(|()| ExitCode::SUCCESS),
         Command::Backup(args) => args.run().map(|()| ExitCode::SUCCESS),
         Command::Restore(args) => args.run().map(|()| ExitCode::SUCCESS),

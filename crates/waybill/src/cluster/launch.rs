@@ -1,6 +1,9 @@
 //! Starting and stopping a cluster's processes. Nothing supervises them: a pid file is all that ties one to us.
+//!
+//! Invariant: a process does nothing until that file names it, so a launcher that dies leaves none that cannot be found.
 
 use std::fs::File;
+use std::io::{Read, Write};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -16,6 +19,8 @@ use super::sizing;
 
 /// Time for a node to hand over and flush.
 const STOP_TIME_MAX: Duration = Duration::from_secs(20);
+/// Tells a process to wait for a byte on its standard input.
+const AWAIT_VARIABLE: &str = "WAYBILL_AWAIT_PID_FILE";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Start {
@@ -56,7 +61,7 @@ fn command(layout: &Layout, process: &Process, start: Start) -> anyhow::Result<C
     }
     // libfaketime names this process's semaphore there, and ends a child that comes for it after we have gone.
     command.env_remove("FAKETIME_SHARED");
-    command.stdin(Stdio::null());
+    command.env(AWAIT_VARIABLE, "1").stdin(Stdio::piped());
     Ok(command)
 }
 
@@ -76,7 +81,17 @@ pub(crate) fn start(layout: &Layout, process: &Process, start: Start) -> anyhow:
         child.kill()?;
         bail!("cannot write {}: {error}", pid_file.display());
     }
+    // If it has exited already, whoever waits for it will say why.
+    let _ = child.stdin.take().map(|mut input| input.write_all(b"\n"));
     Ok(child)
+}
+
+/// The other half of `start`, in the process that it starts.
+pub(crate) fn await_pid_file() -> anyhow::Result<()> {
+    if std::env::var_os(AWAIT_VARIABLE).is_some() {
+        std::io::stdin().read_exact(&mut [0]).context("the command that was starting this process has ended")?;
+    }
+    Ok(())
 }
 
 /// The kernel sends a hangup to a process that is paused as its starter exits. A session of its own would also prevent

@@ -1,0 +1,12 @@
+# An interrupted launcher left a process that it could not find
+
+**How it showed.** `cluster up`, `replace`, `add-group`, `remove-group` and `restart` were killed at random moments under load, and repeated. Each of five runs left a node running with
+no pid file. `status` called it unreachable, `up` failed on its locked directory, its group's other members could not be replaced, and `down` reported success while it ran on. No write was lost.
+
+**The cause.** The pid file was written after the process had been started, and on a busy machine that is not soon.
+
+**The fix.** A process that the launcher starts waits for a byte on its standard input, which is sent once the file is written. If the launcher dies first, the pipe closes and the process exits, having touched nothing.
+
+**Test.** `test_a_launcher_that_dies_before_it_writes_a_pid_file_leaves_no_process` failed without the fix. Four more random runs, of 267 commands in all, left none.
+
+**The cost.** None. This awaits an independent check.
