@@ -24,7 +24,7 @@ router, and its other collections take turns; and requests that wait for their l
 
 ## Independent check
 
-It read the hint for a wrong delete, with a hidden, partial, unready or dropped index, and found none: each delete tests the whole filter, and no client can send the hint. It found two faults, whose mends await a check of their own.
+It read the hint for a wrong delete, with a hidden, partial, unready or dropped index, and found none: each delete tests the whole filter, and no client can send the hint. It found two faults.
 
 **One database could fill a lane**, even the ordinary one, with requests just short of costly. Another's then queued behind them all. Now each database has a debt of its own in each lane, which grows faster
 the more of them are in debt. `a_database_that_wants_little_of_a_lane_does_not_queue_behind_those_that_want_all` (shard) failed without that. Three databases with costly backlogs each
@@ -33,3 +33,6 @@ lost 45 documents a second, and a fourth's went in 2 s. The cost is that several
 **An ordinary database's expiry had become far slower** beyond its 64th collection, since the same ones were always left to take turns. With 1,500 documents due in each of 200 collections, 37,500 were left after 90 s;
 before the fix, all had gone 3 s after the last insert. Now the 64 change with each round, and all go in 16 s. `each_of_a_databases_many_collections_gets_a_pass_of_its_own_in_turn` (router) failed without that.
 A pass lasts up to 30 s, so those of several rounds can overlap while they have documents to delete.
+
+A second check read both mends, and staged nothing. Every collection is in one of a round's two lists, so none is left out, and a lane only delays. One doubt is left: a delete gives up after a second, and
+a database's debt is multiplied by its rivals. So beside many databases that keep its lane full, a collection whose scan is itself heavy may delete nothing in a pass that finds 64 documents or fewer.

@@ -32,7 +32,7 @@ A third check saw `frames_that_come_together_take_turns_with_other_clients` fail
 
 Twenty busy users of one database held up another of its users for 6.4 s, at every command: one step each. Now the tasks that a round has put off are sorted by what their users have done of late.
 `a_quiet_user_does_not_wait_for_each_busy_user_of_its_database` (router) failed without that. On an overloaded machine, the longest wait beside 20 busy users fell from 9.4 s to 5.3 s, and beside 60 it was 6.4 s,
-where one step each takes 26 s. What is left is the database's share of a round, for each time that a command waits. This awaits a check of its own.
+where one step each takes 26 s. What is left is the database's share of a round, for each time that a command waits. A fifth check read this, and found no fault: the sort is stable, and it drops no task.
 
 Users who all begin at once still have one step each, once, since nothing tells a costly command from a cheap one before it runs. That stays among the users of one database, and only who manages
 those can add to them; they could as well drop the one who waits. No promise covers it: X17 leaves out the load of costly queries.

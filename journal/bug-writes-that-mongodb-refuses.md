@@ -27,3 +27,5 @@ random filters of those operators, 30 were refused by only one of the two before
 
 It also refused an upsert's new document for a broken DBRef, which MongoDB inserts, and let `$set`, `$inc`, `$rename` and `$merge` break one in a stored document, which MongoDB refuses.
 Both are mended, with four cases. 120 updates of sound and broken DBRefs then agreed.
+
+**A fourth** read those two mends, with no MongoDB to ask, and found no fault. Folding never changes what runs, no operator that it evaluates is random, and `$$REMOVE` as a default is not taken for none.
