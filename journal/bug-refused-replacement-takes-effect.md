@@ -12,4 +12,4 @@ own, and by then that roster has taken effect or is gone.
 
 **Test.** `a_replacement_that_has_been_logged_is_not_refused_when_the_third_member_falls_silent` (replica) failed without the fix. The case above was staged before and after it.
 
-**The cost.** None. This awaits an independent check.
+**The cost.** None. An independent check read the change, staged nothing, and found no fault.

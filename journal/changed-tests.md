@@ -196,8 +196,10 @@ the routers hold the same entries under the same limit, and it can no longer pas
 ## `retry_applies_twice_once_its_receipt_is_lost`
 
 The script stopped at any error, and so demanded a reply that went with the disks. It now lets a retry after the loss fail with `OutcomeUnknown`, unlabelled, and with nothing else.
-It still fails on any write that is applied twice, as it does at a200c8f. This awaits an independent check.
+It still fails on any write that is applied twice, as it does at a200c8f. An independent check read it, and accepts it: the stories and the verdict are
+unchanged, the first sending may still not fail, and the error only replaces a run with no verdict.
 
 ## `lost_group_calls_its_commits_aborted`
 
-The script stopped at any error. It now lets the status fail with `OutcomeUnknown`, and with nothing else. It still fails on `aborted`, as it does at a200c8f. This awaits an independent check.
+The script stopped at any error. It now lets the status fail with `OutcomeUnknown`, and with nothing else. It still fails on `aborted`, as it does at a200c8f.
+An independent check read it, and accepts it for the same reasons. The refusal is true, but it is no answer: such an ID's status has gone with the disks.
