@@ -13,3 +13,8 @@ document that a router has named read only the stored listing, and an ordinary i
 **Tests.** `a_write_to_many_reaches_a_twin_that_its_transaction_has_brought` and `an_insert_is_refused_for_a_twin_that_its_transaction_has_brought`, in `router/crossings.rs`. Both cases also fail on real processes of a200c8f.
 
 **Cost.** Only for an `_id` that has twins: such a statement reads the shard key of each twin that its transaction has written. No format changes.
+
+## Independent check
+
+By reading. Every reader of an `_id`'s places was gone through: the three kinds of search, inserts, reservations, the choice of a vacant place, unique keys, shared increments, deferred writes, parcels and sweeps.
+Each merges the transaction's edits, or waits for the lock on the place. A prepared twin is covered by its lock on the first place, which its prepare record keeps. Nothing was found.

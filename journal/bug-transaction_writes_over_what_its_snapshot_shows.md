@@ -11,3 +11,8 @@ a real document, which only the donor could show it.
 **Test.** `a_transaction_does_not_write_over_an_orphan_that_its_snapshot_still_shows`, in `router/crossings.rs`.
 
 **Cost.** Such a transaction runs again, at a snapshot after the move. No format changes.
+
+## Independent check
+
+By reading. Numbered places and reservations pass through the same test. A place that was swept, or whose range left and came back, has a version after the snapshot, and so conflicts already. A rerun's snapshot is after the
+move, so the conflict does not repeat. Nothing was found.

@@ -96,7 +96,7 @@ impl Shard {
         documents.for_each(|lock| self.locks.note_prepared(lock));
         let sealed = Sealed::new(ballot.clone(), time, now, now + self.config.decision_overdue);
         let footholds = seal.footholds.clone();
-        self.prepare(Sealed { rows, shares: writes.shares, receipt, locks, footholds, ..sealed }, edits);
+        self.prepare(Sealed { rows, shares: writes.shares, receipt, locks, footholds, ..sealed }, edits, pinned(seal));
         Ok(Vote::Prepared { ballot, time })
     }
 

@@ -77,7 +77,7 @@ pub(crate) struct Prepare {
     pub(crate) rows: usize,
     pub(crate) edits: Vec<StoredEdit>,
     pub(crate) increments: Vec<(DocumentKey, Increment)>,
-    /// Documents that it holds without changing them.
+    /// Documents that it holds without changing them, and those that it has both pinned and edited.
     pub(crate) pins: Vec<DocumentKey>,
     pub(crate) receipt: Option<Receipt>,
     pub(crate) footholds: Vec<Foothold>,
@@ -132,6 +132,8 @@ pub(crate) struct Sealed {
     pub(crate) shares: Vec<DocumentKey>,
     /// All that it writes to.
     pub(crate) collections: CollectionIds,
+    /// Those in which it may have a pin. The read behind a pin may be of any range, whatever is in its place.
+    pub(crate) pinned_in: CollectionIds,
     pub(crate) staged: Option<Staged>,
     pub(crate) locks: Vec<LockKey>,
     pub(crate) receipt: Option<Receipt>,
@@ -164,6 +166,7 @@ impl Sealed {
             unwritten: Vec::new(),
             shares: Vec::new(),
             collections: CollectionIds::new(),
+            pinned_in: CollectionIds::new(),
             staged: None,
             locks: Vec::new(),
             receipt: None,
@@ -177,6 +180,10 @@ impl Sealed {
         keys.sort();
         self.collections = collections_of(keys.iter().copied());
         self.unwritten = keys.into_iter().rev().filter(|key| !self.has_staged(key)).cloned().collect();
+    }
+
+    fn has_to_write(&self, key: &DocumentKey) -> bool {
+        self.unwritten.binary_search_by(|it| key.cmp(it)).is_ok()
     }
 
     /// Nothing of its commit has been logged.
@@ -448,14 +455,17 @@ impl SealedTransactions {
 
 impl Shard {
     /// Logs the prepare record. `sealed` has its weight, its shares, its receipt, and the locks that the attempt holds.
-    pub(crate) fn prepare(&mut self, mut sealed: Sealed, edits: Vec<SealedEdit>) {
+    pub(crate) fn prepare(&mut self, mut sealed: Sealed, edits: Vec<SealedEdit>, mut pinned: Vec<DocumentKey>) {
         let (attempt, prepared_at) = (sealed.ballot.attempt, sealed.prepared_at);
         let mut shares = std::mem::take(&mut sealed.shares);
         shares.sort();
         sealed.list_writes(edits.iter().map(|edit| &edit.stored.key).chain(&shares));
         let increment = |key: &DocumentKey| (key.clone(), self.escrow.prepare(key, attempt, prepared_at));
+        pinned.sort();
+        sealed.pinned_in = collections_of(pinned.iter());
+        let is_pin = |key: &DocumentKey| !sealed.has_to_write(key) || pinned.binary_search(key).is_ok();
         let pins = sealed.locks.iter().filter_map(|lock| match lock {
-            LockKey::Document(key) if sealed.unwritten.binary_search_by(|it| key.cmp(it)).is_err() => Some(key.clone()),
+            LockKey::Document(key) if is_pin(key) => Some(key.clone()),
             _ => None,
         });
         let prepare = Prepare {

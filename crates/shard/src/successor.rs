@@ -6,7 +6,7 @@
 //!
 //! Invariant: nobody is given the `Shard` until it holds every lock that a prepare record lists.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use waybill_protocol::{Attempt, GroupId, Instant, Now, Rule, Term, Timestamp, TransactionId};
 use waybill_storage::{Store, StoreError};
@@ -20,7 +20,7 @@ use crate::increment::Increment;
 use crate::keys::DocumentKey;
 use crate::locks::{LockKey, Mode};
 use crate::prefetch::{Prefetch, PrefetchId};
-use crate::sealed::{Prepare, Reach, Record, Sealed, Stage, Staged, first_key, rows_from};
+use crate::sealed::{Prepare, Reach, Record, Sealed, Stage, Staged, collections_of, first_key, rows_from};
 use crate::{Shard, ShardConfig};
 
 /// Call `take_turn` until it gives the shard, and `poll_prefetch` after each.
@@ -161,7 +161,13 @@ impl Heir {
         if !increments.is_empty() {
             hold(Holding::Lock(LockKey::Turn(attempt), Mode::Exclusive));
         }
-        sealed.list_writes(edits.iter().map(|edit| &edit.key).chain(increments.iter().map(|(key, _)| key)));
+        let written = || edits.iter().map(|edit| &edit.key).chain(increments.iter().map(|(key, _)| key));
+        sealed.list_writes(written());
+        pins.sort();
+        sealed.pinned_in = collections_of(pins.iter());
+        // A write's own lock holds its document.
+        let written: BTreeSet<_> = written().collect();
+        pins.retain(|key| !written.contains(key));
         if sealed.staged.as_ref().is_some_and(|staged| staged.reach == Reach::Unlocked) {
             (edits, pins) = Default::default();
             increments.retain(|(key, _)| !sealed.has_staged(key));

@@ -376,3 +376,41 @@ fn a_transaction_does_not_write_over_an_orphan_that_its_snapshot_still_shows() {
         Err(error) => assert_eq!(error.advice, Advice::RerunTransaction),
     }
 }
+
+/// A transaction that shares a counter must find what it read unchanged at its commit. It has found no document 2 at
+/// site 3, and the place that it pins holds the one of site 2.
+#[test]
+fn a_range_does_not_leave_a_prepared_pin_whose_place_holds_a_document_of_another_range() {
+    for (writes_there, fails_over) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = Cluster::with_stock();
+        cluster.run(0, async |client| client.begin().await?.split(STOCK, bytes(rawdoc! { "site": 3 })).await).unwrap();
+        let sought = find(rawdoc! { "_id": 2, "site": 3 });
+        assert!(cluster.run(0, async |client| client.in_transaction(id(1)).find(sought).await).unwrap().is_empty());
+        cluster.run(1, async |client| client.write(add(0, 1)).await).unwrap();
+        let writes = [add(0, 1), add(1, 1)].into_iter().chain(writes_there.then(|| add(2, 1))).collect();
+        let mode = Mode::Transaction { number: 1, start: false, at: None };
+        cluster.run(0, async move |client| client.in_mode(id(1).session, mode).write_all(writes, true).await).unwrap();
+        assert_eq!(cluster.statuses().map(|status| status.counters.shared_increments).sum::<u64>(), 1);
+
+        cluster.lose(|group, it| match it {
+            Request::Seal(_) | Request::Poll { .. } if group == G0 => Lose::Request,
+            _ => Lose::Nothing,
+        });
+        let commit = cluster.start(0, async |client| client.worker.commit_transaction(id(1), None, None).await);
+        cluster.pass(10);
+        if fails_over {
+            cluster.elect(G2);
+        }
+        let rival = cluster.start(1, async |client| {
+            client.begin().await?.move_range(STOCK, RangeChoice::Holding(bytes(rawdoc! { "site": 3 })), "g1").await?;
+            client.write(insert(rawdoc! { "_id": 2, "site": 3, "count": 0 })).await?;
+            client.write(add(0, 1)).await
+        });
+        cluster.pass(300);
+        assert!(!rival.is_done(), "writes there: {writes_there}, fails over: {fails_over}");
+        cluster.heal();
+        // An election puts it in doubt, and it may then be settled either way.
+        assert!(cluster.finish(commit).is_ok() || fails_over);
+        cluster.finish(rival).unwrap();
+    }
+}

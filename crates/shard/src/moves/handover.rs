@@ -1,8 +1,8 @@
 //! The end of a move at the donor.
 //!
 //! Invariant: a range is handed over only when the recipient has stored every change to it, and no transaction holds
-//! any of its documents or is carrying a receipt for its collection. The pause only helps that moment come. It is a
-//! lease, so a router or a recipient that dies cannot keep writes waiting.
+//! any of its documents, or has a pin or a receipt prepared in its collection. The pause only helps that moment come. It
+//! is a lease, so a router or a recipient that dies cannot keep writes waiting.
 
 use std::time::Duration;
 
@@ -166,9 +166,9 @@ impl Shard {
         }
         for sealed in self.sealed.iter().filter(|_| Rule::DrainPrepared.holds()) {
             let mut holds = sealed.receipt.as_ref().is_some_and(|receipt| receipt.collection.id == id);
-            let mut rows = 0;
+            let (is_pinning, mut rows) = (sealed.pinned_in.contains(&id), 0);
             for key in documents_in(&sealed.locks, id) {
-                holds = holds || is_in_range(key, self.sealed.prepared_body(key), &mut rows)?;
+                holds = holds || is_pinning || is_in_range(key, self.sealed.prepared_body(key), &mut rows)?;
             }
             if holds {
                 holders.push(Holder { attempt: sealed.ballot.attempt, since: sealed.held_since, prepared: true });
