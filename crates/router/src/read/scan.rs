@@ -232,7 +232,7 @@ impl Scan {
             None => scan.first_pages(operation, time).await?,
         };
         let pin = match &mut pages[..] {
-            [only] => only.page.pin.take(),
+            [only] => only.page.pin.take().map(|pin| (pin, only.page.matched > 0)),
             _ => None,
         };
         if let Some(transaction) = operation.transaction_mut() {

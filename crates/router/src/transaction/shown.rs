@@ -43,7 +43,7 @@ pub(super) enum Hold {
     Nothing,
     /// A read of one document, which its group can pin.
     Pin(Pin),
-    /// The same, and the document was locked as it was read.
+    /// The same, and the document was found, and locked as it was read.
     LockedPin(Pin),
     /// A write took whichever match came first, and has its lock. Any other would have done.
     Lock,

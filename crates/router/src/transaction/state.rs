@@ -209,19 +209,21 @@ impl Transaction {
         }
     }
 
+    /// A pin comes with whether the read found the document in its place.
     pub(crate) fn note_read(
         &mut self,
         route: &Arc<Route>,
         query: &Query,
         parts: impl IntoIterator<Item = (GroupId, Option<Limit>)>,
-        pin: Option<Pin>,
+        pin: Option<(Pin, bool)>,
     ) {
         // The check reads committed data alone. The transaction's own writes may have changed where a limit cut in.
         let checkable = |(group, limit): (_, Option<_>)| (group, limit.filter(|_| self.writes_at(group).is_none()));
         let parts: SmallVec<[_; 1]> = parts.into_iter().map(checkable).collect();
         let hold = match pin {
-            Some(pin) if self.copies.contains(parts[0].0, &pin) => Hold::LockedPin(pin),
-            Some(pin) => Hold::Pin(pin),
+            // A lock keeps only its own document's range from moving, and a read that missed may be of another.
+            Some((pin, true)) if self.copies.contains(parts[0].0, &pin) => Hold::LockedPin(pin),
+            Some((pin, _)) => Hold::Pin(pin),
             None => Hold::Nothing,
         };
         self.shown.note_query(route, query, parts, hold);

@@ -567,3 +567,23 @@ fn a_commit_outlasts_a_failover_or_a_full_disk_between_a_vote_and_its_foretellin
         assert_eq!(cluster.counts(), [1; 3]);
     }
 }
+
+#[test]
+fn a_lock_on_a_document_does_not_keep_its_twin_absent() {
+    let mut cluster = Cluster::with_stock();
+    alone(&mut cluster, async |it| it.split(STOCK, bytes(rawdoc! { "site": 3 })).await);
+    let at = |site: i32| rawdoc! { "_id": 2, "site": site };
+    // By the end, the router locks as it reads.
+    for session in 1..=20 {
+        read(&mut cluster, session, STOCK, find(at(2)));
+        write(&mut cluster, session, STOCK, set(at(2), rawdoc! { "by": session as i32 }));
+        cluster.commit(0, id(session), None).unwrap();
+    }
+    assert_eq!([2, 3].map(|site| read(&mut cluster, 21, STOCK, find(at(site))).len()), [1, 0]);
+    let range = RangeChoice::Holding(bytes(rawdoc! { "site": 3 }));
+    alone(&mut cluster, async |it| it.move_range(STOCK, range, "g1").await);
+    write_alone(&mut cluster, STOCK, vec![insert(at(3))]);
+    // This renews the lease.
+    cluster.write_in(0, id(21), vec![insert(rawdoc! { "_id": 12, "site": 2 })]).unwrap();
+    assert!(!advances(&mut cluster, 21, 0), "{:?}", read(&mut cluster, 21, STOCK, find(at(3))));
+}
