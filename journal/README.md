@@ -336,7 +336,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Two kinds of write needed a group that they did not touch](bug-writes_need_an_unrelated_group.md)
 - [The right of way made a whole collection wait for idle transactions](bug-right_of_way_waits_for_idle_transactions.md)
 - [Shard keys of tiny decimals deposed a primary](bug-costly_shard_keys_depose_a_primary.md)
-- [Costly TTL indexes in many databases keep a group busy (open)](bug-costly_ttl_indexes_keep_a_group_busy.md)
+- [Costly TTL indexes in many databases kept a group busy](bug-costly_ttl_indexes_keep_a_group_busy.md)
 - [Accepting one group's loss aborted an acknowledged transaction in another](bug-lost_group_aborts_an_acknowledged_transaction.md)
 - [A retryable write can take a transaction's number while its seats are down (open)](bug-retryable_write_takes_a_number_without_its_seats.md)
 - [A write that was reported aborted became committed while a group was added](bug-aborted-write-misses-in-a-joining-group.md)
@@ -392,3 +392,12 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [A randomised test that looks for one order](randomised-orders.md)
 - [A third hunt: indexes, twins and moves](third-hunt-indexes.md)
 - [Third hunt: writes that are sent again](third-hunt-resends.md)
+- [A write that went on without its seats can apply twice after a loss (open)](bug-unseated_retry_applies_twice_after_a_loss.md)
+- [A commit that only its pins outlive is called aborted (open)](bug-commit_that_only_pins_outlive_is_called_aborted.md)
+- [After the loss of a cluster's only group, its commits are called aborted (open)](bug-only_groups_loss_calls_its_commits_aborted.md)
+- [A write that was refused for a view can run later (open)](bug-write_refused_for_a_view_runs_later.md)
+- [A retry can fail at its own `$$NOW`, though the write was applied (open)](bug-retry_fails_at_its_own_now.md)
+- [A dropped name waits for its old group (open)](bug-dropped_name_waits_for_its_old_group.md)
+- [A rename waits for a group that fails late (open)](bug-rename_waits_for_a_group_that_fails_late.md)
+- [A large join waits for a stranded write (open)](bug-large_join_waits_for_a_stranded_write.md)
+- [A view waits while the catalog and its sponsor are both down (open)](bug-view_waits_for_the_catalog_and_its_sponsor.md)

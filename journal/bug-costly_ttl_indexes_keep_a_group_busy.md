@@ -15,7 +15,7 @@ whose filters or documents are costly share another fifth, so that ordinary ones
 **Cost.** One database's costly collections delay each other's expiry. One whose documents alone are costly delays ordinary expiry once in a term, for five times its first costly request.
 A pass no longer leaves out the groups that a partial filter on the shard key rules out. **Format:** a query's `hint` may be `{expiring, costly}`.
 
-**Other sizes**, tried by the fix's author. With 12 costly indexes on one collection, a due document went in under a second, and one outside the filter stayed.
+**Other sizes**, tried before any independent check. With 12 costly indexes on one collection, a due document went in under a second, and one outside the filter stayed.
 With 3,000 documents falling due at once under 30 costly indexes, after an election, other writes waited 0.3 s at most and ordinary expiry went on. The 3,000 went at about eight a second.
 
 8,000 collections with 40 *cheap* TTL indexes each kept a primary's thread full, before this fix too, and another database's batch of inserts did not end in 20 s. So a database now has 64 passes at once on a

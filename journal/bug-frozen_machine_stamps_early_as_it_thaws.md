@@ -38,6 +38,9 @@ two. On one busy machine that was about 0.1 ms and up to 0.6 ms, on 2.3 ms. Othe
 If one member is down and the other backup is *restarted* with a fast clock, or its stopwatch is fast too, the primary's dates follow that clock, since it cannot tell this from a freeze.
 They would also if that backup were elected. Late dates delete nothing early.
 
+**Late dates break no promise**, though one fast clock can store them, and so put off a document's expiry by as much as it is ahead. P8 forbids only early deletion, and expiry owes a deletion only once the *stored* date
+is overdue. P24 is of right answers, and no promise bounds how far a stored date may be from the true time: by P39 it is what MongoDB stores, which is one machine's clock. An early date was a bug because it lost data.
+
 ## Independent check
 
 Of the first part:

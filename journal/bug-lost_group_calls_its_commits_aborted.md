@@ -15,6 +15,6 @@ A router that gives up a commit before sealing it now leaves vetoes in the group
 **Cost.** After a loss, an earlier ID that aborted before its commit, and that nobody asked about, is unknown too, unless it was its session's last. A refused commit rewrites its session's row once more in each group.
 The ledger's rows have a new field, and `HasVetoed` is new, which changes the format.
 
-**Limit.** A cluster's only group has every seat. If that is lost, no document and no number is left, and every ID is `aborted` until a backup is restored.
+**Still open.** A cluster's only group has every seat. If that is lost, no document and no number is left, and [every ID is `aborted`](bug-only_groups_loss_calls_its_commits_aborted.md) until a backup is restored.
 
-**Read, and not staged.** A prepare that holds only pins or a receipt still aborts once the one group with writes is lost. If that group had committed it and given the range away, and its session has gone on, it reads `aborted`.
+And a prepare that holds only pins or a receipt still aborts once the one group with writes is lost. If that group had committed it and given the range away, and its session has gone on, [it reads `aborted`](bug-commit_that_only_pins_outlive_is_called_aborted.md).

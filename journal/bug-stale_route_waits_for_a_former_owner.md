@@ -15,7 +15,7 @@ the handover finds its receipt, as after any lost reply. A transaction is aborte
 more reads, which return nothing unless an entry has changed. Not measured.
 
 **Under load.** On real processes, 32 clients appended to lists, by plain and retryable writes, `updateMany` and transactions, while 28 ranges moved and each donor then lost its majority. All 58,921 appends
-were applied once, no read was stale, and no client saw an error. That was the author's own run, and no independent check.
+were applied once, no read was stale, and no client saw an error. That run was no independent check.
 
 **Independent check.** A group checks a write's route before its receipts, so the router's answer is the one that the group would give. By reading: a foreseen handover, a trimmed record of moves, a cursor's later pages, a backup's reads of a dropped collection,
 a successor, and callers that outlive a `WriteConflict`. Requests to a global index's keepers are never answered so. `router/in_flight.rs` holds up six kinds of write, or their replies, across moves, moves back, renames and replacements, with

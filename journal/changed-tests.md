@@ -198,8 +198,11 @@ the routers hold the same entries under the same limit, and it can no longer pas
 The script stopped at any error, and so demanded a reply that went with the disks. It now lets a retry after the loss fail with `OutcomeUnknown`, unlabelled, and with nothing else.
 It still fails on any write that is applied twice, as it does at a200c8f. An independent check read it, and accepts it: the stories and the verdict are
 unchanged, the first sending may still not fail, and the error only replaces a run with no verdict.
+It still fails on any write that is applied twice, as it does at a200c8f. An independent check ran it on both builds, and found it as strict: its verdict is unchanged,
+any other error is still no pass, and a200c8f applied 32 of 40 writes twice.
 
 ## `lost_group_calls_its_commits_aborted`
 
 The script stopped at any error. It now lets the status fail with `OutcomeUnknown`, and with nothing else. It still fails on `aborted`, as it does at a200c8f.
 An independent check read it, and accepts it for the same reasons. The refusal is true, but it is no answer: such an ID's status has gone with the disks.
+An independent check ran it on both builds, and found its verdict unchanged. It does not demand that the status stay `committed`, as P26 does, and never did.

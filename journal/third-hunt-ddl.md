@@ -15,7 +15,7 @@ Most are two reads, made at different moments and shown as one.
 - [A view was read by a definition that no longer held](bug-view-read-by-an-earlier-definition.md).
 - [A removed donor seemed to have kept its range](bug-removed-donor-seems-to-keep-its-range.md).
 - [A listing missed a new collection, or showed a name twice](bug-listing-misses-a-new-collection.md).
-- [`collStats` read each group at its own time](bug-coll-stats-reads-each-group-at-its-own-time.md). `dbStats` and large collections are still open.
+- [`collStats` read each group at its own time](bug-coll-stats-reads-each-group-at-its-own-time.md). `dbStats` and large collections were [fixed later](bug-db_stats_counts_half_of_a_transaction.md).
 - [An insert was refused for the shard key of a dropped collection](bug-insert-refused-for-a-dropped-shard-key.md).
 
 ## Dismissed
