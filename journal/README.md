@@ -387,7 +387,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [A failed `updateMany` did not count what its first request had changed](bug-update-many-does-not-count-its-first-copy.md)
 - [A global index hid a document that was upserted over an orphan](bug-upsert_over_an_orphan_is_not_posted.md)
 - [Views waited for a catalog that was slow, and not silent](bug-views-wait-for-a-slow-catalog.md)
-- [`updateMany` and `deleteMany` skipped a document, by a route from before the sharding](bug-write-of-many-by-an-unsharded-route.md)
+- [`updateMany` and `deleteMany` skipped a document, by a route from before the sharding](bug-update_many_by_a_route_from_before_sharding.md)
 - [A write that gave its shard key in `$expr` waited for an unrelated group](bug-write_by_expr_waits_for_unrelated_group.md)
 - [A randomised test that looks for one order](randomised-orders.md)
 - [A third hunt: indexes, twins and moves](third-hunt-indexes.md)

@@ -1,7 +1,7 @@
 # The independent check of the round of fixes
 
 Someone who wrote none of the server ran [the promises](../docs/promises.md) against the fixes as they arrived, with every node as its own process.
-These are all of those runs, failures included. [One section](#repeated-after-the-last-fix) repeats the check on what was then the final server, [the next](#repeated-on-the-fixes-since-8d0580a) on later fixes, and [the last](#repeated-on-2798367) on 2798367. Until then the machine had 32 cores and a load of 50 to 225 for all but the last two drills, so other timings here mean little.
+These are all of those runs, failures included. [One section](#repeated-after-the-last-fix) repeats the check on what was then the final server, [the next](#repeated-on-the-fixes-since-8d0580a) on later fixes, and the rest on [2798367](#repeated-on-2798367) and later commits, down to [8905e2f](#repeated-on-8905e2f). Until then the machine had 32 cores and a load of 50 to 225 for all but the last two drills, so other timings here mean little.
 A commit marked * was built with the optimised `dev` profile, and the others for release. **None before those sections is a final server.**
 
 ## What it found
@@ -219,3 +219,20 @@ That they pass alone fits starvation as the cause above, and does not show it.
 | `prepared-failover` | 17 to 27 | passes: 3,003 prepared, and a write after 396 ms |
 | `long-partition` | 10 to 14 | passes: 10,926 operations rolled back, and 2.36 GB copied in 37 s while the main job kept 99% of its rate |
 | `promises`, seed 50001, without the rerun, backup, clock and reshaping runs | 10 to 19 | holds: 24 faults, 880,122 acknowledged, and at most 1.4 s without a write |
+
+## On af8fad2: a check that was cut off
+
+An independent check was cut off before it wrote anything down, and **its raw results are lost**. This is all that is known of it. It may have made other runs, and none of this can be checked again from a record.
+
+| Run | Result |
+|---|---|
+| `promises`, seed 60007, with `--shard-late` and the faults storm-cuts and cut-90s. Its other flags are lost | **fails**: an `updateMany` wrote 9 of 10 documents. That was an old bug, which 0267a0d [has fixed](bug-update_many_by_a_route_from_before_sharding.md) |
+| `promises`, seeds 60001, 60002, 60004 and 9206 | hold |
+| `chaos` with `--grey`; with `--backups --global-indexes`; and with `--pipelines --restores` | hold |
+| Simulator: 1,980 seeds, from 36,010,001 into the families | pass |
+| `bugs`: over 50 of the fixed scripts | gone |
+| Fuzzing at a200c8f: 45 minutes, nine targets on four crowded cores | one finding, of time taken by the clock in `inflated`. It replayed in 1.7 s |
+
+## Repeated on 8905e2f
+
+The runs are under way.

@@ -10,7 +10,7 @@ It now also has twins, `updateMany`, `deleteMany`, `$merge`, TTL indexes and `db
 
 ## Found
 
-- [`updateMany` and `deleteMany` skipped a document](bug-write-of-many-by-an-unsharded-route.md), in one run of about 900.
+- [`updateMany` and `deleteMany` skipped a document](bug-update_many_by_a_route_from_before_sharding.md), in one run of about 900.
 - [A backup lacked a collection that was still in use](bug-backup-amid-a-drop.md), in two runs of about 5,000.
 - [A write that had run was refused](bug-retry-refused-once-its-name-is-a-view.md), once its name was a view's.
 
