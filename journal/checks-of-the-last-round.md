@@ -235,4 +235,17 @@ An independent check was cut off before it wrote anything down, and **its raw re
 
 ## Repeated on 8905e2f
 
-The runs are under way.
+Someone who wrote none of the server repeated the check on the release build of **8905e2f**. Two clusters at a time and the simulator shared 20 cores with other work.
+These are all of the runs so far. Each was made once, and no check or limit was changed.
+
+| Seed | Workloads and flags | Kinds of fault | Load | Faults | Acknowledged | Result |
+|---|---|---|--:|--:|--:|---|
+| 60007 | all, escrow, lookup, NEW, move; `--shard-late` | storm-cuts, cut-90s | 58 to 85 | 2 | 121,062 | holds |
+| 70003 | rerun, split, status, move; 4 groups, 3 routers | both storms, both swaps, late-router, kill-all, full-primary, full-group | 85 | 8 | 62,710 | holds |
+| 70006 | advance, cursors, twins, many, unique, queue, escrow, skew, status, append, move; 4 groups, 3 routers; `--ranged`; 200 s | both storms, swap-group-kills, pause-primary, late-router | 85 to 91 | 8 | 97,698 | holds |
+
+| Run | Result |
+|---|---|
+| `chaos --reshape`, seed 70008 | holds: 47 faults, 78,646 operations |
+| Simulator: 100 seeds from 37,010,001 into each of 18 families, and some of their twins | 3,470 pass |
+| `bugs`: 67 of the 156 fixed scripts | all are gone |
