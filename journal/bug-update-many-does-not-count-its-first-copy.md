@@ -12,3 +12,8 @@ as when it has been removed, the whole command fails with `OutcomeUnknown`, and 
 **Tests.** `a_write_to_many_that_a_rename_stops_counts_what_its_first_copy_did` and `so_does_one_whose_collection_is_sharded_meanwhile`, in `router/in_flight.rs`. Both fail without the fix.
 
 **Cost.** One more round trip, only for a write that has met a stale route and then fails.
+
+## Independent check
+
+By reading: a statement that is turned away twice has its receipt in the last group, since a move carries it. The branch that gives no count had no test.
+`it_gives_no_count_if_the_group_with_the_receipts_has_been_removed` now stages it, and passes.

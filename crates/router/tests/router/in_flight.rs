@@ -202,3 +202,25 @@ fn so_does_one_whose_collection_is_sharded_meanwhile() {
     let outcome = cluster.finish(writing).unwrap().remove(0);
     assert_eq!((outcome.applied().modified, cluster.counts()), (3, vec![1, 1, 1]));
 }
+
+#[test]
+fn it_gives_no_count_if_the_group_with_the_receipts_has_been_removed() {
+    let mut cluster = Cluster::with_balancer(3, Some(std::time::Duration::from_secs(1))).split_by_site();
+    for site in 0..3 {
+        cluster
+            .run(1, async move |it| it.write(insert(rawdoc! { "_id": site, "site": site, "count": 0 })).await)
+            .unwrap();
+    }
+    let writing = hold_up_many(&mut cluster, G1, Lose::Reply);
+    cluster.run(0, async |it| {
+        while it.begin().await.unwrap().remove_group("g1").await.unwrap().state != RemovalState::Completed {
+            it.worker.sleep(std::time::Duration::from_millis(100)).await;
+        }
+    });
+    cluster.run(0, async |it| it.begin().await?.rename_collection(STOCK, OTHER, false).await).unwrap();
+    cluster.paused = None;
+    let error = cluster.finish(writing).unwrap_err();
+    assert_eq!((error.cause.code, error.advice), (Code::OutcomeUnknown, Advice::None));
+    cluster.run(0, async |it| it.begin().await?.rename_collection(OTHER, STOCK, false).await).unwrap();
+    assert_eq!(cluster.counts(), [1, 1, 1]);
+}
