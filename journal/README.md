@@ -384,6 +384,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [A retry applied twice, once the group with its receipt was lost](bug-retry_applies_twice_once_its_receipt_is_lost.md)
 - [A transaction missed a twin that it had itself brought into a group](bug-transaction_misses_its_own_twin.md)
 - [A transaction hid a document from itself, by writing over its orphan](bug-transaction_writes_over_what_its_snapshot_shows.md)
+- [A commit's first vote left its other groups unattended](bug-first-vote-leaves-the-other-groups-unattended.md)
 - [A failed `updateMany` did not count what its first request had changed](bug-update-many-does-not-count-its-first-copy.md)
 - [A global index hid a document that was upserted over an orphan](bug-upsert_over_an_orphan_is_not_posted.md)
 - [Views waited for a catalog that was slow, and not silent](bug-views-wait-for-a-slow-catalog.md)

@@ -190,9 +190,11 @@ impl Commit {
     async fn vote(&self) -> Result<Tally, Cause> {
         let (worker, transaction) = (&self.worker, &self.transaction);
         let may_seal = match transaction.votes_first {
-            Some(first) => {
-                matches!(vote_of(worker.call(first, self.seal(first), None).await), Ok(Vote::Prepared { .. }))
-            }
+            Some(first) => match Box::pin(self.first_vote(first)).await {
+                // The others, which would only be polled, do not know the reason.
+                Ok(Vote::Refused { reason }) => return Ok(Tally::refused(first, &reason, false)),
+                vote => matches!(vote, Ok(Vote::Prepared { .. })),
+            },
             None => true,
         };
         let poll = || Request::Poll { id: transaction.id, attempt: Some(transaction.attempt) };
@@ -204,6 +206,13 @@ impl Commit {
         let impatient =
             Tally { decision: Decision::Abort, refusal: Some("a vote was late".to_owned()), is_prepared: true };
         worker.until(worker.now().instant + UNSAFE_PATIENCE, tally).await.unwrap_or(Ok(impatient))
+    }
+
+    /// The attempt is still open in the other groups, as during a statement: it keeps its locks there however slow this
+    /// vote is, unless they are wanted while the group has no primary.
+    async fn first_vote(&self, first: GroupId) -> Result<Vote, Cause> {
+        let _kept_open = self.worker.process().own_attempts.keep_open(self.transaction.attempt);
+        vote_of(self.worker.call(first, self.seal(first), self.transaction.watch(first)).await)
     }
 
     /// It takes the loss of two groups to leave a third prepared. The router's own transactions have no token.

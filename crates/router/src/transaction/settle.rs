@@ -24,6 +24,13 @@ pub(super) struct Tally {
     pub(super) is_prepared: bool,
 }
 
+impl Tally {
+    pub(super) fn refused(by: GroupId, reason: &str, is_prepared: bool) -> Self {
+        let refusal = Some(format!("group {} refused it: {reason}", GroupEntry::name_of(by)));
+        Self { decision: Decision::Abort, refusal, is_prepared }
+    }
+}
+
 impl Worker {
     pub(crate) fn handle_doubt(&self, doubt: InDoubt) {
         if self.is_held(HoldPoint::BeforeSettle, &[]) {
@@ -121,10 +128,7 @@ impl Worker {
                     return Ok(Tally { decision: Decision::Commit(time), refusal: None, is_prepared });
                 }
                 Ok(Vote::Committed { time: None }) => superseded = true,
-                Ok(Vote::Refused { reason }) => {
-                    let refusal = Some(format!("group {} refused it: {reason}", GroupEntry::name_of(group)));
-                    return Ok(Tally { decision: Decision::Abort, refusal, is_prepared });
-                }
+                Ok(Vote::Refused { reason }) => return Ok(Tally::refused(group, &reason, is_prepared)),
                 Ok(Vote::Bereft(bereft)) => {
                     let decision = Box::pin(self.settle_bereft(*bereft)).await?;
                     let refusal = (decision == Decision::Abort).then(|| "one of its groups has been lost".to_owned());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_document::Code;
-use waybill_protocol::{Decision, GroupId, Request, SessionId, TransactionId};
+use waybill_protocol::{Decision, GroupId, Request, SessionId, TransactionId, Vote};
 use waybill_router::{Advice, Mode, RangeChoice, RecoveryToken, Status};
 
 use crate::client::*;
@@ -503,4 +503,49 @@ fn an_abort_that_an_early_token_finds_has_reached_the_groups_that_it_lacks() {
     cluster.heal();
     assert_eq!(cluster.finish(repeat).unwrap_err().advice, Advice::RerunTransaction);
     assert_eq!(cluster.counts(), [0; 3]);
+}
+
+/// The receipt's group votes first, and is slower to answer than the other, which knows nothing of the reason.
+#[test]
+fn a_write_whose_first_voter_has_no_room_is_told_so() {
+    let mut cluster = Cluster::with_stock();
+    cluster.set_room(G2, 0);
+    cluster.lags.insert(G2, Duration::from_millis(2));
+    let rekey = update(rawdoc! { "site": 2, "_id": 2 }, rawdoc! { "$set": { "site": 0 } }, false, false);
+    let error = cluster.run(0, async |it| it.retryable(id(1)).write(rekey).await).unwrap_err();
+    assert_eq!(error.cause.code, Code::OutOfDiskSpace);
+    assert!(error.cause.message.ends_with(Vote::NO_SPACE), "{error:?}");
+}
+
+#[test]
+fn a_write_commits_however_slowly_its_receipts_group_votes() {
+    let mut cluster = Cluster::with_stock();
+    cluster.lags.insert(G2, Duration::from_millis(1200));
+    let applied = cluster.run(0, async |it| it.retryable(with_home(2, 1)).write(add_without_key()).await);
+    assert_eq!((applied.unwrap().modified, cluster.counts()), (1, vec![1, 0, 0]));
+}
+
+#[test]
+fn a_commit_whose_first_voter_is_electing_loses_its_locks_in_the_other_groups() {
+    for is_a_write in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        cluster.lose(|_, it| if matches!(it, Request::Seal(_)) { Lose::Request } else { Lose::Nothing });
+        let committing = if is_a_write {
+            cluster.start(0, async |it| it.retryable(with_home(2, 1)).write(add_without_key()).await.map(drop))
+        } else {
+            let token = cluster.write_in(0, id(1), vec![add(2, 1)]).unwrap();
+            cluster.write_in(0, id(1), vec![add(0, 1)]).unwrap();
+            cluster.start(0, async |it| it.worker.commit_transaction(id(1), Some(token), None).await)
+        };
+        cluster.pass(20);
+        cluster.lose_primary(G2);
+        cluster.heal();
+        let set = update(rawdoc! { "site": 0, "_id": 0 }, rawdoc! { "$set": { "count": 10 } }, false, false);
+        let rival = cluster.start(1, async |it| it.write(set).await);
+        cluster.pass(3000);
+        assert!(rival.is_done() && !committing.is_done(), "is a write: {is_a_write}");
+        cluster.elect(G2);
+        assert_eq!(cluster.finish(committing).is_ok(), is_a_write);
+        assert_eq!(cluster.counts(), [10 + i32::from(is_a_write), 0, 0]);
+    }
 }
