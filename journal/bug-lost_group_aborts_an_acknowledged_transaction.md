@@ -48,7 +48,9 @@ logged before its time is given as a vote. `shared_increments_have_one_fate_and_
 **Mended later.** With an early token, an abort that was reported could still commit in a third group, if the token's groups and the one that refused were all lost before it heard. Now the group that voted first
 is the last to be told (`Ballot::aborts_last`), so such an abort takes one more round, and holds that group's locks through an election in the others. `an_abort_that_an_early_token_finds_has_reached_the_groups_that_it_lacks` failed before.
 
-**Read, and not staged.** Once a group on the ballot has been a successor, `spread_refusal` takes another use of the same number for this attempt's commit, which needs [a number that was used twice](bug-retryable_write_takes_a_transactions_number.md).
+**Mended last.** Once a group on the ballot had been a successor, however long before, `spread_refusal` took [another use of the same number](bug-retryable_write_takes_a_transactions_number.md) for this attempt's commit,
+and acknowledged a transaction that had aborted. Its coordinator now does so only if it has heard of a loss since the seals. `another_use_of_its_number_is_not_taken_for_a_transactions_commit` failed before.
+A repeat on another router still speaks of the ID, as in any cluster.
 
 **The refusal of uncertain reads** was read by another check, against moves and renames after the commit, a guessed time on either side of the true one, and kept pages. It found nothing: every page goes through `read_at`, and an earlier time goes to the donor.
 

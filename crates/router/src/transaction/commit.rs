@@ -98,6 +98,7 @@ impl Commit {
             groups: self.groups.to_vec(),
             aborts_last: self.aborts_last(),
         };
+        let sealed_after = worker.process().foundings.successors_listed_by();
         let tally = match self.vote().await {
             Ok(tally) => tally,
             Err(cause) => return report(Outcome::Unknown(ballot(), cause)),
@@ -115,7 +116,7 @@ impl Commit {
         if let Some(reason) =
             tally.refusal.as_ref().filter(|_| self.groups.len() > 1 && Rule::AbortOnlyOnRefusal.holds())
         {
-            return report(match Box::pin(worker.spread_refusal(&ballot())).await {
+            return report(match Box::pin(worker.spread_refusal(&ballot(), sealed_after)).await {
                 Ok(Decision::Abort) => Outcome::Aborted(reason.clone()),
                 Ok(Decision::Commit(_) | Decision::Superseded) => Outcome::Committed,
                 Err(cause) => Outcome::Unknown(ballot(), cause),

@@ -55,7 +55,7 @@ impl Worker {
         if decision == Decision::Abort {
             self.check_refusal(ballot.id, &ballot.groups).await?;
             if ballot.groups.len() > 1 {
-                return self.spread_refusal(&ballot).await;
+                return self.spread_refusal(&ballot, 0).await;
             }
         }
         self.start_chore(Chore::Settle(ballot.attempt), async move |worker| {
@@ -67,7 +67,8 @@ impl Worker {
 
     /// One group's refusal could be lost with it, and the others would then commit. So it is not reported until it is
     /// theirs too. The decision is to abort, unless just that has happened, or the refusal was a successor's.
-    pub(super) async fn spread_refusal(&self, ballot: &Ballot) -> Result<Decision, Cause> {
+    /// `sealed_after` is what `successors_listed_by` was before the first seal, or zero if that is not known.
+    pub(super) async fn spread_refusal(&self, ballot: &Ballot, sealed_after: u64) -> Result<Decision, Cause> {
         let (id, attempt, groups) = (ballot.id, ballot.attempt, &ballot.groups);
         self.abort_all_but_last(ballot).await?;
         'again: loop {
@@ -87,8 +88,8 @@ impl Worker {
                 }
             }
             if !is_prepared {
-                // Unless a group has been lost, what committed was another use of the number.
-                let is_this_attempt = has_committed && self.has_successor(groups).await?;
+                // Unless a group has been lost since, what committed was another use of the number.
+                let is_this_attempt = has_committed && self.has_successor(groups, sealed_after).await?;
                 return Ok(if is_this_attempt { Decision::Superseded } else { Decision::Abort });
             }
             aborts.all().await?;

@@ -549,3 +549,23 @@ fn a_commit_whose_first_voter_is_electing_loses_its_locks_in_the_other_groups() 
         assert_eq!(cluster.counts(), [10 + i32::from(is_a_write), 0, 0]);
     }
 }
+
+/// Its seats never hear of the write that takes its number.
+#[test]
+fn another_use_of_its_number_is_not_taken_for_a_transactions_commit() {
+    for has_lost in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        if has_lost {
+            cluster.form_again(G2);
+            accept_loss_of(&mut cluster, G2);
+        }
+        cluster.write_in(0, id(1), vec![add(0, 1), insert(rawdoc! { "_id": 3, "site": 2, "count": 7 })]).unwrap();
+        cluster.lose(|_, it| if matches!(it, Request::Claim(_)) { Lose::Request } else { Lose::Nothing });
+        let other = insert(rawdoc! { "_id": 4, "site": 2, "count": 8 });
+        cluster.run(1, async |it| it.retryable(id(1)).write(other).await).unwrap();
+        cluster.heal();
+        let outcome = cluster.commit(0, id(1), None).map_err(|it| it.advice);
+        assert!(!cluster.counts().contains(&7));
+        assert_eq!(outcome, Err(Advice::RerunTransaction), "has lost: {has_lost}");
+    }
+}
