@@ -1,9 +1,15 @@
-# A commit that only its pins outlive is called aborted (open)
+# A commit that only its pins outlived was called aborted
 
-**How it shows.** A transaction reads in one group and shares a counter in another, which stores the commit. Its router dies before the first has heard. The session goes on, and the counter moves to a third group.
-The second then loses all its disks, and its loss is accepted. The status is `aborted`, though the increment is there, against P27. [The script](../tests/bugs/commit_that_only_pins_outlive_is_called_aborted.py) is the test, and is expected to fail.
+**How it showed.** A transaction read in one group and shared a counter in another, which stored the commit. Its router died before the first had heard. The session went on, and the counter moved to a third group.
+The second then lost all its disks, and its loss was accepted. The status was `aborted`, though the increment was there, against P27. An update that changed nothing did as well as a read.
 
-**Cause.** A bereft ballot aborts if no group that is left has a write of it (`decision_of` in `router/src/transaction/bereft.rs`). That group's refusal then counts as
-[a veto](bug-lost_group_calls_its_commits_aborted.md), which is taken for proof that it never committed.
+**Cause.** A bereft ballot aborted if no group that was left had a write of it. Their refusals were then taken for proof that it never committed: by a status query, by a repeated commit whose token
+named one of them, and by a router that was still waiting for the lost vote.
 
-**No fix has been tried.** If such an abort left no veto, the status would be `OutcomeUnknown`. To commit it would be wrong, since the lost group's refusal may have been reported.
+**Fix.** Those groups *abstain* (`decision_of` in `router/src/transaction/bereft.rs`). They let the prepare go, set a bit in the ledger, and from then on answer a poll with `Vote::Abstained`.
+Whoever hears that says `OutcomeUnknown`. The word is in the vote, and not among the vetoes, since a token may name only such a group, and its router need not know of the loss.
+To commit it would be wrong, since the lost group's refusal may have been reported. If a group that is left has truly refused it, it is `aborted` as before.
+
+**Tests.** `a_commit_that_only_a_prepare_without_writes_outlives_is_not_called_aborted` in `crates/router/tests/router/losses.rs`, which fails without the fix; the one after it; and [the script](../tests/bugs/commit_that_only_pins_outlive_is_called_aborted.py).
+
+**Cost.** Such a transaction is unknown even if the lost group had never voted. The vote, `DecideWithout` and the ledger's rows change, and so the format. Each of those rows grows by a byte.

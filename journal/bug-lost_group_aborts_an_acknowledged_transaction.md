@@ -17,7 +17,7 @@ A trace of each commit would take a third round of replication. Refusals are rar
   so a read of those collections at a time between the prepare and the chosen time fails with `SnapshotUnavailable`.
 - A commit that is repeated on another router waits for all the groups in its recovery token. That lacks a group whose statement was never answered. Then one of the token's
   groups votes before the others are sealed. And if the token names only successors, every group is asked.
-- If none of the groups that are left has a write of it, it aborts, as one that ran only in the lost group is forgotten.
+- If none of the groups that are left has a write of it, they let it go, and [its outcome is unknown](bug-commit_that_only_pins_outlive_is_called_aborted.md).
 
 **Tests.** `crates/router/tests/router/losses.rs`, in which each test fails without one of these rules; the model `loss`; and the script.
 

@@ -17,4 +17,4 @@ The ledger's rows have a new field, and `HasVetoed` is new, which changes the fo
 
 **Still open.** A cluster's only group has every seat. If that is lost, no document and no number is left, and [every ID is `aborted`](bug-only_groups_loss_calls_its_commits_aborted.md) until a backup is restored.
 
-And a prepare that holds only pins or a receipt still aborts once the one group with writes is lost. If that group had committed it and given the range away, and its session has gone on, [it reads `aborted`](bug-commit_that_only_pins_outlive_is_called_aborted.md).
+A group whose prepare held only pins or a receipt leaves no veto: [it abstains](bug-commit_that_only_pins_outlive_is_called_aborted.md).

@@ -70,6 +70,8 @@ pub enum Vote {
     },
     /// It is prepared, and some group on its ballot has been lost.
     Bereft(Box<Bereft>),
+    /// It was bereft, and was let go because no group that was left had a write of it. The lost ones may have committed it.
+    Abstained,
 }
 
 /// Only `DecideWithout` these groups can end the attempt.

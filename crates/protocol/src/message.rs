@@ -156,8 +156,9 @@ pub enum Request {
     WriteOff { lost: GroupId, founding: Founding, muster: Option<Box<Muster>> },
     /// As `Poll`, but a prepared attempt is first made `Bereft` of these groups.
     PollWithout { id: TransactionId, attempt: Attempt, lost: BTreeSet<GroupId> },
-    /// As `Decide`, for an attempt that is `Bereft` of exactly these groups.
-    DecideWithout { attempt: Attempt, decision: Decision, lost: BTreeSet<GroupId> },
+    /// As `Decide`, for an attempt that is `Bereft` of exactly these groups. With no decision it is let go, and the
+    /// group has `Abstained`.
+    DecideWithout { attempt: Attempt, decision: Option<Decision>, lost: BTreeSet<GroupId> },
     /// Answered with `Date`, by a primary that has since checked its clock against a backup's.
     Date,
     /// As `Tally`, but the tally is that of this time. It fails with `SnapshotTooOld` unless this primary answered a

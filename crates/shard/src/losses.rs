@@ -92,6 +92,14 @@ impl Shard {
         }
     }
 
+    /// Aborts the attempt, and records that this proves nothing. Returns as `decide` does.
+    pub(crate) fn abstain(&mut self, store: &dyn Store, attempt: Attempt, progress: &mut Progress) -> Result<bool> {
+        if let Some(Vote::Bereft(bereft)) = self.bereft_vote(attempt) {
+            self.sessions.abstain(store, &mut self.overlay, bereft.ballot.id)?;
+        }
+        self.decide(store, attempt, Decision::Abort, progress)
+    }
+
     /// Comes before a decision that was reached without the lost votes, one of which may have been the true commit time.
     pub(crate) fn note_guessed_time(&mut self, attempt: Attempt, decision: Decision) {
         let sealed = self.sealed.get(attempt).filter(|sealed| sealed.is_undecided());

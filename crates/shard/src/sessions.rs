@@ -73,6 +73,14 @@ struct Block {
     refused: Bits,
     /// Refused by a voter on its ballot. Other refusals are left by status queries, even of a number that committed elsewhere.
     vetoed: Bits,
+    /// Refused only because the groups that had its writes were lost.
+    abstained: Bits,
+}
+
+impl Block {
+    fn is_empty(&self) -> bool {
+        [&self.committed, &self.refused, &self.vetoed, &self.abstained].iter().all(|bits| bits.0.is_empty())
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -192,6 +200,26 @@ impl Sessions {
         let has_vetoed = session.block(view, id.number)?.vetoed.contains(id.number);
         self.put_back(session);
         Ok(has_vetoed)
+    }
+
+    /// For a number that is about to be refused here.
+    pub(crate) fn abstain(
+        &mut self,
+        store: &dyn Store,
+        overlay: &mut Overlay,
+        id: TransactionId,
+    ) -> Result<(), StoreError> {
+        let mut session = self.take(overlay.view(store), id.session)?;
+        session.change_block(store, overlay, id.number, |block| block.abstained.insert(id.number))?;
+        self.put_back(session);
+        Ok(())
+    }
+
+    pub(crate) fn has_abstained(&mut self, view: View<'_>, id: TransactionId) -> Result<bool, StoreError> {
+        let session = self.take(view, id.session)?;
+        let has_abstained = session.block(view, id.number)?.abstained.contains(id.number);
+        self.put_back(session);
+        Ok(has_abstained)
     }
 
     /// Does nothing to a number that already has a fate, and returns whether it had none.
@@ -519,7 +547,7 @@ impl Session {
         if !self.heads(number) {
             let next = self.stored_block(overlay.view(store), number)?;
             let last = std::mem::replace(&mut self.head.block, next);
-            if !(last.committed.0.is_empty() && last.refused.0.is_empty() && last.vetoed.0.is_empty()) {
+            if !last.is_empty() {
                 overlay.put_record(keys::ledger(self.id, self.head.highest / BLOCK_NUMBERS), &last);
             }
         }

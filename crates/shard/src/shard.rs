@@ -615,11 +615,16 @@ impl Shard {
             {
                 (Reply::Vote(Vote::Bereft(bereft)), self.gate_on_all())
             }
-            Request::Decide { attempt, decision } | Request::DecideWithout { attempt, decision, .. } => {
+            Request::Decide { attempt, decision }
+            | Request::DecideWithout { attempt, decision: Some(decision), .. } => {
                 if self.bereft_vote(*attempt).is_some() {
                     self.note_guessed_time(*attempt, *decision);
                 }
                 let known = self.decide(store, *attempt, *decision, progress)?;
+                (Reply::Done, self.confirmed_if(!known, Gate { patient: true, ..self.gate_on_all() }))
+            }
+            Request::DecideWithout { attempt, decision: None, .. } => {
+                let known = self.abstain(store, *attempt, progress)?;
                 (Reply::Done, self.confirmed_if(!known, Gate { patient: true, ..self.gate_on_all() }))
             }
             Request::Release { attempt, floor } => {

@@ -3,6 +3,7 @@
 //! Invariant: nobody is told of an abort while any listed group might still hold a prepare. So if all the groups that are
 //! left hold one, the transaction may have been acknowledged, and cannot have been called aborted: it commits.
 //! The exception is one that the lost group's last `Muster` misses, so that no key which has moved lacks its write.
+//! And if none of them has a write of it, nothing shows what became of it: they abstain, and its outcome is unknown for good.
 //!
 //! Those groups are told of the loss before its successor is listed. From then on they take no decision but one that is
 //! reached here, from votes that no longer change; see `losses` in the shard's crate.
@@ -61,6 +62,7 @@ impl Worker {
     }
 
     /// Returns once the groups that are left have stored the decision. They forget it in the usual way.
+    /// An abort may be an abstention, which `spread_refusal` finds out.
     pub(super) async fn settle_bereft(&self, Bereft { ballot, mut lost, .. }: Bereft) -> Result<Decision, Cause> {
         loop {
             let left: Groups = ballot.groups.iter().copied().filter(|group| !lost.contains(group)).collect();
@@ -72,7 +74,7 @@ impl Worker {
                 continue;
             }
             let decision = decision_of(&votes)?;
-            if let Decision::Commit(time) = decision {
+            if let Some(Decision::Commit(time)) = decision {
                 self.call_each(&left, |_| Request::Foretell(time)).all().await?;
             }
             let decide = |_| Request::DecideWithout { attempt: ballot.attempt, decision, lost: lost.clone() };
@@ -83,7 +85,7 @@ impl Worker {
                 }
             }
             if !note_further_losses(&mut lost, &objections) {
-                return Ok(decision);
+                return Ok(decision.unwrap_or(Decision::Abort));
             }
         }
     }
@@ -111,21 +113,25 @@ fn note_further_losses(lost: &mut BTreeSet<GroupId>, votes: &[Vote]) -> bool {
     lost.len() > before
 }
 
-fn decision_of(votes: &[Vote]) -> Result<Decision, Cause> {
+/// `None` if they must abstain.
+fn decision_of(votes: &[Vote]) -> Result<Option<Decision>, Cause> {
     let (mut latest, mut has_writes, mut is_refused, mut is_superseded) = (Timestamp::ZERO, false, false, false);
     for vote in votes {
         match vote {
-            Vote::Committed { time: Some(time) } => return Ok(Decision::Commit(*time)),
+            Vote::Committed { time: Some(time) } => return Ok(Some(Decision::Commit(*time))),
             Vote::Committed { time: None } => is_superseded = true,
             Vote::Refused { .. } => is_refused = true,
             Vote::Bereft(bereft) => (latest, has_writes) = (latest.max(bereft.time), has_writes || bereft.has_writes),
+            // Then none of the others has a write either.
+            Vote::Abstained => {}
             Vote::Prepared { .. } => return Err(unexpected_reply()),
         }
     }
     Ok(match (is_refused, is_superseded, has_writes) {
-        (false, true, _) => Decision::Superseded,
-        (false, false, true) => Decision::Commit(latest),
+        (true, ..) => Some(Decision::Abort),
+        (false, true, _) => Some(Decision::Superseded),
+        (false, false, true) => Some(Decision::Commit(latest)),
         // A recovery token names only the groups that were written to, so their refusals may have been reported.
-        (true, ..) | (false, false, false) => Decision::Abort,
+        (false, false, false) => None,
     })
 }

@@ -11,10 +11,13 @@ use waybill_document::Code;
 use waybill_protocol::{Attempt, Ballot, Decision, GroupId, InDoubt, Reply, Request, Timestamp, TransactionId, Vote};
 
 use super::HoldPoint;
+use super::status::lost_outcome;
 use crate::Worker;
 use crate::error::{Cause, is_outage, unexpected_reply};
 use crate::runtime::{Answer, Calls};
 use crate::worker::Chore;
+
+const GROUP_LOST: &str = "one of its groups has been lost";
 
 pub(super) struct Tally {
     pub(super) decision: Decision,
@@ -67,6 +70,7 @@ impl Worker {
 
     /// One group's refusal could be lost with it, and the others would then commit. So it is not reported until it is
     /// theirs too. The decision is to abort, unless just that has happened, or the refusal was a successor's.
+    /// It fails if a group has abstained.
     /// `sealed_after` is what `successors_listed_by` was before the first seal, or zero if that is not known.
     pub(super) async fn spread_refusal(&self, ballot: &Ballot, sealed_after: u64) -> Result<Decision, Cause> {
         let (id, attempt, groups) = (ballot.id, ballot.attempt, &ballot.groups);
@@ -78,6 +82,7 @@ impl Worker {
             while let Some((_, answer)) = polls.next().await {
                 match vote_of(answer)? {
                     Vote::Refused { .. } => {}
+                    Vote::Abstained => return Err(lost_outcome()),
                     Vote::Prepared { .. } => is_prepared = true,
                     Vote::Committed { time: None } => has_committed = true,
                     Vote::Committed { time: Some(time) } => return Ok(Decision::Commit(time)),
@@ -130,9 +135,12 @@ impl Worker {
                 }
                 Ok(Vote::Committed { time: None }) => superseded = true,
                 Ok(Vote::Refused { reason }) => return Ok(Tally::refused(group, &reason, is_prepared)),
+                Ok(Vote::Abstained) => {
+                    return Ok(Tally { decision: Decision::Abort, refusal: Some(GROUP_LOST.to_owned()), is_prepared });
+                }
                 Ok(Vote::Bereft(bereft)) => {
                     let decision = Box::pin(self.settle_bereft(*bereft)).await?;
-                    let refusal = (decision == Decision::Abort).then(|| "one of its groups has been lost".to_owned());
+                    let refusal = (decision == Decision::Abort).then(|| GROUP_LOST.to_owned());
                     return Ok(Tally { decision, refusal, is_prepared: true });
                 }
                 // An error is no vote: an earlier copy of the seal may have been taken.

@@ -113,6 +113,10 @@ impl Worker {
                 Ok(Vote::Prepared { ballot, .. }) => ballot,
                 Ok(Vote::Bereft(bereft)) => bereft.ballot,
                 Ok(Vote::Refused { .. }) => continue,
+                Ok(Vote::Abstained) => {
+                    missing = missing.or_else(|| Some(lost_outcome()));
+                    continue;
+                }
                 Err(cause) => {
                     missing = Some(cause);
                     continue;
@@ -194,7 +198,7 @@ impl Worker {
     }
 }
 
-fn lost_outcome() -> Cause {
+pub(super) fn lost_outcome() -> Cause {
     let message = "the transaction's outcome is unknown: it may have committed in a group that has been lost";
     Cause::new(Code::OutcomeUnknown, message)
 }

@@ -26,6 +26,10 @@ fn accept_loss_of(cluster: &mut Cluster, group: GroupId) {
     cluster.run(1, async move |it| it.begin().await?.add_group_again(&name, vec![name.clone()]).await).unwrap();
 }
 
+fn status_or_code(cluster: &mut Cluster, router: usize, id: TransactionId) -> Result<Status, Code> {
+    cluster.run(router, async move |it| it.worker.transaction_status(id, None).await).map_err(|it| it.cause.code)
+}
+
 #[test]
 fn an_acknowledged_transaction_commits_in_the_groups_that_are_left() {
     for (lost, fails_over) in [(&[G2][..], false), (&[G2], true), (&[G2, G1], false)] {
@@ -568,4 +572,60 @@ fn another_use_of_its_number_is_not_taken_for_a_transactions_commit() {
         assert!(!cluster.counts().contains(&7));
         assert_eq!(outcome, Err(Advice::RerunTransaction), "has lost: {has_lost}");
     }
+}
+
+/// The first group holds a prepare with no write in it, and is not told that the last has committed.
+#[test]
+fn a_commit_that_only_a_prepare_without_writes_outlives_is_not_called_aborted() {
+    for (has_early_token, settles_first) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = Cluster::with_stock();
+        let unchanged = update(rawdoc! { "site": 0, "_id": 0 }, rawdoc! { "$set": { "count": 0 } }, false, false);
+        let both = cluster.write_in(0, id(1), vec![add(2, 1), unchanged]).unwrap();
+        let early = cluster.write_in(0, id(2), vec![add(1, 0)]).unwrap();
+        cluster.write_in(0, id(2), vec![insert(rawdoc! { "_id": 3, "site": 2, "count": 1 })]).unwrap();
+        let (id, token) = if has_early_token { (id(2), early) } else { (id(1), both) };
+        cluster.lose(|to, it| match it {
+            Request::Seal(_) if to == G2 => Lose::Reply,
+            Request::Decide { .. } if to != G2 => Lose::Request,
+            _ => Lose::Nothing,
+        });
+        let brought = Some(token.clone());
+        let committing = cluster.start(0, async move |it| it.worker.commit_transaction(id, brought, None).await);
+        cluster.pass(50);
+        cluster.paused = Some(0);
+        cluster.commit(1, id, Some(token.clone())).unwrap();
+        cluster.pass(50);
+        let later = TransactionId { number: 2, ..id };
+        cluster.run(1, async move |it| it.retryable(later).write(add(2, 0)).await).unwrap();
+        cluster.kill_router(1);
+        cluster.form_again(G2);
+        cluster.pass(10);
+        cluster.heal();
+        cluster.run(2, async |it| it.begin().await?.add_group_again("g2", vec!["g2".into()]).await).unwrap();
+        if settles_first {
+            cluster.pass_until(Cluster::is_quiet);
+            [G0, G1].into_iter().for_each(|group| cluster.elect(group));
+        }
+        let repeat = cluster.commit(2, id, Some(token)).unwrap_err();
+        assert_eq!((repeat.cause.code, repeat.advice), (Code::OutcomeUnknown, Advice::RepeatCommit));
+        assert_eq!(status_or_code(&mut cluster, 2, id), Err(Code::OutcomeUnknown));
+        cluster.paused = None;
+        assert_eq!(cluster.finish(committing).unwrap_err().advice, Advice::RepeatCommit);
+        assert_eq!(cluster.commit(0, id, None).unwrap_err().cause.code, Code::OutcomeUnknown);
+    }
+}
+
+#[test]
+fn but_it_is_if_a_group_that_is_left_refused_it() {
+    let mut cluster = Cluster::with_stock();
+    cluster.write_in(0, id(1), vec![add(0, 0), add(1, 1), add(2, 1)]).unwrap();
+    cluster.deliver_again(G1, Request::Poll { id: id(1), attempt: None });
+    lose_decisions(&mut cluster);
+    cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+    cluster.pass(50);
+    cluster.kill_router(0);
+    cluster.form_again(G2);
+    accept_loss_of(&mut cluster, G2);
+    cluster.heal();
+    assert_eq!(cluster.status(2, id(1)), Status::Aborted);
 }
