@@ -19,4 +19,4 @@ After it, each router reads those once, when it first needs them, which needs th
 A write that was waiting for the lost group may get the error though it never ran. `ListClaims` and a collection of the catalog are new, which changes the format.
 
 **Limit.** It rests on a seat that is left having heard the write's claim. That is certain if three seats ruled and one group of several is lost. A write that
-[went on without its seats](bug-retryable_write_takes_a_transactions_number.md) is covered only if one of them heard. [That is still open](bug-unseated_retry_applies_twice_after_a_loss.md).
+[went on without its seats](bug-retryable_write_takes_a_transactions_number.md) is covered by [a number that stays with its document](bug-unseated_retry_applies_twice_after_a_loss.md).

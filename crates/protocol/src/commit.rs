@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, CollectionRef, DeferredWrite, Foothold, GroupId, NameHash, Participation, Pin, StatementResult, Timestamp,
-    TransactionId,
+    Attempt, CollectionId, CollectionRef, DeferredWrite, Foothold, GroupId, NameHash, Participation, Pin,
+    StatementResult, Timestamp, TransactionId,
 };
 
 /// Ends a transaction's statements and asks for a vote. Only the router that ran them sends this.
@@ -26,6 +26,9 @@ pub struct Seal {
     /// And later than this, by when the keepers of global indexes had stored its entries.
     pub posted_at: Timestamp,
     pub receipt: Option<Receipt>,
+    /// The write whose receipt another group keeps, and its collection. This one records that the session has reached
+    /// that number, in case the other is lost.
+    pub receipt_elsewhere: Option<(TransactionId, CollectionId)>,
     /// If the transaction shared a document: its reads in this group. The group refuses unless those documents are as
     /// they were at `snapshot`, and keeps them so until the decision. Each comes with the name that it was read under.
     pub pins: Vec<(NameHash, Pin)>,

@@ -62,6 +62,8 @@ pub enum Transfer {
     /// One page of the rows of every seat that has ever been here.
     /// Answered with `Claims`, by a primary that has made sure of its lead.
     ListClaims { resume: Option<(Seat, SessionId)> },
+    /// One page of the highest number that each session has reached in this group. Answered as surely, with `Highest`.
+    ListHighest { resume: Option<Bytes> },
 }
 
 /// One router's stretch of a move. When it is cut short, the catalog numbers another, which goes on from there.
@@ -125,6 +127,10 @@ pub enum Transferred {
     Claims {
         rows: ClaimRows,
         resume: Option<(Seat, SessionId)>,
+    },
+    Highest {
+        numbers: Vec<(SessionId, u64)>,
+        resume: Option<Bytes>,
     },
 }
 

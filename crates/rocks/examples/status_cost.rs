@@ -101,6 +101,7 @@ impl Primary {
         self.ask(Request::Seal(Seal {
             aborts_last: None,
             footholds: Vec::new(),
+            receipt_elsewhere: None,
             deferred: Vec::new(),
             participation,
             groups: vec![GROUP],

@@ -84,6 +84,11 @@ impl Shard {
         }
         let time = self.tick();
         self.overlay.count_operation();
+        if let Some((write, collection)) = seal.receipt_elsewhere {
+            let names = self.collections.names_held(collection, write.session);
+            self.sessions.reach(store, &mut self.overlay, write, names, time)?;
+            self.note_receipt(collection, write.session);
+        }
         if !is_prepared {
             let collections = collections_of(edits.iter().map(|edit| &edit.stored.key));
             edits.into_iter().for_each(|edit| self.stage_committed(edit, time, Secrecy::UntilCommitted));

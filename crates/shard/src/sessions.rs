@@ -52,7 +52,7 @@ pub(crate) struct Session {
 
 #[derive(Default, Serialize, Deserialize)]
 struct Head {
-    /// The highest number that has committed here, or has left a receipt.
+    /// The highest number that has committed here, has left a receipt, or has been prepared with its receipt elsewhere.
     highest: u64,
     /// The block that `highest` is in.
     block: Block,
@@ -176,6 +176,25 @@ impl Sessions {
     ) -> Result<(), StoreError> {
         let mut session = self.take(overlay.view(store), id.session)?;
         session.commit(store, overlay, id.number, receipts, names, time)?;
+        self.put_back(session);
+        Ok(())
+    }
+
+    /// Makes the number the session's highest, unless it has a higher, and gives it no fate.
+    pub(crate) fn reach(
+        &mut self,
+        store: &dyn Store,
+        overlay: &mut Overlay,
+        id: TransactionId,
+        names: NameFilter,
+        time: Timestamp,
+    ) -> Result<(), StoreError> {
+        let mut session = self.take(overlay.view(store), id.session)?;
+        session.add_names(overlay, names, time);
+        if id.number > session.head.highest {
+            session.record(store, overlay, id.number, Receipts::new(), time)?;
+            overlay.put_record(keys::session(id.session), &session.head);
+        }
         self.put_back(session);
         Ok(())
     }
@@ -641,6 +660,11 @@ pub(crate) fn committed_in_row(key: &[u8], row: &[u8]) -> Result<Outcomes, Store
         }
     };
     Ok(Outcomes { session, first: place.saturating_mul(BLOCK_NUMBERS), bits: block.committed.0.into() })
+}
+
+/// Of a session's row, live or idle.
+pub(crate) fn highest_in_row(key: &[u8], row: &[u8]) -> Result<(SessionId, u64), StoreError> {
+    Ok((keys::session_of(key).ok_or_else(|| damaged("a session's key"))?, decode_row::<Head>(row)?.highest))
 }
 
 pub(crate) struct Usage {

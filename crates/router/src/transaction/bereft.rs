@@ -47,6 +47,7 @@ impl Worker {
         // The ballots may be the successor's, if another router has listed it meanwhile.
         if self.load_groups().await?.iter().any(|it| (it.id, it.founding) == (lost.id, lost.founding)) {
             stream::iter(ballots).map(close).buffer_unordered(BALLOTS_IN_FLIGHT_MAX).try_collect::<()>().await?;
+            self.record_numbers_reached(&left).await?;
         }
         Ok(())
     }

@@ -223,6 +223,7 @@ impl Commit {
 
     fn seal(&self, group: GroupId) -> Request {
         let pins = self.transaction.shown.pins_in(group).filter(|_| self.transaction.shared);
+        let elsewhere = self.receipt.as_ref().filter(|(home, _)| *home != group);
         Request::Seal(Seal {
             pins: pins.map(|(route, pin)| (NameHash::of(&route.entry().namespace), pin.clone())).collect(),
             participation: self.transaction.participation(group),
@@ -234,6 +235,7 @@ impl Commit {
             snapshot: self.transaction.snapshot,
             posted_at: self.transaction.posted_at,
             receipt: self.receipt.as_ref().filter(|(home, _)| *home == group).map(|(_, receipt)| receipt.clone()),
+            receipt_elsewhere: elsewhere.map(|(_, receipt)| (receipt.id, receipt.collection.id)),
         })
     }
 

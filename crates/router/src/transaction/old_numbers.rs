@@ -2,6 +2,9 @@
 //!
 //! Invariant: before a successor is listed, the catalog has each session's highest number that the seats had let commit.
 //! Three seats grant that, so one that is left knows of it. A higher number has not committed in the lost group.
+//!
+//! A retryable write may go on without its seats, so the catalog is also given the highest that each session has reached in
+//! the groups that are left. A group has that for every write that it has prepared, and passes it on with the document.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
@@ -43,14 +46,31 @@ impl Worker {
                 let listing = self.transfer(group, Transfer::ListClaims { resume: from }).await?;
                 let Transferred::Claims { rows, resume } = listing else { return Err(unexpected_reply()) };
                 let numbers = rows.iter().filter_map(|(_, session, row)| Some((*session, row.highest_committable()?)));
-                let numbers: Vec<_> = numbers.collect();
-                if !numbers.is_empty() {
-                    let page =
-                        rawdoc! { "numbers": Binary { subtype: BinarySubtype::Generic, bytes: encode(&numbers) } };
-                    self.insert_numbered(SystemCollection::OldNumbers, page).await?;
-                }
+                self.store_old_numbers(numbers.collect()).await?;
                 next = resume.map(Some);
             }
+        }
+        Ok(())
+    }
+
+    /// Call it once these groups can no longer prepare anything that the lost one had voted for.
+    pub(super) async fn record_numbers_reached(&self, left: &[GroupId]) -> Result<(), Cause> {
+        for &group in left {
+            let mut next = Some(None);
+            while let Some(from) = next {
+                let listing = self.transfer(group, Transfer::ListHighest { resume: from }).await?;
+                let Transferred::Highest { numbers, resume } = listing else { return Err(unexpected_reply()) };
+                self.store_old_numbers(numbers).await?;
+                next = resume.map(Some);
+            }
+        }
+        Ok(())
+    }
+
+    async fn store_old_numbers(&self, numbers: Vec<(SessionId, u64)>) -> Result<(), Cause> {
+        if !numbers.is_empty() {
+            let page = rawdoc! { "numbers": Binary { subtype: BinarySubtype::Generic, bytes: encode(&numbers) } };
+            self.insert_numbered(SystemCollection::OldNumbers, page).await?;
         }
         Ok(())
     }

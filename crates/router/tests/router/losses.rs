@@ -8,7 +8,7 @@ use waybill_protocol::{Decision, GroupId, Request, SessionId, TransactionId, Vot
 use waybill_router::{Advice, Mode, RangeChoice, RecoveryToken, Status};
 
 use crate::client::*;
-use crate::cluster::{Cluster, Lose};
+use crate::cluster::{Cluster, Lose, SESSION_TIMEOUT};
 
 /// Through router 0, it adds one at every site.
 fn with_open_transaction() -> (Cluster, RecoveryToken) {
@@ -628,4 +628,30 @@ fn but_it_is_if_a_group_that_is_left_refused_it() {
     accept_loss_of(&mut cluster, G2);
     cluster.heal();
     assert_eq!(cluster.status(2, id(1)), Status::Aborted);
+}
+
+/// No seat hears of the write. Its document may have been in the lost group, and its group may have moved it on.
+#[test]
+fn a_write_that_went_on_without_its_seats_is_not_applied_again() {
+    for (first_in, then_in, lost) in [("g0", "g0", &[G2][..]), ("g2", "g0", &[G2]), ("g0", "g1", &[G0, G2])] {
+        for idles in [false, true] {
+            let mut cluster = Cluster::with_stock();
+            let send = async |it: Client| it.retryable(with_home(2, 1)).write(add_without_key()).await;
+            (first_in != "g0").then(|| move_site(&mut cluster, 0, first_in));
+            cluster.lose(|_, it| if matches!(it, Request::Claim(_)) { Lose::Request } else { Lose::Nothing });
+            cluster.run(0, send).unwrap();
+            (first_in != then_in).then(|| move_site(&mut cluster, 0, then_in));
+            cluster.pass(50);
+            lost.iter().for_each(|&group| cluster.form_again(group));
+            idles.then(|| cluster.pass(4 * SESSION_TIMEOUT.as_millis() as u64));
+            lost.iter().for_each(|&group| accept_loss_of(&mut cluster, group));
+            cluster.heal();
+            let repeat = cluster.run(2, send).map(|it| it.modified).map_err(|it| it.cause.code);
+            assert!(matches!(repeat, Ok(1) | Err(Code::OutcomeUnknown | Code::TransactionTooOld)), "{repeat:?}");
+            assert_eq!(cluster.counts()[0], 1, "{first_in}, {then_in}");
+            assert_ne!(status_or_code(&mut cluster, 2, with_home(2, 1)), Ok(Status::Aborted));
+            cluster.run(2, async |it| it.retryable(with_home(2, 2)).write(add_without_key()).await).unwrap();
+            assert_eq!(cluster.counts()[0], 2);
+        }
+    }
 }

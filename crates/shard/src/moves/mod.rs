@@ -178,6 +178,10 @@ impl Shard {
                 let page = self.claims_page(store, &Seat::all().collect::<Vec<_>>(), *resume)?;
                 return Ok((Reply::Transferred(page), self.confirmed_if(true, self.gate_on_all())));
             }
+            Transfer::ListHighest { resume } => {
+                let page = self.list_highest(store, resume.as_deref())?;
+                return Ok((Reply::Transferred(page), self.confirmed_if(true, self.gate_on_all())));
+            }
             Transfer::TakeSeats { version, rows, open } => {
                 self.seats.import(&mut self.overlay, *version, rows);
                 self.seats.open(&mut self.overlay, *version, open);

@@ -200,6 +200,7 @@ fn sharing_a_counter_does_not_let_write_skew_through() {
     let seal = Seal {
         aborts_last: None,
         footholds: Vec::new(),
+        receipt_elsewhere: None,
         participation,
         groups: TWO_GROUPS.to_vec(),
         snapshot,

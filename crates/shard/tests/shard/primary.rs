@@ -280,6 +280,7 @@ impl Primary {
         Request::Seal(Seal {
             aborts_last: None,
             footholds: Vec::new(),
+            receipt_elsewhere: None,
             contended: false,
             participation,
             groups: groups.to_vec(),
