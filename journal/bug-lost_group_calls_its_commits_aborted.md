@@ -15,6 +15,5 @@ A router that gives up a commit before sealing it now leaves vetoes in the group
 **Cost.** After a loss, an earlier ID that aborted before its commit, and that nobody asked about, is unknown too, unless it was its session's last. A refused commit rewrites its session's row once more in each group.
 The ledger's rows have a new field, and `HasVetoed` is new, which changes the format.
 
-**Still open.** A cluster's only group has every seat. If that is lost, no document and no number is left, and [every ID is `aborted`](bug-only_groups_loss_calls_its_commits_aborted.md) until a backup is restored.
-
+**Mended later.** A cluster's only group has every seat, so [no number is left](bug-only_groups_loss_calls_its_commits_aborted.md) if that is lost.
 A group whose prepare held only pins or a receipt leaves no veto: [it abstains](bug-commit_that_only_pins_outlive_is_called_aborted.md).

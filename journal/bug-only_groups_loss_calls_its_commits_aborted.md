@@ -1,8 +1,23 @@
-# After the loss of a cluster's only group, its commits are called aborted (open)
+# After the loss of a cluster's only group, its commits were called aborted
 
-**How it shows.** A cluster's one data group loses all its disks, and its loss is accepted. A transaction that had been called `committed` is then called `aborted`, against P26. Its writes went with the disks.
-[The script](../tests/bugs/only_groups_loss_calls_its_commits_aborted.py) is the test, and is expected to fail.
+**How it showed.** A cluster's one data group lost all its disks, and its loss was accepted. A transaction that had been called `committed` was then called `aborted`, against P26. Its writes went with the disks.
 
-**Cause.** [A larger cluster says `OutcomeUnknown`](bug-lost_group_calls_its_commits_aborted.md), by the numbers of the seats that are left. An only group has every seat.
+**Cause.** [A larger cluster says `OutcomeUnknown`](bug-lost_group_calls_its_commits_aborted.md), by the numbers of the seats that are left. An only group has every seat, and two groups that are lost together can have three.
 
-**No fix has been tried.** Nothing that is left tells an ID from before the loss from a new one, so the catalog would have to keep a seat, or no ID that it has not heard of could be called `aborted` again.
+**Fix.** Accepting a loss marks in the catalog each bucket that lost three seats, as *blind* (`router/src/transaction/old_numbers.rs`). An ID of such a bucket is `aborted` only if it was called so before,
+a group that is left vetoed it, or a seat shows that it is new. Otherwise it is `OutcomeUnknown`. A seat shows that by the *run* in its row (`protocol/src/claim.rs`): the latest numbers that were claimed there without a gap.
+Once a transaction has both begun and asked to commit there, the run covers every later number. One claim does not vouch for later numbers, since it may be a late copy.
+
+A seat in the catalog would not do. A commit cannot wait for it (promise 5), so it would miss those that were made while the catalog elected.
+
+**Tests.** `after_the_loss_of_most_seats_only_what_is_known_to_be_new_is_called_aborted` and the one after it in `crates/router/tests/router/losses.rs`, which fail without the fix; and [the script](../tests/bugs/only_groups_loss_calls_its_commits_aborted.py).
+
+**Cost.** A seat's row grows by two small fields. After such a loss, a status of `aborted` takes one more round. The row, the catalog's old numbers and the new `FetchClaims` change the format.
+
+Until a session has tried to commit a transaction since the loss, three kinds of new ID that did not commit are `OutcomeUnknown` too. Nothing that is left tells the first two from an ID of before the loss.
+
+- One of which the cluster has heard nothing.
+- A retryable write that failed, if it is the session's first or follows a gap. It may be a retry.
+- One that came before a gap in the numbers, unless its status had been asked for.
+
+**Limit.** A client that sends a statement or an abort under an ID that it had committed before such a loss makes that ID look new. No stock driver does.

@@ -50,6 +50,17 @@ pub struct ClaimRow {
     grant: Grant,
     /// The highest that it has granted to anything but a retryable write.
     last_transaction: Option<u64>,
+    run: Run,
+}
+
+/// The latest numbers that a row knows to have been first used in its own time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Run {
+    /// Each from this to the row's number has been claimed here. A gap begins a new run, since what came before it may have
+    /// been a late copy. A write that would begin one is left out, since it may be a retry.
+    from: u64,
+    /// One of them both began here and asked to commit. That was no late copy, so the run covers all later numbers too.
+    is_endless: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,6 +107,18 @@ impl ClaimRow {
     pub fn highest_committable(&self) -> Option<u64> {
         if matches!(self.grant, Grant::Committing(_)) { Some(self.number) } else { self.number.checked_sub(1) }
     }
+
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
+    /// Whether `number` was first used after a time at which none of the session's rows had a higher one than `highest_then`.
+    pub fn shows_new(&self, number: u64, highest_then: Option<u64>) -> bool {
+        match self.run {
+            Run { from, is_endless: true } => from <= number && Some(from) > highest_then,
+            Run { from, is_endless: false } => (from..=self.number).contains(&number) && Some(number) > highest_then,
+        }
+    }
 }
 
 impl Claim {
@@ -107,12 +130,17 @@ impl Claim {
         let is_write = attempt == Attempt::ANY_WRITE;
         let Some(row) = row.filter(|row| row.number >= number) else {
             let last_transaction = if is_write { row.and_then(|row| row.last_transaction) } else { Some(number) };
-            return (Ruling::Granted, ClaimRow { number, grant: asked, last_transaction });
+            let run = row.filter(|row| row.run.is_endless || row.number + 1 == number).map(|row| row.run);
+            let run = run.unwrap_or(Run { from: number.saturating_add(is_write.into()), is_endless: false });
+            return (Ruling::Granted, ClaimRow { number, grant: asked, last_transaction, run });
         };
         match row.grant {
             _ if is_write && row.last_transaction < Some(number) => (Ruling::Granted, row),
             _ if row.number > number => (Ruling::Passed, row),
-            Grant::Begun(holder) if holder == attempt => (Ruling::Granted, ClaimRow { grant: asked, ..row }),
+            Grant::Begun(holder) if holder == attempt => {
+                let run = Run { is_endless: row.run.is_endless || self.is_committing, ..row.run };
+                (Ruling::Granted, ClaimRow { grant: asked, run, ..row })
+            }
             Grant::Committing(holder) if holder == attempt => (Ruling::Granted, row),
             Grant::Committing(_) => (Ruling::Committing, row),
             Grant::Begun(_) | Grant::Refused => (Ruling::Refused, ClaimRow { grant: Grant::Refused, ..row }),

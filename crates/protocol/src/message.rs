@@ -169,6 +169,8 @@ pub enum Request {
     /// Whether the group has refused a `Poll` of this ID that named an attempt, and so was on its ballot. Changes nothing.
     /// Answered with `Vetoed`.
     HasVetoed(TransactionId),
+    /// The session's rows in every seat that has ever been here. Answered with `Claims`.
+    FetchClaims(SessionId),
 }
 
 impl Request {
@@ -303,6 +305,7 @@ pub enum Reply {
     Date(Timestamp),
     Muster(Option<Box<Muster>>),
     Vetoed(bool),
+    Claims(Vec<crate::ClaimRow>),
 }
 
 /// Why a request was not served. It speaks of this copy of the request only: an earlier copy may have taken effect.

@@ -95,6 +95,12 @@ impl Seats {
     }
 }
 
+/// Seats that have moved away count too.
+pub(crate) fn claims_of(view: View<'_>, session: SessionId) -> Result<Vec<ClaimRow>, StoreError> {
+    let row_in = |seat| view.record(&keys::claim(seat, session)).transpose();
+    Seat::bucket_of(session).into_iter().filter_map(row_in).collect()
+}
+
 /// Those that have begun a transaction, though it may have written nothing. Seats that have moved away count too.
 pub(crate) fn claiming_namesakes(view: View<'_>, of: SessionId) -> crate::halt::Result<Vec<SessionId>> {
     let mut found = Vec::new();

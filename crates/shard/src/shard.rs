@@ -45,7 +45,7 @@ use crate::right_of_way::RightsOfWay;
 use crate::rota::Rota;
 use crate::routers::Routers;
 use crate::sealed::SealedTransactions;
-use crate::seats::Seats;
+use crate::seats::{Seats, claims_of};
 use crate::sessions::Sessions;
 use crate::sightings::Sightings;
 use crate::status::ShardCounters;
@@ -594,6 +594,10 @@ impl Shard {
             Request::HasVetoed(id) => {
                 (Reply::Vetoed(self.sessions.has_vetoed(self.overlay.view(store), *id)?), self.gate_on_all())
             }
+            Request::FetchClaims(session) => (
+                Reply::Claims(claims_of(self.overlay.view(store), *session)?),
+                self.confirmed_if(true, self.gate_on_all()),
+            ),
             Request::FetchMuster { of, founding } => {
                 let muster = self.muster_of(store, *of, *founding)?.map(Box::new);
                 (Reply::Muster(muster), self.confirmed_if(true, self.gate_on_all()))

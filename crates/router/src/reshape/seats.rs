@@ -160,7 +160,7 @@ impl Worker {
         self.transfer(group, Transfer::YieldSeats { version, seats, resume: None }).await.map(drop)
     }
 
-    async fn load_seating(&self) -> Result<Arc<Seating>, Cause> {
+    pub(crate) async fn load_seating(&self) -> Result<Arc<Seating>, Cause> {
         let known = self.process().seating.get();
         let found = self.read_catalog(SystemCollection::Seating, rawdoc! { "_id": Seating::ID }).await?;
         let seating = found.first().map(|document| Seating::from_document(trusted(document))).transpose()?;

@@ -26,7 +26,7 @@ use crate::Worker;
 use crate::error::Cause;
 use crate::runtime::{Calls, cut_off};
 
-const MAJORITY: usize = SEATS_PER_BUCKET / 2 + 1;
+pub(super) const MAJORITY: usize = SEATS_PER_BUCKET / 2 + 1;
 /// Before groups that have answered without a seat's ruling are asked again.
 const PAUSES: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::from_millis(100);
 /// A seat that has been missing for this long is sought in every group, whatever the catalog says.

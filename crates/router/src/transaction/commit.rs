@@ -104,7 +104,7 @@ impl Commit {
             Err(cause) => return report(Outcome::Unknown(ballot(), cause)),
         };
         if tally.refusal.is_some()
-            && let Err(cause) = worker.check_refusal(self.transaction.id, &self.groups).await
+            && let Err(cause) = worker.check_refusal(self.transaction.id, &self.groups, sealed_after).await
         {
             return report(Outcome::Unknown(ballot(), cause));
         }

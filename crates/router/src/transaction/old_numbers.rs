@@ -5,17 +5,24 @@
 //!
 //! A retryable write may go on without its seats, so the catalog is also given the highest that each session has reached in
 //! the groups that are left. A group has that for every write that it has prepared, and passes it on with the document.
+//!
+//! If three of a bucket's seats are lost at once, as with a cluster's only group, the bucket is *blind*: any of its IDs may
+//! have committed, unless a seat shows that it is new. That bears on statuses alone. A write that is left has its number.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::time::Duration;
 
 use bson::spec::BinarySubtype;
 use bson::{Binary, rawdoc};
+use serde::{Deserialize, Serialize};
 use waybill_catalog::SystemCollection;
 use waybill_document::trusted;
-use waybill_protocol::{Document, GroupId, SessionId, TransactionId, Transfer, Transferred, decode, encode};
+use waybill_protocol::{
+    Document, GroupId, Reply, Request, Seat, SessionId, TransactionId, Transfer, Transferred, decode, encode,
+};
 
+use super::claim::MAJORITY;
 use crate::Worker;
 use crate::error::{Cause, unexpected_reply};
 use crate::runtime::lock;
@@ -35,22 +42,40 @@ struct Highest {
     /// As in `Foundings`, before it was read.
     successors_listed_by: u64,
     by_session: BTreeMap<SessionId, u64>,
+    blind: BTreeSet<Seat>,
+    claimed: BTreeMap<SessionId, u64>,
+}
+
+/// One document in the catalog.
+#[derive(Default, Serialize, Deserialize)]
+struct Page {
+    numbers: Vec<(SessionId, u64)>,
+    /// The seats of the buckets that are blind.
+    blind: Vec<Seat>,
+    /// The numbers in the rows that were left of those seats.
+    claimed: Vec<(SessionId, u64)>,
 }
 
 impl Worker {
     /// A group never deletes a seat's rows, so those of a seat that is moving are found too.
     pub(super) async fn record_old_numbers(&self, left: &[GroupId]) -> Result<(), Cause> {
+        let seating = self.load_seating().await?;
+        let is_lost = |seat: &&Seat| seating.places_of(**seat).any(|it| it != GroupId::CATALOG && !left.contains(&it));
+        let blind = Seat::buckets().filter(|bucket| bucket.iter().filter(is_lost).count() >= MAJORITY);
+        let blind: Vec<_> = blind.flatten().collect();
         for &group in left.iter().chain([&GroupId::CATALOG]) {
             let mut next = Some(None);
             while let Some(from) = next {
                 let listing = self.transfer(group, Transfer::ListClaims { resume: from }).await?;
                 let Transferred::Claims { rows, resume } = listing else { return Err(unexpected_reply()) };
                 let numbers = rows.iter().filter_map(|(_, session, row)| Some((*session, row.highest_committable()?)));
-                self.store_old_numbers(numbers.collect()).await?;
+                let claimed = rows.iter().filter(|(seat, ..)| blind.contains(seat));
+                let claimed = claimed.map(|(_, session, row)| (*session, row.number())).collect();
+                self.store_old_numbers(Page { numbers: numbers.collect(), claimed, ..Page::default() }).await?;
                 next = resume.map(Some);
             }
         }
-        Ok(())
+        self.store_old_numbers(Page { blind, ..Page::default() }).await
     }
 
     /// Call it once these groups can no longer prepare anything that the lost one had voted for.
@@ -60,31 +85,59 @@ impl Worker {
             while let Some(from) = next {
                 let listing = self.transfer(group, Transfer::ListHighest { resume: from }).await?;
                 let Transferred::Highest { numbers, resume } = listing else { return Err(unexpected_reply()) };
-                self.store_old_numbers(numbers).await?;
+                self.store_old_numbers(Page { numbers, ..Page::default() }).await?;
                 next = resume.map(Some);
             }
         }
         Ok(())
     }
 
-    async fn store_old_numbers(&self, numbers: Vec<(SessionId, u64)>) -> Result<(), Cause> {
-        if !numbers.is_empty() {
-            let page = rawdoc! { "numbers": Binary { subtype: BinarySubtype::Generic, bytes: encode(&numbers) } };
-            self.insert_numbered(SystemCollection::OldNumbers, page).await?;
+    async fn store_old_numbers(&self, page: Page) -> Result<(), Cause> {
+        if !(page.numbers.is_empty() && page.blind.is_empty() && page.claimed.is_empty()) {
+            let document = rawdoc! { "page": Binary { subtype: BinarySubtype::Generic, bytes: encode(&page) } };
+            self.insert_numbered(SystemCollection::OldNumbers, document).await?;
         }
         Ok(())
     }
 
-    /// Of every loss that this router knows of by the time that it returns. With none, it does not wait.
     pub(crate) async fn may_precede_loss(&self, id: TransactionId) -> Result<bool, Cause> {
+        self.consult_old_numbers(|old| old.by_session.get(&id.session).is_some_and(|&it| id.number <= it)).await
+    }
+
+    /// Whether its bucket is blind, and no seat shows that it is new. The first that does ends the wait.
+    pub(super) async fn may_precede_loss_of_seats(&self, id: TransactionId) -> Result<bool, Cause> {
+        let look_up = |old: &Highest| {
+            (old.blind.contains(&Seat::bucket_of(id.session)[0]), old.claimed.get(&id.session).copied())
+        };
+        let (is_blind, highest_then) = self.consult_old_numbers(look_up).await?;
+        // Nobody runs anything as `anyones`.
+        if !is_blind || id.session == id.session.anyones() {
+            return Ok(false);
+        }
+        let groups: Vec<_> = self.process().directory.groups().into_iter().chain([GroupId::CATALOG]).collect();
+        let (mut calls, mut missing) = (self.call_each(&groups, |_| Request::FetchClaims(id.session)), None);
+        while let Some((_, answer)) = calls.next().await {
+            match answer.reply() {
+                Ok(Reply::Claims(rows)) if rows.iter().any(|row| row.shows_new(id.number, highest_then)) => {
+                    return Ok(false);
+                }
+                Ok(_) => {}
+                Err(cause) => missing = Some(cause),
+            }
+        }
+        missing.map_or(Ok(true), Err)
+    }
+
+    /// Of every loss that this router knows of by the time that it returns. With none, it does not wait.
+    async fn consult_old_numbers<T: Default>(&self, look_up: impl FnOnce(&Highest) -> T) -> Result<T, Cause> {
         loop {
             let listed_by = self.process().foundings.successors_listed_by();
             if listed_by == 0 {
-                return Ok(false);
+                return Ok(T::default());
             } else if let copy = lock(&self.process().old_numbers.copy)
                 && copy.successors_listed_by >= listed_by
             {
-                return Ok(copy.by_session.get(&id.session).is_some_and(|&highest| id.number <= highest));
+                return Ok(look_up(&copy));
             }
             Box::pin(self.read_old_numbers(listed_by)).await?;
         }
@@ -96,17 +149,23 @@ impl Worker {
             self.sleep(READ_PAUSE).await;
             return Ok(());
         };
-        let mut by_session = BTreeMap::new();
-        let note = async |page: Document| {
-            let numbers = decode::<Vec<(SessionId, u64)>>(trusted(&page).get_binary("numbers")?.bytes);
-            for (session, number) in numbers.map_err(|_| unexpected_reply())? {
-                let highest = by_session.entry(session).or_default();
-                *highest = number.max(*highest);
-            }
+        let mut old = Highest { successors_listed_by, ..Highest::default() };
+        let note = async |document: Document| {
+            let page: Page = decode(trusted(&document).get_binary("page")?.bytes).map_err(|_| unexpected_reply())?;
+            raise(&mut old.by_session, page.numbers);
+            raise(&mut old.claimed, page.claimed);
+            old.blind.extend(page.blind);
             Ok(())
         };
         self.walk_catalog(SystemCollection::OldNumbers, rawdoc! {}, note).await?;
-        *lock(&known.copy) = Highest { successors_listed_by, by_session };
+        *lock(&known.copy) = old;
         Ok(())
+    }
+}
+
+fn raise(by_session: &mut BTreeMap<SessionId, u64>, numbers: Vec<(SessionId, u64)>) {
+    for (session, number) in numbers {
+        let highest = by_session.entry(session).or_default();
+        *highest = number.max(*highest);
     }
 }

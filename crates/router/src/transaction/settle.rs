@@ -56,7 +56,7 @@ impl Worker {
     pub(super) async fn settle(&self, ballot: Ballot) -> Result<Decision, Cause> {
         let decision = self.poll(&ballot).await?;
         if decision == Decision::Abort {
-            self.check_refusal(ballot.id, &ballot.groups).await?;
+            self.check_refusal(ballot.id, &ballot.groups, 0).await?;
             if ballot.groups.len() > 1 {
                 return self.spread_refusal(&ballot, 0).await;
             }

@@ -92,7 +92,7 @@ impl Worker {
         if self.canvass(id, &known, false).await? {
             return Ok(true);
         }
-        if self.may_precede_loss(id).await? && !self.is_known_aborted(id, &known).await? {
+        if self.may_have_committed_before_loss(id).await? && !self.is_known_aborted(id, &known).await? {
             return Err(lost_outcome());
         }
         self.add_fence(id).await?;
@@ -134,9 +134,25 @@ impl Worker {
     }
 
     /// For a ballot that has been refused. Successors alone cannot say that their predecessors had not committed it.
-    pub(super) async fn check_refusal(&self, id: TransactionId, groups: &[GroupId]) -> Result<(), Cause> {
-        let are_successors = groups.iter().all(|&group| self.process().foundings.is_successor(group));
-        if are_successors && self.may_precede_loss(id).await? { Err(lost_outcome()) } else { Ok(()) }
+    /// `sealed_after` is as in `spread_refusal`.
+    pub(super) async fn check_refusal(
+        &self,
+        id: TransactionId,
+        groups: &[GroupId],
+        sealed_after: u64,
+    ) -> Result<(), Cause> {
+        let foundings = &self.process().foundings;
+        let is_unknown = match groups.iter().all(|&group| foundings.is_successor(group)) {
+            false => false,
+            // No predecessor was sent a seal. This spares a router's own transactions, of which no seat has heard.
+            true if foundings.successors_listed_by() == sealed_after => self.may_precede_loss(id).await?,
+            true => self.may_have_committed_before_loss(id).await?,
+        };
+        if is_unknown { Err(lost_outcome()) } else { Ok(()) }
+    }
+
+    async fn may_have_committed_before_loss(&self, id: TransactionId) -> Result<bool, Cause> {
+        Ok(self.may_precede_loss(id).await? || Box::pin(self.may_precede_loss_of_seats(id)).await?)
     }
 
     /// Whether it has been called so before, or one of the groups that its commit needed has refused it.

@@ -655,3 +655,65 @@ fn a_write_that_went_on_without_its_seats_is_not_applied_again() {
         }
     }
 }
+
+fn begin(cluster: &mut Cluster, id: TransactionId) -> RecoveryToken {
+    cluster.write_in(0, id, vec![insert(rawdoc! { "site": 2 })]).unwrap()
+}
+
+fn numbered(session: u32, number: u64) -> TransactionId {
+    TransactionId { number, ..id(session) }
+}
+
+/// Of a cluster's only group, or of two in three when the third has heard no claim.
+#[test]
+fn after_the_loss_of_most_seats_only_what_is_known_to_be_new_is_called_aborted() {
+    for lost in [&[G0][..], &[G2, G1]] {
+        let mut cluster = if lost.len() == 1 { Cluster::new(1) } else { Cluster::with_stock() };
+        let is_unheard = move |to, it: &Request| !lost.contains(&to) && matches!(it, Request::Claim(_));
+        cluster.lose(move |to, it| if is_unheard(to, it) { Lose::Request } else { Lose::Nothing });
+        let token = begin(&mut cluster, numbered(1, 5));
+        cluster.commit(0, numbered(1, 5), None).unwrap();
+        assert_eq!(cluster.status(1, id(2)), Status::Aborted);
+        cluster.heal();
+        lost.iter().for_each(|&group| cluster.form_again(group));
+        lost.iter().for_each(|&group| accept_loss_of(&mut cluster, group));
+
+        // A late first statement, a gap, and then one that commits.
+        cluster.restart_router(0);
+        for number in [3, 7, 8, 9, 11] {
+            begin(&mut cluster, numbered(1, number));
+            if number == 9 {
+                cluster.commit(0, numbered(1, number), None).unwrap();
+            }
+        }
+        begin(&mut cluster, id(3));
+        cluster.add_group(3);
+        let [unknown, aborted] = [Err(Code::OutcomeUnknown), Ok(Status::Aborted)];
+        for router in [1, 2] {
+            let statuses = [5, 7, 8, 9, 10, 11, 12].map(|it| status_or_code(&mut cluster, router, numbered(1, it)));
+            assert_eq!(statuses, [unknown, aborted, aborted, Ok(Status::Committed), aborted, aborted, aborted]);
+            assert_eq!([2, 3].map(|session| status_or_code(&mut cluster, router, id(session))), [aborted; 2]);
+        }
+        assert_eq!(cluster.commit(2, numbered(1, 5), Some(token)).unwrap_err().cause.code, Code::OutcomeUnknown);
+    }
+}
+
+#[test]
+fn an_only_groups_successor_does_not_speak_for_the_vote_that_a_router_was_waiting_for() {
+    let mut cluster = Cluster::new(1);
+    begin(&mut cluster, id(1));
+    cluster.lose(|_, it| if matches!(it, Request::Seal(_)) { Lose::Reply } else { Lose::Nothing });
+    let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+    cluster.pass(50);
+    assert_eq!(cluster.status(1, id(1)), Status::Committed);
+    cluster.form_again(G0);
+    cluster.heal();
+    accept_loss_of(&mut cluster, G0);
+    assert_eq!(cluster.finish(committing).unwrap_err().advice, Advice::RepeatCommit);
+    assert_eq!(cluster.commit(0, id(1), None).unwrap_err().cause.code, Code::OutcomeUnknown);
+
+    begin(&mut cluster, id(2));
+    cluster.deliver_again(G0, Request::Poll { id: id(2), attempt: None });
+    assert_eq!(cluster.commit(0, id(2), None).unwrap_err().advice, Advice::RerunTransaction);
+    cluster.run(0, async |it| it.retryable(id(3)).write(add_without_key()).await).unwrap();
+}
