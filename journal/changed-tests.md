@@ -206,3 +206,16 @@ any other error is still no pass, and a200c8f applied 32 of 40 writes twice.
 The script stopped at any error. It now lets the status fail with `OutcomeUnknown`, and with nothing else. It still fails on `aborted`, as it does at a200c8f.
 An independent check read it, and accepts it for the same reasons. The refusal is true, but it is no answer: such an ID's status has gone with the disks.
 An independent check ran it on both builds, and found its verdict unchanged. It does not demand that the status stay `committed`, as P26 does, and never did.
+The script stopped at any error. It now lets the status fail with `OutcomeUnknown`, and with nothing else. It still fails on `aborted`, as it does at a200c8f. This awaits an independent check.
+
+## The model's repeat of a miss
+
+After it had failed, 3512d70e let `router/orders` accept a view's refusal for the repeat of a write that had matched nothing. It also cut CI's seeds from 24 to 16.
+
+**An independent check refused it: the test was right.** The same command, delivered again, must get the same reply. Both changes are undone, and
+[the system is fixed](bug-retry-refused-once-its-name-is-a-view.md#independent-check).
+
+## `a_collections_figures_count_a_document_once_while_it_changes_groups`
+
+It moved from `router/snapshots.rs` to `router/figures.rs`, since the `read_through` that it called [is gone](bug-db_stats_counts_half_of_a_transaction.md). An independent check read both, and found it **stricter**.
+It holds back the same group during the same change of shard key, and demands the same three documents. It now does so in each of the two rounds, with and without an election.

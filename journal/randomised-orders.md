@@ -2,7 +2,7 @@
 
 `crates/router/tests/router/orders` grew from the throwaway test of [a hunt](third-hunt-ddl.md). A run sends 150 commands, up to six at once, over four names on the router's harness.
 Meanwhile primaries are lost, routers are paused and restarted, clocks disagree, and messages are delayed and repeated. An oracle keeps every state of a sequential model that explains the
-answers so far, and the run fails when none is left. CI runs 16 seeds. For more:
+answers so far, and the run fails when none is left. CI runs 24 seeds. For more:
 
     WAYBILL_ORDER_SEEDS=1000..2000 scripts/cargo test -p waybill-router --test router some_order
 

@@ -104,6 +104,14 @@ impl Operation {
         }
         let mut holders = found.entry().layout.receipt_holders();
         holders.retain(|&group| group != GroupId::CATALOG);
+        // Every group that takes data has the receipts of misses that the entry lists no group for.
+        if holders.is_empty() && found.entry().view().is_some() {
+            let active = self.worker.load_groups().await?.into_iter().filter(GroupEntry::takes_data);
+            let active = Vec::from_iter(active.map(|group| group.id));
+            if !active.is_empty() {
+                holders.push(self.worker.any_that_answers(&active).await);
+            }
+        }
         let request = Request::ListReceipts { id, first: numbers.start, end: numbers.end };
         let mut calls = self.worker.call_each(&holders, |_| request.clone());
         let (mut kept, mut refused) = (BTreeMap::new(), None);

@@ -296,6 +296,25 @@ fn a_write_that_has_run_is_not_refused_because_a_view_has_since_taken_its_name()
 }
 
 #[test]
+fn a_write_that_found_no_collection_is_not_refused_because_a_view_has_since_taken_its_name() {
+    for (silent_at_first, silent_later) in [(None, None), (Some(G0), None), (None, Some(G0))] {
+        let mut cluster = Cluster::new(2);
+        let sent = Sent::new(&cluster, id(1), add(2, 1));
+        silent_at_first.into_iter().for_each(|group| cluster.lose_primary(group));
+        let answer = sent.deliver(&mut cluster).unwrap();
+        silent_at_first.into_iter().for_each(|group| cluster.elect(group));
+        let view = View { source: "other".into(), stages: Vec::new() };
+        cluster
+            .run(0, async |client| client.begin().await?.define_view(STOCK, view, ViewChange::Create).await)
+            .unwrap();
+        silent_later.into_iter().for_each(|group| cluster.lose_primary(group));
+        assert_eq!(sent.deliver_late(&mut cluster), Ok(answer));
+        let refused = Sent::new(&cluster, id(2), add(2, 1)).deliver(&mut cluster);
+        assert_eq!(refused.unwrap_err().cause.code, Code::CommandNotSupportedOnView);
+    }
+}
+
+#[test]
 fn a_late_copy_does_not_repeat_an_update_of_many_that_changed_a_shard_key() {
     let mut cluster = Cluster::with_stock();
     cluster.requests.clear();

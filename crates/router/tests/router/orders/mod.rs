@@ -17,7 +17,7 @@ use waybill_protocol::{GroupId, Instant, Timestamp};
 use waybill_router::{Advice, Config, Error, Result, Signature};
 
 use self::faults::{Fault, Faults};
-use self::model::{Answer, Command, NAMES, Write};
+use self::model::{Answer, Command, NAMES};
 use self::oracle::{Oracle, Outcome, Ticket};
 use self::perform::{Sending, check_soundness};
 use self::workload::{GROUPS, Workload};
@@ -25,7 +25,7 @@ use crate::client::id;
 use crate::cluster::{Cluster, Pending, ROUTERS};
 use crate::jitter::{Dice, Jitter};
 
-const SEEDS: &str = "0..16";
+const SEEDS: &str = "0..24";
 const COMMANDS: Ticket = 150;
 const RUNNING_MAX: usize = 6;
 /// With this many unknown outcomes, no router is made to lose another.
@@ -227,13 +227,11 @@ impl Run {
             Ok((answer, time)) => (Some(Outcome::Answered(answer)), time),
         };
         let Some(outcome) = outcome else { return };
-        let is_view = outcome == Outcome::Answered(Answer::Refused(Code::CommandNotSupportedOnView.0));
         if let Some(expected) = expected {
-            // One that found no collection has its receipts in groups that the name's entry need not list.
-            let has_missed =
-                expected == Answer::Number(0) && !matches!(command, Command::Write { write: Write::Upsert, .. });
-            let is_same = outcome == Outcome::Answered(expected) || has_missed && is_view;
-            return assert!(is_same || outcome == Outcome::NoEffect, "#{ticket} differs");
+            return assert!(
+                outcome == Outcome::NoEffect || outcome == Outcome::Answered(expected),
+                "#{ticket} differs"
+            );
         }
         self.oracle.end(ticket, &outcome).unwrap_or_else(|possible| panic!("nothing explains #{ticket}: {possible}"));
         match (command, outcome) {
@@ -244,7 +242,7 @@ impl Run {
                 ));
             }
             // No group has heard of a write to a view.
-            _ if is_view => {}
+            (_, Outcome::Answered(Answer::Refused(code))) if code == Code::CommandNotSupportedOnView.0 => {}
             (command, Outcome::Answered(answer)) if is_retryable(command) => self.repeatable.push((sending, answer)),
             _ => {}
         }
