@@ -10,7 +10,6 @@ of the time that it picks, and picks another if one of them was empty and is no 
 
 **Test.** `a_backup_has_a_new_collection_only_if_a_write_to_it_had_committed_by_its_time`, in `crates/router/tests/router/changes.rs`.
 
-**Cost.** Picking a time takes a probe and a read for each provisional collection, and may be repeated. It is repeated at most 16 times, so that nobody can put
-backups off by making collections. If all 16 are used, a collection that was both made and emptied in the moment between the last two is left out. It has no document, option or index.
+**Cost.** Picking a time takes a probe and a read for each provisional collection, and may be repeated. If no good time comes, the backup [fails and says so](bug-backup-amid-a-drop.md#independent-check).
 
 **Independent check.** [Backups were taken](third-hunt-tools.md#backups-during-changes-staged) while transactions made collections and others emptied, renamed and dropped them. None had one too many or too few.

@@ -15,3 +15,6 @@ the last run may need the silent group though the trial did not. That used to wa
 
 **What is left.** A group that holds a stranded prepared write answers only a probe for one search. A join searches for a batch of keys at a time, so the last run would often make other searches there, and fail.
 Such a pipeline therefore still waits: [`large_join_waits_for_a_stranded_write`](../tests/bugs/large_join_waits_for_a_stranded_write.py).
+
+**Independent check.** By reading; nothing was found. Every stage searches through the one `Reader::open`, which checks, and the cursor keeps the answers for each `getMore`. A later move changes nothing: the time is fixed,
+and the check goes by the route under which the groups answered.

@@ -11,3 +11,5 @@ kept in memory. If the file cannot be written or read, the router asks the catal
 **Test.** `sessions_that_do_not_fit_in_memory_need_no_catalog_and_a_broken_disk_forgets_none` has room for 10 sessions and restores 600. It fails if none goes to the disk. No run had two million.
 
 **Cost.** Only past two million sessions: 24 bytes of `query_disk_mib` and a tenth of a byte of memory for each further one, and a few reads of a page for each numbered write. Not measured.
+
+**Independent check.** By reading; nothing was found. A session that is both in a page and in memory gets the higher number. A failed read or write, and a summary that is being replaced, each send the router to the catalog.

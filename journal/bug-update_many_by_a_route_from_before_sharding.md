@@ -13,3 +13,5 @@ shard key, and a statement misses one whose key has changed. The write still hel
 The script of this page's name stages it with real processes, and passes at 8905e2f.
 
 **Cost.** None.
+
+**Independent check.** By reading; nothing was found. A group gives a key only once the sharding is decided, and each turn of the loop takes a later route or fails, so it ends.

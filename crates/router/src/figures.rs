@@ -17,7 +17,7 @@ use waybill_catalog::{CollectionEntry, GroupEntry, Route};
 use waybill_document::Code;
 use waybill_protocol::{CollectionId, Failure, GroupId, Request, Tally, Timestamp};
 
-use crate::ddl::{in_use, within};
+use crate::ddl::{doomed_by, in_use, within};
 use crate::error::Cause;
 use crate::operation::{Scope, perform};
 use crate::{CollectionInfo, GroupSize, Operation, Result};
@@ -74,10 +74,11 @@ impl Operation {
             tallied.extend(self.tally_by_name(&CollectionInfo::of(entry)?).await?.map(|(id, _)| id));
         }
         // The first way needs no group but those that were just asked, and covers only what they were asked about.
-        let time = if reading == Reading::Never { self.worker.tick() } else { self.settled_time().await? };
+        let time =
+            if reading == Reading::Never { self.worker.tick() } else { self.settled_time(extent.filter()).await? };
         let _pin = self.worker.process().pins.pin(time);
         if reading == Reading::Never
-            && self.worker.finish_drops_among(&self.entries_at(time, extent.filter()).await?).await?
+            && self.entries_at(time, extent.filter()).await?.iter().any(|it| doomed_by(it).is_some())
         {
             return Ok(None);
         }

@@ -231,8 +231,7 @@ impl Worker {
             Stage::Leaving(departure) => return self.continue_departure(entry, departure).await,
             Stage::Arriving(arrival) => return self.finish_arrival(entry, arrival).await,
             Stage::Dropping => {
-                self.call_each(&entry.holders(), |_| Request::Install(entry.install())).all().await?;
-                self.await_last_writers(&entry.layout.groups(), entry.id).await?;
+                self.tell_of_drop(entry).await?;
                 entry.finish_drop(self.tick())
             }
             Stage::Relocating(relocation) => {
@@ -255,6 +254,11 @@ impl Worker {
     pub(super) async fn await_last_writers(&self, groups: &[GroupId], id: CollectionId) -> Result<(), Cause> {
         let probe = Probe { collection: CollectionRef { id, version: 1 }, evicts: false, time: self.floor() };
         self.call_each(groups, |_| Request::Probe(probe)).all().await
+    }
+
+    pub(super) async fn tell_of_drop(&self, entry: &CollectionEntry) -> Result<(), Cause> {
+        self.call_each(&entry.holders(), |_| Request::Install(entry.install())).all().await?;
+        self.await_last_writers(&entry.layout.groups(), entry.id).await
     }
 
     /// For the last step of a change, whose definition some group holds already, with no copy of the entry.

@@ -148,23 +148,33 @@ impl Worker {
     /// By the time it returns, every group knows of the drops and the decided renames that the entries show.
     async fn read_and_continue(&self, scope: Scope, filter: RawDocumentBuf) -> Result<Vec<CollectionEntry>, Cause> {
         let entries = self.read_entries_in(scope, filter).await?;
-        self.continue_each(entries.iter().filter(|entry| is_changing_name(entry))).await?;
-        Ok(entries)
-    }
-
-    /// Also the renames that replace a collection. False if the entries show none.
-    pub(crate) async fn finish_drops_among(&self, entries: &[CollectionEntry]) -> Result<bool, Cause> {
-        self.continue_each(entries.iter().filter(|entry| is_dropping(entry))).await?;
-        Ok(entries.iter().any(is_dropping))
-    }
-
-    async fn continue_each(&self, changing: impl Iterator<Item = &CollectionEntry>) -> Result<(), Cause> {
         let continue_change = async |entry: &CollectionEntry| {
             let Some(entry) = self.whole_or_later(entry).await? else { return Ok(()) };
             self.find_groups(&entry.holders()).await?;
             self.continue_change(&entry).await
         };
-        stream::iter(changing).map(Ok).try_for_each_concurrent(CHANGES_AT_ONCE, &continue_change).await
+        let changing = entries.iter().filter(|entry| is_changing_name(entry));
+        stream::iter(changing).map(Ok).try_for_each_concurrent(CHANGES_AT_ONCE, &continue_change).await?;
+        Ok(entries)
+    }
+
+    /// Once it returns, no group serves a collection that these entries are dropping or replacing. It needs no room in the catalog.
+    pub(crate) async fn tell_of_drops(&self, entries: impl Iterator<Item = &CollectionEntry>) -> Result<(), Cause> {
+        let tell = async |entry: &CollectionEntry| {
+            let Some(entry) = self.whole_or_later(entry).await? else { return Ok(()) };
+            match &entry.stage {
+                Stage::Dropping => {
+                    self.find_groups(&entry.holders()).await?;
+                    self.tell_of_drop(&entry).await
+                }
+                Stage::Arriving(arrival) => {
+                    self.find_groups(&entry.holders()).await?;
+                    self.tell_of_arrival(&entry, arrival).await
+                }
+                _ => Ok(()),
+            }
+        };
+        stream::iter(entries).map(Ok).try_for_each_concurrent(CHANGES_AT_ONCE, &tell).await
     }
 
     /// Those of one database, or of all, that match. Large ones are abridged, since nothing limits their number.
@@ -217,10 +227,12 @@ fn each_once(mut entries: Vec<CollectionEntry>) -> Vec<CollectionEntry> {
     entries
 }
 
-fn is_dropping(entry: &CollectionEntry) -> bool {
+/// The collection that the entry is dropping or replacing.
+pub(crate) fn doomed_by(entry: &CollectionEntry) -> Option<CollectionId> {
     match &entry.stage {
-        Stage::Arriving(arrival) => arrival.replaced.is_some(),
-        stage => *stage == Stage::Dropping,
+        Stage::Arriving(arrival) => arrival.replaced.as_ref().map(|replaced| replaced.id),
+        Stage::Dropping => Some(entry.id),
+        _ => None,
     }
 }
 

@@ -18,7 +18,7 @@ mod tickets;
 mod views;
 
 pub use describe::{CollectionInfo, Contents, RangeInfo};
-pub(crate) use describe::{in_use, within};
+pub(crate) use describe::{doomed_by, in_use, within};
 pub(crate) use forget::Forgetting;
 pub use groups::GroupInfo;
 pub use indexes::IndexesCreated;

@@ -9,6 +9,7 @@
 use bson::RawDocumentBuf;
 use futures::{StreamExt, TryStreamExt, stream};
 use waybill_catalog::{CollectionEntry, Stage};
+use waybill_document::Code;
 use waybill_protocol::{CollectionRef, GroupId, Occupancy, Probe, Reply, Request, Timestamp};
 
 use super::{in_use, within};
@@ -90,7 +91,7 @@ impl Worker {
         entries.try_filter_map(async |entry| Ok(entry)).try_collect().await
     }
 
-    /// Given the entries of that time. False if every provisional collection that had no documents then is still unused.
+    /// Given the entries of that time. False if no provisional collection that had no documents then has ever been used.
     pub(crate) async fn settle_empty_provisional(
         &self,
         entries: &[CollectionEntry],
@@ -98,7 +99,15 @@ impl Worker {
     ) -> Result<bool, Cause> {
         let provisional = entries.iter().filter(|entry| entry.stage == Stage::Provisional);
         let settle = async |entry| -> Result<bool, Cause> {
-            Ok(self.settle_provisional(entry, false).await? && !self.had_documents(entry, time).await?)
+            if self.probe_provisional(entry, false).await? != Occupancy::Used || self.had_documents(entry, time).await?
+            {
+                return Ok(false);
+            }
+            match self.store_entry(&entry.confirmed()).await {
+                // It may have documents by the next time.
+                Err(cause) if cause.code == Code::OutOfDiskSpace => Ok(true),
+                stored => stored.map(|_| true),
+            }
         };
         let settled: Vec<_> = stream::iter(provisional).map(settle).buffered(PROBES_AT_ONCE).try_collect().await?;
         Ok(settled.contains(&true))

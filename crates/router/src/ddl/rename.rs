@@ -136,14 +136,19 @@ impl Worker {
         }
     }
 
-    pub(super) async fn finish_arrival(&self, target: &CollectionEntry, arrival: &Arrival) -> Result<(), Cause> {
-        let holders = target.holders();
-        self.call_each(&holders, |_| Request::Install(target.install())).all().await?;
+    pub(super) async fn tell_of_arrival(&self, target: &CollectionEntry, arrival: &Arrival) -> Result<(), Cause> {
+        self.call_each(&target.holders(), |_| Request::Install(target.install())).all().await?;
         self.find_groups(&arrival.holders).await?;
         if let Some(replaced) = &arrival.replaced {
             self.call_each(&arrival.holders, |_| Request::Install(target.evict(replaced))).all().await?;
             self.await_last_writers(&arrival.holders, replaced.id).await?;
         }
+        Ok(())
+    }
+
+    pub(super) async fn finish_arrival(&self, target: &CollectionEntry, arrival: &Arrival) -> Result<(), Cause> {
+        self.tell_of_arrival(target, arrival).await?;
+        let holders = target.holders();
         let retries_after =
             target.retries_after.max(self.pass_on_receipts(Some(&target.namespace), &arrival.holders, &holders).await?);
         self.mark_ticket(arrival.ticket).await?;

@@ -19,6 +19,7 @@ use waybill_protocol::{
 };
 
 use crate::access::without_vacancies;
+use crate::ddl::doomed_by;
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::operation::{Scope, perform};
 use crate::{CollectionInfo, Operation, Result, Worker};
@@ -28,10 +29,9 @@ const HOLD: Duration = Duration::from_secs(20);
 /// Beside live traffic a group's pages are small, so one reply gathers many.
 const REPLY_BYTES: usize = 1 << 20;
 const REPLY_PAGES_MAX: usize = 64;
-/// Transactions that make collections must not put a backup off for ever. After this many tries, it could lack only an
-/// empty collection that was both made and emptied between the last two. Nor must drops: it could lack a
-/// collection whose drop had begun, and ended before the time was given out.
+/// The search for a time fails once it has passed over this many for new or dropped collections, and has lasted this long.
 const DOUBTS_MAX: u32 = 16;
+const DOUBTING_MAX: Duration = Duration::from_secs(20);
 
 /// What the catalog held.
 #[derive(Debug, Default)]
@@ -56,7 +56,7 @@ impl Operation {
         perform!(self, async {
             let time = match self.snapshot_time() {
                 Ok(time) => time,
-                Err(_) => self.settled_time().await?,
+                Err(_) => self.settled_time(rawdoc! { "stage": { "$ne": "dropped" } }).await?,
             };
             let (worker, pin) = (self.worker.clone(), self.worker.process().pins.pin(time));
             self.worker.spawn(async move {
@@ -148,15 +148,23 @@ impl Operation {
     /// gives ranges up, and a time that may have fallen in such a moment is passed over.
     ///
     /// So is one at which a provisional collection was empty and yet may have existed, since a listing goes by its documents.
-    /// And one at which a collection was being dropped or replaced: a listing leaves it out, but its groups may have gone on serving it.
-    pub(crate) async fn settled_time(&self) -> Result<Timestamp, Cause> {
-        let mut doubts = 0;
+    /// And one at which a collection was being dropped or replaced, unless its groups had been told before: a listing leaves it out, but
+    /// they may have gone on serving it. All of this holds only for the entries that match `filter`.
+    pub(crate) async fn settled_time(&self, filter: RawDocumentBuf) -> Result<Timestamp, Cause> {
+        let (mut doubts, mut told, deadline) = (0, BTreeSet::new(), self.worker.now().instant + DOUBTING_MAX);
         'pick: loop {
             let time = self.latest_time().await?;
-            let entries = self.entries_at(time, rawdoc! { "stage": { "$ne": "dropped" } }).await?;
-            let has_drops = self.worker.finish_drops_among(&entries).await?;
-            if doubts < DOUBTS_MAX && (has_drops || self.worker.settle_empty_provisional(&entries, time).await?) {
+            let entries = self.entries_at(time, filter.clone()).await?;
+            let is_untold = |entry: &&CollectionEntry| doomed_by(entry).is_some_and(|id| !told.contains(&id));
+            let untold = Vec::from_iter(entries.iter().filter(is_untold));
+            self.worker.tell_of_drops(untold.iter().copied()).await?;
+            told = entries.iter().filter_map(doomed_by).collect();
+            if self.worker.settle_empty_provisional(&entries, time).await? || !untold.is_empty() {
                 doubts += 1;
+                if doubts >= DOUBTS_MAX && self.worker.now().instant >= deadline {
+                    let message = "found no moment at which no collection was being dropped, replaced, or made by a transaction: try again";
+                    return Err(Cause::new(Code::SnapshotUnavailable, message));
+                }
                 continue;
             }
             for entry in entries {

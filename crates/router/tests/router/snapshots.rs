@@ -9,7 +9,7 @@ use waybill_protocol::{GroupId, Request, Timestamp};
 use waybill_router::*;
 
 use crate::client::*;
-use crate::cluster::{Cluster, Lose};
+use crate::cluster::{Cluster, Lose, Pending};
 
 const RATES: &str = "freight.rates";
 
@@ -197,4 +197,60 @@ fn a_backup_lacks_no_collection_that_was_still_in_use_after_its_time() {
     let (time, collections) = cluster.finish(backup);
     assert!(collections == 1 || time > in_use_at);
     cluster.finish(dropping).unwrap();
+}
+
+fn start_backup(cluster: &mut Cluster) -> Pending<Result<Vec<String>>> {
+    cluster.start(0, async |client| {
+        let at = Some(client.begin().await?.hold_snapshot().await?);
+        let listing = client.in_mode(id(1).session, Mode::Snapshot { at }).begin().await?.list_snapshot().await?;
+        Ok(listing.collections.into_iter().map(|collection| collection.namespace).collect())
+    })
+}
+
+/// The group is slow to reply, so each drop is still under way when the next begins.
+#[test]
+fn a_backup_fails_sooner_than_take_a_time_amid_a_drop() {
+    let mut cluster = Cluster::new(1);
+    let names = Vec::from_iter((0..250).map(|number| format!("freight.n{number}")));
+    for name in names.clone() {
+        cluster.run(1, async move |client| client.begin().await?.create_collection(&name).await).unwrap();
+    }
+    cluster.lags.insert(G0, Duration::from_millis(80));
+    let mut backup = None;
+    for name in names {
+        cluster.start(1, async move |client| client.begin().await?.drop_collection(&name).await);
+        cluster.pass(100);
+        backup.get_or_insert_with(|| start_backup(&mut cluster));
+    }
+    assert_eq!(cluster.finish(backup.unwrap()).map_err(|error| error.cause.code), Err(Code::SnapshotUnavailable));
+    let backup = start_backup(&mut cluster);
+    assert_eq!(cluster.finish(backup), Ok(Vec::new()));
+}
+
+#[test]
+fn a_backup_needs_no_room_in_the_catalog_for_a_drop_or_a_new_collection() {
+    for is_replaced in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        cluster.run(1, async |client| client.begin().await?.create_collection("freight.other").await).unwrap();
+        let token = cluster.run(2, async |client| {
+            let mut operation = client.in_transaction(id(2)).begin().await.unwrap();
+            operation.write("freight.new", vec![insert(rawdoc! { "_id": 1 })], true).await.unwrap();
+            operation.succeed()
+        });
+        cluster.lose(|_, request| match request {
+            Request::Install(install) if install.collection.dropped => Lose::Request,
+            _ => Lose::Nothing,
+        });
+        cluster.start(1, async move |client| match is_replaced {
+            true => client.begin().await?.rename_collection(STOCK, "freight.other", true).await,
+            false => client.begin().await?.drop_collection(STOCK).await.map(drop),
+        });
+        cluster.pass(50);
+        cluster.kill_router(1);
+        cluster.set_disk_full(GroupId::CATALOG, true);
+        cluster.heal();
+        cluster.commit(2, id(2), token).unwrap();
+        let backup = start_backup(&mut cluster);
+        assert_eq!(cluster.finish(backup).unwrap(), ["freight.new", "freight.other"]);
+    }
 }
