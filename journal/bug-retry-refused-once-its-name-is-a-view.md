@@ -13,13 +13,11 @@ The driver's retry was refused with `CommandNotSupportedOnView`, which says that
 
 ## Independent check
 
-<<<<<<< HEAD
 [A hunt](third-hunt-resends.md) found the same bug by reading. Its test, `nor_is_it_refused_because_a_view_has_taken_the_name`, has six kinds of write, retryable or not, that
 have run or have not. It failed before this fix, and passes with it.
-=======
+
 **It had mended half.** A write that had found no collection, and been answered so, was still refused when it was sent again, and [the model had been relaxed](changed-tests.md#the-models-repeat-of-a-miss) to allow that.
 Its receipt is in every group, and the name's entry lists none. If a view's entry lists none, any one group that answers is now asked. `a_write_that_found_no_collection_is_not_refused_because_a_view_has_since_taken_its_name`
 fails without that. It costs such a refusal one more read of the catalog and one request.
 
 The refusal itself leaves no receipt, so a late copy can run once the view has gone. It is an error of the whole command, and not in `writeErrors`, so no promise calls it final.
->>>>>>> 9db40917 (router: answer the repeat of a miss as before though a view has taken the name)
