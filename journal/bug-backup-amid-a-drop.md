@@ -21,10 +21,16 @@ It found two faults in the first fix, and mended both.
 - **A full catalog stopped backups**, if a drop was under way, since that had to be finished there. The groups are now told, and nothing is stored. Nor is anything for a transaction's new collection that has documents.
   Test: `a_backup_needs_no_room_in_the_catalog_for_a_drop_or_a_new_collection`. One that was emptied before the catalog could record its use does need room, and the backup fails without it.
 
-**Cost.** Drops and new collections that overlap without a break can now fail a backup, or the `dbStats` of their own database. On real processes, with two groups, none failed:
+Without the bound, 48 clients whose transactions made collections kept every backup from starting, since any that committed just after its time was in doubt. So a primary now remembers when a collection was
+first written, and a probe says if that was after its time (`Occupancy::UsedLater`, a new reply; no stored row changes). Test: `transactions_that_make_collections_without_a_break_do_not_put_a_backup_off`.
+
+**Cost.** Drops that overlap without a break, or new collections that are emptied at once, can now fail a backup, or the `dbStats` of their own database. On real processes, with two groups, none failed:
 
 | Clients in a loop | Longest `holdSnapshot` |
 |---|---|
 | 8 that make and drop a collection, 270 a second in all | 0.12 s |
 | 4 that run `$out` | 0.04 s |
-| 8 whose every transaction makes a collection | 3 s, where it had been 0.4 s |
+| 8 whose every transaction makes a collection | 0.12 s |
+| 48 that make and drop a collection | 4 s |
+
+With 400 of the last kind it still got a time, in both of two runs. Only the test, with its slow group, has made it fail.

@@ -19,4 +19,4 @@ of its collections. Small collections are no longer read, so the usual case is c
 
 Read against a handover, an election or a large commit between the rounds, commits that arrive out of order, and a record that overflows or expires. Each either is undone rightly or makes the group refuse, and the record is bounded.
 A later try could take [a time amid a drop](bug-backup-amid-a-drop.md#independent-check), which is mended, and it now heeds only the changes of what it measures. On real processes, 1,396 runs beside clients that made, dropped and
-replaced collections all ended, within 0.2 s. With 2,000 collections, and transactions making more, one took 9.5 s. Those runs did not check the figures.
+replaced collections all ended, within 0.2 s. With over 1,000 collections, and transactions making more, the longer of two took 3.4 s. Those runs did not check the figures.

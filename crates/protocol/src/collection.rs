@@ -155,6 +155,8 @@ pub enum Occupancy {
     Dropped,
     /// The group has closed, and so will never use it. That says nothing of whether another does.
     Closed,
+    /// As `Used`, and every write that has committed so far is known to be later than the probe's time.
+    UsedLater,
 }
 
 /// The answer to `Install`, sent once it is majority-committed.

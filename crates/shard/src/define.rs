@@ -99,7 +99,9 @@ impl Shard {
         let CollectionRef { id, version } = probe.collection;
         self.timeline.read_at(&mut self.overlay, self.now, probe.time);
         let is_redefined = self.collections.live(id).is_some_and(|held| held.definition.version > version);
-        if is_redefined || self.has_been_written(id) {
+        if !is_redefined && self.is_written_only_after(id, probe.time) {
+            return Ok(Occupancy::UsedLater);
+        } else if is_redefined || self.has_been_written(id) {
             return Ok(Occupancy::Used);
         }
         self.await_whole_commits(id, Timestamp::MAX)?;

@@ -33,9 +33,9 @@ pub(crate) enum IfProvisional {
 impl Worker {
     /// Has the entry follow its group's word. False if that is not final yet.
     pub(super) async fn settle_provisional(&self, entry: &CollectionEntry, evicts: bool) -> Result<bool, Cause> {
-        let next = match self.probe_provisional(entry, evicts).await? {
+        let next = match self.probe_provisional(entry, evicts, self.floor()).await? {
             Occupancy::Unused => return Ok(false),
-            Occupancy::Used => entry.confirmed(),
+            Occupancy::Used | Occupancy::UsedLater => entry.confirmed(),
             Occupancy::Dropped | Occupancy::Closed => entry.begin_drop(),
         };
         self.store_entry(&next).await.map(|_| true)
@@ -91,7 +91,7 @@ impl Worker {
         entries.try_filter_map(async |entry| Ok(entry)).try_collect().await
     }
 
-    /// Given the entries of that time. False if no provisional collection that had no documents then has ever been used.
+    /// Given the entries of that time. False if no provisional collection that had no documents then can have been used by then.
     pub(crate) async fn settle_empty_provisional(
         &self,
         entries: &[CollectionEntry],
@@ -99,23 +99,36 @@ impl Worker {
     ) -> Result<bool, Cause> {
         let provisional = entries.iter().filter(|entry| entry.stage == Stage::Provisional);
         let settle = async |entry| -> Result<bool, Cause> {
-            if self.probe_provisional(entry, false).await? != Occupancy::Used || self.had_documents(entry, time).await?
-            {
+            // The read comes first, since it waits for the prepared writes that may commit by that time.
+            if self.had_documents(entry, time).await? {
                 return Ok(false);
             }
-            match self.store_entry(&entry.confirmed()).await {
-                // It may have documents by the next time.
-                Err(cause) if cause.code == Code::OutOfDiskSpace => Ok(true),
-                stored => stored.map(|_| true),
+            match self.probe_provisional(entry, false, time).await? {
+                Occupancy::Unused | Occupancy::UsedLater => Ok(false),
+                Occupancy::Used => match self.store_entry(&entry.confirmed()).await {
+                    // It may have documents by the next time.
+                    Err(cause) if cause.code == Code::OutOfDiskSpace => Ok(true),
+                    stored => stored.map(|_| true),
+                },
+                // One that has been used leaves that stage before it is dropped.
+                Occupancy::Dropped | Occupancy::Closed => {
+                    let now = self.load_route(&entry.namespace).await?;
+                    Ok(!now.is_some_and(|now| (now.entry().id, &now.entry().stage) == (entry.id, &entry.stage)))
+                }
             }
         };
         let settled: Vec<_> = stream::iter(provisional).map(settle).buffered(PROBES_AT_ONCE).try_collect().await?;
         Ok(settled.contains(&true))
     }
 
-    async fn probe_provisional(&self, entry: &CollectionEntry, evicts: bool) -> Result<Occupancy, Cause> {
+    async fn probe_provisional(
+        &self,
+        entry: &CollectionEntry,
+        evicts: bool,
+        time: Timestamp,
+    ) -> Result<Occupancy, Cause> {
         let collection = CollectionRef { id: entry.id, version: entry.version };
-        self.probe(entry.layout.ranges[0].group, collection, evicts, self.floor()).await
+        self.probe(entry.layout.ranges[0].group, collection, evicts, time).await
     }
 
     pub(crate) async fn probe(

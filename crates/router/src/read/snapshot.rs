@@ -162,7 +162,7 @@ impl Operation {
             if self.worker.settle_empty_provisional(&entries, time).await? || !untold.is_empty() {
                 doubts += 1;
                 if doubts >= DOUBTS_MAX && self.worker.now().instant >= deadline {
-                    let message = "found no moment at which no collection was being dropped, replaced, or made by a transaction: try again";
+                    let message = "found no moment at which no collection was being dropped, replaced, or made and emptied: try again";
                     return Err(Cause::new(Code::SnapshotUnavailable, message));
                 }
                 continue;

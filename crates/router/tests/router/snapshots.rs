@@ -254,3 +254,25 @@ fn a_backup_needs_no_room_in_the_catalog_for_a_drop_or_a_new_collection() {
         assert_eq!(cluster.finish(backup).unwrap(), ["freight.new", "freight.other"]);
     }
 }
+
+/// Whatever time the backup picks, one is open then, and commits before the backup asks about it.
+#[test]
+fn transactions_that_make_collections_without_a_break_do_not_put_a_backup_off() {
+    let mut cluster = Cluster::new(1);
+    cluster.lags.insert(G0, Duration::from_millis(80));
+    let mut backup = None;
+    for number in 1..=100 {
+        cluster.start(1, async move |client| {
+            let mut operation = client.in_transaction(id(number)).begin().await.unwrap();
+            operation.write(&format!("freight.n{number}"), vec![insert(rawdoc! {})], true).await.unwrap();
+            let token = operation.succeed();
+            client.worker.commit_transaction(id(number), token, None).await
+        });
+        cluster.pass(40);
+        if number == 10 {
+            backup = Some(start_backup(&mut cluster));
+        }
+    }
+    assert!(backup.as_ref().unwrap().is_done());
+    cluster.finish(backup.unwrap()).unwrap();
+}

@@ -69,7 +69,7 @@ impl Shard {
     ) {
         let Some(collection) = self.collections.known(key.collection()) else { return };
         let tally = self.moves.growth.is_kept(self.now.instant).then(|| self.tally(key.collection()));
-        self.moves.sizes.note(&mut self.overlay, collection, before, after);
+        self.moves.sizes.note(&mut self.overlay, collection, before, after, time);
         if let Some(tally) = tally {
             self.moves.growth.note(key.collection(), time, tally, self.moves.sizes.of_owned(key.collection()));
         }

@@ -247,6 +247,11 @@ impl Shard {
         self.moves.sizes.has(collection)
     }
 
+    /// False if that is not known.
+    pub(crate) fn is_written_only_after(&self, collection: CollectionId, time: Timestamp) -> bool {
+        self.moves.sizes.written_from(collection).is_some_and(|from| from > time)
+    }
+
     pub(crate) fn tally(&self, collection: CollectionId) -> Tally {
         self.moves.sizes.of_owned(collection)
     }

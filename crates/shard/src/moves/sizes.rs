@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{CollectionId, Document, KeySpan, Tally, encode};
+use waybill_protocol::{CollectionId, Document, KeySpan, Tally, Timestamp, encode};
 use waybill_storage::{Batch, Mutation, Store, StoreError, Table};
 
 use super::Custody;
@@ -25,6 +25,9 @@ struct Size {
     all: Tally,
     /// How much of that is in each range that is arriving or has left, by its first key.
     spare: BTreeMap<Bytes, Tally>,
+    /// The earliest time of any write. Known only to the primary that made the first.
+    #[serde(skip)]
+    written_from: Option<Timestamp>,
 }
 
 impl Size {
@@ -62,6 +65,10 @@ impl Sizes {
         self.0.contains_key(&collection)
     }
 
+    pub(super) fn written_from(&self, collection: CollectionId) -> Option<Timestamp> {
+        self.0.get(&collection)?.written_from
+    }
+
     /// Spare copies included.
     pub(super) fn of(&self, collection: CollectionId) -> Tally {
         self.0.get(&collection).map(|size| size.all).unwrap_or_default()
@@ -82,11 +89,15 @@ impl Sizes {
         collection: &CollectionState,
         before: Option<&Document>,
         after: Option<&Document>,
+        time: Timestamp,
     ) {
         let weigh =
             |body: &Document| (Tally { documents: 1, bytes: body.len() as u64 }, collection.spare_range_of(body));
         let (before, after) = (before.map(weigh), after.map(weigh));
-        if before != after || !self.has(collection.id()) {
+        let is_first = !self.has(collection.id());
+        let size = self.0.entry(collection.id()).or_default();
+        size.written_from = if is_first { Some(time) } else { size.written_from.map(|from| from.min(time)) };
+        if before != after || is_first {
             self.change(overlay, collection.id(), |size| {
                 after.into_iter().for_each(|(one, range)| size.count(range, |tally| plus(tally, one)));
                 before.into_iter().for_each(|(one, range)| size.count(range, |tally| minus(tally, one)));
