@@ -101,7 +101,8 @@ impl Shard {
         documents.for_each(|lock| self.locks.note_prepared(lock));
         let sealed = Sealed::new(ballot.clone(), time, now, now + self.config.decision_overdue);
         let footholds = seal.footholds.clone();
-        self.prepare(Sealed { rows, shares: writes.shares, receipt, locks, footholds, ..sealed }, edits, pinned(seal));
+        let pinned = [pinned(seal), writes.undone].concat();
+        self.prepare(Sealed { rows, shares: writes.shares, receipt, locks, footholds, ..sealed }, edits, pinned);
         Ok(Vote::Prepared { ballot, time })
     }
 

@@ -103,6 +103,9 @@ pub(crate) struct Writes {
     pub(crate) entries: BTreeSet<EntryKey>,
     /// The documents that it is incrementing along with others.
     pub(crate) shares: Vec<DocumentKey>,
+    /// One place in each collection in which it has deleted a version of its own. It has relied on that version's shard
+    /// key, which no edit shows any more, so it holds every range there.
+    pub(crate) undone: Vec<DocumentKey>,
     pub(crate) bytes: usize,
 }
 
@@ -118,9 +121,16 @@ impl Writes {
         self.edits.range::<[u8], _>(bounds).map(|(_, edit)| edit)
     }
 
+    pub(crate) fn has_undone_in(&self, collection: CollectionId) -> bool {
+        self.undone.iter().any(|place| place.collection() == collection)
+    }
+
     pub(crate) fn insert(&mut self, mut edit: Edit) {
-        edit.follows_deletion =
-            self.edits.get(&edit.key).is_some_and(|last| last.after.is_none() || last.follows_deletion);
+        let last = self.edits.get(&edit.key);
+        edit.follows_deletion = last.is_some_and(|last| last.after.is_none() || last.follows_deletion);
+        if edit.after.is_none() && last.is_some() && !self.has_undone_in(edit.key.collection()) {
+            self.undone.push(edit.key.clone());
+        }
         let entry_size = |change: &EntryChange| ROW_OVERHEAD_BYTES + change.entry.bytes().len();
         // The version before is held too, so a deletion counts for as much as it deletes.
         let size = |edit: &Edit| {

@@ -587,3 +587,19 @@ fn a_lock_on_a_document_does_not_keep_its_twin_absent() {
     cluster.write_in(0, id(21), vec![insert(rawdoc! { "_id": 12, "site": 2 })]).unwrap();
     assert!(!advances(&mut cluster, 21, 0), "{:?}", read(&mut cluster, 21, STOCK, find(at(3))));
 }
+
+#[test]
+fn a_shard_key_that_a_transaction_has_used_and_left_is_not_taken_behind_its_back() {
+    let at = |site: i32| rawdoc! { "_id": 2, "site": site };
+    let remove = |site| WriteOp::Delete { query: query(at(site)), multi: false, image: false };
+    let send = |from, to: i32| set(at(from), rawdoc! { "site": to });
+    for writes in [vec![send(2, 3), send(3, 2)], vec![remove(2), insert(at(3)), remove(3)]] {
+        let mut cluster = Cluster::with_stock();
+        alone(&mut cluster, async |it| it.split(STOCK, bytes(rawdoc! { "site": 3 })).await);
+        cluster.write_in(0, id(1), writes).unwrap();
+        let range = RangeChoice::Holding(bytes(rawdoc! { "site": 3 }));
+        alone(&mut cluster, async |it| it.move_range(STOCK, range, "g1").await);
+        write_alone(&mut cluster, STOCK, vec![insert(at(3))]);
+        assert!(!advances(&mut cluster, 1, 0), "{:?}", read(&mut cluster, 1, STOCK, find(at(3))));
+    }
+}

@@ -414,3 +414,28 @@ fn a_range_does_not_leave_a_prepared_pin_whose_place_holds_a_document_of_another
         cluster.finish(rival).unwrap();
     }
 }
+
+/// Had the rival come first, the transaction could not have given its document that key.
+#[test]
+fn a_range_does_not_leave_a_prepared_transaction_that_has_passed_a_document_through_it() {
+    for fails_over in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        cluster.run(0, async |client| client.begin().await?.split(STOCK, bytes(rawdoc! { "site": 3 })).await).unwrap();
+        cluster.write_in(0, id(1), vec![add(0, 1), send_to_site(2, 2, 3), send_to_site(2, 3, 2)]).unwrap();
+        cluster.lose(|group, it| match it {
+            Request::Seal(_) | Request::Poll { .. } if group == G0 => Lose::Request,
+            _ => Lose::Nothing,
+        });
+        let commit = cluster.start(0, async |client| client.worker.commit_transaction(id(1), None, None).await);
+        cluster.pass(10);
+        if fails_over {
+            cluster.elect(G2);
+        }
+        let moving = start_move(&mut cluster, 3, "g1");
+        cluster.pass(300);
+        assert!(!moving.is_done(), "fails over: {fails_over}");
+        cluster.heal();
+        assert!(cluster.finish(commit).is_ok() || fails_over);
+        cluster.finish(moving).unwrap();
+    }
+}

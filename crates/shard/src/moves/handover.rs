@@ -156,9 +156,10 @@ impl Shard {
                     || bodies.any(|body| keys.contains(&collection.shard_key_of(body))))
             };
         for (attempt, open) in self.open.iter() {
-            let mut rows = 0;
+            let (has_undone, mut rows) = (open.writes.has_undone_in(id), 0);
             for key in documents_in(&open.locks, id) {
-                if is_in_range(key, open.writes.edits.get(key).and_then(|edit| edit.after.as_ref()), &mut rows)? {
+                let after = open.writes.edits.get(key).and_then(|edit| edit.after.as_ref());
+                if has_undone || is_in_range(key, after, &mut rows)? {
                     holders.push(Holder { attempt, since: open.began, prepared: false });
                     break;
                 }
