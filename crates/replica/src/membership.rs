@@ -23,6 +23,8 @@ use crate::message::{Application, Body};
 
 /// In election timeouts. A new primary refuses until it has heard from its backups, so one refusal is not final.
 const REFUSAL_FINAL: f64 = 3.0;
+/// In election timeouts. An application that was on its way when the final refusal came may still be accepted.
+const LAST_WAIT: f64 = 3.0;
 
 #[derive(Default)]
 pub(crate) struct Membership {
@@ -35,6 +37,8 @@ pub(crate) struct Membership {
     pub(crate) is_replaced: bool,
     /// The primary's reason, and since when it has been refusing.
     refusal: Option<(String, Instant)>,
+    /// When the refusal became final. It applies no more, and stops unless it is seated soon.
+    gave_up_at: Option<Instant>,
     /// It has just become a member, and the answers that it is collecting are the first of two rounds.
     pub(crate) must_ask_again: bool,
 }
@@ -153,6 +157,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if self.membership.is_replaced {
             return self.send_to_all(&Body::Farewell(self.roster().clone()));
         }
+        if let (Some((reason, _)), Some(at)) = (&self.membership.refusal, self.membership.gave_up_at) {
+            if self.now - at > self.election_timeouts(LAST_WAIT) {
+                self.stop(format!("the group refuses this replacement: {reason}"));
+            }
+            return;
+        }
         let Some(replaces) = self.config.replaces.clone() else { return };
         let application = Application { member: self.config.member, replaces, address: self.own_address().to_owned() };
         self.send_to_all(&Body::Apply(application));
@@ -164,7 +174,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
         let since = self.membership.refusal.as_ref().map_or(self.now, |(_, since)| *since);
         if self.now - since > self.election_timeouts(REFUSAL_FINAL) {
-            self.stop(format!("the group refuses this replacement: {reason}"));
+            self.membership.gave_up_at.get_or_insert(self.now);
         }
         self.membership.refusal = Some((reason, since));
     }

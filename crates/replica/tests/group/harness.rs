@@ -46,6 +46,8 @@ pub(crate) struct Member {
     pub(crate) has_other_history: bool,
     /// It may stop by itself, because it was wrongly told that its group is new.
     pub(crate) may_be_refused: bool,
+    /// It may stop by itself, because its group will not have it as a replacement.
+    pub(crate) may_be_turned_away: bool,
     pub(crate) sync_ms: u64,
     /// Added to all that it sends or is sent.
     pub(crate) delay_ms: u64,
@@ -277,7 +279,8 @@ impl Group {
         let member = &mut self.members[index];
         let replica = member.replica.as_mut().unwrap();
         if let Err(fatal) = replica.flush() {
-            assert!(member.may_be_refused && fatal.0.contains("is not new"), "{fatal}");
+            let is_turned_away = member.may_be_turned_away && fatal.0.contains("refuses this replacement");
+            assert!(is_turned_away || member.may_be_refused && fatal.0.contains("is not new"), "{fatal}");
             return self.crash(index);
         }
         if let Some(job) = replica.poll_job() {

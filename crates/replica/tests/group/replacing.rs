@@ -129,3 +129,27 @@ fn a_replacement_that_has_been_logged_is_not_refused_when_the_third_member_falls
     group.heal();
     group.run_until("the old node is shut out", has_taken_effect);
 }
+
+/// The newcomer is far away, so one application is still on its way there when the refusal of another arrives.
+#[test]
+fn a_newcomer_is_refused_or_seated_and_never_both_whenever_the_third_member_comes_back() {
+    let mut outcomes = [false; 2];
+    for away_ms in (0..12_000).step_by(100) {
+        let mut group = Group::new(1, |_| {});
+        let [_, old, third] = group.roles();
+        group.isolate(third);
+        group.run(3000);
+        start_replacement(&mut group, old);
+        (group.members[old].may_be_turned_away, group.members[old].delay_ms) = (true, 100);
+        group.run(away_ms);
+        group.heal();
+        let until = group.now_ms + 10_000;
+        group.run_until("time passes", |group| group.now_ms == until || has_taken_effect(group));
+        let is_seated = has_taken_effect(&group);
+        group.twin = None;
+        group.run(10_000);
+        assert_eq!(group.members[old].replica.is_some(), is_seated, "after {away_ms} ms");
+        outcomes[usize::from(is_seated)] = true;
+    }
+    assert_eq!(outcomes, [true; 2]);
+}
