@@ -232,3 +232,25 @@ def test_a_launcher_that_dies_before_it_writes_a_pid_file_leaves_no_process(unma
                 for pid in pids_using(data):
                     os.kill(pid, signal.SIGKILL)
     cluster.run("up", *flags)
+
+
+def test_only_one_of_two_commands_that_start_a_process_at_once_does_so():
+    with Cluster.running(groups=1) as cluster:
+        data = cluster.directory / "g0-a"
+        os.kill(cluster.process("g0-a")["pid"], signal.SIGKILL)
+        eventually(lambda: not is_running(cluster, "g0-a"), "it is gone")
+        (cluster.directory / "logs/g0-a.log").unlink()
+        with (
+            held_at(cluster, "g0-a") as log,
+            launching(cluster, "start", "g0-a") as first,
+            launching(cluster, "start", "g0-a") as second,
+        ):
+            time.sleep(1)  # For both to find it stopped. It must end well even if they have not.
+            with open(log, "rb"):
+                try:
+                    assert sorted([first.wait(60), second.wait(60)]) == [0, 1]
+                    eventually(lambda: pids_using(data) == [cluster.process("g0-a")["pid"]], "its pid file names it")
+                finally:
+                    for pid in pids_using(data):
+                        os.kill(pid, signal.SIGKILL)
+        cluster.run("start", "g0-a")

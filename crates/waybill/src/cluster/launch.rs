@@ -8,7 +8,7 @@ use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use procfs::process::Stat;
 use rustix::process::{Pid, Signal, kill_process};
 use waybill_protocol::GroupId;
@@ -76,14 +76,24 @@ pub(crate) fn start(layout: &Layout, process: &Process, start: Start) -> anyhow:
     let child = ignoring_hangups(&mut command).stdout(log.try_clone()?).stderr(log).process_group(0).spawn();
     let mut child = child.with_context(|| format!("cannot start {}", process.name))?;
 
-    let started = stat(child.id() as i32).map_or(0, |stat| stat.starttime);
-    if let Err(error) = std::fs::write(&pid_file, format!("{}\n{started}\n", child.id())) {
+    if let Err(error) = write_pid_file(layout, process, &child) {
         child.kill()?;
-        bail!("cannot write {}: {error}", pid_file.display());
+        return Err(error);
     }
     // If it has exited already, whoever waits for it will say why.
     let _ = child.stdin.take().map(|mut input| input.write_all(b"\n"));
     Ok(child)
+}
+
+/// Commands that start one process at the same moment take turns here, and only the first succeeds.
+fn write_pid_file(layout: &Layout, process: &Process, child: &Child) -> anyhow::Result<()> {
+    let path = layout.pid_file(process);
+    let turn = File::open(path.parent().context("a pid file is in a directory")?)?;
+    turn.lock()?;
+    ensure!(pid(layout, process).is_none(), "{} is already running", process.name);
+    let started = stat(child.id() as i32).map_or(0, |stat| stat.starttime);
+    std::fs::write(&path, format!("{}\n{started}\n", child.id()))
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// The other half of `start`, in the process that it starts.
