@@ -378,6 +378,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Half of a transaction committed, once the group that had dropped it was lost](bug-lost_refusal_commits_half_of_a_transaction.md)
 - [A cluster restored with many sessions needed the catalog for good](bug-many-restored-sessions-wait-for-the-catalog.md)
 - [A write that was not retryable could apply twice, or deny that it had applied](bug-plain-write-applies-twice-across-sharding.md)
+- [A range moved from under a shard key that a transaction had used and left](bug-range_leaves_a_key_that_was_passed_through.md)
 - [A replacement that was refused took effect](bug-refused-replacement-takes-effect.md)
 - [`cluster replace` deleted the directory of a live member](bug-replace-deletes-a-live-member.md)
 - [A write that had run was refused, once its name was a view's](bug-retry-refused-once-its-name-is-a-view.md)

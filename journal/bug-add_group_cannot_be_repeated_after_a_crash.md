@@ -19,3 +19,4 @@ router is told of it. Its members get `--new-group` until then, and never afterw
 
 **Later.** If the group of an interrupted `add-group` was then removed, every later `add-group` started its nodes again and failed, until the next `cluster up`. Removing a group now
 ends its adding. `test_a_group_can_be_added_after_one_whose_adding_was_interrupted_has_been_removed` failed without that.
+An independent check read that against a repeated removal, and one by `removeShard` alone, and found nothing.

@@ -34,3 +34,6 @@ first written, and a probe says if that was after its time (`Occupancy::UsedLate
 | 48 that make and drop a collection | 4 s |
 
 With 400 of the last kind it still got a time, in both of two runs. Only the test, with its slow group, has made it fail.
+
+A second check read those three changes, saw each one's test fail without it, and found nothing. A write that commits by the backup's time is waited for before the probe, and a new primary
+that does not know the first write's time says only `Used`.

@@ -17,3 +17,4 @@ have been answered. After that it stops what it started, keeps everything and sa
 **A second** found that the `cluster up` which finishes a first start ran the routers while its file still called the groups new. If that one died too, after a client had written, emptied
 members were later started as founders, and a group that had lost its data served as an empty one. It now waits for the groups first, as the first start does.
 `test_emptied_members_count_as_lost_once_a_repeated_first_start_has_run_a_router` failed without that.
+A third read that against a failure of the repeated start, which erases nothing, and an interrupted `add-group`, and found nothing.

@@ -9,4 +9,11 @@ no pid file. `status` called it unreachable, `up` failed on its locked directory
 
 **Test.** `test_a_launcher_that_dies_before_it_writes_a_pid_file_leaves_no_process` failed without the fix. Four more random runs, of 267 commands in all, left none.
 
-**The cost.** None. This awaits an independent check.
+**The cost.** None.
+
+## Independent check
+
+By reading: no other child inherits the pipe, and a launcher that dies after it has written the file leaves only the pid of a process that has exited. The fix holds.
+
+Two commands that started one process at once could both succeed, and the file could be left naming the one that lost the directory. They now take turns at the file, and the second fails with "already running".
+`test_only_one_of_two_commands_that_start_a_process_at_once_does_so` failed without that. This awaits an independent check.

@@ -11,3 +11,8 @@ locked. But a lock holds back only the range of the document that is there.
 **Test.** `a_lock_on_a_document_does_not_keep_its_twin_absent`, in `router/advances.rs`.
 
 **Cost.** One more read when such a transaction moves its snapshot. No format changes.
+
+## Independent check
+
+The fix holds, and its test fails without it. Every other reply that rests on a lock was gone through: a write that misses is read again, and one that fails fixes the snapshot. One more had the same fault, and is fixed:
+[a write whose version the transaction has itself deleted](bug-range_leaves_a_key_that_was_passed_through.md). After that, [a random search](bug-range_leaves_a_key_that_was_passed_through.md#a-random-search-for-others) found nothing.

@@ -10,3 +10,4 @@ newcomer again, and this time it was accepted. The first command then deleted it
 **Test.** `test_a_refused_newcomer_is_not_deleted_once_another_command_has_started_it_again` failed without the fix.
 
 **The cost.** None. An independent check read the change, staged nothing, and found no fault.
+A second reader agrees. `cluster start` takes no lock, so one that is run in the milliseconds between that look and the deletion is still not seen.

@@ -18,3 +18,4 @@ document that a router has named read only the stored listing, and an ordinary i
 
 By reading. Every reader of an `_id`'s places was gone through: the three kinds of search, inserts, reservations, the choice of a vacant place, unique keys, shared increments, deferred writes, parcels and sweeps.
 Each merges the transaction's edits, or waits for the lock on the place. A prepared twin is covered by its lock on the first place, which its prepare record keeps. Nothing was found.
+A second check saw both tests fail without the fix, and [a random search](bug-range_leaves_a_key_that_was_passed_through.md#a-random-search-for-others) found nothing.

@@ -16,3 +16,4 @@ a real document, which only the donor could show it.
 
 By reading. Numbered places and reservations pass through the same test. A place that was swept, or whose range left and came back, has a version after the snapshot, and so conflicts already. A rerun's snapshot is after the
 move, so the conflict does not repeat. Nothing was found.
+A second check saw the test fail without the fix, and [a random search](bug-range_leaves_a_key_that_was_passed_through.md#a-random-search-for-others) found nothing.

@@ -17,3 +17,4 @@ that tells a keeper of an array, or of a long key, holds none. The fill had neve
 By reading every use of an edit's earlier version. The fix holds. Validators, images and `$inc` are given only a document that a search has shown. Tallies weigh each side by its own range. A unique key begins with the
 shard key, so an orphan's cannot clash. A delta on an orphan is sound, since the sweep waits for the lock. A collection that has ever moved is not spread at once when it is sharded, so its orphans stay hidden.
 One other place did take an orphan's word: [a range could leave a prepared pin](bug-range_leaves_a_prepared_pin.md), which is fixed, as is [its like under a lease](bug-lease_vouches_for_an_absent_twin.md).
+A second check saw the test fail without the fix, and [a random search](bug-range_leaves_a_key_that_was_passed_through.md#a-random-search-for-others) found nothing. That had no arrays.

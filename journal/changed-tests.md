@@ -198,7 +198,7 @@ the routers hold the same entries under the same limit, and it can no longer pas
 The script stopped at any error, and so demanded a reply that went with the disks. It now lets a retry after the loss fail with `OutcomeUnknown`, unlabelled, and with nothing else.
 It still fails on any write that is applied twice, as it does at a200c8f. An independent check read it, and accepts it: the stories and the verdict are
 unchanged, the first sending may still not fail, and the error only replaces a run with no verdict.
-It still fails on any write that is applied twice, as it does at a200c8f. An independent check ran it on both builds, and found it as strict: its verdict is unchanged,
+An independent check ran it on both builds, and found it as strict: its verdict is unchanged,
 any other error is still no pass, and a200c8f applied 32 of 40 writes twice.
 
 ## `lost_group_calls_its_commits_aborted`
@@ -206,16 +206,35 @@ any other error is still no pass, and a200c8f applied 32 of 40 writes twice.
 The script stopped at any error. It now lets the status fail with `OutcomeUnknown`, and with nothing else. It still fails on `aborted`, as it does at a200c8f.
 An independent check read it, and accepts it for the same reasons. The refusal is true, but it is no answer: such an ID's status has gone with the disks.
 An independent check ran it on both builds, and found its verdict unchanged. It does not demand that the status stay `committed`, as P26 does, and never did.
-The script stopped at any error. It now lets the status fail with `OutcomeUnknown`, and with nothing else. It still fails on `aborted`, as it does at a200c8f. This awaits an independent check.
 
 ## The model's repeat of a miss
 
 After it had failed, 3512d70e let `router/orders` accept a view's refusal for the repeat of a write that had matched nothing. It also cut CI's seeds from 24 to 16.
 
 **An independent check refused it: the test was right.** The same command, delivered again, must get the same reply. Both changes are undone, and
-[the system is fixed](bug-retry-refused-once-its-name-is-a-view.md#independent-check).
+[the system is fixed](bug-retry-refused-once-its-name-is-a-view.md#independent-check). A second check agrees: the comparison is again what it was at f5f3737. Without the fix, seeds 0 to 99 do not meet that case,
+so it is the fix's own test that guards it.
+
+f2175db then changed that test's load, and nothing that judges an answer. That check found it **as strict**. It adds a faster rate of faults. It stops losing outcomes at two, and holds commands back while the oracle
+is strained, but a run with four unknown outcomes used to end there unjudged, and now goes on.
 
 ## `a_collections_figures_count_a_document_once_while_it_changes_groups`
 
 It moved from `router/snapshots.rs` to `router/figures.rs`, since the `read_through` that it called [is gone](bug-db_stats_counts_half_of_a_transaction.md). An independent check read both, and found it **stricter**.
-It holds back the same group during the same change of shard key, and demands the same three documents. It now does so in each of the two rounds, with and without an election.
+It holds back the same group during the same change of shard key, and demands the same three documents. It now does so in each of the two rounds, with and without an election. A second check agrees.
+
+## Smaller edits since a200c8f
+
+An independent check read the other lines that were removed from tests, and from their harnesses, up to 8905e2f. **Nothing was loosened.**
+
+| Edit | Why it is as strict |
+|---|---|
+| The simulator's narrower excuse for hanging up (2282c91) | It only adds a condition to the old one. |
+| The simulator's `DATED_SEEDS` | No earlier seed is that large, and a smaller one draws and sends as before. |
+| The router's harness can lag, repeat messages and restart a router | Each is off unless a test asks for it, and turns still have 40 rows. |
+| `set_processor_use` for `set_working`, `list_contents` for `list_views`, and an offer's `founding` | They follow the code, and the assertions are unchanged. |
+| Helpers taken out of tests in `livelocks.rs`, `replays.rs`, `shard/moves.rs`, `test_interrupted_starts.py`, `test_tools_lose_nothing.py` and `test_wrong_clocks.py` | The old cases take the same steps. |
+
+## The replica's test harness, for a refused newcomer
+
+A replica may stop with "refuses this replacement", if `may_be_turned_away`. Only one new test sets that, and any other reason to stop still panics. This awaits an independent check.
