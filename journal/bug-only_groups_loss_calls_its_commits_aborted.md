@@ -21,3 +21,6 @@ Until a session has tried to commit a transaction since the loss, three kinds of
 - One that came before a gap in the numbers, unless its status had been asked for.
 
 **Limit.** A client that sends a statement or an abort under an ID that it had committed before such a loss makes that ID look new. No stock driver does.
+
+**Under load**, by the fix's author. 32 clients ran transactions and repeated writes without the shard key while a group was lost, once each with one, two and three groups. Of 5,815 statuses none
+contradicted the data or what its client had been told, and none of the 2,511 that began after the acceptance was unknown. No write applied twice.
