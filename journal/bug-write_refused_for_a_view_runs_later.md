@@ -1,10 +1,21 @@
-# A write that was refused for a view can run later (open)
+# A write that was refused for a view ran later
 
-**How it shows.** A retryable insert gets `CommandNotSupportedOnView`, which says that nothing was written. The view is dropped, and a late copy of the insert runs. Nothing applies twice.
-[The script](../tests/bugs/write_refused_for_a_view_runs_later.py) is the test, and is expected to fail.
+**How it showed.** A retryable insert got `CommandNotSupportedOnView`, which says that nothing was written. The view was dropped, and a late copy of the insert ran.
 
-**Why it is a bug.** P34 calls only an error in `writeErrors` final, and this is the whole command's. But [the rule for P33](../docs/promises.md#how-the-chaos-drill-checks-them) is that a command which is delivered again gets the same reply.
+**Cause.** The refusal [looked for a receipt](bug-retry-refused-once-its-name-is-a-view.md), and left none. Two others under a name with no collection left none either: that its database has no room for one more,
+and that the statement is malformed, which can depend on `$$NOW`.
 
-**Cause.** The refusal [looks for a receipt](bug-retry-refused-once-its-name-is-a-view.md), and leaves none.
+**Fix.** All three are now stored as a miss is (`router/src/write/missing.rs`): in every group, or while one is silent in those that the name's entry lists. The name's old groups are asked for a receipt first.
 
-**No fix has been tried.** It could leave one, as [a refused insert](bug-refused_insert_takes_effect_later.md) does, and the name's next collection would have to inherit that.
+A paused router may store its refusal after another copy has run, and then the groups' receipts differ. So they are ranked wherever they meet (`StatementResult::outranks`): a write that matched, then one that found no match in a real collection,
+then an error, then a miss. After an accepted loss, a router's refusal of a write that may be older than the loss is stored as `OutcomeUnknown`, since the receipt that it should yield to may be gone.
+
+**Tests.** In `crates/router/tests/router/receipts.rs`: `a_write_that_was_refused_for_a_view_never_runs` and `copies_that_find_no_collection_agree_though_only_one_is_well_formed` fail without it, and
+`a_refusal_that_is_stored_late_does_not_hide_what_another_copy_did` fails without the ranks. [The randomised test](randomised-orders.md) now repeats refused writes too. The refusals for room and after a loss have no test of their own.
+
+**Cost.** `StatementResult::Missed` is a new kind of receipt. Such a refusal takes a replicated write in every group, and comes in `writeErrors`, as MongoDB gives it. Not measured. A write that is not retryable is refused as before.
+
+**Limits.** Two copies that run *at the same time*, on either side of the view's making or dropping, can be told different things if neither writes: two different errors, or, while a group is silent, an error and no match.
+A refusal for want of a login or a role leaves no receipt and looks for none, since its sender may do neither.
+
+Nobody has tried to break it yet.

@@ -211,6 +211,8 @@ pub enum StatementResult {
     /// The statement has not run. It is first in line for its document, whose holders have just been prepared, so it will
     /// need a later snapshot. The router sends it again with one, and checks that move while the holders commit.
     Next,
+    /// No match, in `CollectionId::NOTHING`.
+    Missed,
 }
 
 /// The whole answer to a read, with every document in it locked.
@@ -237,4 +239,16 @@ impl Locked {
 
 impl StatementResult {
     pub const NO_MATCH: Self = Self::Done { matched: false, modified: false, upserted_id: None, image: None };
+
+    /// Of two groups' receipts for one statement, whether this one holds. A router that finds no collection leaves a miss or
+    /// an error in many groups, and meanwhile a copy may have run in one of them. That one knows better.
+    pub fn outranks(&self, other: &Self) -> bool {
+        let rank = |result: &Self| match result {
+            Self::Missed => 0,
+            Self::Failed(_) => 1,
+            _ if *result == Self::NO_MATCH => 2,
+            _ => 3,
+        };
+        rank(self) > rank(other)
+    }
 }

@@ -461,10 +461,8 @@ impl Session {
         other: &LiveSession,
     ) -> Result<bool, StoreError> {
         let number = other.highest;
-        // Every group may hold a "no match" for a missing collection, and the one that ran the statement knows better.
-        let is_news = |(statement, result): &&(u32, StatementResult)| match self.receipt(number, *statement) {
-            Some(own) => *own == StatementResult::NO_MATCH && *result != StatementResult::NO_MATCH,
-            None => true,
+        let is_news = |(statement, result): &&(u32, StatementResult)| {
+            self.receipt(number, *statement).is_none_or(|own| result.outranks(own))
         };
         let news: Receipts = other.receipts.iter().filter(is_news).cloned().collect();
         let committed =

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, Change, DeferredWrite, Failure, Participation, Pin, Posting, Rule, Stall, Statement, StatementResult,
-    Timestamp, TransactionId, Write, Written,
+    Attempt, Change, CollectionId, DeferredWrite, Failure, Participation, Pin, Posting, Rule, Stall, Statement,
+    StatementResult, Timestamp, TransactionId, Write, Written,
 };
 use waybill_storage::Store;
 
@@ -157,10 +157,12 @@ impl Shard {
                 self.overlay.count_operation();
                 self.counters.statements += 1;
             }
+            let is_miss = collection.id() == CollectionId::NOTHING && result == StatementResult::NO_MATCH;
+            let result = if is_miss { StatementResult::Missed } else { result };
             // A failure has a receipt too, or a late copy could succeed after its client was told of a duplicate key.
             // Only a full disk is spared, whose reserve is for decisions.
             let (logged, stops) = match &result {
-                StatementResult::Done { .. } => (true, false),
+                StatementResult::Done { .. } | StatementResult::Missed => (true, false),
                 StatementResult::Failed(error) => (error.code != Code::OutOfDiskSpace, write.ordered),
                 StatementResult::SearchTooLong
                 | StatementResult::Departed { .. }

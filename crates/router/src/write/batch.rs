@@ -15,7 +15,7 @@ use super::op::Path;
 use super::send::{Round, RunResult};
 use crate::error::{Cause, Fault, is_transient, unexpected_reply};
 use crate::operation::{Scope, perform_noted};
-use crate::transaction::Transaction;
+use crate::transaction::{RECEIPT_MAY_BE_LOST, Transaction};
 use crate::{Applied, Operation, Result, WriteOp, WriteOutcome};
 
 const MISSES_AT_ONCE: usize = 256;
@@ -115,7 +115,7 @@ impl Operation {
                 None if create && let Some(id) = repeated => {
                     Box::pin(self.replay_or_create(namespace, &mut batch, index, id, true)).await?;
                 }
-                None if let Some(id) = repeated.filter(|_| batch.writes[index].check().is_ok()) => {
+                None if let Some(id) = repeated => {
                     Box::pin(self.miss_for_good(namespace, &mut batch, index, id)).await?;
                 }
                 None => {
@@ -144,7 +144,7 @@ impl Operation {
         Ok(outcomes)
     }
 
-    /// Takes the next run of well-formed writes to a collection that does not exist, starting at `first`, which is one.
+    /// Takes the next run of writes to a collection that does not exist, starting at `first`.
     async fn miss_for_good(
         &mut self,
         namespace: &str,
@@ -152,16 +152,30 @@ impl Operation {
         first: usize,
         id: TransactionId,
     ) -> Result<(), Cause> {
-        let pacer = self.worker.pacer();
-        let others = batch.writes[first + 1..][..batch.run_from(first) - 1].iter();
-        let well_formed = 1 + others.take_while(|write| !pacer.is_due() && write.check().is_ok()).count();
+        let (pacer, mut verdicts, mut bytes) = (self.worker.pacer(), Vec::new(), 0);
+        for write in &batch.writes[first..][..batch.run_from(first)] {
+            // Even whether it is well formed can depend on its `$$NOW`.
+            let verdict = write.check();
+            let stops = batch.strict && verdict.is_err();
+            bytes += verdict.as_ref().err().map_or(0, |cause| cause.message.len());
+            verdicts.push(verdict);
+            if stops || pacer.is_due() || !Round::has_room(verdicts.len(), bytes) {
+                break;
+            }
+        }
         let number = batch.first_number + first as u32;
-        batch.take_run(first, self.record_misses(namespace, id, number..number + well_formed as u32).await?)
+        batch.take_run(first, self.settle_unplaced(namespace, id, number, verdicts).await?)
+    }
+
+    /// A statement that leaves this error as its receipt, or yields to the one that is there.
+    pub(super) async fn refusal(&self, id: TransactionId, cause: Cause) -> Result<Change, Cause> {
+        let may_be_lost = self.worker.may_precede_loss(id).await?;
+        Ok(Change::Fail(if may_be_lost { Cause::new(Code::OutcomeUnknown, RECEIPT_MAY_BE_LOST) } else { cause }))
     }
 
     /// Takes the next run of writes that have receipts, starting at `first`, or else does as `recall_or_create` says.
     async fn replay_or_create(
-        &self,
+        &mut self,
         namespace: &str,
         batch: &mut Batch,
         first: usize,
@@ -255,7 +269,8 @@ impl Operation {
                 if one_group && !round.is_only_for(group) {
                     break;
                 }
-                round.push(group, Statement { number, change: Change::Fail(cause.clone()) }, cause.message.len());
+                let change = Box::pin(self.refusal(id, cause.clone())).await?;
+                round.push(group, Statement { number, change }, cause.message.len());
                 batch.take(index);
                 continue;
             }

@@ -1,24 +1,26 @@
 //! Writes to a collection that does not exist, if they are retryable or their router has sent them before.
 //!
-//! Invariant: a write that was told "no match" never takes effect. A late copy of it could find the collection made, in
-//! any group, so every group is given its receipt first: the write is run there against a collection that is always
-//! empty. If a copy has run already, its group answers from that receipt instead.
+//! Invariant: a write that was told "no match", or was refused, never takes effect. A late copy of it could find the collection
+//! made, in any group, so every group is given its receipt first: the write is run there against a collection that is always
+//! empty. If a copy has run already, its group answers from that receipt instead; see `StatementResult::outranks`.
 //!
 //! While some group is silent, only the groups that the name's entry lists are given the receipt, or any one if it lists none.
 //! The entry is then revised to list them. Whoever uses the name next must replace that revision, and passes their receipts on.
 //!
 //! Nor does a copy of an insert that has run make its collection again. The groups of the name's last collection are asked
-//! for its receipt first, and the new entry is stored only over the one that named those groups. They are asked too if
-//! the name has become a view's, since a write that has run must not be refused.
+//! for its receipt first, and the new entry is stored only over the one that named those groups. They are asked too before
+//! any write is refused, as for a view's name, since one that has been answered must get that answer again.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, GroupEntry, Route, Stage, Standing, SystemCollection, check_namespace};
 use waybill_protocol::{Change, GroupId, Query, Reply, Request, Statement, StatementResult, Target, TransactionId};
 
+use super::batch::is_unsettled;
 use super::send::Round;
 use crate::ddl::{IfProvisional, check_not_view};
 use crate::error::{Cause, unexpected_reply};
@@ -27,14 +29,81 @@ use crate::{Operation, Worker};
 /// Misses leave an entry unrevised for this long, so that whoever would use the name has time to replace it.
 const REVISION_GAP: Duration = Duration::from_millis(200);
 
+/// What the last holders of a name's receipts know of some statements.
+enum Recalled {
+    /// From the first on, for as long as each has one. There are none if a collection has the name by now.
+    Receipts(Vec<StatementResult>),
+    /// The first has none, and this is the name's entry.
+    Nothing(Arc<Route>),
+}
+
 impl Operation {
-    /// Returns a result for each of these statements, or none at all if the name may have been used meanwhile.
-    pub(super) async fn record_misses(
+    /// `verdicts` has each statement's error, if it is not simply to match nothing. Returns the results of the first few, or
+    /// none at all if the name may have been used meanwhile.
+    pub(super) async fn settle_unplaced(
+        &mut self,
+        namespace: &str,
+        id: TransactionId,
+        first: u32,
+        verdicts: Vec<Result<(), Cause>>,
+    ) -> Result<Vec<StatementResult>, Cause> {
+        if verdicts.iter().any(Result::is_err)
+            && check_namespace(namespace).is_ok()
+            && let Recalled::Receipts(results) =
+                self.recall_by_name(namespace, id, first..first + verdicts.len() as u32).await?
+        {
+            return Ok(results);
+        }
+        self.leave_receipts(namespace, id, first, verdicts).await
+    }
+
+    /// The receipts of these statements, from the first on, for as long as each has one. If the first has none, they are
+    /// refused for a view. Otherwise it tries once to make the collection if it `creates`, and they are refused if that is.
+    pub(super) async fn recall_or_create(
         &mut self,
         namespace: &str,
         id: TransactionId,
         numbers: Range<u32>,
+        creates: bool,
     ) -> Result<Vec<StatementResult>, Cause> {
+        check_namespace(namespace)?;
+        let worker = self.worker.clone();
+        let loading = worker.await_other_load(namespace).await;
+        let found = match self.recall_by_name(namespace, id, numbers.clone()).await? {
+            Recalled::Receipts(results) => return Ok(results),
+            Recalled::Nothing(found) => found,
+        };
+        let mut tried = check_not_view(found.entry());
+        if tried.is_ok() && creates {
+            self.check_receipts_reach(&found)?;
+            tried = worker.create_over(found.entry(), &Ok).await.map(drop);
+        }
+        drop(loading);
+        match tried {
+            Err(cause) if self.retryable_id().is_some() && !is_unsettled(cause.code) => {
+                self.leave_receipts(namespace, id, numbers.start, vec![Err(cause); numbers.len()]).await
+            }
+            tried => tried.map(|()| Vec::new()),
+        }
+    }
+
+    async fn leave_receipts(
+        &mut self,
+        namespace: &str,
+        id: TransactionId,
+        first: u32,
+        verdicts: Vec<Result<(), Cause>>,
+    ) -> Result<Vec<StatementResult>, Cause> {
+        let query = Query { filter: rawdoc! { "_id": 0 }.into_bytes().into(), sort: None, hint: None };
+        let miss = Change::Delete { target: Target { query, only: None }, image: false };
+        let mut statements = Vec::with_capacity(verdicts.len());
+        for (number, verdict) in (first..).zip(verdicts) {
+            let change = match verdict {
+                Ok(()) => miss.clone(),
+                Err(cause) => self.refusal(id, cause).await?,
+            };
+            statements.push(Statement { number, change });
+        }
         let worker = self.worker.clone();
         let listed = worker.load_groups().await?;
         // The others would refuse a number that was reported aborted, but one receipt makes it committed.
@@ -42,15 +111,15 @@ impl Operation {
             worker.check_fence(id).await?;
         }
         let groups = open_among(&listed);
-        if let Some(results) = worker.unless_silent(&groups, self.miss_in(&groups, id, numbers.clone())).await {
+        if let Some(results) = worker.unless_silent(&groups, self.miss_in(&groups, id, &statements)).await {
             return results;
         }
         // Such a name can have no entry.
         if check_namespace(namespace).is_err() {
-            return self.miss_in(&groups, id, numbers).await;
+            return self.miss_in(&groups, id, &statements).await;
         }
         let found = worker.load_or_vacancy(namespace, IfProvisional::Use).await?;
-        if found.entry().stage != Stage::Dropped || found.entry().view().is_some() {
+        if found.entry().stage != Stage::Dropped {
             return Ok(Vec::new());
         }
         let mut holders = found.entry().layout.receipt_holders();
@@ -58,10 +127,10 @@ impl Operation {
         if holders.is_empty() {
             holders.push(worker.first_to_answer(&worker.active_groups().await?).await);
         } else if !holders.iter().all(|holder| groups.contains(holder)) {
-            return self.miss_in(&groups, id, numbers).await;
+            return self.miss_in(&groups, id, &statements).await;
         }
         self.check_receipts_reach(&found)?;
-        let results = self.miss_in(&holders, id, numbers).await?;
+        let results = self.miss_in(&holders, id, &statements).await?;
         Ok(if worker.list_as_holders(found.entry(), &holders).await? { results } else { Vec::new() })
     }
 
@@ -69,43 +138,35 @@ impl Operation {
         &mut self,
         groups: &[GroupId],
         id: TransactionId,
-        numbers: Range<u32>,
+        statements: &[Statement],
     ) -> Result<Vec<StatementResult>, Cause> {
-        let query = Query { filter: rawdoc! { "_id": 0 }.into_bytes().into(), sort: None, hint: None };
-        let change = Change::Delete { target: Target { query, only: None }, image: false };
         let mut round = Round::default();
         for &group in groups {
-            numbers.clone().for_each(|number| round.push(group, Statement { number, change: change.clone() }, 0));
+            statements.iter().for_each(|statement| round.push(group, statement.clone(), 0));
         }
         let nothing = self.worker.process().routes.system(SystemCollection::Nothing);
-        let mut results = vec![StatementResult::NO_MATCH; numbers.len()];
+        let mut kept = BTreeMap::new();
         for run in self.send_round(&nothing, round, Some(id), false).await? {
-            for (result, answered) in results.iter_mut().zip(run.results.ok_or_else(unexpected_reply)?) {
-                keep_better(result, answered);
-            }
+            keep_best(&mut kept, run.numbers.into_iter().zip(run.results.ok_or_else(unexpected_reply)?));
         }
-        Ok(results)
+        // The cluster may have no group.
+        let result_of = |Statement { number, change }: &Statement| match (kept.remove(number), change) {
+            (Some(result), _) => result,
+            (None, Change::Fail(cause)) => StatementResult::Failed(cause.clone()),
+            (None, _) => StatementResult::Missed,
+        };
+        Ok(statements.iter().map(result_of).collect())
     }
 
-    /// The receipts of these statements, from the first on, for as long as each has one. If the first has none, it fails
-    /// for a view, and otherwise tries once to make the collection if it `creates`.
-    pub(super) async fn recall_or_create(
-        &self,
-        namespace: &str,
-        id: TransactionId,
-        numbers: Range<u32>,
-        creates: bool,
-    ) -> Result<Vec<StatementResult>, Cause> {
-        check_namespace(namespace)?;
-        let _loading = self.worker.await_other_load(namespace).await;
+    async fn recall_by_name(&self, namespace: &str, id: TransactionId, numbers: Range<u32>) -> Result<Recalled, Cause> {
         let found = self.worker.load_or_vacancy(namespace, IfProvisional::Use).await?;
         if found.entry().stage != Stage::Dropped {
-            return Ok(Vec::new());
+            return Ok(Recalled::Receipts(Vec::new()));
         }
         let mut holders = found.entry().layout.receipt_holders();
         holders.retain(|&group| group != GroupId::CATALOG);
         // Every group that takes data has the receipts of misses that the entry lists no group for.
-        if holders.is_empty() && found.entry().view().is_some() {
+        if holders.is_empty() && (found.entry().view().is_some() || found.entry().was_view()) {
             let active = self.worker.load_groups().await?.into_iter().filter(GroupEntry::takes_data);
             let active = Vec::from_iter(active.map(|group| group.id));
             if !active.is_empty() {
@@ -117,21 +178,15 @@ impl Operation {
         let (mut kept, mut refused) = (BTreeMap::new(), None);
         while let Some((_, answer)) = calls.next().await {
             let Reply::Receipts { receipts, refusal } = answer.reply()? else { return Err(unexpected_reply()) };
-            for (number, receipt) in receipts {
-                keep_better(kept.entry(number).or_insert(StatementResult::NO_MATCH), receipt);
-            }
+            keep_best(&mut kept, receipts);
             refused = refused.or(refusal);
         }
         let results: Vec<_> = numbers.map_while(|number| kept.remove(&number)).collect();
         if results.is_empty() {
-            refused.map_or(Ok(()), Err)?;
-            check_not_view(found.entry())?;
-            if creates {
-                self.check_receipts_reach(&found)?;
-                self.worker.create_over(found.entry(), &Ok).await?;
-            }
+            refused.map_or(Ok(Recalled::Nothing(found)), Err)
+        } else {
+            Ok(Recalled::Receipts(results))
         }
-        Ok(results)
     }
 }
 
@@ -147,13 +202,15 @@ impl Worker {
             };
             let next = entry.with_receipts_in(holders);
             let are_listed = next.layout == entry.layout;
-            if are_listed && first_revision.is_none() {
+            // A view's name is used only after a later revision, which drops it.
+            let is_view = entry.view().is_some();
+            if are_listed && !is_view && first_revision.is_none() {
                 first_revision = Some(entry.revision);
                 self.sleep(REVISION_GAP).await;
                 continue;
             }
             // Another write's revision serves as well, so a crowd of them needs only a few.
-            let is_revised = are_listed && first_revision.is_some_and(|first| entry.revision > first);
+            let is_revised = are_listed && (is_view || first_revision.is_some_and(|first| entry.revision > first));
             if is_revised || self.store_entry(&next).await? {
                 // The removal of a group that has closed may have looked at the entry already.
                 let open = open_among(&self.load_groups().await?);
@@ -167,10 +224,10 @@ fn open_among(groups: &[GroupEntry]) -> Vec<GroupId> {
     groups.iter().filter(|it| it.standing != Standing::Closing).map(|it| it.id).collect()
 }
 
-/// Of two groups' results for one statement, keeps that of the group which ran it on a document.
-fn keep_better(result: &mut StatementResult, other: StatementResult) {
-    let is_applied = matches!(result, StatementResult::Done { .. }) && *result != StatementResult::NO_MATCH;
-    if other != StatementResult::NO_MATCH && !is_applied {
-        *result = other;
+fn keep_best(kept: &mut BTreeMap<u32, StatementResult>, receipts: impl IntoIterator<Item = (u32, StatementResult)>) {
+    for (number, receipt) in receipts {
+        if kept.get(&number).is_none_or(|best| receipt.outranks(best)) {
+            kept.insert(number, receipt);
+        }
     }
 }

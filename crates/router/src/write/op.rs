@@ -246,6 +246,7 @@ impl Applied {
             StatementResult::Done { matched, modified, upserted_id, image } => {
                 Ok(Self { matched: matched.into(), modified: modified.into(), upserted_id, image })
             }
+            StatementResult::Missed => Ok(Self::default()),
             StatementResult::Failed(cause) => Err(cause),
             StatementResult::SearchTooLong
             | StatementResult::Departed { .. }

@@ -1,8 +1,11 @@
 //! Late copies of retryable writes, as a paused router or a slow network would deliver them.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::{Code, UpdateContext, Variables};
-use waybill_protocol::{Request, Timestamp, TransactionId, Transfer, Write, WriteScope};
+use waybill_protocol::{CollectionId, Request, Timestamp, TransactionId, Transfer, Write, WriteScope};
 use waybill_router::*;
 
 use crate::client::*;
@@ -586,5 +589,101 @@ fn a_retry_with_a_fresh_time_does_not_run_again_once_its_name_is_forgotten() {
             assert_eq!(error.cause.code, Code::TransactionTooOld);
         }
         assert!(cluster.counts().is_empty());
+    }
+}
+
+fn define_view(cluster: &mut Cluster) {
+    let view = View { source: "other".into(), stages: Vec::new() };
+    cluster.run(0, async |client| client.begin().await?.define_view(STOCK, view, ViewChange::Create).await).unwrap();
+}
+
+/// Whether a collection had the name.
+fn free_the_name(cluster: &mut Cluster) -> bool {
+    cluster.run(0, async |client| client.begin().await?.drop_collection(STOCK).await).unwrap().is_some()
+}
+
+#[test]
+fn a_write_that_was_refused_for_a_view_never_runs() {
+    for (was_used, silent) in [false, true].into_iter().flat_map(|it| [(it, None), (it, Some(G0)), (it, Some(G2))]) {
+        let mut cluster = Cluster::new(3);
+        let mut silent = silent;
+        if was_used {
+            cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
+            // The group that held it is needed.
+            let is_write = |request: &Request| matches!(request, Request::Write(_));
+            silent.take_if(|group| cluster.requests.iter().any(|(to, request)| to == group && is_write(request)));
+            free_the_name(&mut cluster);
+        }
+        define_view(&mut cluster);
+        silent.into_iter().for_each(|group| cluster.lose_primary(group));
+        let sent = [(1, stock_site(2)), (2, add(1, 1))].map(|(session, write)| Sent::new(&cluster, id(session), write));
+        let refusals = sent.each_ref().map(|sent| sent.deliver(&mut cluster).unwrap_err());
+        assert!(refusals.iter().all(|refusal| refusal.cause.code == Code::CommandNotSupportedOnView));
+        silent.into_iter().for_each(|group| cluster.elect(group));
+        free_the_name(&mut cluster);
+        assert_eq!(sent.each_ref().map(|sent| sent.deliver_late(&mut cluster).unwrap_err()), refusals);
+        assert!(!free_the_name(&mut cluster), "a late copy has made a collection");
+        cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
+        assert_eq!(sent.each_ref().map(|sent| sent.deliver_late(&mut cluster).unwrap_err()), refusals);
+        assert_eq!(cluster.counts(), [1]);
+    }
+}
+
+#[test]
+fn a_refusal_that_is_stored_late_does_not_hide_what_another_copy_did() {
+    for (site, matched) in [(1, 1), (2, 0)] {
+        let mut cluster = Cluster::new(3);
+        define_view(&mut cluster);
+        // So that every group has heard of the empty collection.
+        Sent::new(&cluster, id(2), add(site, 1)).deliver(&mut cluster).unwrap_err();
+        let sent = Sent::new(&cluster, id(1), add(site, 1));
+        let held = Rc::new(RefCell::new(None));
+        let holder = held.clone();
+        cluster.lose(move |_, request| match request {
+            Request::Write(write) if write.collection.id == CollectionId::NOTHING => {
+                holder.replace(Some(request.clone()));
+                Lose::Request
+            }
+            _ => Lose::Nothing,
+        });
+        let write = sent.write.clone();
+        let _paused = cluster.start(2, async move |client| client.retryable(id(1)).write(write).await);
+        cluster.pass_until(|_| held.borrow().is_some());
+        let refusal = held.take().unwrap();
+        cluster.restart_router(2);
+        cluster.heal();
+
+        free_the_name(&mut cluster);
+        cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
+        assert_eq!(sent.deliver(&mut cluster).unwrap().matched, matched);
+        [G0, G1, G2].into_iter().for_each(|group| cluster.deliver_again(group, refusal.clone()));
+        cluster.pass(10);
+        for to in ["g0", "g1", "g2"] {
+            let moved =
+                async move |client: Client| client.begin().await?.move_range(STOCK, RangeChoice::Everything, to).await;
+            cluster.run(0, moved).unwrap();
+            assert_eq!(sent.deliver_late(&mut cluster).unwrap().matched, matched);
+        }
+        free_the_name(&mut cluster);
+        assert_eq!(sent.deliver_late(&mut cluster).unwrap().matched, matched);
+    }
+}
+
+/// As when a pattern comes from `$$NOW`.
+#[test]
+fn copies_that_find_no_collection_agree_though_only_one_is_well_formed() {
+    let malformed = || update(rawdoc! { "site": { "$unknown": 1 } }, rawdoc! { "$inc": { "count": 1 } }, false, false);
+    for silent in [None, Some(G0)] {
+        for [first, second] in [[add(1, 1), malformed()], [malformed(), add(1, 1)]] {
+            let mut cluster = Cluster::new(3);
+            silent.into_iter().for_each(|group| cluster.lose_primary(group));
+            let answer = Sent::new(&cluster, id(1), first).deliver(&mut cluster);
+            silent.into_iter().for_each(|group| cluster.elect(group));
+            let late = Sent::new(&cluster, id(1), second);
+            assert_eq!(late.deliver_late(&mut cluster), answer);
+            cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
+            assert_eq!(late.deliver_late(&mut cluster), answer);
+            assert_eq!(cluster.counts(), [1]);
+        }
     }
 }
