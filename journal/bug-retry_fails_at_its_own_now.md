@@ -1,10 +1,22 @@
-# A retry can fail at its own `$$NOW`, though the write was applied (open)
+# A retry failed at its own `$$NOW`, though the write was applied
 
-**How it shows.** A retryable update's `let` divides by zero from some date on. It is applied before then, and its retry afterwards gets that error, with no label. Nothing applies twice.
-[The script](../tests/bugs/retry_fails_at_its_own_now.py) is the test, and is expected to fail.
+**How it showed.** A retryable update's `let` divides by zero from some date on. It was applied before then, and its retry afterwards got that error, with no label.
+The other way round, a late copy could run after its client had been given the error.
 
-**Why it is a bug.** [The rule for P33](../docs/promises.md#how-the-chaos-drill-checks-them) is that a command which is delivered again gets the same reply.
+**Cause.** Each copy bound its variables at its own time, before anything looked for a receipt, and a failure left none.
 
-**Cause.** Each copy evaluates its `let` at its own time, before anything looks for a receipt (`wire/src/commands/variables.rs`).
+**Fix.** If a retryable write cannot be bound, it is bound again with every variable that comes from the time left missing (`bind_to_store` in `wire/src/commands/variables.rs`).
+- If that fails too, so does every copy, and the error is the whole command's as before.
+- Otherwise its filters have the same timeless clauses as any copy's, and those say where its receipts are. Each update and delete goes there as
+  [a refusal](bug-refused_insert_takes_effect_later.md), which is stored or yields to the receipt. With no collection it goes [to every group](bug-write_refused_for_a_view_runs_later.md).
 
-**No fix has been tried.** The error could go to a group and yield to a receipt, as [a router's refusal of a statement](bug-refused_insert_takes_effect_later.md) does.
+A `findAndModify` whose receipt says that it ran may still be unable to project its document, if the projection uses the time. It then fails with `OutcomeUnknown`, and a message that the write has been applied.
+
+**Tests.** In `tests/test_retries.py`: `test_copies_agree_though_only_one_can_evaluate_its_let`, for eleven commands in both orders, `test_so_do_the_copies_of_a_bulk_write`,
+and `test_a_retry_that_cannot_project_its_document_does_not_deny_the_write`. All fail without it.
+
+**Cost.** Such an error takes a replicated write, and comes in `writeErrors`, so the inserts of a `bulkWrite` go on if its order lets them. Every write command copies its list of statements once. Not measured.
+
+**Limits.** A projection that uses the time shows each copy's own. A filter that can match no shard key has no fixed place for its receipt, so one copy may be told that nothing matched and another get the error. Neither can write.
+
+Nobody has tried to break it yet.

@@ -4,7 +4,7 @@ Every place where a router repeats or replans a write was read, with the questio
 
 **Proved and fixed.** [A view that takes the name hid the receipt](bug-retry-refused-once-its-name-is-a-view.md), which the randomised test found too. [A failed `updateMany` did not count its first copy](bug-update-many-does-not-count-its-first-copy.md).
 
-**Proved, and open.** [A write that was refused for a view can run later](bug-write_refused_for_a_view_runs_later.md). [A retry can fail at its own `$$NOW`](bug-retry_fails_at_its_own_now.md).
+**Proved, and fixed later.** [A write that was refused for a view ran later](bug-write_refused_for_a_view_runs_later.md). [A retry failed at its own `$$NOW`](bug-retry_fails_at_its_own_now.md).
 Both were dismissed at first, since the error is the whole command's and nothing applies twice.
 
 **Dismissed.**

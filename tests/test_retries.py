@@ -1,7 +1,7 @@
 """What drivers send when they retry, replayed by hand: to the same router, to another, late, and twice at once."""
 
 import pytest
-from bson import Int64
+from bson import DatetimeMS, Int64
 from harness import TRANSIENT, eventually, ids_by_group, shard, status
 from raw import Connection, message, new_session
 
@@ -211,3 +211,60 @@ def test_no_match_in_a_missing_collection_is_final(cluster, db, query, made):
         made(db.late).insert_one({"_id": 1, "n": 0})
         assert second.command(db.name, command)["n"] == 0
     assert db.late.find_one() == {"_id": 1, "n": 0}
+
+
+def timed_step(is_early):
+    """A `let` that fails from some date on. Moving that date stands for the time that passes between two copies."""
+    deadline = DatetimeMS(1 << 50 if is_early else 0)
+    return {"site": 7, "step": {"$toInt": {"$divide": [1, {"$cond": [{"$lt": ["$$NOW", deadline]}, 1, 0]}]}}}
+
+
+def answer(reply):
+    return {name: value for name, value in reply.items() if name not in ("$clusterTime", "operationTime")}
+
+
+@pytest.mark.parametrize("is_early", [True, False])
+def test_copies_agree_though_only_one_can_evaluate_its_let(session, is_early):
+    name, add = session.collection.name, [{"$set": {"n": {"$add": ["$n", "$$step"]}}}]
+    is_timed = {"$expr": {"$gt": ["$$step", 0]}}
+    filters = [{"_id": key} for key in session.keys] + [{"_id": session.keys[1], **is_timed}, is_timed]
+    commands = [{"update": name, "updates": [{"q": it, "u": add}]} for it in filters] + [
+        {"update": name, "updates": [{"q": it, "u": add} for it in filters], "ordered": False},
+        {"update": name, "updates": [{"q": {"_id": "new"}, "u": add, "upsert": True}]},
+        {"findAndModify": name, "query": filters[3], "update": add, "fields": {"n": 1, "site": "$$site"}},
+        {"delete": name, "deletes": [{"q": filters[3], "limit": 1}]},
+        {"update": "missing", "updates": [{"q": {}, "u": add}]},
+        {"update": "made", "updates": [{"q": {}, "u": add, "upsert": True}]},
+    ]
+
+    def stored():
+        return [list(session.collection.database[it].find(sort=[("_id", 1)])) for it in (name, "made")]
+
+    for number, command in enumerate(commands, 1):
+        before = stored()
+        first = session.retryable({**command, "let": timed_step(is_early)}, number)
+        assert (first["ok"] == 1 and "writeErrors" not in first) == is_early, first
+        after = stored()
+        assert (after != before) == (is_early and "missing" not in command.values())
+        late = session.retryable({**command, "let": timed_step(not is_early)}, number, router=1)
+        assert answer(late) == answer(first) and stored() == after, command
+
+
+def test_so_do_the_copies_of_a_bulk_write(session):
+    add = [{"$set": {"n": {"$add": ["$n", "$$step"]}}}]
+    for number, is_early in enumerate([True, False], 1):
+        ops = [{"insert": 0, "document": {"_id": f"new {number}"}}]
+        ops += [{"update": 0, "filter": {"_id": key}, "updateMods": add} for key in session.keys]
+        command = session.body({"bulkWrite": 1, "ops": ops, "nsInfo": [{"ns": session.collection.full_name}]}, number)
+        first = session.routers[0].command("admin", {**command, "let": timed_step(is_early)})
+        late = session.routers[1].command("admin", {**command, "let": timed_step(not is_early)})
+        assert answer(late) == answer(first) and first["nModified"] == 3 * is_early
+    assert session.balances() == [1, 1, 1]
+
+
+def test_a_retry_that_cannot_project_its_document_does_not_deny_the_write(session):
+    command = {"findAndModify": session.collection.name, "query": {"_id": session.keys[0]}, "update": {"$inc": {"n": 1}}}
+    command["fields"] = {"_id": 0, "step": "$$step"}
+    assert session.retryable({**command, "let": timed_step(True)})["value"] == {"step": 1}
+    assert session.retryable({**command, "let": timed_step(False)})["codeName"] == "OutcomeUnknown"
+    assert session.balances() == [1, 0, 0]

@@ -52,5 +52,5 @@ pub use validate::{
 };
 pub use validator::Validator;
 pub use value::{compare, field, show};
-pub use variables::{Variables, timeless_clauses};
+pub use variables::{Variables, is_timed, timeless_clauses};
 pub use work::{WORK_MAX, WorkMeter, bounded};

@@ -64,15 +64,27 @@ enum Role {
 impl Variables {
     /// `definitions` is a command's `let`. Each may use those before it.
     pub fn new(definitions: Option<&RawDocument>, time: UpdateContext) -> Result<Self> {
+        Self::defined(definitions, time, true)
+    }
+
+    /// As `new`, but those that may come from the time are missing. What this binds must not run. It has the `timeless_clauses` of
+    /// every copy of the command, and if it cannot be bound then none of them can.
+    pub fn timeless(definitions: Option<&RawDocument>, time: UpdateContext) -> Result<Self> {
+        Self::defined(definitions, time, false)
+    }
+
+    fn defined(definitions: Option<&RawDocument>, time: UpdateContext, evaluates_timed: bool) -> Result<Self> {
         work::bounded(|| {
             let mut variables = Self { time: Some(time), ..Self::default() };
             for (name, definition) in definitions.into_iter().flat_map(|definitions| Value::from(definitions).fields())
             {
                 let bound = variables.bind_expression(definition)?;
-                let value = constant(&bound)?.ok_or_else(|| {
+                let is_timed = is_timed(bound.as_bytes());
+                let value = if is_timed && !evaluates_timed { Some(Value::MISSING.into()) } else { constant(&bound)? };
+                let value = value.ok_or_else(|| {
                     error!(4890500, "Command let Expression tried to access a field, but this is not allowed")
                 })?;
-                variables.define(name, Some(value), is_timed(bound.as_bytes()))?;
+                variables.define(name, Some(value), is_timed)?;
             }
             Ok(variables)
         })
@@ -240,8 +252,8 @@ pub fn timeless_clauses(filter: &RawDocument) -> Result<Cow<'_, RawDocument>> {
     Ok(Cow::Owned(kept))
 }
 
-/// Errs towards yes, and in the same way for every copy.
-fn is_timed(bound: &[u8]) -> bool {
+/// Whether something that has been bound may differ between copies. It errs towards yes, and in the same way for every copy.
+pub fn is_timed(bound: &[u8]) -> bool {
     contains(bound, TIMED) || contains(bound, MISSING)
 }
 
@@ -328,6 +340,7 @@ impl Definitions {
 mod tests {
     use super::*;
 
+    /// It checks that `Variables::timeless` agrees.
     fn timeless_at(moment: u32, filter: &RawDocument) -> RawDocumentBuf {
         let now = bson::DateTime::from_millis(moment.into());
         let time = UpdateContext { now, timestamp: bson::Timestamp { time: moment, increment: 1 } };
@@ -337,8 +350,12 @@ mod tests {
             "next": { "$add": ["$$moment", 1] },
             "at_first": { "$cond": [{ "$eq": ["$$moment", 1] }, { "a": 1 }, "$$REMOVE"] },
         };
-        let bound = Variables::new(Some(&definitions), time).unwrap().bind_filter(filter).unwrap().unwrap();
-        timeless_clauses(&bound).unwrap().into_owned()
+        let [kept, stand_in] = [Variables::new, Variables::timeless].map(|define| {
+            let bound = define(Some(&definitions), time).unwrap().bind_filter(filter).unwrap().unwrap();
+            timeless_clauses(&bound).unwrap().into_owned()
+        });
+        assert_eq!(kept, stand_in);
+        kept
     }
 
     #[test]

@@ -45,6 +45,9 @@ pub struct Operation {
     pub fills_timestamps: bool,
     /// `allowTwins`: an insert may share its `_id` with a document that has another shard key, even in one group.
     pub allows_twins: bool,
+    /// For a retryable write: why its variables could not be bound at this copy's time. Its updates and deletes then serve only to
+    /// find their receipts, and each that has none fails so.
+    pub unbound: Option<Cause>,
     /// `allowDiskUse`.
     pub may_spill: bool,
     /// Whose memory it uses. The router's own work is nobody's, and never waits for memory.
@@ -186,6 +189,7 @@ impl Worker {
             unvalidated: false,
             fills_timestamps: false,
             allows_twins: false,
+            unbound: None,
             may_spill: true,
             tenant: None,
             borrower: OnceCell::new(),

@@ -64,7 +64,8 @@ impl Operation {
                 "allowTwins cannot be used in a transaction",
             ));
         }
-        let create = writes.iter().any(WriteOp::may_insert);
+        assert!(self.unbound.is_none() || self.retryable_id().is_some(), "only a retryable write has receipts to find");
+        let create = writes.iter().any(|write| write.may_insert() && self.check_bound(write).is_ok());
         if let Some(transaction) = self.transaction_mut() {
             transaction.has_written = true;
         }
@@ -155,7 +156,7 @@ impl Operation {
         let (pacer, mut verdicts, mut bytes) = (self.worker.pacer(), Vec::new(), 0);
         for write in &batch.writes[first..][..batch.run_from(first)] {
             // Even whether it is well formed can depend on its `$$NOW`.
-            let verdict = write.check();
+            let verdict = self.check_bound(write).and_then(|()| write.check());
             let stops = batch.strict && verdict.is_err();
             bytes += verdict.as_ref().err().map_or(0, |cause| cause.message.len());
             verdicts.push(verdict);
@@ -227,7 +228,7 @@ impl Operation {
             let write = copy.as_mut().unwrap_or(write);
             let filled = if self.fills_timestamps { write.fill_timestamps(&self.worker, route) } else { Ok(()) };
             let is_key_unfit = filled.is_err();
-            let checked = filled.and_then(|()| write.check_expressions());
+            let checked = self.check_bound(write).and(filled).and_then(|()| write.check_expressions());
             if checked.is_ok()
                 && let Some(applied) = self.defer(route, &round, write)
             {
@@ -348,7 +349,11 @@ impl Operation {
         id.filter(|_| self.retryable_id().is_some() || index < batch.next)
     }
 
-    pub(crate) fn retryable_id(&self) -> Option<TransactionId> {
+    fn check_bound(&self, write: &WriteOp) -> Result<(), Cause> {
+        self.unbound.as_ref().filter(|_| write.query().is_some()).map_or(Ok(()), |cause| Err(cause.clone()))
+    }
+
+    pub fn retryable_id(&self) -> Option<TransactionId> {
         match self.scope {
             Scope::Retryable(id) => Some(id),
             _ => None,

@@ -69,7 +69,7 @@ pub(super) enum Path {
 }
 
 impl WriteOp {
-    pub(super) fn query(&self) -> Option<&Query> {
+    pub fn query(&self) -> Option<&Query> {
         match self {
             WriteOp::Insert(_) => None,
             WriteOp::Update { query, .. } | WriteOp::Delete { query, .. } => Some(query),

@@ -1,6 +1,6 @@
 //! `bulkWrite`: inserts, updates and deletes on any collections, with the results in a cursor.
 
-use waybill_document::{Code, Error};
+use waybill_document::{Code, Error, Variables};
 use waybill_protocol::{Document, Query};
 use waybill_router::{Advice, Operation, Result, WriteOp, WriteOutcome};
 
@@ -42,10 +42,12 @@ struct Totals {
 
 pub(super) async fn bulk_write(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let (statements, namespaces) = (call.batch("ops")?, call.batch("nsInfo")?);
-    let mut runs = read_runs(&statements, &namespaces)?;
+    let runs = read_runs(&statements, &namespaces)?;
     let names_now = runs.iter().flat_map(|run| &run.writes).any(variables::update_names_now);
-    let variables = variables::take_to_store(call, operation, names_now).await?;
-    runs.iter_mut().flat_map(|run| &mut run.writes).try_for_each(|write| variables::bind_write(&variables, write))?;
+    let bind = |variables: &Variables, _| {
+        runs.iter().map(|run| variables::bound_writes(variables, &run.writes)).collect::<Result<Vec<_>, _>>()
+    };
+    let bound = variables::bind_to_store(call, operation, names_now, bind).await?;
     let ordered = call.arguments.optional("ordered")?.unwrap_or(true);
     let (errors_only, batching) = (call.arguments.flag("errorsOnly")?, listing_cursor_option(&mut call.arguments)?);
     operation.unvalidated = call.bypasses_validation()?;
@@ -53,8 +55,8 @@ pub(super) async fn bulk_write(call: &mut Call<'_>, operation: &mut Operation) -
     call.finish_arguments()?;
 
     let (mut totals, mut results) = (Totals::default(), Vec::new());
-    for run in runs {
-        let outcomes = operation.write(run.namespace, run.writes, ordered).await.map_err(|mut error| {
+    for (run, writes) in runs.into_iter().zip(bound) {
+        let outcomes = operation.write(run.namespace, writes, ordered).await.map_err(|mut error| {
             // A driver would send the whole command again, and earlier runs have been applied.
             if run.start > 0 && error.advice == Advice::BackOff {
                 error.advice = Advice::None;

@@ -10,7 +10,7 @@ use waybill_router::{GroupPlan, Operation, Result, WriteOp};
 
 use super::reads::{hint, read_count, read_find, unsorted_query};
 use super::variables;
-use super::writes::{read_delete, read_find_and_modify, read_update};
+use super::writes::{FindAndModify, read_delete, read_update};
 use crate::arguments::Arguments;
 use crate::call::{Call, Subject};
 
@@ -133,7 +133,9 @@ fn read_query(call: &mut Call, variables: &Variables) -> Result<(Query, u64, Opt
         }
         "update" => read_update(&only_statement(arguments, "updates")?)?,
         "delete" => read_delete(&only_statement(arguments, "deletes")?)?,
-        "findAndModify" | "findandmodify" => read_find_and_modify(arguments, variables)?.0,
+        "findAndModify" | "findandmodify" => {
+            FindAndModify::read(arguments)?.bind(variables, variables::Binding::Whole)?.0
+        }
         other => return Err(Error::unsupported(format_args!("explaining {other}"))),
     };
     match write {

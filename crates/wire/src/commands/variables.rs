@@ -11,18 +11,38 @@ pub(super) fn take(call: &mut Call, operation: &Operation) -> Result<Variables> 
     Variables::new(call.arguments.optional::<&RawDocument>("let")?, operation.time())
 }
 
-/// For a command that may store them. `updates_name_now` is whether `names_now` is true of any of its updates.
-pub(super) async fn take_to_store(
+/// Gives a write command's variables to `bind`. `updates_name_now` is whether `names_now` is true of any of its updates.
+///
+/// An error may come of this copy's time, and another copy may run. So for a retryable write it is given only by way of
+/// its receipts: `bind` is called again, and told that what it makes will only be used to find those.
+pub(super) async fn bind_to_store<T>(
     call: &mut Call<'_>,
     operation: &mut Operation,
     updates_name_now: bool,
-) -> waybill_router::Result<Variables> {
+    mut bind: impl FnMut(&Variables, Binding) -> Result<T>,
+) -> waybill_router::Result<T> {
     if updates_name_now || call.arguments.peek("let").is_some_and(names_now) {
         operation.check_date().await?;
     } else {
         operation.check_clock().await?;
     }
-    Ok(take(call, operation)?)
+    let (definitions, time) = (call.arguments.optional::<&RawDocument>("let")?, operation.time());
+    match Variables::new(definitions, time).and_then(|variables| bind(&variables, Binding::Whole)) {
+        Err(cause) if operation.retryable_id().is_some() => {
+            let timeless = Variables::timeless(definitions, time).and_then(|it| bind(&it, Binding::Timeless));
+            let Ok(bound) = timeless else { return Err(cause.into()) };
+            operation.unbound = Some(cause);
+            Ok(bound)
+        }
+        bound => Ok(bound?),
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Binding {
+    Whole,
+    /// By `Variables::timeless`.
+    Timeless,
 }
 
 /// Errs towards yes.
@@ -54,15 +74,21 @@ pub(super) fn bind_stages(variables: &Variables, stages: &mut [Document]) -> Res
     stages.iter_mut().try_for_each(|stage| replace(stage, |stage| variables.bind_stage(stage)))
 }
 
-pub(super) fn bind_write(variables: &Variables, write: &mut WriteOp) -> Result<()> {
-    match write {
-        WriteOp::Insert(_) => Ok(()),
-        WriteOp::Delete { query, .. } => bind_filter(variables, &mut query.filter),
+pub(super) fn bound_write(variables: &Variables, write: &WriteOp) -> Result<WriteOp> {
+    let mut write = write.clone();
+    match &mut write {
+        WriteOp::Insert(_) => {}
+        WriteOp::Delete { query, .. } => bind_filter(variables, &mut query.filter)?,
         WriteOp::Update { query, update, .. } => {
             bind_filter(variables, &mut query.filter)?;
-            replace(update, |statement| variables.bind_update(statement))
+            replace(update, |statement| variables.bind_update(statement))?;
         }
     }
+    Ok(write)
+}
+
+pub(super) fn bound_writes(variables: &Variables, writes: &[WriteOp]) -> Result<Vec<WriteOp>> {
+    writes.iter().map(|write| bound_write(variables, write)).collect()
 }
 
 fn replace(document: &mut Document, bind: impl FnOnce(&RawDocument) -> Result<Option<RawDocumentBuf>>) -> Result<()> {

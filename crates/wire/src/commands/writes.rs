@@ -1,12 +1,12 @@
 //! `insert`, `update`, `delete` and `findAndModify`.
 
 use bson::{RawArray, RawBsonRef, RawDocumentBuf, cstr};
-use waybill_document::{Code, Error, Filter, Projection, Variables, field, trusted};
+use waybill_document::{Code, Error, Filter, Projection, Variables, field, is_timed, timeless_clauses, trusted};
 use waybill_protocol::{Document, Image, Query};
 use waybill_router::{Applied, Operation, Result, WriteOp, WriteOutcome};
 
 use super::reads::hint;
-use super::variables;
+use super::variables::{self, Binding};
 use crate::arguments::Arguments;
 use crate::call::Call;
 use crate::reply;
@@ -98,10 +98,11 @@ pub(super) fn read_delete(statement: &Document) -> Result<WriteOp, Error> {
 async fn write_batch(
     call: &mut Call<'_>,
     operation: &mut Operation,
-    mut writes: Vec<WriteOp>,
+    writes: Vec<WriteOp>,
 ) -> Result<Vec<WriteOutcome>> {
-    let variables = variables::take_to_store(call, operation, writes.iter().any(variables::update_names_now)).await?;
-    writes.iter_mut().try_for_each(|write| variables::bind_write(&variables, write))?;
+    let names_now = writes.iter().any(variables::update_names_now);
+    let bind = move |variables: &Variables, _| variables::bound_writes(variables, &writes);
+    let writes = variables::bind_to_store(call, operation, names_now, bind).await?;
     let namespace = call.writable_namespace()?;
     let ordered = call.arguments.optional("ordered")?.unwrap_or(true);
     operation.unvalidated = call.bypasses_validation()?;
@@ -145,8 +146,9 @@ pub(super) fn affected(applied: &Applied) -> u64 {
 pub(super) async fn find_and_modify(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.writable_namespace()?;
     let names_now = call.arguments.peek("update").is_some_and(variables::names_now);
-    let variables = variables::take_to_store(call, operation, names_now).await?;
-    let (write, projection) = read_find_and_modify(&mut call.arguments, &variables)?;
+    let command = FindAndModify::read(&mut call.arguments)?;
+    let bind = move |variables: &Variables, binding| command.bind(variables, binding);
+    let (write, shown) = variables::bind_to_store(call, operation, names_now, bind).await?;
     operation.unvalidated = call.bypasses_validation()?;
     operation.fills_timestamps = call.fills_timestamps()?;
     call.finish_arguments()?;
@@ -164,48 +166,85 @@ pub(super) async fn find_and_modify(call: &mut Call<'_>, operation: &mut Operati
             summary.fields(&RawDocumentBuf::from_iter([(cstr!("upserted"), id)]));
         }
     });
-    match (applied.image, projection) {
+    match (applied.image, shown) {
         (None, _) => call.reply.null("value"),
-        (Some(image), None) => call.reply.document("value", &image),
-        (Some(image), Some((projection, filter))) => {
-            call.reply.document("value", projection.apply(trusted(&image), &filter)?.as_bytes())
+        (Some(image), Shown::Whole) => call.reply.document("value", &image),
+        (Some(image), Shown::Projected { projection, filter, is_timed }) => {
+            let is_own = is_timed && operation.retryable_id().is_some();
+            let value = projection.apply(trusted(&image), &filter).map_err(|it| if is_own { unshown(&it) } else { it });
+            call.reply.document("value", value?.as_bytes())
         }
+        (Some(_), Shown::Unbound) => return Err(unshown(operation.unbound.as_ref().expect("it is unbound")).into()),
     };
     Ok(())
 }
 
-/// The projection is parsed here, so that a bad one is refused before anything is written.
-pub(super) fn read_find_and_modify(
-    arguments: &mut Arguments,
-    variables: &Variables,
-) -> Result<(WriteOp, Option<(Projection, Filter)>), Error> {
-    let mut filter = arguments.document_or_empty("query")?;
-    variables::bind_filter(variables, &mut filter)?;
-    let projection = match arguments.nonempty("fields")? {
-        Some(mut fields) => {
-            variables::bind_projection(variables, &mut fields)?;
-            Some((Projection::parse(trusted(&fields))?, Filter::parse(trusted(&filter))?))
+/// For an error that another copy, with another time, may not have met.
+fn unshown(cause: &Error) -> Error {
+    let message = format!("the write has been applied, but its projection fails at this time: {}", cause.message);
+    Error::new(Code::OutcomeUnknown, message)
+}
+
+/// With its variables not yet bound.
+pub(super) struct FindAndModify {
+    write: WriteOp,
+    fields: Option<Document>,
+}
+
+/// How `findAndModify` shows its document.
+pub(super) enum Shown {
+    Whole,
+    Projected {
+        projection: Projection,
+        filter: Filter,
+        is_timed: bool,
+    },
+    /// Its projection may need a variable that has no value.
+    Unbound,
+}
+
+impl FindAndModify {
+    pub(super) fn read(arguments: &mut Arguments) -> Result<Self, Error> {
+        let (filter, fields) = (arguments.document_or_empty("query")?, arguments.nonempty("fields")?);
+        let query = Query { filter, sort: arguments.nonempty("sort")?, hint: hint(arguments)? };
+        let (remove, upsert, new) =
+            (arguments.loose_flag("remove")?, arguments.loose_flag("upsert")?, arguments.loose_flag("new")?);
+        if let Some(RawBsonRef::Null) = arguments.peek("update") {
+            return Err(Error::new(Code::FailedToParse, "Update argument must be either an object or an array"));
         }
-        None => None,
-    };
-    let query = Query { filter, sort: arguments.nonempty("sort")?, hint: hint(arguments)? };
-    let (remove, upsert, new) =
-        (arguments.loose_flag("remove")?, arguments.loose_flag("upsert")?, arguments.loose_flag("new")?);
-    if new && projection.as_ref().is_some_and(|(projection, _)| projection.is_positional()) {
-        return Err(Error::new(Code::BadValue, "cannot use a positional projection and return the new document"));
+        let write = match arguments.optional("update")? {
+            Some(update) if !remove => {
+                let image = Some(if new { Image::After } else { Image::Before });
+                WriteOp::Update { query, update: update_document(update, arguments)?, upsert, multi: false, image }
+            }
+            None if remove && !upsert && !new => WriteOp::Delete { query, multi: false, image: true },
+            None if !remove => {
+                return Err(Error::new(Code::FailedToParse, "Either an update or remove=true is needed"));
+            }
+            _ => return Err(Error::new(Code::FailedToParse, "Cannot specify update, upsert or new with remove=true")),
+        };
+        Ok(Self { write, fields })
     }
-    if let Some(RawBsonRef::Null) = arguments.peek("update") {
-        return Err(Error::new(Code::FailedToParse, "Update argument must be either an object or an array"));
-    }
-    let mut write = match arguments.optional("update")? {
-        Some(update) if !remove => {
-            let image = Some(if new { Image::After } else { Image::Before });
-            WriteOp::Update { query, update: update_document(update, arguments)?, upsert, multi: false, image }
+
+    /// The projection is parsed here, so that a bad one is refused before anything is written.
+    pub(super) fn bind(&self, variables: &Variables, binding: Binding) -> Result<(WriteOp, Shown), Error> {
+        let write = variables::bound_write(variables, &self.write)?;
+        let (Some(mut fields), Some(query)) = (self.fields.clone(), write.query()) else {
+            return Ok((write, Shown::Whole));
+        };
+        variables::bind_projection(variables, &mut fields)?;
+        if binding == Binding::Timeless && is_timed(&fields) {
+            return Ok((write, Shown::Unbound));
         }
-        None if remove && !upsert && !new => WriteOp::Delete { query, multi: false, image: true },
-        None if !remove => return Err(Error::new(Code::FailedToParse, "Either an update or remove=true is needed")),
-        _ => return Err(Error::new(Code::FailedToParse, "Cannot specify update, upsert or new with remove=true")),
-    };
-    variables::bind_write(variables, &mut write)?;
-    Ok((write, projection))
+        let projection = Projection::parse(trusted(&fields))?;
+        let filter = match binding {
+            Binding::Whole => Filter::parse(trusted(&query.filter))?,
+            Binding::Timeless => Filter::parse(&timeless_clauses(trusted(&query.filter))?)?,
+        };
+        if projection.is_positional() && matches!(write, WriteOp::Update { image: Some(Image::After), .. }) {
+            return Err(Error::new(Code::BadValue, "cannot use a positional projection and return the new document"));
+        }
+        let is_timed = is_timed(&fields) || projection.is_positional() && is_timed(&query.filter);
+        Ok((write, Shown::Projected { projection, filter, is_timed }))
+    }
 }
