@@ -41,6 +41,12 @@ They would also if that backup were elected. Late dates delete nothing early.
 **Late dates break no promise**, though one fast clock can store them, and so put off a document's expiry by as much as it is ahead. P8 forbids only early deletion, and expiry owes a deletion only once the *stored* date
 is overdue. P24 is of right answers, and no promise bounds how far a stored date may be from the true time: by P39 it is what MongoDB stores, which is one machine's clock. An early date was a bug because it lost data.
 
+That was staged, with one clock two hours ahead. A fast primary stored `$currentDate` two hours late, and a fast router did so with `$$NOW`. The dates of the other machine were right. It is dismissed, for two more reasons.
+- **No fix is whole.** Take a primary that has heard from one backup, whose clock is two hours behind its own. Either the primary is fast or the backup is slow, and every message is the same in both cases.
+  The group must go on serving, and in the second case the earlier date gets a live document deleted. So it must take the later, in both.
+- **A fix for the rest would risk data.** With all three up, a machine could take the others' time when it is ahead of both. But today no stamp is below its machine's own clock, so a machine whose clock is right never
+  stamps early, however many others are wrong. That would end: two slow backups would get its fresh documents deleted.
+
 ## Independent check
 
 Of the first part:
