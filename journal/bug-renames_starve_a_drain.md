@@ -22,3 +22,5 @@ A later hunt found two faults in that wait. It evicted a target that an open tra
 during the next could be refused at once. A rename that waits now only asks about its target, and the count names its group, which changes the entry's field.
 The test is `a_rename_that_waits_for_a_drain_leaves_its_target_alone_and_the_next_drain_starts_afresh`.
 An independent check read that. A target that is still provisional gets past the check only in a rename that waits, which checks again, after evicting it, before it begins.
+
+The count still outlived a drain that was stopped, if the next was of the same group. Stopping a drain now clears it, for one more pass over the catalog. `so_does_the_next_drain_of_the_same_group` fails without that.

@@ -67,7 +67,7 @@ impl Operation {
                 let message = format!("group {name} is empty, and its removal has gone too far to stop");
                 return Err(Cause::new(Code::IllegalOperation, message));
             }
-            Ok(())
+            worker.forget_renames_in_drain(group).await
         })
         .await
     }
@@ -118,6 +118,23 @@ impl Worker {
             }
             self.sleep(Duration::from_millis(self.random() % RIVAL_PAUSE_MILLIS_MAX)).await;
         }
+    }
+
+    /// Or the first rename during the group's next drain would wait as long as the last did during this one.
+    async fn forget_renames_in_drain(&self, group: GroupId) -> Result<(), Cause> {
+        let filter = rawdoc! { "stage": "ready", "moves.renamedInDrain.of": i64::from(group.0) };
+        for listed in self.read_entries(None, filter).await? {
+            while let Some(route) = self.load_ready(&listed.namespace).await?
+                && route.entry().moves.renames_in_drain.is_some_and(|(met, _)| met == group)
+            {
+                let mut next = route.entry().revised();
+                next.moves.renames_in_drain = None;
+                if self.store_entry(&next).await? {
+                    break;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Other routers may be removing other groups. Each claims its own, cancels any claim on the one that is to stay, and

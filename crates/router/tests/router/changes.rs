@@ -241,6 +241,21 @@ fn a_rename_that_waits_for_a_drain_leaves_its_target_alone_and_the_next_drain_st
     on(&mut cluster, 2, async move |it| it.rename_collection(name, other, false).await).unwrap();
 }
 
+#[test]
+fn so_does_the_next_drain_of_the_same_group() {
+    let mut cluster = Cluster::with_balancer(3, Some(BALANCER_PERIOD));
+    put(&mut cluster, 1, A, rawdoc! { "_id": 1 }).unwrap();
+    on(&mut cluster, 1, async |it| it.move_range(A, RangeChoice::Everything, "g1").await).unwrap();
+    drain_with_moves_stuck(&mut cluster, "g1");
+    let is_refused = |&(from, to): &(&'static str, &'static str)| {
+        on(&mut cluster, 2, async move |it| it.rename_collection(from, to, false).await).is_err()
+    };
+    let (name, other) = [(A, B), (B, A)].into_iter().cycle().take(20).find(is_refused).unwrap();
+    on(&mut cluster, 1, async |it| it.stop_draining("g1").await).unwrap();
+    drain_with_moves_stuck(&mut cluster, "g1");
+    on(&mut cluster, 2, async move |it| it.rename_collection(name, other, false).await).unwrap();
+}
+
 async fn replace_b(operation: &mut Operation) -> Result<()> {
     operation.rename_collection(A, B, true).await
 }
