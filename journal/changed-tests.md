@@ -238,3 +238,8 @@ An independent check read the other lines that were removed from tests, and from
 ## The replica's test harness, for a refused newcomer
 
 A replica may stop with "refuses this replacement", if `may_be_turned_away`. Only one new test sets that, and any other reason to stop still panics. This awaits an independent check.
+
+## The model's repeat of a refusal for a view
+
+`router/orders` never repeated a write that had been refused for a view. [That refusal is now final](bug-write_refused_for_a_view_runs_later.md), so it is repeated like any other, and must get the same reply.
+Nothing else has changed, though a seed that repeats one now takes another course. This awaits an independent check.

@@ -241,8 +241,6 @@ impl Run {
                     answer,
                 ));
             }
-            // No group has heard of a write to a view.
-            (_, Outcome::Answered(Answer::Refused(code))) if code == Code::CommandNotSupportedOnView.0 => {}
             (command, Outcome::Answered(answer)) if is_retryable(command) => self.repeatable.push((sending, answer)),
             _ => {}
         }
