@@ -15,7 +15,8 @@ then an error, then a miss. After an accepted loss, a router's refusal of a writ
 
 **Cost.** `StatementResult::Missed` is a new kind of receipt. Such a refusal takes a replicated write in every group, and comes in `writeErrors`, as MongoDB gives it. Not measured. A write that is not retryable is refused as before.
 
-**Limits.** Two copies that run *at the same time*, on either side of the view's making or dropping, can be told different things if neither writes: two different errors, or, while a group is silent, an error and no match.
+**Limits**, by reading. A statement that writes nothing in either copy can still get two replies, if a router is paused between its look and its refusal while the view is dropped: two different errors, or, if a group
+is silent too, an error and no match. An ordered `bulkWrite` would stop at the one, and go on after the other.
 A refusal for want of a login or a role leaves no receipt and looks for none, since its sender may do neither.
 
 Nobody has tried to break it yet.
