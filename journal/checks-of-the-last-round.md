@@ -243,9 +243,15 @@ These are all of the runs so far. Each was made once, and no check or limit was 
 | 60007 | all, escrow, lookup, NEW, move; `--shard-late` | storm-cuts, cut-90s | 58 to 85 | 2 | 121,062 | holds |
 | 70003 | rerun, split, status, move; 4 groups, 3 routers | both storms, both swaps, late-router, kill-all, full-primary, full-group | 85 | 8 | 62,710 | holds |
 | 70006 | advance, cursors, twins, many, unique, queue, escrow, skew, status, append, move; 4 groups, 3 routers; `--ranged`; 200 s | both storms, swap-group-kills, pause-primary, late-router | 85 to 91 | 8 | 97,698 | holds |
+| 70002 | all, NEW, cursors, births, twins, move, build; `--ranged`; clocks | nasty-old-mark, storm, swap-group-kills, rolling-restart, each replace-\* | 81 to 101 | 7 | 183,858 | holds |
+| 70004 | names, expiry, restore, cursors, births; 140 s | late-router, slow-clock, fast-clock, storm | 89 to 101 | 7 | 34,367 | inconclusive: 39 restores, of 50 wanted; no violation |
+| 9201 | as when it failed | none | 90 | 0 | 23,327 | holds |
+| 9206 | as when it failed | as when it failed | 91 to 133 | 11 | 44,475 | holds |
+| 70001 | all, escrow, skew, lookup, NEW, cursors, births, twins, bulky, move; logins | all | 79 to 133 | 24 | 280,016 | holds |
 
 | Run | Result |
 |---|---|
 | `chaos --reshape`, seed 70008 | holds: 47 faults, 78,646 operations |
-| Simulator: 100 seeds from 37,010,001 into each of 18 families, and some of their twins | 3,470 pass |
-| `bugs`: 67 of the 156 fixed scripts | all are gone |
+| Simulator: 100 seeds from 37,010,001 into each of 18 families, some of their twins, and more from 37,010,101 | 6,270 pass |
+| `power-cut` on ext4, seed 70009 | 7,229 acknowledged writes survived six rounds |
+| `bugs`: 97 of the 156 fixed scripts | 96 are gone. `hot_counter_never_recovers_from_a_pause` was **inconclusive**: the machine was too busy |
