@@ -243,3 +243,7 @@ A replica may stop with "refuses this replacement", if `may_be_turned_away`. Onl
 
 `router/orders` never repeated a write that had been refused for a view. [That refusal is now final](bug-write_refused_for_a_view_runs_later.md), so it is repeated like any other, and must get the same reply.
 Nothing else has changed, though a seed that repeats one now takes another course. This awaits an independent check.
+## Four more excuses in `tests/differential/known.py`
+
+Each is for [a difference that was traced](same-answers.md#seeds-that-replay). One is a pair of error codes. The other three hold only if MongoDB, asked again, gives Waybill's very answer: with null for a missing default of `$zip`; with
+one document at a time for a `$graphLookup` in `$facet`; and with a filter that makes it sort, for `findAndModify` as before for `find`. The cases of a seed are now made before any is sent, so that it replays. No independent check has read these.

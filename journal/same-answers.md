@@ -44,3 +44,21 @@ Putting one odd value into each of 24,000 expressions found one more wrong answe
 a double to six digits, as C does. These are left. MongoDB 6.0.5 pads the result of a decimal `$pow` with zeros, may differ
 in a decimal logarithm's 34th digit, and has an older table of time zones before 1970. With a null argument and an invalid
 one together, it sometimes fails where we give null, or the reverse.
+
+## Seeds that replay
+
+A seed never gave the same cases twice, since PyMongo draws its requests' numbers from the generator that made them. They are now all made first. So the nine cases
+that an earlier run left unexplained cannot be had again. Seeds 7001 to 7016 and 71001 to 71016, 32,000 commands, left these twelve. In none did Waybill give a wrong result.
+
+| Seeds | Difference | Why | Excused now |
+|---|---|---|---|
+| 7004, 7006 | `$zip` with a default that is missing gives null, and MongoDB a shorter row | MongoDB keeps a hole, and loses it on the way out. It agrees once the default is null | Yes |
+| 7006, twice | `$graphLookup` in `$facet` finds a document with an empty array | MongoDB's cache misses it, as outside `$facet`. It agrees when asked for one document at a time | Yes |
+| 7003 | A sorted `findAndModify` by `_id` is refused for parallel arrays, in a sharded layout | MongoDB does not sort for a bare `_id`. It refuses too once the filter has more | Yes |
+| 71005 | A sorted find by `_id` and another field succeeds, where MongoDB refuses for parallel arrays | The reverse: Waybill does not sort the one match. It returns the right document, so this was left | No |
+| 71014 | `$bottomN` after `$unionWith` keeps another document | The two have one `_id`, and so tie | No |
+| 7007, 71005 | Code 51108 for 51110 | A NUL in a regular expression's options, which both refuse | Yes |
+| 71006 | Code 5787903 for 31109 | `$lastN` of infinitely many, which both refuse | No |
+| 71007, 71016 | Other codes from `$dateTrunc` and `$dayOfWeek` | Two faults each. Either alone gets MongoDB's code | No |
+
+Those that are not excused still fail their seeds. `$log(Infinity, 0.1)`, from an earlier run, [has its excuse](changed-tests.md#testsdifferentialknownpy): MongoDB's sign is wrong for a decimal.

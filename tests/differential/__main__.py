@@ -83,11 +83,13 @@ def shrink(case, answer, peer, subject):
 def run(seed, count, port):
     """The cases that agreed, how many differed for each known reason with an example of it, and the others."""
     random.seed(seed)
+    # Before there is a client: PyMongo draws from the same generator, for each request and from its own threads.
+    cases = list(generate(count))
     agreed, excused, examples, found = [], collections.Counter(), {}, []
     with mongodb() as uri, pymongo.MongoClient(uri) as peer_client, pymongo.MongoClient("127.0.0.1", port) as client:
         peer = Subject(peer_client, f"seed{seed}", PLAIN)
         subjects = [Subject(client, f"seed{seed}", layout) for layout in LAYOUTS]
-        for case in generate(count):
+        for case in cases:
             case["expected"] = peer.answer(case)
             different = compare.differences(case, subjects)
             if not different:

@@ -11,8 +11,8 @@ from .compare import agrees, canonical, dumps
 from .layouts import INVALID_TEXT
 
 TRIES_MAX = 400
-# In `$indexOfArray`, `$setEquals` and `$graphLookup`.
-OTHER_CODES = [(50809, 40090), (5887502, 17044), (13111, 40103)]
+# In `$indexOfArray`, `$setEquals`, `$graphLookup` and a regular expression's options.
+OTHER_CODES = [(50809, 40090), (5887502, 17044), (13111, 40103), (51110, 51108)]
 PATH_COLLISIONS = [{"error": 31249}, {"error": 31250}]
 
 
@@ -55,6 +55,8 @@ def reason(case, layout, answer, peer):
         return "MongoDB's $graphLookup takes a stored regular expression for a pattern"
     if mentions("$graphLookup") and agrees({**case, "expected": one_at_a_time(case, stages, peer)}, layout, answer):
         return "MongoDB's $graphLookup answers otherwise from its cache than for the first document"
+    if mentions("$zip") and "error" not in expected and would_agree(with_null_defaults(command)):
+        return "MongoDB's $zip shortens a row whose default is missing"
     if mentions("$dateAdd", "$dateSubtract") and '{"$date":{"$numberLong":"-1"}}' in text:
         return "MongoDB's $dateAdd is a second out before 1970"
     if mentions("$toString", "$convert") and re.search(r'"-?\d\.\d{1,5}e\+\d\d"', dumps(expected)):
@@ -85,8 +87,9 @@ def reason(case, layout, answer, peer):
         return "MongoDB counts some updates that change nothing as modifications"
     if expected == {"error": 2} and "error" not in answer and re.search(r'sort":\{[^}]*\.[01][."]', text):
         return "a sort may name two positions in one array, though both hold arrays"
-    if answer == {"error": 2} and "sort" in command and list(command.get("filter", {})) == ["_id"]:
-        if would_agree({**command, "filter": {"$expr": True, **command["filter"]}}):
+    filter = "query" if "findAndModify" in command else "filter"
+    if answer == {"error": 2} and "sort" in command and list(command.get(filter, {})) == ["_id"]:
+        if would_agree({**command, filter: {"$expr": True, **command[filter]}}):
             return "MongoDB does not sort the one result of a find by _id, so its parallel arrays go unnoticed"
     if (expected.get("error"), answer.get("error")) in OTHER_CODES:
         return "MongoDB has a second code for the same fault, when an argument is constant or of one type"
@@ -115,9 +118,25 @@ def sees_holes(case, stages, layout, answer, peer):
 
 
 def one_at_a_time(case, stages, peer):
+    if "$facet" in stages[-1] and "documents" in case["expected"]:
+        walks = {name: branch for name, branch in stages[-1]["$facet"].items() if "$graphLookup" in branch[-1]}
+        walked = {name: one_at_a_time(case, stages[:-1] + branch, peer)["documents"] for name, branch in walks.items()}
+        return {"documents": [{**facets, **walked} for facets in case["expected"]["documents"]]}
     alone = lambda document: {**case["command"], "pipeline": [{"$match": {"_id": document["_id"]}}, *stages]}
     answers = [peer.answer({**case, "command": alone(document)}) for document in case["collections"]["main"]]
     return {"documents": [result for answer in answers for result in answer.get("documents", [])]}
+
+
+def with_null_defaults(item):
+    """Each of a `$zip`'s defaults gives null where it was missing."""
+    if isinstance(item, list):
+        return list(map(with_null_defaults, item))
+    if not isinstance(item, dict):
+        return item
+    operand = item.get("$zip")
+    if isinstance(operand, dict) and isinstance(operand.get("defaults"), list):
+        return {"$zip": {**operand, "defaults": [{"$ifNull": [default, None]} for default in operand["defaults"]]}}
+    return {name: with_null_defaults(inner) for name, inner in item.items()}
 
 
 def upsert_made_twins(command, answer):
