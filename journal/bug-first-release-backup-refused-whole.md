@@ -43,3 +43,7 @@ updates, index builds, sharding and failovers, and all of it through a backup an
 So `$out` cannot replace a collection that has such a validator.
 
 A second check restored twenty documents with 1,500 to 6,250 decimals in their shard key, on both sides of the limit, with twins and without, and again with `--drop`. Each came back once, byte for byte.
+
+A third check had 59a52e3 itself store and back up such documents, which it does once the shard key's index has been dropped. Among thirteen collections were misfits with twins and without, misfits that
+were twins, a compound key, a hashed one, a name of 240 bytes, a validator that no longer parses, and a view named `NAME.set_aside.1`. All 47 documents came back byte for byte, into three groups, and again with `--drop`.
+Each omission was named. But the last line counted collections that were set aside as refused shard keys, and did not say that any document was elsewhere. It now counts the two apart, which the tests above assert.

@@ -500,6 +500,7 @@ def test_an_index_of_the_first_release_that_no_longer_works_costs_no_document(ow
         add_documents(tmp_path, collections["invoices"], [bson.encode({"_id": 0, "number": {"a": [bson.Decimal128("1.1E-300")] * 60_000}})])
     said = waybill("restore", "--uri", own.uri, "--from", tmp_path / "backup", succeeds=False)
     assert re.findall("the index (.*) of shop.scans is left out: ", said) == ["capitals", "unfit"]
+    assert f"refuses {said.count('is left out')} of the backup's indexes and shard keys" in said and "set aside" not in said
     assert "the shard key of shop.invoices is left out" in said and client.shop.invoices.count_documents({}) == 21
     assert client.shop.scans.count_documents({}) == 4 and set(client.shop.scans.index_information()) == {"_id_", "at_1"}
 
@@ -520,6 +521,7 @@ def test_twins_of_the_first_release_come_back_though_some_document_cannot_have_t
     for arguments in [["--check"], ["--uri", own.uri]]:
         said = waybill("restore", "--from", tmp_path / "backup", *arguments, succeeds=False)
         assert re.findall("set aside in shop.invoices.(.*)", said) == ["set_aside.2", "set_aside.3"] and "left out" not in said
+        assert "other collections hold 3 of the documents" in said and "refuses" not in said
     assert STAGING not in client.list_database_names()
     assert shop.invoices.count_documents({}) == 23 and {*twins, costliest_id} < set(contents(shop.invoices))
     assert sorted([*contents(shop.invoices.set_aside["2"]), *contents(shop.invoices.set_aside["3"])]) == sorted(misfits)

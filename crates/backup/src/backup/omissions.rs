@@ -5,6 +5,7 @@
 //! A later backup has no such excuse, so whatever is wrong with it refuses it whole.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
@@ -17,6 +18,7 @@ pub(super) struct Omissions {
     are_allowed: bool,
     /// With their namespaces.
     parts: Mutex<BTreeSet<(String, Omitted)>>,
+    documents_set_aside: AtomicU64,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -49,7 +51,7 @@ impl Omissions {
     pub(super) fn note_set_aside(&self, namespace: &str, neighbour: &Collection) {
         let (count, name) = (neighbour.documents(), neighbour.definition().namespace());
         eprintln!("{count} of the documents of {namespace} cannot have its shard key, and are set aside in {name}");
-        self.parts.lock().insert((name, Omitted::ShardKey));
+        self.documents_set_aside.fetch_add(count, Relaxed);
     }
 
     pub(super) fn take_out_of(&self, manifest: &mut Manifest) {
@@ -66,11 +68,13 @@ impl Omissions {
 
     /// `rest` says what has become of everything else.
     pub(super) fn verdict(&self, rest: &str) -> Result<()> {
-        let count = self.parts.lock().len();
-        ensure!(
-            count == 0,
-            "this version refuses {count} of the backup's indexes and shard keys, which are named above. {rest}"
-        );
+        let (parts, documents) = (self.parts.lock().len(), self.documents_set_aside.load(Relaxed));
+        let complaints = [
+            (parts > 0).then(|| format!("this version refuses {parts} of the backup's indexes and shard keys")),
+            (documents > 0).then(|| format!("other collections hold {documents} of the documents, set aside")),
+        ];
+        let complaints: Vec<_> = complaints.into_iter().flatten().collect();
+        ensure!(complaints.is_empty(), "{}, as named above. {rest}", complaints.join(", and "));
         Ok(())
     }
 }
