@@ -186,6 +186,16 @@ def given_up(member, *flags):
     return [json_util.loads(line) for line in lines if line.startswith("{")]
 
 
+def test_whoever_replaces_the_holder_of_a_given_up_write_is_told_to_read_its_disk_first(own, pallets, tmp_path):
+    holder, old = put_an_old_disk_beside_a_laggard(own, pallets, tmp_path / "copy", mark="kept")
+    await_waiting_for(own, old, "vouch")
+    own.run("vouch", old["name"], "--accept-data-loss")
+    own.primary("g0")
+    said = waybill("cluster", "replace", "--dir", own.directory, holder["name"])
+    assert ids(pallets.find()) == [0] and {"_id": 1} in (write["document"] for write in given_up(holder, "--all"))
+    assert "waybill given-up --all" in said
+
+
 @pytest.mark.parametrize("ballast_mib", [0, 12], ids=["in the log", "in the store"])
 def test_writes_given_up_by_vouching_can_be_read_as_documents(tmp_path, ballast_mib):
     with Cluster.running(groups=2, settings={"log_retention_mib": 4}) as own, own.router(0) as client:

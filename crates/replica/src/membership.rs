@@ -143,7 +143,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     pub(crate) fn handle_dismissal(&mut self, version: u32) {
         if self.membership.is_replaced && version >= self.membership.version {
-            self.stop(format!("{}. Its data directory may be deleted", self.epitaph()));
+            // It will never rejoin, so it cannot learn whether its group has given up any of its writes.
+            self.stop(format!(
+                "{}. Its data directory may be deleted. But if anyone has vouched for a disk of this group, read it \
+                 first with `waybill given-up --all`",
+                self.epitaph()
+            ));
         }
     }
 

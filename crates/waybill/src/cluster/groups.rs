@@ -9,6 +9,7 @@ use waybill_protocol::GroupId;
 use waybill_server::GroupName;
 
 use super::layout::Layout;
+use super::replace::BEFORE_DELETING;
 use super::status::ProcessStatus;
 use super::{launch, register};
 
@@ -131,6 +132,7 @@ pub(crate) fn remove(target: &Target, name: &str) -> anyhow::Result<()> {
     let removed: Vec<_> = layout.data_groups().filter(|&group| GroupName(group).to_string() == name).collect();
     retire(&mut layout, &removed)?;
     eprintln!("{name} has been removed and stopped. {}-* may be deleted.", layout.dir.join(name).display());
+    eprintln!("{BEFORE_DELETING}");
     Ok(())
 }
 

@@ -15,6 +15,9 @@ const CHECK_EVERY: Duration = Duration::from_millis(100);
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// How a newcomer that its group would not have ends its log.
 const REFUSAL: &str = "refuses this replacement: ";
+/// A member that never rejoins sets nothing aside, and raises no alert.
+pub(super) const BEFORE_DELETING: &str = "But if anyone has vouched for a disk of this group, read it first with \
+    `waybill given-up --all`: it may hold the only copy of acknowledged writes.";
 
 pub(crate) fn run(dir: &std::path::Path, name: &str) -> anyhow::Result<()> {
     let interrupted = up::watch_for_interruption()?;
@@ -44,6 +47,7 @@ pub(crate) fn run(dir: &std::path::Path, name: &str) -> anyhow::Result<()> {
     Layout::load(dir)?.finish_replacing(&new)?;
     let old_data = layout.data_dir(&old);
     eprintln!("{} has replaced {name}, and has caught up. {} may be deleted.", new.name, old_data.display());
+    eprintln!("{BEFORE_DELETING}");
     println!("{}", new.name);
     Ok(())
 }

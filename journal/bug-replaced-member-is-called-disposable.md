@@ -1,0 +1,12 @@
+# A replaced member's disk was called disposable, though it held writes that were given up
+
+**How it showed.** It was a suspicion, and has no script. A test staged it: the only member with an acknowledged write is down, someone vouches for an old disk, and that
+member is replaced. `cluster replace` said that its directory "may be deleted". So does the node itself, should it come back, and so does `remove-group`.
+
+**Cause.** A member learns that its writes were given up, and sets them aside, when it rejoins. This one never does. Only the operator's guide said so.
+
+**Fix.** All three say to read the disk first with `waybill given-up --all`, if anyone has vouched for that group. Waybill itself never deleted it.
+
+**Test.** `test_whoever_replaces_the_holder_of_a_given_up_write_is_told_to_read_its_disk_first`, in `tests/test_bad_disks.py`. It also finds the write there.
+
+**Cost.** One more line, even where nobody has vouched. There is still no alert, since the disk may be on a machine that is gone. Nobody has tried to break this fix.
