@@ -114,6 +114,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [An independent check of the promises](independent-check.md)
 - [The same check, repeated on the round of fixes](checks-of-the-last-round.md)
 - [A coverage count that was wrong](a-coverage-count-that-was-wrong.md), and [other tests that were changed](changed-tests.md)
+- [Every suspicion and loosened check of 59a52e3, with its verdict](suspects.md)
 - [Suspect: a successor reads documents on its own thread](suspect-inherit-reads-on-the-thread.md)
 - [Limits that were thought unavoidable](unavoidable.md)
 - [Why each request ends](why-each-request-ends.md)
@@ -380,6 +381,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [A write that was not retryable could apply twice, or deny that it had applied](bug-plain-write-applies-twice-across-sharding.md)
 - [A range moved from under a shard key that a transaction had used and left](bug-range_leaves_a_key_that_was_passed_through.md)
 - [A replacement that was refused took effect](bug-refused-replacement-takes-effect.md)
+- [A replaced member's disk was called disposable, though it held writes that were given up](bug-replaced-member-is-called-disposable.md)
 - [`cluster replace` deleted the directory of a live member](bug-replace-deletes-a-live-member.md)
 - [A write that had run was refused, once its name was a view's](bug-retry-refused-once-its-name-is-a-view.md)
 - [A retry applied twice, once the group with its receipt was lost](bug-retry_applies_twice_once_its_receipt_is_lost.md)

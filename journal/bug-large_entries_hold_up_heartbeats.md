@@ -13,8 +13,8 @@ take at 80 Mbit/s and at most 5 s (`replica/src/echo.rs`).
 
 **Cost.** A primary with a bad link keeps the lead for up to 5 s longer if it is sending large entries.
 
-**Not covered.** A heartbeat still waits behind what the kernel has taken, which may be 4 MiB; nothing under 200 Mbit/s was tried. Nor was the report
-that a 30 MiB commit on a slow disk caused an election.
+**Not covered.** A heartbeat still waits behind what the kernel has taken, which may be 4 MiB; nothing under 200 Mbit/s was tried. The report
+that a 30 MiB commit on a slow disk caused an election [has another cause](suspects.md#a-large-commit-on-a-slow-disk).
 
 **Independent check.** Each large entry began the excuse anew, so under a bulk load a primary with a bad link never handed over. Now the oldest that is on its
 way is timed, and once one is late, none is an excuse until five seconds have passed without another late one

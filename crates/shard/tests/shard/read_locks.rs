@@ -1,6 +1,7 @@
 //! A lock that is taken for a read only saves work. It must not fail its transaction, nor hold up others for long.
 
 use bson::rawdoc;
+use waybill_document::Code;
 use waybill_protocol::*;
 use waybill_shard::ShardConfig;
 
@@ -213,4 +214,15 @@ fn a_read_of_two_documents_keeps_the_first_while_it_waits_for_the_second() {
         }
         assert_eq!(primary.answer(write).is_some(), is_cancelled);
     }
+}
+
+/// A successor cannot tell that it had written nothing, so it is run again, as a writer is.
+#[test]
+fn a_reader_whose_lock_went_with_its_primary_is_refused_its_next_statement_there() {
+    let mut primary = primary();
+    let mut reader = primary.begin();
+    assert!(matches!(primary.write_in(&mut reader, lock()), StatementResult::Locked(_)));
+    primary.fail_over();
+    let result = primary.write_in(&mut reader, lock());
+    assert!(matches!(&result, StatementResult::Failed(error) if error.code == Code::NoSuchTransaction), "{result:?}");
 }
