@@ -19,7 +19,7 @@ Both fail without the fix. `a_join_is_fresh_in_a_group_that_has_not_answered_for
 **Cost.** None while the probes are prompt. Otherwise the whole pipeline runs before its first batch, once or usually at most twice, and its results are
 held as a sort's are.
 
-**What is left.** It goes back to waiting [in some cases](bug-large_join_waits_for_unrelated_group.md) if there is no room for its results, or after 16 runs that each searched for something new in a group that has not answered.
+**What was left.** It went back to waiting [if there was no room for its results](bug-large_join_waits_for_unrelated_group.md), or after 16 runs. Probes [no longer wait for prepared writes](bug-large_join_waits_for_a_stranded_write.md), and trial runs make none of their own.
 
 **Independent check.** Twelve readers joined, by `$lookup`, `$unionWith`, `$graphLookup` and `$facet` and into `$out` and `$merge`, two documents that transactions kept equal,
 through 95 range moves, 18 drawn-out elections and 9 kills. None of 5,479 answers was stale or torn, and no `$merge` wrote twice. With a group down, 180 MB

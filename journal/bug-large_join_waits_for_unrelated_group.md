@@ -13,8 +13,7 @@ On real processes, two clients joined 120 MB from two documents that 1,592 trans
 **Cost.** None while the probes are prompt. Otherwise such a pipeline runs up to three times, once only in part. And there is a new way to fail. If what it joins on depends on the order of unsorted documents, as after a `$limit`,
 the last run may need the silent group though the trial did not. That used to wait. It is now started again if no batch has gone out and it writes nothing, and otherwise gets the error.
 
-**What is left.** A group that holds a stranded prepared write answers only a probe for one search. A join searches for a batch of keys at a time, so the last run would often make other searches there, and fail.
-Such a pipeline therefore still waits: [`large_join_waits_for_a_stranded_write`](../tests/bugs/large_join_waits_for_a_stranded_write.py).
+**What was left.** It still waited beside a stranded prepared write. [That is fixed](bug-large_join_waits_for_a_stranded_write.md), and the last run is now made only while the silent group has no primary.
 
 **Independent check.** By reading; nothing was found. Every stage searches through the one `Reader::open`, which checks, and the cursor keeps the answers for each `getMore`. A later move changes nothing: the time is fixed,
 and the check goes by the route under which the groups answered.

@@ -247,3 +247,7 @@ Nothing else has changed, though a seed that repeats one now takes another cours
 
 Each is for [a difference that was traced](same-answers.md#seeds-that-replay). One is a pair of error codes. The other three hold only if MongoDB, asked again, gives Waybill's very answer: with null for a missing default of `$zip`; with
 one document at a time for a `$graphLookup` in `$facet`; and with a filter that makes it sort, for `findAndModify` as before for `find`. The cases of a seed are now made before any is sent, so that it replays. No independent check has read these.
+## `a_join_is_fresh_in_a_group_that_has_not_answered_for_its_whole_collection`
+
+It lost the probes whose filter was `{}`, and [no probe has that now](bug-large_join_waits_for_a_stranded_write.md), so it would have passed without staging anything. It is now `…_has_not_answered_its_probe`, and loses every fresh read to that group for two seconds.
+The answer that it demands is the same. It no longer demands one while the probe is lost: the join needs that group's documents. It fails if a trial run may search in a group that has not answered. **Not yet checked independently.**

@@ -25,10 +25,11 @@ a second replication round. The brief does not ask that of documents, so it is n
 | [After a group was lost, or the catalog vouched for](#after-lost-disks) | Outside the fault model |
 | [In a restored cluster](#a-restored-cluster) | Needed while a router starts. That it lasted for good past two million sessions is [fixed](bug-many-restored-sessions-wait-for-the-catalog.md) |
 | A join too large to hold back, for a group that it does not read | [Fixed](bug-large_join_waits_for_unrelated_group.md) |
+| The same, for a stranded write that it does not read | [Fixed](bug-large_join_waits_for_a_stranded_write.md) |
 | A filter that can match no key, and a refused insert | [Fixed](bug-empty_filter_waits_for_one_group.md) |
 | A write that gives its key in `$expr`, or whose filter is malformed | [Fixed](bug-write_by_expr_waits_for_unrelated_group.md) |
 | A stale route to a range's former owner, which was not listed | [Fixed](bug-stale_route_waits_for_a_former_owner.md) |
-| [Other writes under a dropped name; a rename; a large join beside a stranded write](#avoidable-and-open) | **Avoidable, and open** |
+| [Other writes under a dropped name; a rename](#avoidable-and-open) | **Avoidable, and open** |
 
 ## Seats
 
@@ -138,7 +139,6 @@ No two stories excuse these. Each fix would change a protocol that guards agains
 |---|---|
 | [`dropped_name_waits_for_its_old_group`](../tests/bugs/dropped_name_waits_for_its_old_group.py) | The new collection's entry names the old groups, and only writes that may be repeats wait until their receipts have been passed on. So must every move, rename, drop and removal. |
 | [`rename_waits_for_a_group_that_fails_late`](../tests/bugs/rename_waits_for_a_group_that_fails_late.py) | Groups first promise to serve neither name until they hear from the catalog, which can then decide either way without them. A wait for the catalog would remain, as for a view. |
-| [`large_join_waits_for_a_stranded_write`](../tests/bugs/large_join_waits_for_a_stranded_write.py) | A probe that passes over prepared writes and names them, so that a run can tell whether it has met one. The wait for a silent group is [fixed](bug-large_join_waits_for_unrelated_group.md). |
 
 ## The ten seconds in the chaos drill
 

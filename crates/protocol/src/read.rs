@@ -65,11 +65,12 @@ pub struct Read {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadTime {
     At(Timestamp),
-    /// The group picks a time, no earlier than this, that covers every write acknowledged before the request arrived.
+    /// The group picks a time, no earlier than this, that covers every write acknowledged before the request arrived,
+    /// whatever the query.
     Fresh {
         floor: Timestamp,
     },
-    /// As `Fresh`, but the earliest such time that the group can be sure of, where `Fresh` takes the latest. Groups that
+    /// As `Fresh`, but only for what the query could find, and the earliest such time that the group can be sure of. Groups that
     /// are given the same floor then seldom see anything above it, however long the request took to reach them.
     EarliestFresh {
         floor: Timestamp,

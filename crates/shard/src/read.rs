@@ -41,7 +41,8 @@ impl Shard {
         let time = match (read.time, progress.read_time) {
             (ReadTime::At(time), _) | (_, Some(time)) => time,
             (ReadTime::Fresh { floor }, None) => {
-                self.timeline.observe(floor.max(self.now.wall));
+                // With the bound, it covers even the commits that are only prepared here, and that it does not wait for.
+                self.timeline.observe(floor.max(self.now.wall).max(self.acknowledged.bound()));
                 self.timeline.clock()
             }
             (ReadTime::EarliestFresh { floor }, None) => {

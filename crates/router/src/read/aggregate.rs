@@ -12,7 +12,7 @@ use waybill_document::{
 };
 use waybill_protocol::{Document, Query, Timestamp};
 
-use super::freshness::{Answers, Coverage};
+use super::freshness::Confinement;
 use super::pins::Pin;
 use super::results::{Found, Results, shared};
 use crate::error::{Cause, unexpected_reply};
@@ -30,7 +30,7 @@ pub(crate) enum Aggregation {
         /// Present if it may open more collections, outside a transaction.
         time: Option<(Timestamp, Pin)>,
         /// As in `Reader`.
-        confined: Option<Box<Answers>>,
+        confined: Option<Box<Confinement>>,
     },
     Finished(Box<Sorter>),
 }
@@ -46,7 +46,7 @@ pub(super) enum Start {
     Unfixed,
     At(Timestamp),
     /// At a time that is fresh only in the groups that have answered.
-    Confined(Box<Answers>),
+    Confined(Box<Confinement>),
     /// It has run already, with these results.
     Finished(Timestamp, Box<Sorter>),
 }
@@ -56,10 +56,8 @@ pub(super) struct Reader<'a> {
     pub(super) time: Option<Timestamp>,
     pub(super) hint: Option<Document>,
     pub(super) pacer: &'a mut Pacer,
-    /// Present if `time` is not yet known to be fresh.
-    pub(super) coverage: Option<&'a mut Coverage>,
-    /// Present if `time` is fresh only for some searches, and can no longer be raised.
-    pub(super) confined: Option<&'a Answers>,
+    /// Present if `time` is fresh only for some searches.
+    pub(super) confined: Option<&'a Confinement>,
 }
 
 impl Operation {
@@ -150,7 +148,7 @@ impl Operation {
         let aggregation = match start {
             Start::Unfixed => self.open_pipeline(pipeline, None, None, hint).await?,
             Start::At(time) => self.open_pipeline(pipeline, Some(time), None, hint).await?,
-            Start::Confined(answers) => self.open_pipeline(pipeline, Some(answers.time()), Some(answers), hint).await?,
+            Start::Confined(it) => self.open_pipeline(pipeline, Some(it.time()), Some(it), hint).await?,
             Start::Finished(time, results) => {
                 self.read_time = time;
                 Aggregation::Finished(results)
@@ -179,15 +177,13 @@ impl Operation {
         &mut self,
         mut pipeline: Pipeline,
         time: Option<Timestamp>,
-        confined: Option<Box<Answers>>,
+        confined: Option<Box<Confinement>>,
         hint: Option<Document>,
     ) -> Result<Aggregation, Cause> {
         let pin = time.map(|time| (time, self.worker.process().pins.pin(time)));
         self.read_time = time.or(self.snapshot()).unwrap_or_else(|| self.worker.cluster_time());
         let pacer = &mut self.worker.pacer();
-        pipeline
-            .open(&mut Reader { operation: self, time, hint, pacer, coverage: None, confined: confined.as_deref() })
-            .await?;
+        pipeline.open(&mut Reader { operation: self, time, hint, pacer, confined: confined.as_deref() }).await?;
         Ok(Aggregation::Running { pipeline, time: pin, confined })
     }
 
@@ -220,10 +216,7 @@ impl Aggregation {
         match self {
             Self::Running { pipeline, time, confined } => {
                 let (time, confined) = (time.as_ref().map(|(time, _)| *time), confined.as_deref());
-                Ok(pipeline
-                    .next(&mut Reader { operation, time, hint: None, pacer, coverage: None, confined })
-                    .await?
-                    .map(shared))
+                Ok(pipeline.next(&mut Reader { operation, time, hint: None, pacer, confined }).await?.map(shared))
             }
             Self::Finished(results) => {
                 if pacer.is_due() {
@@ -240,11 +233,8 @@ impl Host for Reader<'_> {
         Box::pin(async move {
             let Source { filter, sort, skip, limit, projection, partial, .. } = source.clone();
             let query = Query { filter: shared(filter), sort: sort.map(shared), hint: self.hint.take() };
-            if let Some(coverage) = &mut self.coverage {
-                Box::pin(coverage.extend_to(self.operation, namespace, &query.filter)).await?;
-            }
-            if let Some(answers) = self.confined {
-                answers.check_covers(namespace, &query.filter)?;
+            if let Some(confinement) = self.confined {
+                confinement.admit(namespace, &query.filter)?;
             }
             let find = Find { query, projection: projection.map(shared), skip, limit };
             let mut fixed = self.time.map(|time| self.operation.reading_at(time));

@@ -326,8 +326,49 @@ fn a_join_waits_only_for_the_prepared_writes_that_it_reads_and_then_sees_them() 
     }
 }
 
+/// As above. The write that G0 holds prepared is to site -1.
 #[test]
-fn a_join_is_fresh_in_a_group_that_has_not_answered_for_its_whole_collection() {
+fn and_so_does_a_join_whose_results_cannot_be_held_back() {
+    for (other, count) in [(1, 0), (-1, 100)] {
+        let mut cluster = Cluster::with_stock();
+        let inserts = [rawdoc! { "_id": -1, "site": -1, "count": 0 }, rawdoc! { "site": 0, "other": other }];
+        cluster.run(1, async |client| client.write_all(inserts.map(insert).into(), true).await).unwrap();
+        cluster.paused = Some(0);
+        cluster.write_in(1, id(1), vec![set(-1), set(2)]).unwrap();
+        let (withheld, decisions) = std::sync::mpsc::channel();
+        cluster.lose(move |_, request| match request {
+            Request::Decide { .. } => withheld.send(request.clone()).map_or(Lose::Nothing, |()| Lose::Request),
+            _ => Lose::Nothing,
+        });
+        cluster.set_clock_ahead(G2, Duration::from_secs(20));
+        cluster.commit(1, id(1), None).unwrap();
+        cluster.pass(2);
+        cluster.kill_router(1);
+        cluster.kill_router(2);
+        cluster.lose_primary(G2);
+        cluster.paused = None;
+        let join = start_large_join(&mut cluster);
+        cluster.pass(2000);
+        assert_eq!(join.is_done(), other == 1);
+        // G2 stays silent, so the join has only G0's word for how late the commit is.
+        cluster.heal();
+        cluster.deliver_again(G0, decisions.try_recv().unwrap());
+        cluster.pass(2000);
+        assert!(join.is_done());
+        assert_eq!(cluster.finish(join).unwrap(), [count; 200]);
+    }
+}
+
+/// The group goes on answering everything else.
+fn lose_probes_to(cluster: &mut Cluster, slow: GroupId) {
+    cluster.lose(move |group, request| match request {
+        Request::Read(read) if group == slow && read.time.is_fresh() => Lose::Request,
+        _ => Lose::Nothing,
+    });
+}
+
+#[test]
+fn a_join_is_fresh_in_a_group_that_has_not_answered_its_probe() {
     for by_union in [false, true] {
         let mut cluster = Cluster::with_stock();
         cluster.paused = Some(0);
@@ -335,14 +376,50 @@ fn a_join_is_fresh_in_a_group_that_has_not_answered_for_its_whole_collection() {
         cluster.run(1, async |client| client.write(add(1, 7)).await).unwrap();
         cluster.kill_router(1);
         cluster.kill_router(2);
-        cluster.lose(|group, request| match request {
-            Request::Read(read) if group == G1 && read.query.filter == bytes(rawdoc! {}) => Lose::Request,
-            _ => Lose::Nothing,
-        });
+        lose_probes_to(&mut cluster, G1);
         cluster.paused = None;
         let join = start_join(&mut cluster, 1, by_union);
+        cluster.pass(2000);
+        cluster.heal();
         assert_eq!(cluster.finish(join), [7]);
     }
+}
+
+/// Such a join may fail if it begins without a group, so it does that only for one that has no primary.
+#[test]
+fn a_join_that_cannot_be_held_back_waits_for_a_group_that_is_only_busy() {
+    for fails in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        cluster.run(0, async |it| it.write(insert(rawdoc! { "site": 0, "other": 1 })).await).unwrap();
+        lose_probes_to(&mut cluster, G2);
+        let join = start_large_join(&mut cluster);
+        cluster.pass(3000);
+        assert!(!join.is_done());
+        if fails {
+            cluster.lose_primary(G2)
+        } else {
+            cluster.heal()
+        }
+        assert_eq!(cluster.finish(join).unwrap(), [0; 200]);
+    }
+}
+
+#[test]
+fn a_join_that_searches_for_no_key_needs_no_more_groups() {
+    let mut cluster = Cluster::with_stock();
+    cluster.lose_primary(G2);
+    let stages = [
+        rawdoc! { "$match": { "site": 0 } },
+        rawdoc! { "$set": { "copy": { "$range": [0, 200] }, "padding": "x".repeat(1000) } },
+        rawdoc! { "$unwind": "$copy" },
+        rawdoc! { "$unionWith": { "coll": "stock", "pipeline": [{ "$match": { "site": { "$in": [] } } }] } },
+    ]
+    .map(bytes);
+    let join =
+        cluster.start(0, async move |it| it.begin().await?.aggregate(STOCK, &stages, None, Batching::default()).await);
+    cluster.pass(2000);
+    assert!(join.is_done());
+    cluster.finish(join).unwrap();
 }
 
 /// What it has let go of is written again by its session's next number, and then meets one more event.
