@@ -1,8 +1,21 @@
-# A view waits while the catalog and its sponsor are both down (open)
+# A view waited while the catalog and its sponsor were both down
 
-**How it shows.** While both lack a primary, the view cannot be read in the healthy groups. The chaos drill's `others-serve` reports that with `--seed 1 --seconds 50 --faults kill_majority`.
-[The script](../tests/bugs/view_waits_for_the_catalog_and_its_sponsor.py) is the test, and is expected to fail.
+**How it showed.** While both lacked a primary, the view could not be read in the healthy groups. The chaos drill's `others-serve` reported that with `--seed 1 --seconds 50 --faults kill_majority`.
 
-**Cause.** Only those two can say that the view has not changed (`router/src/ddl/views.rs`).
+**Cause.** Only those two could say that the view had not changed, and the sponsor was any one group.
 
-**No fix has been tried.** [Some group must be able to hold up a view's reads or its changes](waits-that-remain.md#a-view-without-the-catalog-or-its-sponsor), though three sponsors would make the wait rarer.
+**Fix.** Every owner of the collection beneath a view sponsors it, with one token (`router/src/ddl/views.rs`). Any of them can confirm the view, and a change has them all drop the token first.
+So the group that is read can always speak for the view. The drill's rule is unchanged. [Why no choice is free](waits-that-remain.md#a-view-without-the-catalog-or-its-sponsor).
+
+- The check that runs each 30 s adds the collection's new owners. A change that had read the shorter list then fails to store, and starts again.
+- If only some sponsors still hold the token, that check has them drop it before it appoints others. Otherwise they would confirm the view after its next change.
+- A change asks all of them before it has any drop the token, so one that waits for an election holds up no read.
+- Reads tell definitions apart by their tokens, and no longer by revisions, so a new sponsor does not fail a transaction.
+
+**Tests.** In `router/copies.rs`, `a_view_needs_only_the_group_that_it_is_read_in` fails without the fix. Each point above has a test that fails without it: `the_groups_that_its_collection_reaches_later_sponsor_it_too`,
+`no_sponsor_speaks_for_a_view_that_has_changed`, `a_change_waits_only_for_the_groups_of_the_views_collection_and_holds_up_no_read` and `a_transaction_takes_no_new_sponsor_for_a_change`.
+
+**Cost.** To change or drop a view of a sharded collection now waits for the election of any of its groups, as a `collMod` of that collection does. It used to wait for one group, picked at random. To create one waits for none.
+While the catalog is silent or slow, a read of a view asks every sponsor. Each keeps a copy of the view on disk, and is asked once in 30 s. The catalog's entry has `sponsors` in place of `sponsor`, which changes the format. Not measured.
+
+**Independent check.** None yet.

@@ -10,7 +10,7 @@ but it was asked only while the catalog was *silent*, and a slow primary is alwa
 **Fix.** The groups are also asked once the catalog has kept a request waiting for 150 ms (`with_stand_in`). That covers a collection's first use too. And a read makes two trips in place of four: it keeps the
 entry that it first met, and takes a source whose route is cached for a collection, as it did while the catalog was silent. The source's groups say if that is stale. Nested views are checked together.
 
-**Tests.** `a_view_does_not_wait_for_a_catalog_that_is_merely_slow` and `a_view_waits_only_twice_if_its_sponsor_is_slow_too`, in `router/copies.rs`. Without the fix each waits four times.
+**Tests.** `a_view_does_not_wait_for_a_catalog_that_is_merely_slow` and `a_view_waits_only_twice_if_all_its_sponsors_are_slow_too`, in `router/copies.rs`. Without the fix each waits four times.
 
 **Cost.** A lookup that takes the catalog over 150 ms asks every group for a copy, up to four times a second. A read of a view costs the catalog half what it did. Not measured.
 

@@ -251,3 +251,8 @@ one document at a time for a `$graphLookup` in `$facet`; and with a filter that 
 
 It lost the probes whose filter was `{}`, and [no probe has that now](bug-large_join_waits_for_a_stranded_write.md), so it would have passed without staging anything. It is now `…_has_not_answered_its_probe`, and loses every fresh read to that group for two seconds.
 The answer that it demands is the same. It no longer demands one while the probe is lost: the join needs that group's documents. It fails if a trial run may search in a group that has not answered. **Not yet checked independently.**
+
+## Views beside slow groups, in `router/copies.rs`
+
+A view of that collection [now has all three groups for sponsors](bug-view_waits_for_the_catalog_and_its_sponsor.md), so `with_sponsor_elsewhere` is gone. `a_view_waits_only_twice_if_its_sponsor_is_slow_too` allowed two waits with the catalog and g2 slow.
+`nor_for_sponsors_that_are_slow_too` allows none, with g1 slow as well. `a_view_waits_only_twice_if_all_its_sponsors_are_slow_too` keeps the bound of two, beside the one wait for the documents. **Not yet checked independently.**

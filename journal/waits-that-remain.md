@@ -19,7 +19,7 @@ a second replication round. The brief does not ask that of documents, so it is n
 | [The range whose handover only its donor knows of](#the-end-of-a-move) | Unavoidable. The recipient's other ranges are [fixed](bug-recipient_waits_for_its_donor.md) |
 | [Changing collections, and a missing one](#the-catalog) | Needed |
 | [A view while it changes](#a-view-while-it-changes) | Needed. That it could last for half an hour, or for good, is [fixed](bug-view_left_without_its_sponsor.md) |
-| [A view, while the catalog and its sponsor are both down](#a-view-without-the-catalog-or-its-sponsor) | Allowed by the rule, but the chaos drill asks for more. **Open** |
+| [A change to a view, for the groups of its collection](#a-view-without-the-catalog-or-its-sponsor) | Unavoidable, if reads in each are to go on without the others. That they did not is [fixed](bug-view_waits_for_the_catalog_and_its_sponsor.md) |
 | [Listing a collection that a transaction has just made](#a-collection-that-a-transaction-has-just-made) | Needed |
 | [A retryable write under a dropped name](#receipts), or with a filter that leaves several groups open | Needed |
 | [After a group was lost, or the catalog vouched for](#after-lost-disks) | Outside the fault model |
@@ -70,7 +70,7 @@ A snapshot from before a view's last change needs a definition that only the cat
 
 ## A view while it changes
 
-A change first has the sponsor drop its token, and then stores the new definition in the catalog. Say that the catalog falls silent between the two, as the sponsor sees it.
+A change first has the sponsors drop its token, and then stores the new definition in the catalog. Say that the catalog falls silent between the two, as they see it.
 In one story it stored nothing. In the other it stored the change, and a client has read the view by it. The old definition breaks promise 3 in the second story, and the
 new one shows, in the first, a change that never happens. It is a transaction prepared with the catalog, and the definition is its document. If its router dies, another settles it within about 30 s.
 Nor can either group change the view alone, or the other could not answer for it.
@@ -85,19 +85,15 @@ The same story shows that every set of groups that is enough for a read must sha
 | Who vouches | Reads wait if these are down | Changes wait for the catalog, or for |
 |---|---|---|
 | The catalog alone | The catalog | Nothing else |
-| One sponsor, as now | The catalog and the sponsor | The sponsor |
+| One sponsor, as before | The catalog and the sponsor | The sponsor |
 | Two of three sponsors | The catalog and two of them | Two of them at once |
-| Every group | None but their own | Any one group |
+| The owners of its collection, as now | None but their own | Any one of those owners |
 
-Promise 5 speaks of one group's election. By that the third row is the least harmful, since no one data group holds up anything. It needs three data groups, and was not built: it changes the catalog's entries, renewal, removal and
-salvage, where a slip serves an old definition. With two groups, as in [the script](../tests/bugs/view_waits_for_the_catalog_and_its_sponsor.py), the second row is the best.
+The chaos drill's `others-serve` asks for the last row, since a round may strike the catalog and all the data groups but one. This page once took that row to mean every group in the cluster, and so the rule to be unfair.
+But a read of a view always reads in some owner of the collection beneath it, so those are enough. A change to the view then waits for the groups that a `collMod` or a `createIndexes` of that collection waits for, and reads go on meanwhile.
 
-**The chaos drill's `others-serve` asks for the last row**, since a round may strike the catalog and all the data groups but one. There every election would hold up every change of a view, and the drill would not notice, since it changes none.
-So the rule can be met only by breaking the promise that it guards more often. It has been left as it is, and `--seed 1 --seconds 50 --faults kill_majority` fails. In that run the view was silent for 5.6 s while the catalog and g2 were down, and answered
-as soon as the catalog was back. It was served while the catalog and g1 were down, and while any one group was.
-
-A rule that would be as strict, and has not been adopted: one data group, the same for the whole run unless it is removed, may excuse a view's reads, and only for the time in which both it and the catalog are struck.
-A new errand changes a second view, and may wait only for the catalog and for that view's sponsor. Each change appoints a new one, so the drill would need a way to ask which.
+Two small waits are left. A group that has just gained its first range of the collection is no sponsor for up to 30 s, so a read there needs the catalog or any one earlier sponsor.
+And a change waits for a sponsor that has given all its ranges away, or that was picked before the collection existed: routers may still ask that one, so it must drop the token first.
 
 ## A collection that a transaction has just made
 

@@ -3,16 +3,16 @@
 //! Invariant: no group holds a version of a collection that its entry does not either have or intend. So whoever finds
 //! a group ahead of the entry also finds the intent, and can finish the change for a router that died.
 
-use bson::{RawDocument, RawDocumentBuf, cstr, rawdoc};
+use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::{Code, Error, KeyPattern, Result, field, trusted};
 use waybill_protocol::{
     Collection, CollectionId, CollectionRef, Document, EntryCopy, GroupId, Index, IndexId, Install, Ownership,
     Timestamp,
 };
 
-use crate::fields::{array_of, list, malformed, number, owned, shared};
+use crate::fields::{array_of, group_id, list, malformed, number, owned, shared};
 use crate::packing::{packed, unpacked};
-use crate::{Arrival, Departure, Generation, IndexEntry, Layout, Moves, Sponsor, SystemCollection};
+use crate::{Arrival, Departure, Generation, IndexEntry, Layout, Moves, Sponsors, SystemCollection};
 
 /// An entry is one document. These leave it room for its moves, or its collection could never leave a group.
 /// Each has its own limit, so that the order in which a restore makes them does not matter.
@@ -51,7 +51,7 @@ pub struct CollectionEntry {
     /// As `listCollections` shows them.
     pub options: Document,
     /// Of its view.
-    pub sponsor: Option<Sponsor>,
+    pub sponsors: Option<Sponsors>,
     pub stage: Stage,
     /// Some group may still enforce earlier options, or an index that is gone. Unlike a stage, it holds up no request.
     pub is_untold: bool,
@@ -113,7 +113,7 @@ impl CollectionEntry {
             generations: Vec::new(),
             last_index: IndexId::PRIMARY,
             options: shared(&RawDocumentBuf::new()),
-            sponsor: None,
+            sponsors: None,
             stage: Stage::Ready,
             is_untold: false,
             is_temporary: false,
@@ -215,8 +215,13 @@ impl CollectionEntry {
     /// Whether the group is one of its `holders`, is being sent a range, or sponsors its view.
     pub fn involves(&self, group: GroupId) -> bool {
         self.holders().contains(&group)
-            || self.sponsor.is_some_and(|sponsor| sponsor.group == group)
+            || self.sponsors.as_ref().is_some_and(|sponsors| sponsors.groups.contains(&group))
             || self.moves.running.iter().any(|running| running.recipient == group)
+    }
+
+    /// The id that groups know it by. A view goes by its token's.
+    pub fn id_in_groups(&self) -> CollectionId {
+        self.sponsors.as_ref().map_or(self.id, |sponsors| sponsors.token)
     }
 
     pub fn revised(&self) -> Self {
@@ -376,8 +381,9 @@ impl CollectionEntry {
         if let Some(ComingKey { key, unique }) = &self.coming_shard_key {
             document.append(cstr!("comingShardKey"), rawdoc! { "key": owned(key), "unique": *unique });
         }
-        if let Some(Sponsor { group, token }) = self.sponsor {
-            document.append(cstr!("sponsor"), rawdoc! { "group": i64::from(group.0), "token": i64::from(token.0) });
+        if let Some(Sponsors { groups, token }) = &self.sponsors {
+            let groups: RawArrayBuf = groups.iter().map(|group| i64::from(group.0)).collect();
+            document.append(cstr!("sponsors"), rawdoc! { "groups": groups, "token": i64::from(token.0) });
         }
         match &self.stage {
             Stage::Leaving(departure) => document.append(cstr!("rename"), departure.to_document()),
@@ -414,8 +420,9 @@ impl CollectionEntry {
         let coming = |it: &RawDocument| -> Result<_> {
             Ok(ComingKey { key: shared(it.get_document("key")?), unique: it.get_bool("unique")? })
         };
-        let sponsor = |it: &RawDocument| -> Result<_> {
-            Ok(Sponsor { group: GroupId(number(it, "group")?), token: CollectionId(number(it, "token")?) })
+        let sponsors = |it: &RawDocument| -> Result<_> {
+            let groups = list(it, "groups", group_id)?.into_iter().collect();
+            Ok(Sponsors { groups, token: CollectionId(number(it, "token")?) })
         };
         let time = |name| document.get_timestamp(name).map(|time| Timestamp::new(time.time, time.increment));
         Ok(Self {
@@ -432,7 +439,7 @@ impl CollectionEntry {
             indexes: list(document, "indexes", IndexEntry::from_value)?,
             generations: list(document, "generations", Generation::from_value)?,
             last_index: IndexId(number(document, "lastIndex")?),
-            sponsor: document.get_document("sponsor").ok().map(sponsor).transpose()?,
+            sponsors: document.get_document("sponsors").ok().map(sponsors).transpose()?,
             options: shared(&unpacked(document.get_document("options")?)),
             stage,
             is_untold: document.get_bool("untold")?,

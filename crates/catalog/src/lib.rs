@@ -43,7 +43,7 @@ pub use route::{Constraints, GlobalRoute, Groups, Route};
 pub use seats::Seating;
 pub use system::SystemCollection;
 pub use user::{OPERATOR, User, UserName};
-pub use view::{Sponsor, View};
+pub use view::{Sponsors, View};
 
 /// Where a restore loads its collections. A cluster that has this database has an unfinished restore.
 pub const STAGING_DATABASE: &str = "waybill_unfinished_restore";

@@ -223,8 +223,12 @@ impl CollectionEntry {
         next.replace_keeper(closed, heir);
         let Layout { ranges, receipt_groups, .. } = &mut next.layout;
         let places = ranges.iter_mut().map(|range| &mut range.group).chain(receipt_groups);
-        let places = places.chain(next.sponsor.as_mut().map(|sponsor| &mut sponsor.group));
         places.filter(|group| **group == closed).for_each(|group| *group = heir);
+        if let Some(sponsors) = &mut next.sponsors
+            && sponsors.groups.remove(&closed)
+        {
+            sponsors.groups.insert(heir);
+        }
         next
     }
 }

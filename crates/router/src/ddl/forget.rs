@@ -146,10 +146,10 @@ impl Worker {
             } else {
                 None
             };
-            survivors.ids.extend(replaced.into_iter().chain([entry.sponsor.map_or(entry.id, |sponsor| sponsor.token)]));
+            survivors.ids.extend(replaced.into_iter().chain([entry.id_in_groups()]));
             Ok(())
         };
-        let in_use = rawdoc! { "$or": [{ "stage": { "$ne": "dropped" } }, { "sponsor": { "$exists": true } }] };
+        let in_use = rawdoc! { "$or": [{ "stage": { "$ne": "dropped" } }, { "sponsors": { "$exists": true } }] };
         self.walk_catalog(SystemCollection::Collections, in_use, add).await?;
         if self.may_catalog_have_forgotten() {
             return Ok(());

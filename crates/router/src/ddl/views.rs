@@ -1,8 +1,11 @@
 //! Defining, listing and resolving views. A snapshot reads the definitions that the catalog had at its own time.
 //!
-//! Invariant: a view is changed or dropped only after its sponsor has dropped its token, and at a later time than any at
-//! which that group has said that it had not. A router asks the catalog for every read of a view. While that is silent or
-//! slow it uses its own copy or the sponsor's, but only on the sponsor's word, so a change is still seen everywhere at once.
+//! Invariant: a view is changed or dropped only after all its sponsors have dropped its token, and at a later time than any at
+//! which one of them has said that it had not. A router asks the catalog for every read of a view. While that is silent or
+//! slow it uses its own copy or a sponsor's, but only on some sponsor's word, so a change is still seen everywhere at once.
+//!
+//! The sponsors are the groups that own the collection beneath the view. So a read needs no group but those that it reads in,
+//! and a change needs those that a change to that collection would. No group stops sponsoring a token unless it has closed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
@@ -10,9 +13,10 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use futures::future::try_join_all;
-use waybill_catalog::{CollectionEntry, Route, Sponsor, Stage, SystemCollection, View, database_of};
+use futures::stream::{FuturesUnordered, StreamExt};
+use waybill_catalog::{CollectionEntry, Route, Sponsors, Stage, SystemCollection, View, database_of};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{CollectionId, Document, Instant, Occupancy, Request, Timestamp};
+use waybill_protocol::{CollectionId, Document, GroupId, Instant, Occupancy, Request, Timestamp};
 
 use super::IfProvisional;
 use crate::error::Cause;
@@ -27,8 +31,8 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(crate) struct Renewals {
     due: Mutex<Instant>,
-    /// The tokens whose sponsors have acknowledged a copy from this router.
-    told: Mutex<BTreeSet<CollectionId>>,
+    /// The tokens whose sponsors have all acknowledged a copy from this router, each with that copy's revision.
+    told: Mutex<BTreeMap<CollectionId, u64>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,8 +52,15 @@ pub(crate) struct Resolved {
     /// The collection beneath them.
     pub(crate) source: String,
     pub(crate) stages: Vec<Document>,
-    /// Each view, and the revision of its entry.
-    views: Vec<(String, u64)>,
+    views: Vec<(String, Edition)>,
+}
+
+/// Tells one definition of a view from any other, even one that reads the same. It lasts while the view gains sponsors.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Edition {
+    Token(CollectionId),
+    /// Of the entry, if there are no sponsors.
+    Revision(u64),
 }
 
 impl Operation {
@@ -117,18 +128,18 @@ impl Worker {
             // If a collection's route is stale, the read that follows finds that out.
             let without_catalog = async || {
                 let route = self.route_from_groups(&source, None, at).await?;
-                let view = revised_view(route.entry());
+                let view = view_of(route.entry());
                 (view.is_some() || at.is_none_or(|time| route.entry().placed_at <= time)).then_some(view)
             };
             let found = match (at, met.filter(|met| met.namespace == source)) {
-                (None, Some(met)) => revised_view(met),
+                (None, Some(met)) => view_of(met),
                 (None, None) if self.process().routes.get(&source).is_some() => None,
                 _ => self.with_stand_in(self.view_in_catalog(&source, at), without_catalog).await?,
             };
-            let Some((view, revision)) = found else { return Ok(Resolved { source, stages, views }) };
+            let Some((view, edition)) = found else { return Ok(Resolved { source, stages, views }) };
             stages.splice(..0, view.stages);
             let beneath = format!("{}.{}", database_of(&source), view.source);
-            views.push((std::mem::replace(&mut source, beneath), revision));
+            views.push((std::mem::replace(&mut source, beneath), edition));
         }
         Err(too_deep())
     }
@@ -139,21 +150,31 @@ impl Worker {
         Ok(then
             .iter()
             .zip(&resolved.views)
-            .all(|(then, (_, revision))| then.as_ref().is_some_and(|it| it.1 == *revision)))
+            .all(|(then, (_, edition))| then.as_ref().is_some_and(|it| it.1 == *edition)))
     }
 
-    /// With the revision of its entry.
-    pub(crate) async fn view_at(&self, namespace: &str, time: Timestamp) -> Result<Option<(View, u64)>, Cause> {
-        let confirmed = async || Some(revised_view(self.confirmed_view(namespace, Some(time)).await?.entry()));
+    pub(crate) async fn view_at(&self, namespace: &str, time: Timestamp) -> Result<Option<(View, Edition)>, Cause> {
+        let confirmed = async || Some(view_of(self.confirmed_view(namespace, Some(time)).await?.entry()));
         self.with_stand_in(self.view_in_catalog(namespace, Some(time)), confirmed).await
     }
 
     /// The cached entry of a view, if it holds now, and held `at` that time.
     pub(crate) async fn confirmed_view(&self, namespace: &str, at: Option<Timestamp>) -> Option<Arc<Route>> {
         let (route, held_at) = self.process().routes.get_view(namespace)?;
-        let sponsor = route.entry().sponsor.filter(|_| at.is_none_or(|time| held_at <= time))?;
+        let sponsors = route.entry().sponsors.as_ref().filter(|_| at.is_none_or(|time| held_at <= time))?;
         let time = self.floor().max(at.unwrap_or(Timestamp::ZERO));
-        (self.ask_sponsor(sponsor, false, time).await == Ok(Occupancy::Unused)).then_some(route)
+        let ask = |&group| self.ask_sponsor(sponsors, group, false, time);
+        // If none is left, the caller can look for a later copy, which may name more.
+        let well = sponsors.groups.iter().filter(|&&group| !self.0.links.borrow().is_troubled(group));
+        let mut answers: FuturesUnordered<_> = well.map(ask).collect();
+        loop {
+            match answers.next().await? {
+                Ok(Occupancy::Unused) => return Some(route.clone()),
+                // The others may be silent, and there may be a later copy to look for.
+                Ok(Occupancy::Dropped) => return None,
+                _ => {}
+            }
+        }
     }
 
     /// Whether `view` has replaced what the entry had, if anything. Every change to a view is made here.
@@ -162,12 +183,17 @@ impl Worker {
             Some(view) => Some(self.admit_growth(entry, &entry.with_view(view)).await?),
             None => None,
         };
-        let sponsor = if view.is_some() { self.appoint_sponsor().await? } else { None };
-        if let Some(old) = entry.sponsor {
-            self.ask_sponsor(old, true, self.floor()).await?;
+        let sponsors = match view {
+            Some(view) => self.appoint_sponsors(&entry.namespace, &view.source).await?,
+            None => None,
+        };
+        if let Some(old) = &entry.sponsors {
+            // While it waits for one of them, the others can still speak for the view.
+            self.ask_sponsors(old, false).await?;
+            self.ask_sponsors(old, true).await?;
         }
         let next = view.map_or_else(|| entry.without_view(self.tick()), |view| entry.with_view(view));
-        self.store_and_tell_sponsor(&CollectionEntry { sponsor, ..next }).await
+        self.store_and_tell_sponsors(&CollectionEntry { sponsors, ..next }).await
     }
 
     pub(crate) fn renew_sponsors_if_due(&self) {
@@ -178,69 +204,126 @@ impl Worker {
         }
     }
 
-    /// A change that was cut short leaves its view with no token, or its sponsor with no copy. And a cluster with no groups
-    /// had no sponsor to give.
+    /// A change that was cut short leaves its view with no token, or its sponsors with no copy. A cluster with no groups had
+    /// no sponsor to give. And the collection beneath a view may have reached more groups.
     async fn renew_sponsors(&self) -> Result<(), Cause> {
         if !self.is_first_router().await? {
             return Ok(());
         }
-        let mut views = self.list_views(None).await?;
+        let views = self.list_views(None).await?;
         let told = &self.process().renewals.told;
-        let tokens: BTreeSet<_> = views.iter().filter_map(|view| Some(view.sponsor?.token)).collect();
-        lock(told).retain(|token| tokens.contains(token));
-        views.retain(|view| view.sponsor.is_none_or(|it| !self.0.links.borrow().is_troubled(it.group)));
+        let tokens: BTreeSet<_> = views.iter().map(CollectionEntry::id_in_groups).collect();
+        lock(told).retain(|token, _| tokens.contains(token));
+        let is_troubled = |&group: &GroupId| self.0.links.borrow().is_troubled(group);
         for listed in views {
-            let holding = match listed.sponsor {
-                Some(it) if self.ask_sponsor(it, false, self.floor()).await? == Occupancy::Unused => Some(it),
+            let Some(source) = listed.view_source() else { continue };
+            let holding = match &listed.sponsors {
+                Some(it) if it.groups.iter().any(is_troubled) => continue,
+                Some(it) if self.ask_sponsors(it, false).await? => Some(it),
                 _ => None,
             };
-            if holding.is_some_and(|sponsor| lock(told).contains(&sponsor.token)) {
+            let owners = self.owners_beneath(&listed.namespace, source).await?;
+            if holding
+                .is_some_and(|it| it.groups.is_superset(&owners) && lock(told).get(&it.token) == Some(&listed.revision))
+            {
                 continue;
             }
             let route = self.load_route(&listed.namespace).await?;
             let Some(entry) = route.as_deref().map(Route::entry).filter(|it| it.revision == listed.revision) else {
                 continue;
             };
-            if let Some(sponsor) = holding {
-                self.call(sponsor.group, Request::Install(entry.install_token(sponsor)), None).await.reply()?;
-                lock(told).insert(sponsor.token);
-            } else {
-                let sponsor = self.appoint_sponsor().await?;
-                self.store_and_tell_sponsor(&CollectionEntry { sponsor, ..entry.revised() }).await?;
-            }
+            let sponsors = match holding {
+                Some(it) if it.groups.is_superset(&owners) => {
+                    self.tell_sponsors(entry).await?;
+                    lock(told).insert(it.token, entry.revision);
+                    continue;
+                }
+                // A change that has read the shorter list cannot be stored after this.
+                Some(it) => Some(Sponsors { groups: &it.groups | &owners, token: it.token }),
+                None => {
+                    // Some may still hold the old token, and no later change would know of them.
+                    if let Some(old) = &entry.sponsors {
+                        self.ask_sponsors(old, true).await?;
+                    }
+                    self.appoint_sponsors(&entry.namespace, source).await?
+                }
+            };
+            self.store_and_tell_sponsors(&CollectionEntry { sponsors, ..entry.revised() }).await?;
         }
         Ok(())
     }
 
-    pub(crate) async fn store_and_tell_sponsor(&self, next: &CollectionEntry) -> Result<bool, Cause> {
+    /// It does not wait for them.
+    pub(crate) async fn store_and_tell_sponsors(&self, next: &CollectionEntry) -> Result<bool, Cause> {
         let is_stored = self.store_entry(next).await?;
-        if let Some(sponsor) = next.sponsor.filter(|_| is_stored) {
-            self.call(sponsor.group, Request::Install(next.install_token(sponsor)), None).detach();
+        if let Some(sponsors) = next.sponsors.as_ref().filter(|_| is_stored) {
+            let install = next.install_token(sponsors);
+            sponsors
+                .groups
+                .iter()
+                .for_each(|&group| self.call(group, Request::Install(install.clone()), None).detach());
         }
         Ok(is_stored)
     }
 
-    async fn appoint_sponsor(&self) -> Result<Option<Sponsor>, Cause> {
-        let groups = match self.active_groups().await {
+    pub(crate) async fn tell_sponsors(&self, entry: &CollectionEntry) -> Result<(), Cause> {
+        let Some(sponsors) = &entry.sponsors else { return Ok(()) };
+        let (groups, install) = (Vec::from_iter(sponsors.groups.iter().copied()), entry.install_token(sponsors));
+        self.find_groups(&groups).await?;
+        self.call_each(&groups, |_| Request::Install(install.clone())).all().await.map(drop)
+    }
+
+    /// If there is no collection beneath the view yet, any one group will do.
+    async fn appoint_sponsors(&self, namespace: &str, source: &str) -> Result<Option<Sponsors>, Cause> {
+        let active = match self.active_groups().await {
             Err(cause) if cause.code == Code::ShardNotFound => return Ok(None),
-            groups => groups?,
+            active => active?,
         };
-        let token = self.new_collection_id().await?;
-        Ok(Some(Sponsor { group: self.choose_group(groups, token).await, token }))
+        let (mut groups, token) = (self.owners_beneath(namespace, source).await?, self.new_collection_id().await?);
+        if groups.is_empty() {
+            groups.insert(self.choose_group(active, token).await);
+        }
+        Ok(Some(Sponsors { groups, token }))
     }
 
-    async fn ask_sponsor(&self, sponsor: Sponsor, drops: bool, time: Timestamp) -> Result<Occupancy, Cause> {
-        let said = self.probe(sponsor.group, sponsor.reference(), drops, time).await?;
-        // Its predecessor may have dropped the token.
-        let is_unsure = self.process().foundings.may_have_forgotten(sponsor.group, sponsor.token);
-        Ok(if is_unsure { Occupancy::Dropped } else { said })
+    /// Of the collection that a view with this source reads. No answer rests on these being the right ones.
+    async fn owners_beneath(&self, namespace: &str, source: &str) -> Result<BTreeSet<GroupId>, Cause> {
+        let mut beneath = format!("{}.{source}", database_of(namespace));
+        for _ in 0..DEPTH_MAX {
+            let Some(route) = self.load_route(&beneath).await? else { break };
+            match route.entry().view_source() {
+                Some(source) => beneath = format!("{}.{source}", database_of(namespace)),
+                None if route.entry().stage == Stage::Dropped => break,
+                None => return Ok(route.groups().iter().copied().collect()),
+            }
+        }
+        Ok(BTreeSet::new())
     }
 
-    async fn view_in_catalog(&self, namespace: &str, at: Option<Timestamp>) -> Result<Option<(View, u64)>, Cause> {
-        let Some(time) = at else { return Ok(self.load_view(namespace).await?.as_ref().and_then(revised_view)) };
+    /// Whether they all still hold the token.
+    async fn ask_sponsors(&self, sponsors: &Sponsors, drops: bool) -> Result<bool, Cause> {
+        let ask = |&group| self.ask_sponsor(sponsors, group, drops, self.floor());
+        Ok(try_join_all(sponsors.groups.iter().map(ask)).await?.iter().all(|said| *said == Occupancy::Unused))
+    }
+
+    async fn ask_sponsor(
+        &self,
+        sponsors: &Sponsors,
+        group: GroupId,
+        drops: bool,
+        time: Timestamp,
+    ) -> Result<Occupancy, Cause> {
+        let said = self.probe(group, sponsors.reference(), drops, time).await?;
+        // Its predecessor may have dropped the token, so it can no more speak for the view than one that has closed.
+        let is_unsure = self.process().foundings.may_have_forgotten(group, sponsors.token);
+        Ok(if is_unsure { Occupancy::Closed } else { said })
+    }
+
+    async fn view_in_catalog(&self, namespace: &str, at: Option<Timestamp>) -> Result<Option<(View, Edition)>, Cause> {
+        let Some(time) = at else { return Ok(self.load_view(namespace).await?.as_ref().and_then(view_of)) };
         let found = self.read_catalog_at(SystemCollection::Collections, rawdoc! { "_id": namespace }, time).await?;
         let entry = found.first().map(|found| CollectionEntry::from_document(trusted(found))).transpose()?;
-        let view = entry.as_ref().and_then(revised_view);
+        let view = entry.as_ref().and_then(view_of);
         if let Some(entry) = entry.filter(|_| view.is_some()) {
             self.cache_entry(entry).await?;
         }
@@ -274,8 +357,9 @@ pub(crate) fn check_not_view(entry: &CollectionEntry) -> Result<(), Cause> {
     Err(Cause::new(Code::CommandNotSupportedOnView, message))
 }
 
-fn revised_view(entry: &CollectionEntry) -> Option<(View, u64)> {
-    Some((entry.view()?, entry.revision))
+fn view_of(entry: &CollectionEntry) -> Option<(View, Edition)> {
+    let edition = entry.sponsors.as_ref().map_or(Edition::Revision(entry.revision), |it| Edition::Token(it.token));
+    Some((entry.view()?, edition))
 }
 
 fn too_deep() -> Cause {

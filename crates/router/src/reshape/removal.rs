@@ -240,7 +240,7 @@ impl Worker {
         for namespace in namespaces {
             while let Some(route) = self.load_finished(&namespace).await?.filter(|route| route.entry().involves(closed))
             {
-                self.store_and_tell_sponsor(&route.entry().without_group(closed, heir, retries_after)).await?;
+                self.store_and_tell_sponsors(&route.entry().without_group(closed, heir, retries_after)).await?;
             }
         }
         Ok(())

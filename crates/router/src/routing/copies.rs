@@ -92,17 +92,10 @@ impl Worker {
             let Some(route) = self.load_route(trusted(&document).get_str("_id")?).await? else { return Ok(()) };
             match route.entry() {
                 entry if entry.stage == Stage::Ready => self.install_everywhere(entry).await,
-                entry @ &CollectionEntry { sponsor: Some(sponsor), .. } => {
-                    self.find_groups(&[sponsor.group]).await?;
-                    self.call(sponsor.group, Request::Install(entry.install_token(sponsor)), None)
-                        .await
-                        .reply()
-                        .map(drop)
-                }
-                _ => Ok(()),
+                entry => self.tell_sponsors(entry).await,
             }
         };
-        let in_use = rawdoc! { "$or": [{ "stage": "ready" }, { "sponsor": { "$exists": true } }] };
+        let in_use = rawdoc! { "$or": [{ "stage": "ready" }, { "sponsors": { "$exists": true } }] };
         self.walk_catalog(SystemCollection::Collections, in_use, renew).await?;
         self.upsert_in_catalog(counters, note, rawdoc! { "$max": { "renewed_in": term.0.cast_signed() } }).await
     }

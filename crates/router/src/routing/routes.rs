@@ -118,11 +118,11 @@ impl Routes {
         }
     }
 
-    /// For `EntryCopy::known_in`. A view goes by its token's id.
+    /// For `EntryCopy::known_in`.
     pub(crate) fn known_in(&self, namespace: &str, id: CollectionId) -> Term {
         let cache = self.cache.read().expect("another thread of this router has panicked");
         let entry = cache.by_namespace.get(namespace).map(|cached| cached.route.entry());
-        let is_known = entry.is_some_and(|entry| entry.sponsor.map_or(entry.id, |sponsor| sponsor.token) == id);
+        let is_known = entry.is_some_and(|entry| entry.id_in_groups() == id);
         if is_known { cache.term } else { Term::default() }
     }
 

@@ -318,33 +318,130 @@ fn lags_in_reading_a_view(cluster: &mut Cluster) -> u32 {
     lags
 }
 
-/// `NEAR` has a sponsor that does not own the first site.
-fn with_sponsor_elsewhere() -> Cluster {
-    let mut cluster = with_views();
-    for sites in 3.. {
-        cluster.requests.clear();
-        change(&mut cluster, async move |it| define(it, NEAR, "stock", sites, ViewChange::Replace).await);
-        cluster.pass(5);
-        if cluster.requests.iter().any(|(group, request)| *group == G2 && matches!(request, Request::Install(_))) {
-            break;
-        }
-    }
-    count(&mut cluster, NEAR);
-    cluster
-}
-
 #[test]
 fn a_view_does_not_wait_for_a_catalog_that_is_merely_slow() {
-    let mut cluster = with_sponsor_elsewhere();
+    let mut cluster = with_views();
     slow_down(&mut cluster, &[GroupId::CATALOG]);
     assert_eq!(lags_in_reading_a_view(&mut cluster), 0);
 }
 
 #[test]
-fn a_view_waits_only_twice_if_its_sponsor_is_slow_too() {
-    let mut cluster = with_sponsor_elsewhere();
-    slow_down(&mut cluster, &[GroupId::CATALOG, G2]);
-    assert_eq!(lags_in_reading_a_view(&mut cluster), 2);
+fn nor_for_sponsors_that_are_slow_too() {
+    let mut cluster = with_views();
+    slow_down(&mut cluster, &[GroupId::CATALOG, G1, G2]);
+    assert_eq!(lags_in_reading_a_view(&mut cluster), 0);
+}
+
+/// The third wait is for the documents.
+#[test]
+fn a_view_waits_only_twice_if_all_its_sponsors_are_slow_too() {
+    let mut cluster = with_views();
+    slow_down(&mut cluster, &[GroupId::CATALOG, G0, G1, G2]);
+    assert_eq!(lags_in_reading_a_view(&mut cluster), 3);
+}
+
+/// While no other group has a primary.
+fn count_in_lone_group(cluster: &mut Cluster, router: usize, site: i32) -> u64 {
+    let others: Vec<_> = (0..).zip([G0, G1, G2]).filter(|it| it.0 != site).map(|it| it.1).collect();
+    others.iter().chain([&GroupId::CATALOG]).for_each(|&group| cluster.lose_primary(group));
+    let reading = cluster
+        .start(router, async move |it| it.begin().await?.count(OUTER, query(rawdoc! { "site": site }), 0, None).await);
+    cluster.pass(2500);
+    assert!(reading.is_done(), "site {site}");
+    others.iter().chain([&GroupId::CATALOG]).for_each(|&group| cluster.elect(group));
+    cluster.finish(reading).unwrap()
+}
+
+#[test]
+fn a_view_needs_only_the_group_that_it_is_read_in() {
+    for site in 0..3 {
+        let mut cluster = with_views();
+        assert_eq!(count_in_lone_group(&mut cluster, 2, site), u64::from(site < 2));
+        change(&mut cluster, async |it| define(it, NEAR, "stock", 1, ViewChange::Replace).await);
+        cluster.pass(5);
+        assert_eq!(count_in_lone_group(&mut cluster, 2, site), u64::from(site < 1));
+    }
+}
+
+/// As `with_views`, but they were made and read before the collection was.
+fn with_views_made_first() -> Cluster {
+    let mut cluster = Cluster::new(3);
+    change(&mut cluster, async |it| define(it, NEAR, "stock", 2, ViewChange::Create).await);
+    change(&mut cluster, async |it| define(it, OUTER, "near", 9, ViewChange::Create).await);
+    assert_eq!(count(&mut cluster, OUTER), 0);
+    let mut cluster = cluster.split_by_site();
+    let stock = (0..3).map(|site| insert(rawdoc! { "site": site })).collect();
+    cluster.run(2, async |client| client.write_all(stock, true).await).unwrap();
+    cluster
+}
+
+#[test]
+fn the_groups_that_its_collection_reaches_later_sponsor_it_too() {
+    for site in 0..3 {
+        let mut cluster = with_views_made_first();
+        cluster.pass(35_000);
+        assert_eq!(count_in_lone_group(&mut cluster, 2, site), u64::from(site < 2));
+        change(&mut cluster, async |it| define(it, NEAR, "stock", 0, ViewChange::Replace).await);
+        cluster.pass(5);
+        assert_eq!(count_in_lone_group(&mut cluster, 2, site), 0);
+    }
+}
+
+#[test]
+fn a_transaction_takes_no_new_sponsor_for_a_change() {
+    let mut cluster = with_views_made_first();
+    for start in std::iter::once(true).chain([false; 35]) {
+        let counter = async move |client: Client| {
+            let mode = Mode::Transaction { number: 1, start, at: None };
+            let mut operation = client.in_mode(id(1).session, mode).begin().await?;
+            let count = operation.count(OUTER, query(rawdoc! {}), 0, None).await?;
+            operation.succeed();
+            Ok::<_, Error>(count)
+        };
+        assert_eq!(cluster.run(1, counter).unwrap(), 2);
+        cluster.pass(1000);
+    }
+}
+
+/// A change loses its router when all but one have dropped the token. The view is then given another, and changed again.
+#[test]
+fn no_sponsor_speaks_for_a_view_that_has_changed() {
+    let hide_all = async |it: Client| define(&mut it.begin().await?, NEAR, "stock", 0, ViewChange::Replace).await;
+    let drops_token = |request: &Request| matches!(request, Request::Probe(probe) if probe.evicts);
+    // Either may be the one that renews it, and so learns of the new token.
+    for (reader, changer) in [(1, 2), (2, 1)] {
+        let mut cluster = with_views();
+        assert_eq!(count_in_lone_group(&mut cluster, reader, 0), 1);
+        cluster.lose(move |group, it| if group == G0 && drops_token(it) { Lose::Request } else { Lose::Nothing });
+        let changing = cluster.start(0, hide_all);
+        cluster.pass_until(|cluster| cluster.requests.iter().any(|(_, it)| drops_token(it)));
+        cluster.pass(100);
+        assert!(!changing.is_done());
+        cluster.kill_router(0);
+        cluster.heal();
+        cluster.pass(35_000);
+        cluster.run(changer, hide_all).unwrap();
+        cluster.pass(5);
+        assert_eq!(count_in_lone_group(&mut cluster, reader, 0), 0);
+    }
+}
+
+#[test]
+fn a_change_waits_only_for_the_groups_of_the_views_collection_and_holds_up_no_read() {
+    let mut cluster = with_views();
+    change(&mut cluster, async |it| it.write(ARCHIVE, vec![insert(rawdoc! { "site": 0 })], true).await);
+    change(&mut cluster, async |it| it.move_range(ARCHIVE, RangeChoice::Everything, "g0").await);
+    cluster.lose_primary(G1);
+    cluster.lose_primary(G2);
+    for (sites, how) in [(1, ViewChange::Create), (2, ViewChange::Replace), (3, ViewChange::Replace)] {
+        change(&mut cluster, async move |it| define(it, "freight.old", "archive", sites, how).await);
+    }
+    let changing =
+        cluster.start(0, async |it| define(&mut it.begin().await?, NEAR, "stock", 0, ViewChange::Replace).await);
+    cluster.pass(1000);
+    assert_eq!(count_in_lone_group(&mut cluster, 2, 0), 1);
+    cluster.finish(changing).unwrap();
+    assert_eq!(count(&mut cluster, OUTER), 0);
 }
 
 #[test]
