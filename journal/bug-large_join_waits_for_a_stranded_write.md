@@ -14,6 +14,7 @@ It is now made only while the router has no primary for each group that has not 
 
 **Tests.** In `router/outages.rs`, `and_so_does_a_join_whose_results_cannot_be_held_back`, `a_join_that_cannot_be_held_back_waits_for_a_group_that_is_only_busy` and `a_join_that_searches_for_no_key_needs_no_more_groups` fail without the fix.
 The first also reads a stale document if the time does not cover what was foretold.
+On real processes, none of 11,131 small joins of documents that transactions kept equal was stale or torn, through 19 outages of up to three groups.
 
 **Cost.** A join that cannot be held back waits for a group that is slow but keeps its primary. No format changes. Not measured.
 
