@@ -20,3 +20,10 @@ A write that was waiting for the lost group may get the error though it never ra
 
 **Limit.** It rests on a seat that is left having heard the write's claim. That is certain if three seats ruled and one group of several is lost. A write that
 [went on without its seats](bug-retryable_write_takes_a_transactions_number.md) is covered by [a number that stays with its document](bug-unseated_retry_applies_twice_after_a_loss.md).
+
+## Independent check
+
+The tests fail with the old numbers taken out. The first vote [did harm in any cluster](bug-first-vote-leaves-the-other-groups-unattended.md), which is fixed.
+
+A write without the shard key that is not retryable could apply twice too: it committed in one group, its router was paused, its range moved, the group was lost, and the successor's refusal was believed.
+[The numbers that the other groups have reached](bug-unseated_retry_applies_twice_after_a_loss.md) mend that. `a_search_that_committed_only_in_a_lost_group_is_not_run_again` failed before them.

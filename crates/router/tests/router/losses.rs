@@ -717,3 +717,25 @@ fn an_only_groups_successor_does_not_speak_for_the_vote_that_a_router_was_waitin
     assert_eq!(cluster.commit(0, id(2), None).unwrap_err().advice, Advice::RerunTransaction);
     cluster.run(0, async |it| it.retryable(id(3)).write(add_without_key()).await).unwrap();
 }
+
+/// It is not retryable, so it has no receipt and its seats know nothing of it.
+#[test]
+fn a_search_that_committed_only_in_a_lost_group_is_not_run_again() {
+    for steps in 0..60 {
+        let mut cluster = Cluster::with_stock();
+        cluster.lose(|_, it| if matches!(it, Request::Seal(_)) { Lose::Reply } else { Lose::Nothing });
+        let write = update(rawdoc! { "_id": 2 }, rawdoc! { "$inc": { "count": 1 } }, false, false);
+        let writing = cluster.start(0, async |it| it.write(write).await);
+        cluster.pass(50);
+        cluster.paused = Some(0);
+        move_site(&mut cluster, 2, "g1");
+        cluster.form_again(G2);
+        cluster.heal();
+        let accepting = cluster.start(1, async |it| it.begin().await?.add_group_again("g2", vec!["g2".into()]).await);
+        cluster.pass(steps);
+        cluster.paused = None;
+        cluster.finish(accepting).unwrap();
+        let outcome = cluster.finish(writing).map(drop).map_err(|it| it.cause.code);
+        assert_eq!(cluster.counts(), [0, 0, 1], "after {steps} steps: {outcome:?}");
+    }
+}
