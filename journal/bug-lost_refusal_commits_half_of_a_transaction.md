@@ -9,7 +9,7 @@ if the rest went with the disks, but not if its keys had moved. The donor need n
 **Fix.** The donor says what it still has.
 
 - A parcel that empties the backlog carries a *muster*: the attempts that the donor has open, prepared, or committed and not yet forgotten (`protocol/src/muster.rs`).
-  If an attempt with locks in the collection aborts after that, another muster must be stored before the handover. The recipient keeps the latest, and passes it on in its own moves.
+  If an attempt that may have written to the range aborts after that, another muster must be stored before the handover. The recipient keeps the latest, and passes it on in its own moves.
 - Each prepare records a *foothold* in every other group that was written to: that group's term and clock at the first reply.
 - Accepting a loss fetches the lost group's latest muster from the others. A prepared transaction that had a foothold before it, and is not in it, aborts.
   That is no guess: the lost group would have refused it. Nor can it have committed there and been forgotten, since that needs every group's decision.
@@ -17,6 +17,14 @@ if the rest went with the disks, but not if its keys had moved. The donor need n
 **Tests.** `a_transaction_that_its_lost_group_had_dropped_before_a_move_commits_nowhere`, which fails without the fix, and
 `an_acknowledged_transaction_commits_whenever_its_lost_group_gave_a_range_away`, both in `crates/router/tests/router/losses.rs`; and the script.
 
-**Cost.** About 15 bytes in each seal and prepare for every other group. A handover takes one more parcel for each round in which a transaction on its collection aborts,
+**Cost.** About 15 bytes in each seal and prepare for every other group. A handover takes one more parcel for each round in which such a transaction aborts,
 and a muster is about 12 bytes for each attempt. Not measured. `Written`, `Seal`, `Offer`, `Parcel`, `WriteOff` and the prepare record have new fields,
 and `FetchMuster` and the muster's row are new, which changes the format.
+
+## Independent check
+
+The first test fails if aborts do not outdate a muster. Read against failovers, deposed primaries, vouching and forgotten commits, nothing lets a muster miss an attempt that was acknowledged.
+
+**Mended: aborts in other ranges held up a handover**, in any cluster. With a recipient 50 ms away, and 100 long transactions a second aborting in another range, a move took 24 s and paused the collection's writes for up to 1.8 s.
+An abort no longer counts if all its locks in the collection are for edits outside the range, and are at most 16 (`note_abort` in `shard/src/moves/mod.rs`). `aborts_in_another_range_do_not_hold_up_a_handover` failed before.
+Any other still costs a parcel, so a stream of long transactions that only lock or share documents, and then abort, can still slow a move.

@@ -280,7 +280,7 @@ impl Shard {
             }
             None => {
                 self.record_refusal(store, ending.id)?;
-                self.moves.note_abort(&ending.locks);
+                self.moves.note_abort(&self.collections, &ending.locks, None);
                 self.locks.release(ending.locks, attempt);
             }
         }

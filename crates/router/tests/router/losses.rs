@@ -739,3 +739,23 @@ fn a_search_that_committed_only_in_a_lost_group_is_not_run_again() {
         assert_eq!(cluster.counts(), [0, 0, 1], "after {steps} steps: {outcome:?}");
     }
 }
+
+/// They come faster than the recipient could store a muster for each.
+#[test]
+fn aborts_in_another_range_do_not_hold_up_a_handover() {
+    let mut cluster = Cluster::with_stock();
+    cluster.run(0, async |it| it.begin().await?.split(STOCK, bytes(rawdoc! { "site": 3 })).await).unwrap();
+    let sessions = 10..310;
+    for session in sessions.clone() {
+        cluster.write_in(0, id(session), vec![insert(rawdoc! { "_id": session as i32, "site": 2 })]).unwrap();
+    }
+    cluster.lags.insert(G1, Duration::from_millis(50));
+    let range = RangeChoice::Holding(bytes(rawdoc! { "site": 3 }));
+    let moving = cluster.start(1, async move |it| it.begin().await?.move_range(STOCK, range, "g1").await);
+    for session in sessions {
+        cluster.run(0, async move |it| it.worker.abort_transaction(id(session), None, None).await).unwrap();
+        cluster.pass(10);
+    }
+    assert!(moving.is_done());
+    cluster.finish(moving).unwrap();
+}
