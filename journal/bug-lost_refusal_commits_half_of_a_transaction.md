@@ -28,3 +28,6 @@ The first test fails if aborts do not outdate a muster. Read against failovers, 
 **Mended: aborts in other ranges held up a handover**, in any cluster. With a recipient 50 ms away, and 100 long transactions a second aborting in another range, a move took 24 s and paused the collection's writes for up to 1.8 s.
 An abort no longer counts if all its locks in the collection are for edits outside the range, and are at most 16 (`note_abort` in `shard/src/moves/mod.rs`). `aborts_in_another_range_do_not_hold_up_a_handover` failed before.
 Any other still costs a parcel, so a stream of long transactions that only lock or share documents, and then abort, can still slow a move.
+
+**Mended: half of a transaction still committed**, if its write to the range was one that its router had deferred, and the donor had let the read's lock lapse. The move then neither waited for it nor aborted it, and the muster listed it.
+A lapsed lock now holds its range as a live one does, so such a transaction can delay a move by two seconds and is then aborted. `a_transaction_whose_deferred_write_a_move_has_left_behind_commits_nowhere` failed before.

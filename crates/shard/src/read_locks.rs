@@ -54,6 +54,11 @@ impl ReadLocks {
         !self.lapsed.is_empty()
     }
 
+    /// Its router may have deferred a write to any of these, and not been heard.
+    pub(crate) fn lapsed_in(&self, collection: CollectionId) -> impl Iterator<Item = &DocumentKey> {
+        self.lapsed.iter().filter(move |key| key.collection() == collection)
+    }
+
     pub(crate) fn documents(&self) -> impl Iterator<Item = &DocumentKey> {
         self.held.iter().map(|lock| &lock.key)
     }

@@ -759,3 +759,41 @@ fn aborts_in_another_range_do_not_hold_up_a_handover() {
     assert!(moving.is_done());
     cluster.finish(moving).unwrap();
 }
+
+/// Its router has answered an update from its copy of a document. The group never hears of that, and lets the lock lapse.
+#[test]
+fn a_transaction_whose_deferred_write_a_move_has_left_behind_commits_nowhere() {
+    let mut cluster = Cluster::with_stock();
+    let next = |number| Mode::Transaction { number, start: false, at: None };
+    let read = |cluster: &mut Cluster, id| {
+        cluster.run(0, async move |it| it.in_transaction(id).find(find(rawdoc! { "site": 2, "_id": 2 })).await).unwrap()
+    };
+    let write = |cluster: &mut Cluster, id: TransactionId, write| {
+        cluster.run(0, async move |it| it.in_mode(id.session, next(id.number)).write(write).await).unwrap()
+    };
+    for id in (10..60).map(id) {
+        read(&mut cluster, id);
+        write(&mut cluster, id, add(2, 0));
+        cluster.commit(0, id, None).unwrap();
+    }
+    read(&mut cluster, id(1));
+    write(&mut cluster, id(1), add(0, 1));
+    cluster.drop_link(0, G2);
+    write(&mut cluster, id(1), add(2, 1));
+    cluster.mend_link(0, G2);
+    cluster.run(1, async |it| it.write(add(2, 10)).await).unwrap();
+    assert_eq!(cluster.statuses().map(|it| it.counters.read_locks_lapsed).sum::<u64>(), 1);
+    let is_held_up = |to, it: &Request| match it {
+        Request::Seal(_) => to == G2,
+        _ => matches!(it, Request::Poll { .. }),
+    };
+    cluster.lose(move |to, it| if is_held_up(to, it) { Lose::Request } else { Lose::Nothing });
+    cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+    cluster.pass(50);
+    move_site(&mut cluster, 2, "g1");
+    cluster.kill_router(0);
+    cluster.form_again(G2);
+    cluster.heal();
+    accept_loss_of(&mut cluster, G2);
+    assert_eq!(cluster.counts(), [0, 0, 10]);
+}

@@ -37,9 +37,11 @@ struct Holder {
 }
 
 impl Shard {
-    /// A transaction that has locks in the collection already goes on, so that it can finish.
+    /// A transaction that has locks in the collection already, or has had one lapse, goes on, so that it can finish.
     pub(crate) fn check_unpaused(&self, collection: CollectionId, attempt: Option<Attempt>) -> Result<(), Wait> {
-        if self.is_paused(collection) && !self.has_locks_in(collection, attempt) {
+        let has_lapsed =
+            |attempt| self.open.get(attempt).is_some_and(|it| it.read_locks.lapsed_in(collection).next().is_some());
+        if self.is_paused(collection) && !self.has_locks_in(collection, attempt) && !attempt.is_some_and(has_lapsed) {
             return Err(Wait::Until(self.now.instant + PAUSED_WRITE_RETRY));
         }
         Ok(())
@@ -157,7 +159,7 @@ impl Shard {
             };
         for (attempt, open) in self.open.iter() {
             let (has_undone, mut rows) = (open.writes.has_undone_in(id), 0);
-            for key in documents_in(&open.locks, id) {
+            for key in documents_in(&open.locks, id).chain(open.read_locks.lapsed_in(id)) {
                 let after = open.writes.edits.get(key).and_then(|edit| edit.after.as_ref());
                 if has_undone || is_in_range(key, after, &mut rows)? {
                     holders.push(Holder { attempt, since: open.began, prepared: false });

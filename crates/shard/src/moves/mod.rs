@@ -119,7 +119,7 @@ impl Moves {
                 let mut bodies = edit.before.body.iter().chain(&edit.after).peekable();
                 bodies.peek().is_some() && bodies.all(|body| !outbound.keys().contains(&collection.shard_key_of(body)))
             };
-            let mut places = documents_in(locks, id);
+            let mut places = documents_in(locks, id).chain(open.into_iter().flat_map(|it| it.read_locks.lapsed_in(id)));
             let is_harmless = open.is_none_or(|it| !it.writes.has_undone_in(id))
                 && places.by_ref().take(ABORTED_EDITS_READ_MAX).all(is_elsewhere)
                 && places.next().is_none();
