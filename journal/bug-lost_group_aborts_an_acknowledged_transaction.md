@@ -56,3 +56,8 @@ A repeat on another router still speaks of the ID, as in any cluster.
 
 **Under load.** Six times, 48 clients committed across three groups while one group lost its disks, and a router and another group's primary were killed. Of 4,613 acknowledged commits none was missing from the groups that were left,
 none of the 1,479 that were called aborted was there, and each of the 22 unknown ones had the status that its writes showed. A chaos run with no loss (seed 4812, 29 faults, 61,579 operations) had no violation.
+
+**Under load again,** with musters, old numbers and vetoes. Fourteen times, one group of four lost its disks while ranges moved in and out of it, a router was killed or paused, and another primary was killed as the loss was accepted.
+36 clients sent transactions with early, late and no tokens, shared counters, writes without the shard key and changes of it. Every commit and retryable write was then repeated. Among about 56,000 transactions none had two fates,
+none was half there, and none that was acknowledged was missing from a range that was left. No write applied twice. Two runs with failovers and pauses but no loss had no violation either.
+Three of the fourteen, and one of the two, had the fixes for lapsed locks, first votes and unseated retries. `aborts_last` was read against elections and late seals, and its test fails without it.

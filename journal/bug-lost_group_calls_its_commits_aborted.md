@@ -17,3 +17,8 @@ The ledger's rows have a new field, and `HasVetoed` is new, which changes the fo
 
 **Mended later.** A cluster's only group has every seat, so [no number is left](bug-only_groups_loss_calls_its_commits_aborted.md) if that is lost.
 A group whose prepare held only pins or a receipt leaves no veto: [it abstains](bug-commit_that_only_pins_outlive_is_called_aborted.md).
+
+## Independent check
+
+Its tests fail with the old numbers taken out. In a cluster that has lost nothing, a veto is only written, and no path reads the catalog for it. [Under load](bug-lost_group_aborts_an_acknowledged_transaction.md) no status was wrong.
+The cost is real: about 1% of the acknowledged transactions, and 40% of the aborted ones, had an unknown status afterwards.

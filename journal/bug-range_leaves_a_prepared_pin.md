@@ -14,3 +14,8 @@ the transaction also edits that place.
 
 **Cost.** A handover waits for the decisions of such transactions in the collection's other ranges too. No new pin is accepted during its pause, except from a transaction that has locks there already. After an election,
 a lock on a document that was matched and left unchanged counts as a pin. A prepare record keeps its encoding, but `pins` may now name an edited document.
+
+## Independent check
+
+The test fails without the fix. On real processes, 48 clients pinned a document in the donor and shared counters in two other groups. Moves of another range took 0.2 s at most, and the donor was drained in 8 s.
+But a pin that is prepared when another of its groups elects holds up such a move until that election ends, as it did in one of two tries. The donor's inserts went on meanwhile.
