@@ -15,3 +15,15 @@ since three seats can be lost together.
 
 **Cost.** A write whose receipt and document are in different groups logs one more row in the document's group, with its prepare. It takes no more messages or rounds. That group then refuses the session's earlier numbers,
 as it would after any write of its own. Accepting a loss reads every session's row in every group, and keeps about 20 bytes of each in the catalog. Not measured. `Seal` has a new field and `ListHighest` is new, which changes the format.
+
+## Independent check
+
+Its test fails without the fix. It caused one bug, in clusters that never lose a group, which is fixed.
+
+A write that is prepared in a group replaces the receipts of the session's earlier number there. If it then aborted, which takes a third group, it left no receipt anywhere, so nothing was
+published when the session fell idle. After a move, a repeat of the earlier write with a fresh time ran again. No stock driver repeats a number that it has left behind.
+Now an idle session whose highest number has not committed publishes the one below (`Head::expired`). To publish that number itself could stop a long batch that is still running elsewhere.
+The test is `a_write_that_only_an_aborted_one_has_overtaken_is_refused_wherever_it_would_now_run` in `receipts.rs`. It passed before the first fix, and failed between the two. Two groups now publish such a session.
+
+Read, and found sound: every other reader of `highest` (votes, statuses, adoption, a move's last parcel, backups' outcomes, a removed group's ledger), the router's own IDs, and full disks.
+To these it looks like a direct write that failed. With logins on, 1,112 writes without the shard key were each sent at least twice while a group of two or three was lost. None applied twice.

@@ -63,7 +63,7 @@ struct Head {
     /// The highest number that has been refused here.
     highest_refused: u64,
     used_at: Timestamp,
-    /// Here or in a group that passed it on. They go when it falls idle, unless its receipts expire then.
+    /// Here or in a group that passed it on. They go when it falls idle, unless it has an `expired` number.
     names: NameFilter,
 }
 
@@ -488,7 +488,7 @@ impl Session {
     pub(crate) fn retire(mut self, overlay: &mut Overlay, publishes: bool) {
         self.head.receipts_expired |= !self.head.receipts.is_empty() || self.head.earlier_receipt_rows > 0;
         self.drop_receipts(overlay);
-        if !self.head.receipts_expired {
+        if self.head.expired().is_none() {
             self.head.names = NameFilter::default();
         } else if publishes {
             overlay.put_record(keys::unpublished(self.id), &self.head);
@@ -668,7 +668,7 @@ pub(crate) fn highest_in_row(key: &[u8], row: &[u8]) -> Result<(SessionId, u64),
 pub(crate) struct Usage {
     pub(crate) used_at: Timestamp,
     pub(crate) names: NameFilter,
-    /// The number of its last write, if that one's receipts have expired.
+    /// As `Head::expired`.
     pub(crate) expired: Option<u64>,
 }
 
@@ -683,7 +683,16 @@ pub(crate) fn stored_usage(view: View<'_>, key: &[u8]) -> Result<Option<Usage>, 
 
 impl Head {
     fn usage(self) -> Usage {
-        Usage { used_at: self.used_at, names: self.names, expired: self.receipts_expired.then_some(self.highest) }
+        Usage { used_at: self.used_at, names: self.names, expired: self.expired() }
+    }
+
+    /// Of an idle session, the number up to which every group must refuse it: its last write, if that one's receipts have
+    /// expired. A number that was only reached may have left no receipt anywhere, but it has replaced those of earlier ones.
+    fn expired(&self) -> Option<u64> {
+        match self.receipts_expired {
+            true => Some(self.highest),
+            false => self.highest.checked_sub(1).filter(|_| !self.block.committed.contains(self.highest)),
+        }
     }
 }
 

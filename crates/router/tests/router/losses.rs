@@ -385,7 +385,7 @@ fn an_acknowledged_transaction_commits_whenever_its_lost_group_gave_a_range_away
 }
 
 /// A write without the shard key keeps its receipt at this site.
-fn with_home(site: u8, number: u64) -> TransactionId {
+pub(crate) fn with_home(site: u8, number: u64) -> TransactionId {
     TransactionId { session: SessionId(u128::from(30 + site).to_be_bytes()), number }
 }
 

@@ -10,6 +10,7 @@ use waybill_router::*;
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose, SESSION_TIMEOUT};
+use crate::losses::with_home;
 
 /// A retryable write as it left its driver, which can be delivered any number of times.
 struct Sent {
@@ -686,4 +687,27 @@ fn copies_that_find_no_collection_agree_though_only_one_is_well_formed() {
             assert_eq!(cluster.counts(), [1]);
         }
     }
+}
+
+/// The later write is prepared where the first has its receipt, which that replaces. It then aborts, and leaves none itself.
+#[test]
+fn a_write_that_only_an_aborted_one_has_overtaken_is_refused_wherever_it_would_now_run() {
+    let mut cluster = Cluster::with_stock();
+    let [first, later] = [1, 2].map(|number| with_home(2, number));
+    Sent::new(&cluster, first, add(0, 1)).deliver(&mut cluster).unwrap();
+    cluster.lose(|to, it| if to == G1 && matches!(it, Request::Seal(_)) { Lose::Request } else { Lose::Nothing });
+    let anywhere = rawdoc! { "site": { "$in": [0, 1, 2] }, "_id": 0 };
+    let rekey = update(anywhere, rawdoc! { "$set": { "site": 1 } }, false, false);
+    cluster.start(2, async move |it| it.retryable(later).write(rekey).await);
+    cluster.pass(50);
+    let is_reached = |it: &Request| matches!(it, Request::Seal(seal) if seal.receipt_elsewhere.is_some());
+    assert!(cluster.requests.iter().any(|(to, it)| *to == G0 && is_reached(it)));
+    cluster.restart_router(2);
+    cluster.heal();
+    timeouts(&mut cluster, 4);
+    let range = RangeChoice::Holding(bytes(rawdoc! { "site": 0 }));
+    cluster.run(0, async |client| client.begin().await?.move_range(STOCK, range, "g1").await).unwrap();
+    let repeat = Sent::new(&cluster, first, add(0, 1)).deliver(&mut cluster).map_err(|it| it.cause.code);
+    assert_eq!((repeat.err(), cluster.counts()), (Some(Code::TransactionTooOld), vec![1, 0, 0]));
+    assert_eq!([first, later].map(|id| cluster.status(1, id)), [Status::Committed, Status::Aborted]);
 }
