@@ -24,3 +24,6 @@ Until a session has tried to commit a transaction since the loss, three kinds of
 
 **Under load**, by the fix's author. 32 clients ran transactions and repeated writes without the shard key while a group was lost, once each with one, two and three groups. Of 5,815 statuses none
 contradicted the data or what its client had been told, and none of the 2,511 that began after the acceptance was unknown. No write applied twice.
+
+**Two groups at once.** With g0 and g1 both formed again, accepting the loss of g0 failed, since `finish_joining` asked g1 for its sessions. The error named g1, and accepting that first was a way forward.
+It now asks a group that is left, if any is. `groups_that_were_lost_together_can_be_accepted_in_either_order` fails without that.

@@ -125,7 +125,9 @@ impl Worker {
         self.pass_on_fences(id).await?;
         self.seat_group(id).await?;
         // Any group has what every group must: the receipts of writes that found no collection, and all that is published.
-        if let Some(elder) = self.load_groups().await?.iter().find(|group| group.takes_data()) {
+        // One that has been lost as well is asked last, and fails: its own members may yet come back.
+        let elders = self.load_groups().await?.into_iter().filter(GroupEntry::takes_data);
+        if let Some(elder) = elders.min_by_key(|group| self.0.links.borrow().is_usurped(group.id)) {
             self.pass_on_all_sessions(elder.id, id).await?;
         }
         // A successor that has been listed meanwhile has been told none of this.

@@ -797,3 +797,37 @@ fn a_transaction_whose_deferred_write_a_move_has_left_behind_commits_nowhere() {
     accept_loss_of(&mut cluster, G2);
     assert_eq!(cluster.counts(), [0, 0, 10]);
 }
+
+/// What the last group has been told of expired writes must reach both successors.
+#[test]
+fn groups_that_were_lost_together_can_be_accepted_in_either_order() {
+    for lost in [[G0, G1], [G1, G0]] {
+        let mut cluster = Cluster::new(3);
+        let send = |cluster: &mut Cluster, session| {
+            let sent = cluster.run(0, async move |it| it.retryable(id(session)).write(insert(rawdoc! {})).await);
+            sent.map(drop).map_err(|it| it.cause.code)
+        };
+        send(&mut cluster, 1).unwrap();
+        cluster.pass(4 * SESSION_TIMEOUT.as_millis() as u64);
+        lost.iter().for_each(|&group| cluster.form_again(group));
+        lost.iter().for_each(|&group| accept_loss_of(&mut cluster, group));
+        send(&mut cluster, 2).unwrap();
+        for name in ["g0", "g1"] {
+            let to = async move |it: Client| it.begin().await?.move_range(STOCK, RangeChoice::Everything, name).await;
+            cluster.run(1, to).unwrap();
+            assert_eq!(send(&mut cluster, 1), Err(Code::TransactionTooOld));
+        }
+    }
+}
+
+/// The other's true members may yet come back, with what every group must know.
+#[test]
+fn if_no_group_is_left_the_first_to_be_accepted_waits_for_the_other() {
+    let mut cluster = Cluster::new(2);
+    [G0, G1].into_iter().for_each(|group| cluster.form_again(group));
+    let first = cluster.run(1, async |it| it.begin().await?.add_group_again("g0", vec!["g0".into()]).await);
+    assert!(first.unwrap_err().cause.message.contains("group g1"));
+    [G1, G0].into_iter().for_each(|group| accept_loss_of(&mut cluster, group));
+    let listed = cluster.run(2, async |it| it.begin().await?.list_groups().await).unwrap();
+    assert!(listed.iter().all(|group| !group.joining));
+}
