@@ -113,20 +113,17 @@ impl RocksStore {
         self.open.as_ref().map(|open| &*open.database).map_err(Clone::clone)
     }
 
+    /// Closing loses what was not flushed. So after a failure neither store stands where the node believes, and none is opened.
     fn replace(&mut self, swap: impl FnOnce(&Directories) -> std::io::Result<()>) -> Result<(), StoreError> {
         self.drop_checkpoint()?;
         self.open = Err(StoreError::Failed("it is being replaced".into()));
-        self.open =
-            swap(&self.directories).map_err(io_error).and_then(|()| Open::at(&self.directories.live(), self.budget));
+        // An earlier replacement may have been cut short.
+        let swapped = self.directories.finish_replacing().and_then(|()| swap(&self.directories));
+        self.open = match swapped.map_err(io_error).and_then(|()| Open::at(&self.directories.live(), self.budget)) {
+            Err(StoreError::Full) => Err(StoreError::Damaged("a full disk cut its replacement short".into())),
+            open => open,
+        };
         self.database().map(drop)
-    }
-
-    /// Finishes a replacement that a full disk held up.
-    fn reopen_if_full(&mut self) {
-        if matches!(self.open, Err(StoreError::Full)) {
-            let finished = self.directories.finish_replacing().map_err(io_error);
-            self.open = finished.and_then(|()| Open::at(&self.directories.live(), self.budget));
-        }
     }
 }
 
@@ -172,7 +169,6 @@ impl ReplicaStore for RocksStore {
     }
 
     fn start_apply(&mut self, entries: Vec<Bytes>, through: LogPosition) {
-        self.reopen_if_full();
         if let Ok(open) = &self.open {
             open.writer.send(entries, through);
         }

@@ -51,6 +51,7 @@ pub trait ReplicaStore: Store {
     /// Replaces the store with the staged `files`, each cut to its listed size (or created, if that is 0), and discards
     /// any others. Durable on return; a crash leaves the old store or the new one. If the copy is no good, returns
     /// `StoreError::Damaged`, having kept the old store if it could tell in time, and the node will copy again.
+    /// After `StoreError::Full` the store is as it was. If a full disk stops this or `wipe` half way, that is damage.
     fn install(&mut self, files: &[CheckpointFile]) -> Result<(), StoreError>;
 
     /// Durably replaces the store with an empty one, when the log or the other members hold all that it did. A crash
