@@ -4,10 +4,11 @@
 //!
 //! Ledgers keep no times, so a backup lists them twice. What had committed before it picked its time is *certain*. What
 //! had committed or was prepared just after is *possible*. Of an ID that is only that, the question is refused.
+//! Whatever may have committed in a group that had been lost is possible too.
 //!
 //! The catalog keeps the documents of those listings as they are. Each `_id` says what it is, and ends in a digest:
 //!
-//! - `s.STEM`: some blocks of one session's numbers.
+//! - `s.STEM`: some blocks of one session's numbers. If it is `lost`, they stand for all lower numbers too.
 //! - `o`: how that cluster named sessions, by the key for its stems and the groups that it had removed.
 //! - `u.NAME`: a user's tag there.
 //! - `unknown`, with no digest: the backup had no outcomes.
@@ -58,6 +59,8 @@ pub(crate) struct Naming {
 enum Place {
     /// The catalog's group comes last, since it takes over the ledger of any that is removed meanwhile.
     Group(GroupId, Option<Bytes>),
+    /// Among the old numbers of lost groups.
+    Lost(Option<i64>),
     /// After this `_id`, among the outcomes that were restored here.
     Inherited(String),
 }
@@ -81,6 +84,10 @@ impl Operation {
                 place.map_err(|_| Cause::new(Code::BadValue, "'resume' must be as an earlier reply gave it"))?;
             let (documents, next) = match place.unwrap_or(Place::Group(GroupId(0), None)) {
                 Place::Group(group, resume) => self.list_in_group(group, resume, time).await?,
+                Place::Lost(after) => match worker.list_old_numbers(after).await? {
+                    Some((highest, last)) => (describe_lost(highest), Some(Place::Lost(Some(last)))),
+                    None => (Vec::new(), Some(Place::Inherited(String::new()))),
+                },
                 Place::Inherited(after) => {
                     let filter = rawdoc! { "_id": { "$gt": after } };
                     let page = worker.read_catalog_page(OUTCOMES, filter, INHERITED_PER_PAGE).await?;
@@ -135,7 +142,7 @@ impl Operation {
             let next = match resume {
                 Some(_) => Some(Place::Group(group, resume)),
                 None if group != GroupId::CATALOG => Some(Place::Group(GroupId(group.0 + 1), None)),
-                None => time.map(|_| Place::Inherited(String::new())),
+                None => time.map(|_| Place::Lost(None)),
             };
             let describe = |blocks: &[Outcomes]| {
                 let listed: RawArrayBuf = blocks.iter().map(block_to_document).collect();
@@ -189,7 +196,10 @@ impl Worker {
         let is_clear = anyones == Finding::Absent || inquiry.may_ask_of_others && found.len() == 1;
         match own.or(is_clear.then_some(anyones)) {
             Some(Finding::Certain) => Ok(Status::Committed),
-            Some(Finding::Possible) => refuse("it was committing just as the backup that was restored here was taken"),
+            Some(Finding::Possible) => refuse(
+                "it was committing just as the backup that was restored here was taken, or may have committed in a group \
+                 that had been lost by then",
+            ),
             None => refuse("in the backup that was restored here, its session may be another user's"),
             Some(Finding::Absent) if inquiry.ran_here => Ok(Status::Aborted),
             Some(Finding::Absent) => match self.read_catalog(OUTCOMES, rawdoc! { "_id": UNKNOWN }).await?[..] {
@@ -209,25 +219,27 @@ impl Worker {
             let best = found.entry(block.session).or_default();
             *best = (*best).max(if block.contains(given.number) { finding } else { Finding::Absent });
         };
-        self.visit_namesakes(given.session, note).await?;
+        self.visit_namesakes(given, note).await?;
         Ok(found)
     }
 
     /// Whether any of them had committed, or was committing, this number or a higher one.
     pub(crate) async fn backup_has_reached(&self, given: TransactionId) -> Result<bool, Cause> {
         let mut highest = None;
-        self.visit_namesakes(given.session, |block, _| highest = highest.max(block.highest())).await?;
+        self.visit_namesakes(given, |block, _| highest = highest.max(block.highest())).await?;
         Ok(highest >= Some(given.number))
     }
 
-    async fn visit_namesakes(&self, given: SessionId, mut visit: impl FnMut(Outcomes, Finding)) -> Result<(), Cause> {
-        let namings = self.namings().await?;
+    async fn visit_namesakes(&self, id: TransactionId, mut visit: impl FnMut(Outcomes, Finding)) -> Result<(), Cause> {
+        let (namings, given) = (self.namings().await?, id.session);
         for (asked, keeper) in namings.iter().flat_map(|naming| naming.places_of(given)).collect::<BTreeSet<_>>() {
             for document in self.outcomes_under(&session_prefix(as_kept(asked, keeper))).await? {
                 let finding =
                     if trusted(&document).get_bool("certain")? { Finding::Certain } else { Finding::Possible };
+                let is_lost = trusted(&document).get_bool("lost").unwrap_or(false);
                 for block in blocks_in(&document)? {
                     let session = as_kept(block.session, keeper);
+                    let block = if is_lost && id.number < block.first { Outcomes::only(id) } else { block };
                     if asked != given || session == asked {
                         visit(Outcomes { session, ..block }, finding);
                     }
@@ -300,6 +312,15 @@ fn named(prefix: &str, content: &RawDocument) -> Document {
     let mut document = rawdoc! { "_id": format!("{prefix}.{}", digest(content.as_bytes())) };
     content.iter().flatten().for_each(|(name, value)| document.append(name, value));
     document.into_bytes().into()
+}
+
+/// A session that was only ever asked about has the number 0, and must not be taken for one that its asker has used.
+fn describe_lost(highest: Vec<TransactionId>) -> Vec<Document> {
+    let describe = |id: TransactionId| {
+        let content = rawdoc! { "certain": false, "lost": true, "blocks": [block_to_document(&Outcomes::only(id))] };
+        named(&session_prefix(id.session), &content)
+    };
+    highest.into_iter().filter(|id| id.number > 0).map(describe).collect()
 }
 
 fn session_prefix(session: SessionId) -> String {

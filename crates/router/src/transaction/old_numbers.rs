@@ -100,6 +100,19 @@ impl Worker {
         Ok(())
     }
 
+    /// One page of the highest numbers that a lost group may have committed, with the place that the next comes after.
+    pub(crate) async fn list_old_numbers(
+        &self,
+        after: Option<i64>,
+    ) -> Result<Option<(Vec<TransactionId>, i64)>, Cause> {
+        let filter = after.map_or_else(|| rawdoc! {}, |after| rawdoc! { "_id": { "$gt": after } });
+        let Some(document) = self.read_catalog_page(SystemCollection::OldNumbers, filter, 1).await?.pop() else {
+            return Ok(None);
+        };
+        let ids = page_in(&document)?.numbers.into_iter().map(|(session, number)| TransactionId { session, number });
+        Ok(Some((ids.collect(), trusted(&document).get_i64("_id")?)))
+    }
+
     pub(crate) async fn may_precede_loss(&self, id: TransactionId) -> Result<bool, Cause> {
         self.consult_old_numbers(|old| old.by_session.get(&id.session).is_some_and(|&it| id.number <= it)).await
     }
@@ -151,7 +164,7 @@ impl Worker {
         };
         let mut old = Highest { successors_listed_by, ..Highest::default() };
         let note = async |document: Document| {
-            let page: Page = decode(trusted(&document).get_binary("page")?.bytes).map_err(|_| unexpected_reply())?;
+            let page = page_in(&document)?;
             raise(&mut old.by_session, page.numbers);
             raise(&mut old.claimed, page.claimed);
             old.blind.extend(page.blind);
@@ -161,6 +174,10 @@ impl Worker {
         *lock(&known.copy) = old;
         Ok(())
     }
+}
+
+fn page_in(document: &Document) -> Result<Page, Cause> {
+    decode(trusted(document).get_binary("page")?.bytes).map_err(|_| unexpected_reply())
 }
 
 fn raise(by_session: &mut BTreeMap<SessionId, u64>, numbers: Vec<(SessionId, u64)>) {

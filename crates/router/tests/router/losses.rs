@@ -5,7 +5,7 @@ use std::time::Duration;
 use bson::rawdoc;
 use waybill_document::Code;
 use waybill_protocol::{Decision, GroupId, Request, SessionId, TransactionId, Vote};
-use waybill_router::{Advice, Mode, RangeChoice, RecoveryToken, Status};
+use waybill_router::{Advice, Inquiry, Mode, RangeChoice, RecoveryToken, Status};
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose, SESSION_TIMEOUT};
@@ -830,4 +830,37 @@ fn if_no_group_is_left_the_first_to_be_accepted_waits_for_the_other() {
     [G1, G0].into_iter().for_each(|group| accept_loss_of(&mut cluster, group));
     let listed = cluster.run(2, async |it| it.begin().await?.list_groups().await).unwrap();
     assert!(listed.iter().all(|group| !group.joining));
+}
+
+/// The first number's write is in the backup, and only the lost group knew that it had committed.
+#[test]
+fn a_backup_calls_nothing_aborted_that_may_have_committed_in_a_lost_group() {
+    let mut cluster = Cluster::with_stock();
+    for number in [1, 2] {
+        cluster.write_in(0, numbered(1, number), vec![add(2, 1)]).unwrap();
+        cluster.commit(0, numbered(1, number), None).unwrap();
+    }
+    move_site(&mut cluster, 2, "g0");
+    cluster.form_again(G2);
+    accept_loss_of(&mut cluster, G2);
+    let outcomes = cluster.run(1, async |client| {
+        let at = Some(client.begin().await.unwrap().hold_snapshot().await.unwrap());
+        let mut documents = Vec::new();
+        for client in [client.clone(), client.in_mode(id(9).session, Mode::Snapshot { at })] {
+            let mut next = Some(None);
+            while let Some(resume) = next {
+                let page = client.begin().await.unwrap().list_outcomes(resume).await.unwrap();
+                documents.extend(page.documents);
+                next = page.resume.map(Some);
+            }
+        }
+        documents
+    });
+    let mut restored = Cluster::new(1);
+    restored.run(0, async |it| it.begin().await?.restore_outcomes(outcomes).await).unwrap();
+    let statuses = [numbered(1, 1), numbered(1, 2), numbered(1, 3), id(2)].map(|given| {
+        let inquiry = Inquiry { given, user: None, may_ask_of_others: true, ran_here: false };
+        restored.run(1, async move |it| it.worker.restored_status(&inquiry).await).map_err(|it| it.cause.code)
+    });
+    assert_eq!(statuses, [Err(Code::OutcomeUnknown), Ok(Status::Committed), Ok(Status::Aborted), Ok(Status::Aborted)]);
 }
