@@ -13,3 +13,8 @@ To commit it would be wrong, since the lost group's refusal may have been report
 **Tests.** `a_commit_that_only_a_prepare_without_writes_outlives_is_not_called_aborted` in `crates/router/tests/router/losses.rs`, which fails without the fix; the one after it; and [the script](../tests/bugs/commit_that_only_pins_outlive_is_called_aborted.py).
 
 **Cost.** Such a transaction is unknown even if the lost group had never voted. The vote, `DecideWithout` and the ledger's rows change, and so the format. Each of those rows grows by a byte.
+
+## Independent check
+
+Its test fails without the fix. Every reader of a vote was followed for an abstention that only some groups have stored, a second loss, a later number that passes it, a refusal that a move carries on,
+and the removal of the group that abstained. All lead to `OutcomeUnknown`. Those were read, and not staged. One way round it was found, and is fixed: [a backup that is taken after the loss](bug-backup_after_a_loss_calls_a_commit_aborted.md).

@@ -20,10 +20,18 @@ Until a session has tried to commit a transaction since the loss, three kinds of
 - A retryable write that failed, if it is the session's first or follows a gap. It may be a retry.
 - One that came before a gap in the numbers, unless its status had been asked for.
 
-**Limit.** A client that sends a statement or an abort under an ID that it had committed before such a loss makes that ID look new. No stock driver does.
+**Limit.** A client that sends a statement or an abort under an ID that it had committed before such a loss [makes that ID look new](bug-id_used_again_after_a_loss_is_called_aborted.md). No stock driver does.
 
 **Under load**, by the fix's author. 32 clients ran transactions and repeated writes without the shard key while a group was lost, once each with one, two and three groups. Of 5,815 statuses none
 contradicted the data or what its client had been told, and none of the 2,511 that began after the acceptance was unknown. No write applied twice.
+
+## Independent check
+
+Its tests fail without the fix. Runs were read against late writes, gaps, seats that move and a second loss. Nothing was found but the limit above, which now has a script.
+
+**With logins on**, clusters of one, two and three groups each lost one under load. Each of 2,454 transactions was then asked about by its user, by another, and by `root` with and without `user`.
+No answer contradicted the data or what the client had been told, and none that began after the acceptance was unknown to its user. In a blind bucket, anyone else must give `user`,
+even for a new ID: the asker's own session of that ID is unknown, and that is the answer. Logins were not turned on or off across a loss.
 
 **Two groups at once.** With g0 and g1 both formed again, accepting the loss of g0 failed, since `finish_joining` asked g1 for its sessions. The error named g1, and accepting that first was a way forward.
 It now asks a group that is left, if any is. `groups_that_were_lost_together_can_be_accepted_in_either_order` fails without that.
