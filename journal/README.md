@@ -404,8 +404,12 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [An ID that is used again after a loss is called aborted (open)](bug-id_used_again_after_a_loss_is_called_aborted.md)
 - [A write that was refused for a view can run later (open)](bug-write_refused_for_a_view_runs_later.md)
 - [A retry can fail at its own `$$NOW`, though the write was applied (open)](bug-retry_fails_at_its_own_now.md)
+- [A write that went on without its seats can apply twice after a loss (open)](bug-unseated_retry_applies_twice_after_a_loss.md)
+- [A commit that only its pins outlive is called aborted (open)](bug-commit_that_only_pins_outlive_is_called_aborted.md)
+- [After the loss of a cluster's only group, its commits are called aborted (open)](bug-only_groups_loss_calls_its_commits_aborted.md)
 - [A write that was refused for a view ran later](bug-write_refused_for_a_view_runs_later.md)
 - [A retry failed at its own `$$NOW`, though the write was applied](bug-retry_fails_at_its_own_now.md)
+- [A refusal was called final though a group had not stored it](bug-refusal-that-a-group-never-stored.md)
 - [A dropped name waits for its old group (open)](bug-dropped_name_waits_for_its_old_group.md)
 - [A rename waits for a group that fails late (open)](bug-rename_waits_for_a_group_that_fails_late.md)
 - [A large join waited for a stranded write](bug-large_join_waits_for_a_stranded_write.md)

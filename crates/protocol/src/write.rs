@@ -2,7 +2,7 @@
 
 use bson::cstr;
 use serde::{Deserialize, Serialize};
-use waybill_document::{Error, Update, trusted};
+use waybill_document::{Code, Error, Update, trusted};
 
 use crate::{Attempt, CollectionRef, Document, Pin, Posting, PostingDigest, Query, Term, Timestamp, TransactionId};
 
@@ -242,12 +242,14 @@ impl StatementResult {
 
     /// Of two groups' receipts for one statement, whether this one holds. A router that finds no collection leaves a miss or
     /// an error in many groups, and meanwhile a copy may have run in one of them. That one knows better.
+    /// A full group has stored nothing, so while it says so no miss or error is final.
     pub fn outranks(&self, other: &Self) -> bool {
         let rank = |result: &Self| match result {
             Self::Missed => 0,
-            Self::Failed(_) => 1,
-            _ if *result == Self::NO_MATCH => 2,
-            _ => 3,
+            Self::Failed(error) if error.code != Code::OutOfDiskSpace => 1,
+            Self::Failed(_) => 2,
+            _ if *result == Self::NO_MATCH => 3,
+            _ => 4,
         };
         rank(self) > rank(other)
     }

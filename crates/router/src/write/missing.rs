@@ -33,6 +33,8 @@ const REVISION_GAP: Duration = Duration::from_millis(200);
 enum Recalled {
     /// From the first on, for as long as each has one. There are none if a collection has the name by now.
     Receipts(Vec<StatementResult>),
+    /// Misses and errors that one group has, which the entry does not list. The copy that left them may not have reached the rest.
+    Unspread(Vec<Result<(), Cause>>),
     /// The first has none, and this is the name's entry.
     Nothing(Arc<Route>),
 }
@@ -45,14 +47,14 @@ impl Operation {
         namespace: &str,
         id: TransactionId,
         first: u32,
-        verdicts: Vec<Result<(), Cause>>,
+        mut verdicts: Vec<Result<(), Cause>>,
     ) -> Result<Vec<StatementResult>, Cause> {
-        if verdicts.iter().any(Result::is_err)
-            && check_namespace(namespace).is_ok()
-            && let Recalled::Receipts(results) =
-                self.recall_by_name(namespace, id, first..first + verdicts.len() as u32).await?
-        {
-            return Ok(results);
+        if verdicts.iter().any(Result::is_err) && check_namespace(namespace).is_ok() {
+            match self.recall_by_name(namespace, id, first..first + verdicts.len() as u32).await? {
+                Recalled::Receipts(results) => return Ok(results),
+                Recalled::Unspread(earlier) => verdicts = earlier,
+                Recalled::Nothing(_) => {}
+            }
         }
         self.leave_receipts(namespace, id, first, verdicts).await
     }
@@ -71,6 +73,10 @@ impl Operation {
         let loading = worker.await_other_load(namespace).await;
         let found = match self.recall_by_name(namespace, id, numbers.clone()).await? {
             Recalled::Receipts(results) => return Ok(results),
+            Recalled::Unspread(verdicts) => {
+                drop(loading);
+                return self.leave_receipts(namespace, id, numbers.start, verdicts).await;
+            }
             Recalled::Nothing(found) => found,
         };
         let mut tried = check_not_view(found.entry());
@@ -166,7 +172,8 @@ impl Operation {
         let mut holders = found.entry().layout.receipt_holders();
         holders.retain(|&group| group != GroupId::CATALOG);
         // Every group that takes data has the receipts of misses that the entry lists no group for.
-        if holders.is_empty() && (found.entry().view().is_some() || found.entry().was_view()) {
+        let is_unlisted = holders.is_empty();
+        if is_unlisted && (found.entry().view().is_some() || found.entry().was_view()) {
             let active = self.worker.load_groups().await?.into_iter().filter(GroupEntry::takes_data);
             let active = Vec::from_iter(active.map(|group| group.id));
             if !active.is_empty() {
@@ -182,11 +189,12 @@ impl Operation {
             refused = refused.or(refusal);
         }
         let results: Vec<_> = numbers.map_while(|number| kept.remove(&number)).collect();
-        if results.is_empty() {
-            refused.map_or(Ok(Recalled::Nothing(found)), Err)
-        } else {
-            Ok(Recalled::Receipts(results))
-        }
+        let Some(first) = results.first() else { return refused.map_or(Ok(Recalled::Nothing(found)), Err) };
+        Ok(match verdict_in(first) {
+            _ if !is_unlisted => Recalled::Receipts(results),
+            Some(_) => Recalled::Unspread(results.iter().map_while(verdict_in).collect()),
+            None => Recalled::Receipts(results.into_iter().take_while(|it| verdict_in(it).is_none()).collect()),
+        })
     }
 }
 
@@ -217,6 +225,15 @@ impl Worker {
                 return Ok(holders.iter().all(|holder| open.contains(holder)));
             }
         }
+    }
+}
+
+/// If the receipt is of a kind that `leave_receipts` leaves.
+fn verdict_in(receipt: &StatementResult) -> Option<Result<(), Cause>> {
+    match receipt {
+        StatementResult::Missed => Some(Ok(())),
+        StatementResult::Failed(cause) => Some(Err(cause.clone())),
+        _ => None,
     }
 }
 

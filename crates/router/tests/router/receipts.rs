@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::{Code, UpdateContext, Variables};
-use waybill_protocol::{CollectionId, Request, Timestamp, TransactionId, Transfer, Write, WriteScope};
+use waybill_protocol::{CollectionId, GroupId, Request, Timestamp, TransactionId, Transfer, Write, WriteScope};
 use waybill_router::*;
 
 use crate::client::*;
@@ -710,4 +710,60 @@ fn a_write_that_only_an_aborted_one_has_overtaken_is_refused_wherever_it_would_n
     let repeat = Sent::new(&cluster, first, add(0, 1)).deliver(&mut cluster).map_err(|it| it.cause.code);
     assert_eq!((repeat.err(), cluster.counts()), (Some(Code::TransactionTooOld), vec![1, 0, 0]));
     assert_eq!([first, later].map(|id| cluster.status(1, id)), [Status::Committed, Status::Aborted]);
+}
+
+/// An empty collection under the name, in that group. No move passes receipts on.
+fn create_in(cluster: &mut Cluster, group: GroupId) {
+    let create = async |client: Client| client.begin().await?.create_collection(STOCK).await;
+    let others: Vec<_> = [G0, G1, G2].into_iter().filter(|&it| it != group).collect();
+    others.iter().for_each(|&it| cluster.lose_primary(it));
+    cluster.run(0, create).unwrap();
+    others.iter().for_each(|&it| cluster.elect(it));
+}
+
+/// A view of a collection in g0, so that it needs no other group.
+fn with_view(groups: u32) -> Cluster {
+    let mut cluster = Cluster::new(1);
+    define_view(&mut cluster);
+    (1..groups).for_each(|group| cluster.add_group(group));
+    cluster
+}
+
+#[test]
+fn a_refusal_that_a_full_group_could_not_store_is_not_final() {
+    for (full, tries) in [G0, G1, G2].into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
+        let mut cluster = with_view(3);
+        cluster.set_disk_full(full, true);
+        let sent = Sent::new(&cluster, id(1), stock_site(1));
+        for _ in 0..tries {
+            assert_eq!(sent.deliver(&mut cluster).unwrap_err().cause.code, Code::OutOfDiskSpace);
+        }
+        cluster.set_disk_full(full, false);
+        let refusal = sent.deliver(&mut cluster);
+        assert_eq!(refusal.as_ref().unwrap_err().cause.code, Code::CommandNotSupportedOnView);
+        free_the_name(&mut cluster);
+        create_in(&mut cluster, full);
+        assert_eq!(sent.deliver_late(&mut cluster), refusal);
+        assert!(cluster.counts().is_empty());
+    }
+}
+
+#[test]
+fn a_refusal_that_its_router_left_in_only_some_groups_is_given_to_the_rest_before_it_is_repeated() {
+    for missed in [G0, G1, G2] {
+        let mut cluster = with_view(3);
+        let sent = Sent::new(&cluster, id(1), stock_site(1));
+        cluster.lose(
+            move |to, it| if to == missed && matches!(it, Request::Write(_)) { Lose::Request } else { Lose::Nothing },
+        );
+        let _dying = cluster.start(2, async |client| client.retryable(id(1)).write(stock_site(1)).await);
+        cluster.pass(50);
+        cluster.restart_router(2);
+        cluster.heal();
+        let refusal = sent.deliver(&mut cluster);
+        free_the_name(&mut cluster);
+        create_in(&mut cluster, missed);
+        assert_eq!(sent.deliver_late(&mut cluster), refusal);
+        assert!(cluster.counts().is_empty());
+    }
 }

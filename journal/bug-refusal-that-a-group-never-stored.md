@@ -1,0 +1,14 @@
+# A refusal was called final though a group had not stored it
+
+**How it showed.** In a check of [the receipts of refusals](bug-write_refused_for_a_view_runs_later.md). A retryable insert was refused for a view, in `writeErrors`. The view was dropped, a collection was made in a group that
+lacked the receipt, and a late copy ran.
+
+**Cause.** Two ways. A full group's error ranked the same as the refusal, so the first group's answer won. And a retry took one group's receipt to mean that every group had it, though the first copy had met a full group, or lost its router half way.
+
+**Fix.** A full disk outranks every miss and refusal, so the whole command fails, with the label for a retry. A miss or an error that is recalled from a group which the name's entry does not list is given to every group again before it is repeated.
+
+**Tests.** `a_refusal_that_a_full_group_could_not_store_is_not_final` and `a_refusal_that_its_router_left_in_only_some_groups_is_given_to_the_rest_before_it_is_repeated`, in `router/receipts.rs`. Both fail without it.
+
+**Cost.** While any group is full, a retryable write to a view gets `OutOfDiskSpace`, as one to a missing collection does. The repeat of a refusal asks every group.
+
+Nobody has tried to break it yet.
