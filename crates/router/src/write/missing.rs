@@ -117,12 +117,12 @@ impl Operation {
             worker.check_fence(id).await?;
         }
         let groups = open_among(&listed);
-        if let Some(results) = worker.unless_silent(&groups, self.miss_in(&groups, id, &statements)).await {
+        if let Some(results) = worker.unless_silent(&groups, self.miss_in_all(&listed, id, &statements)).await {
             return results;
         }
         // Such a name can have no entry.
         if check_namespace(namespace).is_err() {
-            return self.miss_in(&groups, id, &statements).await;
+            return self.miss_in_all(&listed, id, &statements).await;
         }
         let found = worker.load_or_vacancy(namespace, IfProvisional::Use).await?;
         if found.entry().stage != Stage::Dropped {
@@ -133,11 +133,24 @@ impl Operation {
         if holders.is_empty() {
             holders.push(worker.first_to_answer(&worker.active_groups().await?).await);
         } else if !holders.iter().all(|holder| groups.contains(holder)) {
-            return self.miss_in(&groups, id, &statements).await;
+            return self.miss_in_all(&listed, id, &statements).await;
         }
         self.check_receipts_reach(&found)?;
         let results = self.miss_in(&holders, id, &statements).await?;
         Ok(if worker.list_as_holders(found.entry(), &holders).await? { results } else { Vec::new() })
+    }
+
+    /// It gives no results if a group has been listed since. That one may have joined without these receipts, and have run a copy.
+    async fn miss_in_all(
+        &mut self,
+        listed: &[GroupEntry],
+        id: TransactionId,
+        statements: &[Statement],
+    ) -> Result<Vec<StatementResult>, Cause> {
+        let results = self.miss_in(&open_among(listed), id, statements).await?;
+        let was_listed =
+            |group: &GroupEntry| listed.iter().any(|it| (it.id, it.founding) == (group.id, group.founding));
+        Ok(if self.worker.load_groups().await?.iter().all(was_listed) { results } else { Vec::new() })
     }
 
     async fn miss_in(

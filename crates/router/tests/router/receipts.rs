@@ -767,3 +767,26 @@ fn a_refusal_that_its_router_left_in_only_some_groups_is_given_to_the_rest_befor
         assert!(cluster.counts().is_empty());
     }
 }
+
+#[test]
+fn a_paused_refusal_or_miss_agrees_with_a_copy_in_a_group_that_has_joined_meanwhile() {
+    for (is_view, copies_first) in [(false, false), (false, true), (true, false), (true, true)] {
+        for steps in 0..16 {
+            let mut cluster = if is_view { with_view(2) } else { Cluster::new(2) };
+            let sent = Sent::new(&cluster, id(1), add(1, 1));
+            let paused = cluster.start(2, async |client| client.retryable(id(1)).write(add(1, 1)).await);
+            cluster.pass(steps);
+            cluster.paused = Some(2);
+            cluster.add_group(2);
+            free_the_name(&mut cluster);
+            create_in(&mut cluster, G2);
+            cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
+            let early = copies_first.then(|| sent.deliver(&mut cluster));
+            cluster.paused = None;
+            let answer = cluster.finish(paused);
+            assert_eq!(early.as_ref().unwrap_or(&answer), &answer, "{is_view} after {steps} steps");
+            assert_eq!(sent.deliver_late(&mut cluster), answer, "{is_view} after {steps} steps");
+            assert_eq!(cluster.counts(), [1 + answer.map_or(0, |it| it.modified as i32)]);
+        }
+    }
+}
