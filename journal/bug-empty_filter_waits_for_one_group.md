@@ -15,4 +15,4 @@ every owner has the receipts from before the collection had that key, and whatev
 A malformed filter was [mended later](bug-write_by_expr_waits_for_unrelated_group.md).
 
 **Independent check.** By reading: a receipt is refused under a stale route in any group; a group that gives up its last range passes its receipts on; and nothing that differs between copies decides whether an insert is refused or a
-filter excludes every key. No way was found for two copies to give different answers.
+filter excludes every key. No way was found for two copies to give different answers. [Two were found later](bug-stopped_batch_goes_on_in_a_late_copy.md).

@@ -17,6 +17,6 @@ and `test_a_retry_that_cannot_project_its_document_does_not_deny_the_write`. All
 
 **Cost.** Such an error takes a replicated write, and comes in `writeErrors`, so the inserts of a `bulkWrite` go on if its order lets them. Every write command copies its list of statements once. Not measured.
 
-**Limits.** A projection that uses the time shows each copy's own. A filter that can match no shard key has no fixed place for its receipt, so one copy may be told that nothing matched and another get the error. Neither can write.
+**Limits.** A projection that uses the time shows each copy's own.
 
 Nobody has tried to break it yet.

@@ -24,6 +24,7 @@ pub struct Variables {
     /// A later one hides an earlier one of its name.
     values: Vec<Variable>,
     time: Option<UpdateContext>,
+    has_used_time: Cell<bool>,
     written: Cell<usize>,
     /// A batch binds all of its statements with no pause, so they share one budget.
     spent: Cell<usize>,
@@ -88,6 +89,11 @@ impl Variables {
             }
             Ok(variables)
         })
+    }
+
+    /// In a definition, or in anything that has been bound so far.
+    pub fn has_used_time(&self) -> bool {
+        self.has_used_time.get()
     }
 
     /// This and its kin give nothing for a document that names no variable.
@@ -196,6 +202,7 @@ impl Variables {
             out.field(name, value);
             return Ok(());
         };
+        self.has_used_time.set(self.has_used_time.get() || is_timed);
         path.map(path::check).transpose()?;
         match known.map(|known| follow(known.view(), path)) {
             // Any expression that is not constant will do, for checking the rest.

@@ -48,6 +48,8 @@ pub struct Operation {
     /// For a retryable write: why its variables could not be bound at this copy's time. Its updates and deletes then serve only to
     /// find their receipts, and each that has none fails so.
     pub unbound: Option<Cause>,
+    /// Whether the command uses its time, so that any of its updates and deletes may fail in one copy and not in another.
+    pub is_timed: bool,
     /// `allowDiskUse`.
     pub may_spill: bool,
     /// Whose memory it uses. The router's own work is nobody's, and never waits for memory.
@@ -190,6 +192,7 @@ impl Worker {
             fills_timestamps: false,
             allows_twins: false,
             unbound: None,
+            is_timed: false,
             may_spill: true,
             tenant: None,
             borrower: OnceCell::new(),

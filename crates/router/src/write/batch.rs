@@ -266,7 +266,7 @@ impl Operation {
             if let (Err(cause), Some(id)) = (&path, repeated)
                 && !is_unsettled(cause.code)
             {
-                let group = write.receipt_home(&self.worker, route, id.session, true).await;
+                let group = write.receipt_home(self, route, id.session, true).await;
                 if one_group && !round.is_only_for(group) {
                     break;
                 }

@@ -11,8 +11,8 @@ use waybill_document::{
 };
 use waybill_protocol::{Change, Document, GroupId, Image, Query, SessionId, StatementResult, Target};
 
-use crate::Worker;
 use crate::error::{Cause, unexpected_reply};
+use crate::{Operation, Worker};
 
 /// `findAndModify` is a lone update or delete with an `image`, which the caller projects.
 #[derive(Clone, Debug)]
@@ -176,26 +176,28 @@ impl WriteOp {
 
     /// Where it leaves its receipt if it is searched for, or has failed before it is sent.
     ///
-    /// Copies need not agree on that if none of them can change anything under this shard key. Every owner has the receipts
+    /// Copies need not agree on that if all get one answer under this shard key, and change nothing. Every owner has the receipts
     /// from before the collection had that key, and whatever takes its name is given every owner's.
     pub(super) async fn receipt_home(
         &self,
-        worker: &Worker,
+        operation: &Operation,
         route: &Route,
         session: SessionId,
         has_failed: bool,
     ) -> GroupId {
-        let can_change_nothing = match self.query() {
+        let is_foregone = match self.query() {
             // An insert fails by its document and the shard key alone.
             None => has_failed,
+            // One copy may fail for its time or for a missing index, and stop a batch that another goes on with.
+            Some(query) if operation.is_timed || query.hint.is_some() => false,
             Some(query) => match route.excludes_every_key(trusted(&query.filter)) {
                 Ok(excludes) => excludes && !self.is_upsert(),
                 // It is malformed, and so is every copy if they are alike.
                 Err(_) => matches!(timeless_clauses(trusted(&query.filter)), Ok(Cow::Borrowed(_))),
             },
         };
-        if can_change_nothing {
-            return Box::pin(worker.any_that_answers(route.groups())).await;
+        if is_foregone {
+            return Box::pin(operation.worker.any_that_answers(route.groups())).await;
         }
         let by_filter = self.query().and_then(|query| route.receipt_home(trusted(&query.filter), session).ok());
         by_filter.unwrap_or_else(|| route.receipt_group(session))

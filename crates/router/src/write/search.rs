@@ -92,7 +92,7 @@ impl Operation {
     ) -> Result<StatementResult, Fault> {
         let mut home = None;
         if let Some(id) = id {
-            let group = write.receipt_home(&self.worker, route, id.session, false).await;
+            let group = write.receipt_home(self, route, id.session, false).await;
             home = Some(Home { group, id, statement: number, route });
         }
         self.write_alone(route, write, home, None).await

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use bson::{RawDocumentBuf, rawdoc};
-use waybill_document::{Code, UpdateContext, Variables};
+use waybill_document::{Code, Error as Cause, UpdateContext, Variables};
 use waybill_protocol::{CollectionId, GroupId, Request, Timestamp, TransactionId, Transfer, Write, WriteScope};
 use waybill_router::*;
 
@@ -788,5 +788,35 @@ fn a_paused_refusal_or_miss_agrees_with_a_copy_in_a_group_that_has_joined_meanwh
             assert_eq!(sent.deliver_late(&mut cluster), answer, "{is_view} after {steps} steps");
             assert_eq!(cluster.counts(), [1 + answer.map_or(0, |it| it.modified as i32)]);
         }
+    }
+}
+
+/// The first is refused wherever its index is missing.
+#[test]
+fn an_ordered_batch_that_stopped_at_a_filter_for_no_key_does_not_go_on_in_a_late_copy() {
+    for (silent, is_hinted) in [G0, G1, G2].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut cluster = Cluster::with_stock();
+        let send = |is_first: bool| {
+            async move |client: Client| {
+                let mut nowhere = query(rawdoc! { "site": { "$in": [] } });
+                nowhere.hint = is_hinted.then(|| bytes(rawdoc! { "hint": "count_1" }));
+                let mut operation = client.retryable(id(1)).begin().await?;
+                operation.is_timed = !is_hinted;
+                operation.unbound = (is_first && !is_hinted).then(|| Cause::new(Code::BadValue, "too early"));
+                let writes = vec![WriteOp::Delete { query: nowhere, multi: false, image: false }, stock_site(7)];
+                let outcomes = operation.write(STOCK, writes, true).await?;
+                Ok::<_, Error>(Vec::from_iter(outcomes.into_iter().map(|it| it.result)))
+            }
+        };
+        let answer = cluster.run(0, send(true)).unwrap();
+        assert!(matches!(answer[..], [Err(_)]), "{answer:?}");
+        let index = bytes(rawdoc! { "key": { "count": 1 }, "name": "count_1" });
+        cluster.run(0, async |it| it.begin().await?.create_indexes(STOCK, vec![index]).await).unwrap();
+        cluster.lose_primary(silent);
+        let late = cluster.start(1, send(false));
+        cluster.pass(2000);
+        cluster.elect(silent);
+        assert_eq!(cluster.finish(late).unwrap(), answer);
+        assert_eq!(cluster.counts(), [0; 3]);
     }
 }

@@ -27,11 +27,16 @@ pub(super) async fn bind_to_store<T>(
         operation.check_clock().await?;
     }
     let (definitions, time) = (call.arguments.optional::<&RawDocument>("let")?, operation.time());
-    match Variables::new(definitions, time).and_then(|variables| bind(&variables, Binding::Whole)) {
+    let bound = Variables::new(definitions, time).and_then(|variables| {
+        let bound = bind(&variables, Binding::Whole)?;
+        operation.is_timed = variables.has_used_time();
+        Ok(bound)
+    });
+    match bound {
         Err(cause) if operation.retryable_id().is_some() => {
             let timeless = Variables::timeless(definitions, time).and_then(|it| bind(&it, Binding::Timeless));
             let Ok(bound) = timeless else { return Err(cause.into()) };
-            operation.unbound = Some(cause);
+            (operation.unbound, operation.is_timed) = (Some(cause), true);
             Ok(bound)
         }
         bound => Ok(bound?),
