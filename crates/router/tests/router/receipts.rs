@@ -820,3 +820,46 @@ fn an_ordered_batch_that_stopped_at_a_filter_for_no_key_does_not_go_on_in_a_late
         assert_eq!(cluster.counts(), [0; 3]);
     }
 }
+
+#[test]
+fn a_write_that_was_refused_for_its_databases_quota_never_runs() {
+    let mut cluster = Cluster::new(3);
+    let database = STOCK.split_once('.').unwrap().0;
+    let ballast = (0..130).map(|number| format!("{database}.ballast{number}"));
+    for name in ballast.clone() {
+        let options = bytes(rawdoc! { "validator": { "note": "x".repeat(1 << 20) } });
+        cluster.run(0, async move |it| it.begin().await?.create_with_options(&name, options).await).unwrap();
+    }
+    let as_tenant = |session| {
+        async move |client: Client| {
+            let mut operation = client.retryable(id(session)).begin().await?;
+            operation.hold_to_quota();
+            Ok::<_, Error>(operation.write(STOCK, vec![stock_site(session as i32)], true).await?.remove(0).result)
+        }
+    };
+    let refusal = cluster.run(0, as_tenant(1)).unwrap();
+    assert_eq!(refusal.as_ref().unwrap_err().code, Code::BSONObjectTooLarge);
+    for name in ballast.take(10) {
+        cluster.run(0, async move |it| it.begin().await?.drop_collection(&name).await).unwrap();
+    }
+    assert_eq!(cluster.run(1, as_tenant(1)).unwrap(), refusal);
+    cluster.run(1, as_tenant(2)).unwrap().unwrap();
+    assert_eq!(cluster.run(2, as_tenant(1)).unwrap(), refusal);
+    assert_eq!(cluster.counts(), [1]);
+}
+
+#[test]
+fn a_write_whose_receipt_may_be_lost_is_not_refused_for_a_view() {
+    let mut cluster = Cluster::with_sites();
+    let [kept, lost] = [0, 2].map(|site| Sent::new(&cluster, id(site as u32 + 1), stock_site(site)));
+    let answer = kept.deliver(&mut cluster);
+    lost.deliver(&mut cluster).unwrap();
+    cluster.form_again(G2);
+    cluster.run(1, async |it| it.begin().await?.add_group_again("g2", vec!["g2".into()]).await).unwrap();
+    free_the_name(&mut cluster);
+    define_view(&mut cluster);
+    assert_eq!(kept.deliver_late(&mut cluster), answer);
+    assert_eq!(lost.deliver_late(&mut cluster).unwrap_err().cause.code, Code::OutcomeUnknown);
+    let new = Sent::new(&cluster, TransactionId { number: lost.id.number + 1, ..lost.id }, stock_site(2));
+    assert_eq!(new.deliver(&mut cluster).unwrap_err().cause.code, Code::CommandNotSupportedOnView);
+}
