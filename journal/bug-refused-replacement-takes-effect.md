@@ -17,8 +17,18 @@ own, and by then that roster has taken effect or is gone.
 ## A second check
 
 **The same could happen the other way round.** The third member came back just as the refusal became final. The newcomer stopped, and the primary accepted an application that was still on its way.
-A newcomer now stops applying at that point, and stays for three more election timeouts. If it is seated meanwhile, it goes on. A refusal takes that much longer.
-Test: `a_newcomer_is_refused_or_seated_and_never_both_whenever_the_third_member_comes_back`, which failed without that. This awaits an independent check.
+At first a newcomer was made to stop applying at that point, and to stay for three more election timeouts.
+Test: `a_newcomer_is_refused_or_seated_and_never_both_whenever_the_third_member_comes_back`, which failed without that.
 
-It is a wait, and no proof. By reading, the two can still meet if that last application takes longer than the wait to be committed, as it would if the third member failed again at once. That was not staged.
-No write is at risk, since both other members then hold them all.
+## A third check
+
+**That wait was not enough.** If the third member failed again just as the primary agreed, the newcomer stopped, and the old node was shut out when the third came back.
+
+**The fix** replaces the wait. A primary accepts only an application that names its current *invitation*: its term, and how many refusals it has sent. It answers any other that it would accept with an invitation.
+So a refusal voids every earlier invitation of that term, and those of earlier terms are settled already, since a primary has applied an entry of its own. A newcomer ignores a refusal that is older than an invitation
+which it has used. When it stops, nothing that it has sent can seat it.
+
+**Tests.** `nor_both_however_long_its_last_application_takes_to_commit` and `nor_both_whatever_happens_meanwhile` (replica) failed with the wait.
+
+**The cost.** One more round trip to be accepted, and a refusal is three election timeouts sooner again. The messages between members change. A newcomer that is restarted forgets its invitations, so it relies on
+refusals that go on for three election timeouts being a current primary's. This fix awaits an independent check.

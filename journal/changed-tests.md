@@ -256,3 +256,14 @@ The answer that it demands is the same. It no longer demands one while the probe
 
 A view of that collection [now has all three groups for sponsors](bug-view_waits_for_the_catalog_and_its_sponsor.md), so `with_sponsor_elsewhere` is gone. `a_view_waits_only_twice_if_its_sponsor_is_slow_too` allowed two waits with the catalog and g2 slow.
 `nor_for_sponsors_that_are_slow_too` allows none, with g1 slow as well. `a_view_waits_only_twice_if_all_its_sponsors_are_slow_too` keeps the bound of two, beside the one wait for the documents. **Not yet checked independently.**
+A replica may stop with "refuses this replacement", if `may_be_turned_away`. Only the tests of refusals set that, and any other reason to stop still panics.
+An independent check found that **nothing is loosened**. The flag is off by default and a crash clears it, it excuses one message, and each test that sets it then judges whether the newcomer should have stopped.
+
+## `a_well_member_is_shut_out_only_once_both_others_hold_all_that_it_acknowledged`
+
+It failed once [invitations](bug-refused-replacement-takes-effect.md#a-third-check) had delayed the replacement by 2 ms: the vouching was refused. The test was wrong. It kills the primary, starts an empty disk in its place
+at once, and vouches a second later. If one of the dead primary's messages is still on its way, that counts as running for an election timeout, and the empty disk rightly waits. The test had the one seed;
+before invitations, 22 of seeds 0 to 39 failed in the same way.
+
+It now waits a second more only if the disk says that it waits for that rival, and runs twelve seeds. Nothing that looks for lost writes has changed, and it still reports them if the old node's syncs are counted.
+This awaits an independent check.

@@ -13,18 +13,19 @@
 //!    probe. A node that hears of a later roster adopts it, and leaves if it is left out.
 //! 3. The newcomer passes the gate only when both others have answered, so by then neither heeds the predecessor. It
 //!    asks twice: a member that forgets the roster after its second answer is told again by the other.
+//!
+//! Invariant: a newcomer that stops because it is refused is not seated by an application that is still on its way.
+//! An application is accepted only if it names the primary's `Invitation`, and a refusal voids all that came before it.
 
 use waybill_protocol::{Instant, LogIndex, MemberId, Roster, Rule, decode};
 use waybill_storage::{LogFiles, MarkFile, ROSTER_KEY, ReplicaStore, StoreError, Table, roster_entry};
 
 use crate::Replica;
 use crate::gate::Gate;
-use crate::message::{Application, Body};
+use crate::message::{Application, Body, Invitation};
 
 /// In election timeouts. A new primary refuses until it has heard from its backups, so one refusal is not final.
 const REFUSAL_FINAL: f64 = 3.0;
-/// In election timeouts. An application that was on its way when the final refusal came may still be accepted.
-const LAST_WAIT: f64 = 3.0;
 
 #[derive(Default)]
 pub(crate) struct Membership {
@@ -37,8 +38,10 @@ pub(crate) struct Membership {
     pub(crate) is_replaced: bool,
     /// The primary's reason, and since when it has been refusing.
     refusal: Option<(String, Instant)>,
-    /// When the refusal became final. It applies no more, and stops unless it is seated soon.
-    gave_up_at: Option<Instant>,
+    /// The latest that it has applied with.
+    invitation: Option<Invitation>,
+    /// How many it has sent, as a primary.
+    refusals: u64,
     /// It has just become a member, and the answers that it is collecting are the first of two rounds.
     pub(crate) must_ask_again: bool,
 }
@@ -162,24 +165,26 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if self.membership.is_replaced {
             return self.send_to_all(&Body::Farewell(self.roster().clone()));
         }
-        if let (Some((reason, _)), Some(at)) = (&self.membership.refusal, self.membership.gave_up_at) {
-            if self.now - at > self.election_timeouts(LAST_WAIT) {
-                self.stop(format!("the group refuses this replacement: {reason}"));
-            }
-            return;
-        }
         let Some(replaces) = self.config.replaces.clone() else { return };
-        let application = Application { member: self.config.member, replaces, address: self.own_address().to_owned() };
-        self.send_to_all(&Body::Apply(application));
+        let (address, invitation) = (self.own_address().to_owned(), self.membership.invitation);
+        self.send_to_all(&Body::Apply(Application { member: self.config.member, replaces, address, invitation }));
     }
 
-    pub(crate) fn handle_refusal(&mut self, application: &Application, reason: String) {
-        if !self.membership.is_applicant || application.address != self.own_address() {
+    pub(crate) fn handle_invitation(&mut self, invitation: Invitation) {
+        if self.membership.is_applicant && self.membership.invitation < Some(invitation) {
+            self.membership.invitation = Some(invitation);
+            self.ask_to_join_or_leave();
+        }
+    }
+
+    pub(crate) fn handle_refusal(&mut self, application: &Application, reason: String, voids: Invitation) {
+        let is_overtaken = Some(voids) < self.membership.invitation;
+        if !self.membership.is_applicant || application.address != self.own_address() || is_overtaken {
             return;
         }
         let since = self.membership.refusal.as_ref().map_or(self.now, |(_, since)| *since);
         if self.now - since > self.election_timeouts(REFUSAL_FINAL) {
-            self.membership.gave_up_at.get_or_insert(self.now);
+            self.stop(format!("the group refuses this replacement: {reason}"));
         }
         self.membership.refusal = Some((reason, since));
     }
@@ -201,6 +206,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if seats_it(self.roster()) || !self.gate.is_open() || !self.config.members.contains(&member) {
             return;
         }
+        let invitation = Invitation { term: self.term(), refusals: self.membership.refusals };
         if !self.is_primary() {
             // An applicant has no link with its predecessor.
             if from == member && self.primary() == Some(member) && self.mistake_in(&application).is_none() {
@@ -213,13 +219,16 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             // Too late to refuse: the newcomer would give up, and the entry could still shut its predecessor out.
         } else if let Some(reason) = self.mistake_in(&application).or_else(|| self.danger_in_replacing(member)) {
             self.counters.replacements_refused += 1;
-            self.send(member, Body::Refusal { application, reason });
+            self.membership.refusals += 1;
+            self.send(member, Body::Refusal { application, reason, voids: invitation });
+        } else if application.invitation != Some(invitation) {
+            self.send(member, Body::Invite(invitation));
         } else if self.may_propose() && !self.is_replacing() {
             self.propose_roster(&self.roster().replacing(member, application.address));
         }
     }
 
-    fn mistake_in(&self, Application { member, replaces, address }: &Application) -> Option<String> {
+    fn mistake_in(&self, Application { member, replaces, address, .. }: &Application) -> Option<String> {
         let (addresses, place) = (self.addresses(), member.0 as usize - 1);
         // This member's own configuration may have been brought up to date ahead of the replacement.
         let is_expected = self.roster().replacement(*member).is_none() && addresses[place] == *address;

@@ -131,9 +131,13 @@ pub(crate) enum Body {
 
     Roster(Roster),
     Apply(Application),
+    /// The primary would accept an application that names this.
+    Invite(Invitation),
+    /// Nobody has been seated at that address by this invitation or an earlier one, and nobody will be.
     Refusal {
         application: Application,
         reason: String,
+        voids: Invitation,
     },
     /// From a node that this roster leaves out.
     Farewell(Roster),
@@ -183,7 +187,12 @@ impl Body {
     pub(crate) fn is_about_membership(&self) -> bool {
         matches!(
             self,
-            Self::Roster(_) | Self::Apply(_) | Self::Refusal { .. } | Self::Farewell(_) | Self::Dismissal { .. }
+            Self::Roster(_)
+                | Self::Apply(_)
+                | Self::Invite(_)
+                | Self::Refusal { .. }
+                | Self::Farewell(_)
+                | Self::Dismissal { .. }
         )
     }
 }
@@ -194,6 +203,15 @@ pub(crate) struct Application {
     pub(crate) member: MemberId,
     pub(crate) replaces: String,
     pub(crate) address: String,
+    pub(crate) invitation: Option<Invitation>,
+}
+
+/// Good with the primary of that term, until it next refuses anyone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Invitation {
+    pub(crate) term: Term,
+    /// How many refusals the primary had sent.
+    pub(crate) refusals: u64,
 }
 
 /// Another run that has been the addressee's member, or has asked to be.

@@ -43,15 +43,21 @@ fn go_on_from_the_laggard(group: &mut Group, [primary, old, laggard]: [usize; 3]
     group.start(laggard);
     group.start(primary);
     group.run(1000);
+    // If a message of the dead primary was still on its way, that counts as running for an election timeout.
+    if group.status(primary).waiting_for.is_some_and(|it| it.contains("the other node that is running")) {
+        group.run(1000);
+    }
     assert!(group.vouch(primary));
     group.write(30);
 }
 
 #[test]
 fn a_well_member_is_shut_out_only_once_both_others_hold_all_that_it_acknowledged() {
-    let (mut group, roles) = replace_beside_a_laggard(1);
-    group.write_every_ms = Some(5);
-    go_on_from_the_laggard(&mut group, roles);
+    for seed in 0..12 {
+        let (mut group, roles) = replace_beside_a_laggard(seed);
+        group.write_every_ms = Some(5);
+        go_on_from_the_laggard(&mut group, roles);
+    }
 }
 
 #[test]
@@ -152,4 +158,67 @@ fn a_newcomer_is_refused_or_seated_and_never_both_whenever_the_third_member_come
         outcomes[usize::from(is_seated)] = true;
     }
     assert_eq!(outcomes, [true; 2]);
+}
+
+/// The third member is back only for as long as the primary needs to agree, so the roster is committed much later.
+#[test]
+fn nor_both_however_long_its_last_application_takes_to_commit() {
+    let mut outcomes = [false; 2];
+    for away_ms in (0..6000).step_by(100) {
+        let mut group = Group::new(1, |_| {});
+        let [primary, old, third] = group.roles();
+        group.isolate(third);
+        group.run(3000);
+        start_replacement(&mut group, old);
+        (group.members[old].may_be_turned_away, group.members[old].delay_ms) = (true, 100);
+        group.run(away_ms);
+        group.heal();
+        let until = group.now_ms + 10_000;
+        let is_logged = |group: &Group| group.status(primary).counters.replacements_accepted > 0;
+        group.run_until("time passes", |group| group.now_ms == until || is_logged(group));
+        group.isolate(third);
+        group.run(20_000);
+        group.heal();
+        let until = group.now_ms + 10_000;
+        group.run_until("time passes", |group| group.now_ms == until || has_taken_effect(group));
+        let is_seated = has_taken_effect(&group);
+        assert_eq!(group.members[old].replica.is_some(), is_seated, "after {away_ms} ms");
+        outcomes[usize::from(is_seated)] = true;
+    }
+    assert_eq!(outcomes, [true; 2]);
+}
+
+/// Messages are lost, repeated and overtaken, the third member comes and goes, and primaries change.
+#[test]
+fn nor_both_whatever_happens_meanwhile() {
+    for_each_seed(|seed| {
+        let mut group = Group::new(seed, |_| {});
+        let [primary, old, third] = group.roles();
+        group.isolate(third);
+        group.run(3000);
+        start_replacement(&mut group, old);
+        (group.members[old].may_be_turned_away, group.noise) = (true, [0.0, 0.1, 0.2][seed as usize % 3]);
+        for step in 0..12 {
+            group.heal();
+            group.members[old].delay_ms = group.random.random_range(0..300) * [1, 30][step % 2];
+            if step % 2 == 0 {
+                let away = [third, third, primary][group.random.random_range(0..3)];
+                group.isolate(away);
+            }
+            let until = group.now_ms + group.random.random_range(0..[5000, 1000][step % 2]);
+            group.run_until("time passes", |group| group.now_ms == until || has_taken_effect(group));
+            if has_taken_effect(&group) {
+                break;
+            }
+        }
+        (group.members[old].delay_ms, group.noise) = (0, 0.0);
+        group.heal();
+        let until = group.now_ms + 20_000;
+        group.run_until("time passes", |group| group.now_ms == until || has_taken_effect(group));
+        let is_seated = has_taken_effect(&group);
+        // Nothing here makes a primary hand over, and the newcomer waits for that.
+        let old_node = group.twin.take().and_then(|(_, twin)| twin.replica);
+        let must_wait = old_node.is_some_and(|replica| replica.is_primary());
+        assert!(group.members[old].replica.is_some() == is_seated || must_wait && !is_seated, "seated: {is_seated}");
+    });
 }
