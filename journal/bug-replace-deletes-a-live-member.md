@@ -10,4 +10,7 @@ newcomer again, and this time it was accepted. The first command then deleted it
 **Test.** `test_a_refused_newcomer_is_not_deleted_once_another_command_has_started_it_again` failed without the fix.
 
 **The cost.** None. An independent check read the change, staged nothing, and found no fault.
-A second reader agrees. `cluster start` takes no lock, so one that is run in the milliseconds between that look and the deletion is still not seen.
+A second reader agrees.
+
+**Mended later.** `cluster start` does not take that lock, so one that ran between the look and the deletion was not seen. `replace` now also holds the lock on the pid files (`launch::hold_starts`), and a launcher that has that
+lock checks that the cluster still lists its process. `test_a_refused_newcomer_cannot_be_started_while_it_is_being_deleted` failed before. This awaits an independent check.

@@ -185,6 +185,35 @@ def test_a_refused_newcomer_is_not_deleted_once_another_command_has_started_it_a
         assert (cluster.directory / "g0-d").exists() and is_well(cluster, "g0-d")
 
 
+def test_a_refused_newcomer_cannot_be_started_while_it_is_being_deleted():
+    with Cluster.running(groups=1) as cluster, contextlib.ExitStack() as stack:
+        with held_at(cluster, "g0-d"), launching(cluster, "replace", "g0-a"):
+            eventually(lambda: "g0-d" in [process["name"] for process in cluster.processes()], "it is recorded")
+        # With no majority, the group can neither accept it nor refuse it.
+        for name in ("g0-b", "g0-c"):
+            cluster.expects_dead.add(name)
+            os.kill(cluster.process(name)["pid"], signal.SIGKILL)
+        watcher = stack.enter_context(launching(cluster, "replace", "g0-a"))
+        data, log = cluster.directory / "g0-d", cluster.directory / "logs/g0-d.log"
+        eventually(data.exists, "it has been started")
+        log.unlink()
+        os.mkfifo(log)
+        os.kill(cluster.process("g0-d")["pid"], signal.SIGKILL)
+        try:
+            # This opens once the watcher has found the newcomer gone, and is reading why.
+            with open(log, "w") as last_words:
+                log.unlink()
+                starter = stack.enter_context(launching(cluster, "start", "g0-d"))
+                eventually(lambda: pids_using(data), "the other command has made a process")
+                last_words.write("the group refuses this replacement: a majority needs member 1\n")
+            assert (watcher.wait(60), starter.wait(60)) == (1, 1)
+            eventually(lambda: not pids_using(data), "that process has ended")
+            assert not data.exists()
+        finally:
+            for pid in pids_using(data):
+                os.kill(pid, signal.SIGKILL)
+
+
 def test_a_group_can_be_added_after_one_whose_adding_was_interrupted_has_been_removed():
     with Cluster.running(groups=1) as cluster:
         routers = [process["pid"] for process in cluster.processes() if process["kind"] == "router"]

@@ -85,11 +85,19 @@ pub(crate) fn start(layout: &Layout, process: &Process, start: Start) -> anyhow:
     Ok(child)
 }
 
+/// While this is held, no other command can give a process its pid file. Take it after `Layout::lock`, if at all.
+pub(crate) fn hold_starts(layout: &Layout, process: &Process) -> anyhow::Result<File> {
+    let turn = File::open(layout.pid_file(process).parent().context("a pid file is in a directory")?)?;
+    turn.lock()?;
+    Ok(turn)
+}
+
 /// Commands that start one process at the same moment take turns here, and only the first succeeds.
 fn write_pid_file(layout: &Layout, process: &Process, child: &Child) -> anyhow::Result<()> {
-    let path = layout.pid_file(process);
-    let turn = File::open(path.parent().context("a pid file is in a directory")?)?;
-    turn.lock()?;
+    let (path, _turn) = (layout.pid_file(process), hold_starts(layout, process)?);
+    // A refused newcomer may have been forgotten since the layout was read, and its name given to another.
+    let listed = Layout::load(&layout.dir)?.process(&process.name)?;
+    ensure!((listed.kind, listed.ip) == (process.kind, process.ip), "{} is now another node's name", process.name);
     ensure!(pid(layout, process).is_none(), "{} is already running", process.name);
     let started = stat(child.id() as i32).map_or(0, |stat| stat.starttime);
     std::fs::write(&path, format!("{}\n{started}\n", child.id()))

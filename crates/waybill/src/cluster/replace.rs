@@ -104,6 +104,7 @@ fn check_majority(layout: &Layout, old: &Process) -> anyhow::Result<()> {
 /// It looks again under the lock, since the command that had that may have started the newcomer, and seen it become a member.
 fn give_up_unless_restarted(layout: &Layout, old: &Process, new: &Process) -> anyhow::Result<()> {
     let _lock = Layout::lock(&layout.dir)?;
+    let _starts = launch::hold_starts(layout, new)?;
     if launch::pid(layout, new).is_some() {
         return Ok(());
     }
