@@ -603,3 +603,24 @@ fn a_shard_key_that_a_transaction_has_used_and_left_is_not_taken_behind_its_back
         assert!(!advances(&mut cluster, 1, 0), "{:?}", read(&mut cluster, 1, STOCK, find(at(3))));
     }
 }
+
+#[test]
+fn nor_is_it_taken_whenever_the_donor_elects() {
+    let at = |site: i32| rawdoc! { "_id": 2, "site": site };
+    let remove = |site| WriteOp::Delete { query: query(at(site)), multi: false, image: false };
+    for elects_after in [None, Some(0), Some(1), Some(100), Some(2100), Some(5000)] {
+        let mut cluster = Cluster::with_stock();
+        alone(&mut cluster, async |it| it.split(STOCK, bytes(rawdoc! { "site": 3 })).await);
+        cluster.write_in(0, id(1), vec![add(1, 1), remove(2), insert(at(3)), remove(3), insert(at(2))]).unwrap();
+        let range = RangeChoice::Holding(bytes(rawdoc! { "site": 3 }));
+        let moving = cluster.start(1, async |it| it.begin().await?.move_range(STOCK, range, "g1").await);
+        if let Some(milliseconds) = elects_after {
+            cluster.pass(milliseconds);
+            cluster.elect(G2);
+        }
+        cluster.finish(moving).unwrap();
+        write_alone(&mut cluster, STOCK, vec![insert(at(3))]);
+        assert!(!advances(&mut cluster, 1, 0), "{elects_after:?}");
+        assert!(cluster.commit(0, id(1), None).is_err(), "{elects_after:?}");
+    }
+}

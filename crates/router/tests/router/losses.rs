@@ -864,3 +864,33 @@ fn a_backup_calls_nothing_aborted_that_may_have_committed_in_a_lost_group() {
     });
     assert_eq!(statuses, [Err(Code::OutcomeUnknown), Ok(Status::Committed), Ok(Status::Aborted), Ok(Status::Aborted)]);
 }
+
+/// A rival takes the locks that it has elsewhere, if it can, while the first voter has prepared and is slow to say so.
+#[test]
+fn a_commit_is_whole_and_is_told_truly_whatever_happens_during_its_first_vote() {
+    let lags = [5, 60, 900, 1200, 3000];
+    for (lag, is_a_write, elects) in lags.into_iter().flat_map(|lag| (0..6).map(move |n| (lag, n % 2 == 0, n / 2))) {
+        let mut cluster = Cluster::with_stock();
+        let committing = if is_a_write {
+            cluster.start(0, async |it| it.retryable(with_home(2, 1)).write(add_without_key()).await.map(drop))
+        } else {
+            let token = cluster.write_in(0, id(1), vec![add(2, 1)]).unwrap();
+            cluster.write_in(0, id(1), vec![add(0, 1), add(1, 1)]).unwrap();
+            cluster.start(0, async |it| it.worker.commit_transaction(id(1), Some(token), None).await)
+        };
+        cluster.lags.insert(G2, Duration::from_millis(lag));
+        let is_sealed = |(group, it): &(GroupId, Request)| *group == G2 && matches!(it, Request::Seal(_));
+        cluster.pass_until(|cluster| cluster.requests.iter().any(is_sealed));
+        let rival = cluster.start(1, async |it| it.write(add(0, 10)).await);
+        cluster.pass(lag / 2);
+        [None, Some(G0), Some(G2)][elects].into_iter().for_each(|group| cluster.elect(group));
+        let outcome = cluster.finish(committing);
+        cluster.finish(rival).unwrap();
+        cluster.lags.clear();
+        cluster.pass(5000);
+        let added = i32::from(outcome.is_ok());
+        let expected = if is_a_write { [11, 0, 0] } else { [10 + added, added, added] };
+        assert_eq!(cluster.counts(), expected, "{lag} ms, a write: {is_a_write}, elects: {elects}: {outcome:?}");
+        assert!(outcome.is_ok() || !is_a_write);
+    }
+}
