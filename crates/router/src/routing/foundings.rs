@@ -35,6 +35,8 @@ struct Listed {
     founding: Founding,
     forgot_through: CollectionId,
     is_joining: bool,
+    /// What `successors_listed_by` rose to when this group's latest successor was heard of.
+    succeeded_by: u64,
 }
 
 impl Foundings {
@@ -46,18 +48,24 @@ impl Foundings {
     pub(super) fn list(&self, entry: &GroupEntry, now: Timestamp) -> bool {
         let GroupEntry { id, founding, forgot_through, joining: is_joining, .. } = *entry;
         let mut listed = lock(&self.listed);
-        let is_news = listed
-            .insert(id, Listed { founding, forgot_through, is_joining })
-            .is_none_or(|was| was.founding != founding);
+        let is_news = listed.get(&id).is_none_or(|was| was.founding != founding);
+        let mut succeeded_by = listed.get(&id).map_or(0, |was| was.succeeded_by);
         if is_news && entry.is_successor() {
-            self.successors_listed_by.store(now.0.max(self.successors_listed_by.load(SeqCst) + 1), SeqCst);
+            succeeded_by = now.0.max(self.successors_listed_by.load(SeqCst) + 1);
+            self.successors_listed_by.store(succeeded_by, SeqCst);
         }
+        listed.insert(id, Listed { founding, forgot_through, is_joining, succeeded_by });
         is_news
     }
 
     /// It rises whenever this router hears of one.
     pub(crate) fn successors_listed_by(&self) -> u64 {
         self.successors_listed_by.load(SeqCst)
+    }
+
+    /// Whether this router has heard of a successor to the group since `successors_listed_by` was this.
+    pub(crate) fn has_successor_since(&self, group: GroupId, since: u64) -> bool {
+        lock(&self.listed).get(&group).is_some_and(|listed| listed.succeeded_by > since)
     }
 
     pub(crate) fn has_successors(&self) -> bool {
@@ -100,6 +108,7 @@ impl Foundings {
                 founding,
                 forgot_through: CollectionId::default(),
                 is_joining: false,
+                succeeded_by: 0,
             });
         }
         let differs =

@@ -93,8 +93,8 @@ impl Worker {
 
     /// Whether any of the groups may have taken the place of a lost one, since `successors_listed_by` was this.
     pub(super) async fn has_successor(&self, groups: &[GroupId], since: u64) -> Result<bool, Cause> {
-        let is_listed = self.load_groups().await?.iter().any(|it| groups.contains(&it.id) && it.is_successor());
-        Ok(is_listed && self.process().foundings.successors_listed_by() > since
+        let is_new = |group: GroupId| self.process().foundings.has_successor_since(group, since);
+        Ok(self.load_groups().await?.iter().any(|it| groups.contains(&it.id) && is_new(it.id))
             || groups.iter().any(|&group| self.0.links.borrow().is_usurped(group)))
     }
 }

@@ -894,3 +894,28 @@ fn a_commit_is_whole_and_is_told_truly_whatever_happens_during_its_first_vote() 
         assert!(outcome.is_ok() || !is_a_write);
     }
 }
+
+/// One of its groups was lost long ago, and one that it never touched is lost while its seals are on their way.
+#[test]
+fn nor_is_it_because_some_other_group_is_lost_during_the_commit() {
+    let mut cluster = Cluster::with_stock();
+    cluster.form_again(G2);
+    accept_loss_of(&mut cluster, G2);
+    cluster.write_in(0, id(1), vec![add(0, 1), insert(rawdoc! { "_id": 3, "site": 2, "count": 7 })]).unwrap();
+    cluster.lose(|_, it| if matches!(it, Request::Claim(_)) { Lose::Request } else { Lose::Nothing });
+    let other = insert(rawdoc! { "_id": 4, "site": 2, "count": 8 });
+    cluster.run(1, async |it| it.retryable(id(1)).write(other).await).unwrap();
+    cluster.lose(|group, it| match it {
+        Request::Poll { attempt: Some(_), .. } if group == G0 => Lose::Request,
+        _ => Lose::Nothing,
+    });
+    let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+    cluster.pass(100);
+    cluster.form_again(G1);
+    accept_loss_of(&mut cluster, G1);
+    assert!(!committing.is_done());
+    cluster.heal();
+    let outcome = cluster.finish(committing).map_err(|it| it.advice);
+    assert!(!cluster.counts().contains(&7));
+    assert_eq!(outcome, Err(Advice::RerunTransaction));
+}
