@@ -14,3 +14,8 @@ or if the commit came with [an early token](bug-lost_group_aborts_an_acknowledge
 **Tests.** `a_write_commits_however_slowly_its_receipts_group_votes`, `a_commit_whose_first_voter_is_electing_loses_its_locks_in_the_other_groups` and `a_write_whose_first_voter_has_no_room_is_told_so`, in `router/losses.rs`.
 
 **Cost.** Such a commit can now be aborted by a rival while its first voter is silent. No format changes.
+
+## Independent check
+
+The fix holds, and all three tests fail without it. A group that gives up its locks meanwhile refuses its seal, and the first voter's refusal is still spread before it is reported.
+`a_commit_is_whole_and_is_told_truly_whatever_happens_during_its_first_vote` adds a rival, and an election on either side, during votes of 5 ms to 3 s. A router's death at that point was only read.

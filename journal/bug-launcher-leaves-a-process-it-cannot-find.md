@@ -16,4 +16,7 @@ no pid file. `status` called it unreachable, `up` failed on its locked directory
 By reading: no other child inherits the pipe, and a launcher that dies after it has written the file leaves only the pid of a process that has exited. The fix holds.
 
 Two commands that started one process at once could both succeed, and the file could be left naming the one that lost the directory. They now take turns at the file, and the second fails with "already running".
-`test_only_one_of_two_commands_that_start_a_process_at_once_does_so` failed without that. This awaits an independent check.
+`test_only_one_of_two_commands_that_start_a_process_at_once_does_so` failed without that.
+
+Another check found that this lock is sound. It is taken after the process has been made, and after the cluster's lock, so no node inherits it and no two commands wait for each other. A launcher was killed while it held it,
+which freed it. In 40 rounds, three or four commands raced for one node while one was killed: no lock stayed, and each running node was in its pid file. A launcher that is *paused* there holds up other starts until it goes on.

@@ -13,7 +13,20 @@ same `_id` and key there. The transaction met a newer write and moved its snapsh
 
 **Cost.** A transaction that writes a document and then deletes it, or changes its shard key, holds up the handovers of the collection's other ranges too, and is aborted if it does so for two seconds. No format changes.
 
-This awaits an independent check.
+## Independent check
+
+The fix holds, and both tests fail without it. Every change of shard key is a deletion and an insertion, and deferred writes refuse one, so a key can be left in no other way. An election ends an open transaction, and a
+prepared one keeps its pin. `nor_is_it_taken_whenever_the_donor_elects` has the election at five moments of the move.
+
+Such transactions slow a move, and do not starve it. Twelve clients ran nothing else, while another range of the collection left their group, on a busy machine:
+
+| Time that each stays open | The move, before | The move, now | Transactions run again | Longest write to the moving range |
+|---|---|---|---|---|
+| none | 0.2 s | up to 0.9 s | none | 0.09 s |
+| about 0.1 s | 0.2 s | up to 2.4 s | 22 of 589 | 0.13 s |
+| about 1 s | 0.1 s | 2.6 s | 35 of 96 | 0.10 s |
+
+No write failed, and a drain took 5 s either way. The `unique`, `many`, `escrow` and `advance` workloads kept every promise, through moves, drains and a killed primary (seed 1311).
 
 ## A random search for others
 

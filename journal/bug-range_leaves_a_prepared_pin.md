@@ -19,3 +19,8 @@ a lock on a document that was matched and left unchanged counts as a pin. A prep
 
 The test fails without the fix. On real processes, 48 clients pinned a document in the donor and shared counters in two other groups. Moves of another range took 0.2 s at most, and the donor was drained in 8 s.
 But a pin that is prepared when another of its groups elects holds up such a move until that election ends, as it did in one of two tries. The donor's inserts went on meanwhile.
+
+## Independent check
+
+The fix holds, and its test fails without it. By reading, a new primary rebuilds `pinned_in` from the record before it drops the pins that its writes cover. Moves under the `escrow` workload all ended; see
+[the fix that followed](bug-range_leaves_a_key_that_was_passed_through.md#independent-check).
