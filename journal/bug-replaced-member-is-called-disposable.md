@@ -9,4 +9,10 @@ member is replaced. `cluster replace` said that its directory "may be deleted". 
 
 **Test.** `test_whoever_replaces_the_holder_of_a_given_up_write_is_told_to_read_its_disk_first`, in `tests/test_bad_disks.py`. It also finds the write there.
 
-**Cost.** One more line, even where nobody has vouched. There is still no alert, since the disk may be on a machine that is gone. Nobody has tried to break this fix.
+**Cost.** One more line, even where nobody has vouched. There is still no alert, since the disk may be on a machine that is gone.
+
+## Independent check
+
+The three messages were read, with all that `given-up --all` does, and the test passes. `cluster replace` still prints only the name on its standard output. The advice had one gap. A member
+that had set writes aside, rejoined, and was then replaced, has them only in `store/given-up`. `--all` neither printed nor mentioned those, and the alert had gone with the member. Its last lines now name each such history.
+`test_writes_given_up_by_vouching_can_be_read_as_documents` asserts that, and failed without it. Nobody has tried to break that addition. `remove-group` after a vouching was not staged.

@@ -252,6 +252,8 @@ def test_writes_given_up_by_vouching_can_be_read_as_documents(tmp_path, ballast_
 
         # The alert outlives a restart, and ends when the operator removes what was kept.
         kill(own, holder)
+        # Were it replaced now, there would be no alert, and its own store no longer has those writes.
+        assert "store/given-up/" in waybill("given-up", holder["data_dir"], "--all").splitlines()[-1]
         start(own, holder)
         assert "waybill_given_up_histories 1" in fetch(holder, "/metrics")
         shutil.rmtree(Path(holder["data_dir"]) / "store/given-up")

@@ -33,7 +33,11 @@ pub(crate) fn run(Args { path, all }: Args) -> anyhow::Result<()> {
         ensure!(path.join("log").exists(), "{} is not a node's data directory", path.display());
         let claim = File::open(&path)?;
         claim.try_lock_shared().context("the node is running; stop it first")?;
-        return print(&SetAside::of_stopped_member(&path.join("store"), LogDirectory::open(path.join("log"))?)?);
+        print(&SetAside::of_stopped_member(&path.join("store"), LogDirectory::open(path.join("log"))?)?)?;
+        for history in SetAside::list(&path.join("store"))? {
+            eprintln!("{} holds more writes, which were set aside earlier: read them without --all", history.display());
+        }
+        return Ok(());
     }
     let is_one = path.join("entries").exists();
     let histories = if is_one { vec![path.clone()] } else { SetAside::list(&path.join("store"))? };
