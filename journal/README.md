@@ -369,6 +369,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [A hunt in the catalog, in routes and in reads](third-hunt-ddl.md)
 - [A third hunt: lost groups and a vouched catalog](third-hunt-lost-groups.md)
 - [The third hunt: replicas, logs and stores](third-hunt-replica.md)
+- [A third hunt: the store, the log and old versions](third-hunt-storage.md)
 - [The third hunt: security](third-hunt-security.md)
 - [A third hunt: the tools](third-hunt-tools.md)
 - [A third hunt: transactions, retries and time](third-hunt-transactions.md)

@@ -47,3 +47,5 @@ A second check restored twenty documents with 1,500 to 6,250 decimals in their s
 A third check had 59a52e3 itself store and back up such documents, which it does once the shard key's index has been dropped. Among thirteen collections were misfits with twins and without, misfits that
 were twins, a compound key, a hashed one, a name of 240 bytes, a validator that no longer parses, and a view named `NAME.set_aside.1`. All 47 documents came back byte for byte, into three groups, and again with `--drop`.
 Each omission was named. But the last line counted collections that were set aside as refused shard keys, and did not say that any document was elsewhere. It now counts the two apart, which the tests above assert.
+
+A fourth read that change. A collection that is set aside has no shard key, so no longer noting one omits nothing. Each holds at least one document and is counted once, so the command still fails whenever one is made. The first release's tests pass.

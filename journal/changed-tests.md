@@ -243,10 +243,25 @@ A replica may stop with "refuses this replacement", if `may_be_turned_away`. Onl
 
 `router/orders` never repeated a write that had been refused for a view. [That refusal is now final](bug-write_refused_for_a_view_runs_later.md), so it is repeated like any other, and must get the same reply.
 Nothing else has changed, though a seed that repeats one now takes another course. This awaits an independent check.
+
 ## Four more excuses in `tests/differential/known.py`
 
 Each is for [a difference that was traced](same-answers.md#seeds-that-replay). One is a pair of error codes. The other three hold only if MongoDB, asked again, gives Waybill's very answer: with null for a missing default of `$zip`; with
-one document at a time for a `$graphLookup` in `$facet`; and with a filter that makes it sort, for `findAndModify` as before for `find`. The cases of a seed are now made before any is sent, so that it replays. No independent check has read these.
+one document at a time for a `$graphLookup` in `$facet`; and with a filter that makes it sort, for `findAndModify` as before for `find`. The cases of a seed are now made before any is sent, so that it replays.
+
+An independent check accepted all four. It offered the three that ask MongoDB again six made-up wrong answers, each in three layouts, and none was excused. Seeds 7003 to 7007 leave nothing unexplained.
+
+| Excuse | Why it hides no wrong result |
+|---|---|
+| 51108 for 51110 | Both refuse, and only that pair of codes passes. |
+| `$zip` | Every value must be MongoDB's. It would also pass a null for a default that is `undefined`, but `zip` copies its defaults unchanged. A short row moves later values to the wrong column, so null is the better answer. |
+| `$graphLookup` in `$facet` | The other branches must match as they were. One document at a time is the same question only if no earlier stage spans documents, and the generator puts only reshaping, `$match` and `$unwind` there. |
+| A sorted `findAndModify` by `_id` | It passes only a refusal, and only if MongoDB refuses once it sorts. Should the generator ever make these upserts, `$expr` would be refused for itself, and the excuse would need another condition. |
+
+The two assertions that 815c4fa added to `test_tools_lose_nothing.py` take nothing away, and pass.
+
+`test_writes_given_up_by_vouching_can_be_read_as_documents` has [one more assertion](bug-replaced-member-is-called-disposable.md#independent-check), and `rocks/tests/quota.rs` shares its helpers with a second test. Neither drops a check.
+
 ## `a_join_is_fresh_in_a_group_that_has_not_answered_for_its_whole_collection`
 
 It lost the probes whose filter was `{}`, and [no probe has that now](bug-large_join_waits_for_a_stranded_write.md), so it would have passed without staging anything. It is now `…_has_not_answered_its_probe`, and loses every fresh read to that group for two seconds.

@@ -40,6 +40,9 @@ By reading, a handover of the range evicts it as it does any holder.
 No answer is wrong, and `withTransaction` runs it again. MongoDB aborts every open transaction when its primary changes, and no promise spares a reader.
 [Moves](../docs/reshaping.md) were already said to abort any transaction. The guarantees spoke only of writers in an election, and now name such readers too.
 
+An independent check found that line weaker than nothing in [the list of promises](../docs/promises.md) or the brief. A fault may cost time (P53), the label is true (P31), and a writer is run again likewise. The nearest
+sentence, that a read which queues "does not fail for that", is about the wait, which still fails nothing. Sparing such a reader would mean starting it afresh in the successor, where a deferred write may rest on the lost lock.
+
 ### A large commit on a slow disk
 
 It was staged on one group, whose syncs were all delayed by what they had to write. Transactions of 30 MiB committed, three at each speed.
