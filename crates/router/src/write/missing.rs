@@ -18,10 +18,11 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, GroupEntry, Route, Stage, Standing, SystemCollection, check_namespace};
+use waybill_document::Code;
 use waybill_protocol::{Change, GroupId, Query, Reply, Request, Statement, StatementResult, Target, TransactionId};
 
 use super::batch::is_unsettled;
-use super::send::Round;
+use super::send::{Round, RunResult};
 use crate::ddl::{IfProvisional, check_not_view};
 use crate::error::{Cause, unexpected_reply};
 use crate::{Operation, Worker};
@@ -117,12 +118,14 @@ impl Operation {
             worker.check_fence(id).await?;
         }
         let groups = open_among(&listed);
-        if let Some(results) = worker.unless_silent(&groups, self.miss_in_all(&listed, id, &statements)).await {
+        if let Some(results) =
+            worker.unless_silent(&groups, self.miss_in_all(namespace, &listed, id, &statements)).await
+        {
             return results;
         }
         // Such a name can have no entry.
         if check_namespace(namespace).is_err() {
-            return self.miss_in_all(&listed, id, &statements).await;
+            return self.miss_in_all(namespace, &listed, id, &statements).await;
         }
         let found = worker.load_or_vacancy(namespace, IfProvisional::Use).await?;
         if found.entry().stage != Stage::Dropped {
@@ -133,21 +136,22 @@ impl Operation {
         if holders.is_empty() {
             holders.push(worker.first_to_answer(&worker.active_groups().await?).await);
         } else if !holders.iter().all(|holder| groups.contains(holder)) {
-            return self.miss_in_all(&listed, id, &statements).await;
+            return self.miss_in_all(namespace, &listed, id, &statements).await;
         }
         self.check_receipts_reach(&found)?;
-        let results = self.miss_in(&holders, id, &statements).await?;
+        let results = self.miss_in(namespace, &holders, id, &statements).await?;
         Ok(if worker.list_as_holders(found.entry(), &holders).await? { results } else { Vec::new() })
     }
 
     /// It gives no results if a group has been listed since. That one may have joined without these receipts, and have run a copy.
     async fn miss_in_all(
         &mut self,
+        namespace: &str,
         listed: &[GroupEntry],
         id: TransactionId,
         statements: &[Statement],
     ) -> Result<Vec<StatementResult>, Cause> {
-        let results = self.miss_in(&open_among(listed), id, statements).await?;
+        let results = self.miss_in(namespace, &open_among(listed), id, statements).await?;
         let was_listed =
             |group: &GroupEntry| listed.iter().any(|it| (it.id, it.founding) == (group.id, group.founding));
         Ok(if self.worker.load_groups().await?.iter().all(was_listed) { results } else { Vec::new() })
@@ -155,6 +159,7 @@ impl Operation {
 
     async fn miss_in(
         &mut self,
+        namespace: &str,
         groups: &[GroupId],
         id: TransactionId,
         statements: &[Statement],
@@ -164,8 +169,13 @@ impl Operation {
             statements.iter().for_each(|statement| round.push(group, statement.clone(), 0));
         }
         let nothing = self.worker.process().routes.system(SystemCollection::Nothing);
+        let runs = self.send_round(&nothing, round, Some(id), false).await?;
+        // Racing copies may have left an error in one group and a miss in another. The error is the answer, so it replaces the miss.
+        for (donor, outranked) in splits_among(&runs) {
+            self.worker.pass_on_session(namespace, id.session, donor, &outranked).await?;
+        }
         let mut kept = BTreeMap::new();
-        for run in self.send_round(&nothing, round, Some(id), false).await? {
+        for run in runs {
             keep_best(&mut kept, run.numbers.into_iter().zip(run.results.ok_or_else(unexpected_reply)?));
         }
         // The cluster may have no group.
@@ -239,6 +249,20 @@ impl Worker {
             }
         }
     }
+}
+
+/// Each group that has stored an error for a statement that others have missed, with those others. All were sent the same statements.
+fn splits_among(runs: &[RunResult]) -> Vec<(GroupId, Vec<GroupId>)> {
+    let is_split = |pair: (&StatementResult, &StatementResult)| match pair {
+        (StatementResult::Failed(error), StatementResult::Missed) => error.code != Code::OutOfDiskSpace,
+        _ => false,
+    };
+    let outranked_by = |donor: &RunResult| {
+        let differs =
+            |other: &&RunResult| donor.results.iter().flatten().zip(other.results.iter().flatten()).any(is_split);
+        (donor.group, runs.iter().filter(differs).map(|other| other.group).collect::<Vec<_>>())
+    };
+    runs.iter().map(outranked_by).filter(|(_, outranked)| !outranked.is_empty()).collect()
 }
 
 /// If the receipt is of a kind that `leave_receipts` leaves.

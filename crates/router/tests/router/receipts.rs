@@ -863,3 +863,22 @@ fn a_write_whose_receipt_may_be_lost_is_not_refused_for_a_view() {
     let new = Sent::new(&cluster, TransactionId { number: lost.id.number + 1, ..lost.id }, stock_site(2));
     assert_eq!(new.deliver(&mut cluster).unwrap_err().cause.code, Code::CommandNotSupportedOnView);
 }
+
+#[test]
+fn a_copy_that_yields_to_a_refusal_leaves_no_miss_for_a_later_one_to_find() {
+    for missed in [G0, G1, G2] {
+        let mut cluster = with_view(3);
+        let sent = Sent::new(&cluster, id(1), add(1, 1));
+        let is_lost = move |to, it: &Request| to == missed && matches!(it, Request::Write(_));
+        cluster.lose(move |to, it| if is_lost(to, it) { Lose::Request } else { Lose::Nothing });
+        let _dying = cluster.start(2, async |client| client.retryable(id(1)).write(add(1, 1)).await);
+        cluster.pass(50);
+        cluster.restart_router(2);
+        cluster.heal();
+        free_the_name(&mut cluster);
+        let refusal = sent.deliver(&mut cluster);
+        assert_eq!(refusal.as_ref().unwrap_err().cause.code, Code::CommandNotSupportedOnView);
+        create_in(&mut cluster, missed);
+        assert_eq!(sent.deliver_late(&mut cluster), refusal);
+    }
+}
