@@ -236,7 +236,15 @@ An independent check was cut off before it wrote anything down, and **its raw re
 ## Repeated on 8905e2f
 
 Someone who wrote none of the server repeated the check on the release build of **8905e2f**. Two clusters at a time and the simulator shared 20 cores with other work.
-These are all of the runs so far. Each was made once, and no check or limit was changed.
+These are all of the runs. Each was made once on a commit, and no check or limit was changed. **None showed lost data or a wrong answer. Two failed.**
+
+1. **`chaos --grey`, seed 70013, fails `others-serve`**: a view in a healthy group got no answer for 4.0 s, through any router. The wait began as g2 lost its primary with the catalog already down, and ended when the catalog came back.
+   That fits [a bug that was open](bug-view_waits_for_the_catalog_and_its_sponsor.md), though the record does not name the view's sponsor. At 4fecd3d, which has that bug's fix, the seed holds.
+2. **`relay_drops_large_messages`, which the list calls fixed, showed**, at a load of 70 to 85: one message was dropped. No client waited too long: the longest took 8 s, of 18 allowed. **The cause is not known.**
+   The counter also counts a member's own messages, which are dropped at 64 MiB on a link that relayed ones may fill to 384 MiB. Two variants with a writer added, one of them with four router threads,
+   dropped nothing, and no node's memory passed 173 MiB. That points to a member's message rather than a client's, and does not show it.
+
+In the `promises` drill no process died unprompted, and the longest that a group took no write after a single fault was 1.4 s. The flags of 60007 beyond its faults and `--shard-late` are a guess.
 
 | Seed | Workloads and flags | Kinds of fault | Load | Faults | Acknowledged | Result |
 |---|---|---|--:|--:|--:|---|
@@ -248,10 +256,30 @@ These are all of the runs so far. Each was made once, and no check or limit was 
 | 9201 | as when it failed | none | 90 | 0 | 23,327 | holds |
 | 9206 | as when it failed | as when it failed | 91 to 133 | 11 | 44,475 | holds |
 | 70001 | all, escrow, skew, lookup, NEW, cursors, births, twins, bulky, move; logins | all | 79 to 133 | 24 | 280,016 | holds |
+| 9239 | as when it failed | as when it failed | 71 to 81 | 11 | 43,774 | holds |
+| 70005 | bank, escrow, pages, order, split, backup, move; 2 groups; `--weak` | storm, swap-group, pause-router, nasty-empty | 81 to 106 | 4 | 65,794 | holds |
+| 70007 | all, escrow, lookup, NEW, move, build, backup; 4 groups; `--shard-late`; 120 s | swap-group-kills, storm, late-router | 75 to 104 | 4 | 114,789 | inconclusive: 16 backups, of 50 wanted; no violation |
+| 70015 | as 70004; 280 s | as 70004 | 69 to 104 | 15 | 86,743 | inconclusive: no violation, but the search for an order of one episode of names timed out. A separate search of its record, with the same model, found one |
 
 | Run | Result |
 |---|---|
+| `chaos`, seed 70014 | holds: 48 faults, 73,482 operations |
 | `chaos --reshape`, seed 70008 | holds: 47 faults, 78,646 operations |
-| Simulator: 100 seeds from 37,010,001 into each of 18 families, some of their twins, and more from 37,010,101 | 6,270 pass |
-| `power-cut` on ext4, seed 70009 | 7,229 acknowledged writes survived six rounds |
-| `bugs`: 97 of the 156 fixed scripts | 96 are gone. `hot_counter_never_recovers_from_a_pause` was **inconclusive**: the machine was too busy |
+| `chaos --backups --global-indexes`, seed 70011, 120 s | holds: 23 faults, 39,664 operations |
+| `chaos --pipelines --restores 2`, seed 70012, 120 s | holds: 36 faults, 46,069 operations |
+| `chaos --grey`, seed 70013, 120 s | **fails**: finding 1. 26 faults, 53,920 operations |
+| `power-cut` on ext4 and xfs, seeds 70009 and 70010 | 7,229 and 8,300 acknowledged writes survived six rounds |
+| Simulator: 300 seeds from 37,010,001 into each of 18 families; 7,010,001 into the silent one, which is narrower | 5,400 pass |
+| The dated and patient twins of the first 20 of each, and the calm twins of the first 10. Silent seeds got only dated ones | 870 pass |
+| `bugs`: all 156 fixed scripts | 154 are gone. One **showed**: finding 2. `hot_counter_never_recovers_from_a_pause` was **inconclusive**: it found the machine too busy to tell |
+
+Three more runs were made on **4fecd3d**, at a load of 54 to 88.
+
+| Run | Result |
+|---|---|
+| `chaos --grey`, seed 70013, 120 s | holds: 26 faults, 36,234 operations |
+| `promises`, seed 70016: all, advance, cursors, twins, many, unique, births, split, rerun, move; 4 groups, 3 routers; `--ranged`; both storms, swap-group-kills, pause-primary, late-router | holds: 5 faults, 126,810 acknowledged |
+| `promises`, seed 70017: bank, escrow, pages, order, many, names, inc, move; `--shard-late`; storm, swap-group, late-router, fast-clock | holds: 4 faults, 74,280 acknowledged |
+
+**What this does not show.** Fixes landed after both commits. The three drills were not run, nor the scripts of open bugs. No random load here loses a group for good, so the fixes for accepted losses
+were met only by their scripts. The expiry and restore workloads broke no promise, but were only in runs that ended inconclusive.
