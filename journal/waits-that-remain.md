@@ -112,7 +112,7 @@ If only `$$NOW` narrows the filter, or the shard key is an `_id` that the router
 
 ## After lost disks
 
-Both of these follow an operator's word that acknowledged writes are lost, which takes two bad disks in one group.
+These follow an operator's word that acknowledged writes are lost, which takes two bad disks in one group.
 
 A group that was formed again is offered a route from before then. In one story the route is current. In the other its predecessor had given the range away. It is empty in both, and
 to take a write in the second loses that write, against promise 1. Only the catalog still knows, so each router [asks it once for each such collection](bug-successor_serves_a_stale_route.md).
@@ -121,6 +121,9 @@ A catalog that was vouched for may have forgotten a collection. A group's copy o
 first use of a name asks the catalog, until the copies have been [renewed](bug-forgotten-collection-comes-back.md).
 
 The first need not last for good either: a pass that told the successor what the catalog knows, and fenced off the changes that were under way, could end it. That was not built.
+
+A data group that was vouched for may have forgotten that it dropped a view's token, so it [never again speaks for a view](bug-view_waits_for_the_catalog_and_its_sponsor.md#independent-check). A read there needs the catalog or another sponsor.
+That need not last for good either, if the catalog noted which tokens were drawn since.
 
 ## A restored cluster
 

@@ -163,15 +163,16 @@ impl Worker {
         let (route, held_at) = self.process().routes.get_view(namespace)?;
         let sponsors = route.entry().sponsors.as_ref().filter(|_| at.is_none_or(|time| held_at <= time))?;
         let time = self.floor().max(at.unwrap_or(Timestamp::ZERO));
-        let ask = |&group| self.ask_sponsor(sponsors, group, false, time);
+        let ask = |&group| async move { (self.ask_sponsor(sponsors, group, false, time).await, group) };
         // If none is left, the caller can look for a later copy, which may name more.
         let well = sponsors.groups.iter().filter(|&&group| !self.0.links.borrow().is_troubled(group));
         let mut answers: FuturesUnordered<_> = well.map(ask).collect();
         loop {
             match answers.next().await? {
-                Ok(Occupancy::Unused) => return Some(route.clone()),
+                // One that has been vouched for may have forgotten that it dropped the token.
+                (Ok(Occupancy::Unused), group) if !self.may_have_lost_writes(group) => return Some(route.clone()),
                 // The others may be silent, and there may be a later copy to look for.
-                Ok(Occupancy::Dropped) => return None,
+                (Ok(Occupancy::Dropped), _) => return None,
                 _ => {}
             }
         }

@@ -64,8 +64,12 @@ impl Worker {
     }
 
     /// Whether it has ever been vouched for.
+    pub(crate) fn may_have_lost_writes(&self, group: GroupId) -> bool {
+        self.0.links.borrow().term(group).was_vouched_since(Term(0))
+    }
+
     pub(crate) fn may_catalog_have_forgotten(&self) -> bool {
-        self.0.links.borrow().term(GroupId::CATALOG).was_vouched_since(Term(0))
+        self.may_have_lost_writes(GroupId::CATALOG)
     }
 
     /// It waits until every group is well, or it would begin again and again.

@@ -426,6 +426,20 @@ fn no_sponsor_speaks_for_a_view_that_has_changed() {
     }
 }
 
+/// Its disk is from before it dropped the token. The catalog, and the group that is read, have lost nothing.
+#[test]
+fn nor_does_one_that_has_been_vouched_for() {
+    let mut cluster = with_views();
+    cluster.pass(5);
+    let old = cluster.store_of(G2);
+    change(&mut cluster, async |it| define(it, NEAR, "stock", 0, ViewChange::Replace).await);
+    cluster.vouch_for(G2, old);
+    cluster.lags.extend([G0, G1].map(|group| (group, Duration::from_millis(10))));
+    cluster.lose_primary(GroupId::CATALOG);
+    let first_site = async |it: Client| it.begin().await?.count(NEAR, query(rawdoc! { "site": 0 }), 0, None).await;
+    assert_eq!(cluster.run(2, first_site).unwrap(), 0);
+}
+
 #[test]
 fn a_change_waits_only_for_the_groups_of_the_views_collection_and_holds_up_no_read() {
     let mut cluster = with_views();
