@@ -141,6 +141,7 @@ impl Cluster {
     /// Its nodes are wiped and started as a new group, at the same addresses.
     pub(crate) fn form_again(&mut self, id: GroupId) {
         self.workers.iter().flatten().for_each(|worker| worker.handle_link_down(self.now, node(id)));
+        self.lagging.retain(|(_, _, from, _)| *from != id);
         self.start_group(id);
         self.workers.iter().flatten().for_each(|worker| worker.handle_link_up(self.now, node(id)));
     }

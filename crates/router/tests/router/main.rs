@@ -31,6 +31,7 @@ mod receipts;
 mod replays;
 mod reruns;
 mod snapshots;
+mod sponsors;
 mod transactions;
 mod users;
 mod wide;
