@@ -18,4 +18,6 @@ On real processes, none of 11,131 small joins of documents that transactions kep
 
 **Cost.** A join that cannot be held back waits for a group that is slow but keeps its primary. No format changes. Not measured.
 
-**Independent check.** None yet.
+**Independent check.** Nothing was found. The first test does fail without the foretold time. `a_join_sees_a_commit_whose_time_was_foretold_to_an_earlier_primary` adds a failover, and fails if that time is not covered by a ceiling.
+On real processes, 37,914 joins read documents that 5,838 transactions kept equal, through 123 moves and 23 pauses. None was stale or torn, and none failed. All were small, and the clocks agreed.
+By reading, `QueryPlanKilled` needs a group for which the router has no primary.

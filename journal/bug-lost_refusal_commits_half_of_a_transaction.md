@@ -31,3 +31,6 @@ Any other still costs a parcel, so a stream of long transactions that only lock 
 
 **Mended: half of a transaction still committed**, if its write to the range was one that its router had deferred, and the donor had let the read's lock lapse. The move then neither waited for it nor aborted it, and the muster listed it.
 A lapsed lock now holds its range as a live one does, so such a transaction can delay a move by two seconds and is then aborted. `a_transaction_whose_deferred_write_a_move_has_left_behind_commits_nowhere` failed before.
+
+**A second check**, of those two mends, found nothing. Each one's test fails without it. They were read against twins, changes of a shard key, shares, pins and a lock that is taken again.
+`a_transaction_that_one_of_two_moves_has_aborted_commits_nowhere` moves two ranges to two groups at once, and fails if no edit outdates a muster. No group was lost on real processes.

@@ -20,4 +20,17 @@ In one outage of the catalog none was answered, probably because it caught [a ch
 **Cost.** To change or drop a view of a sharded collection now waits for the election of any of its groups, as a `collMod` of that collection does. It used to wait for one group, picked at random. To create one waits for none.
 While the catalog is silent or slow, a read of a view asks every sponsor. Each keeps a copy of the view on disk, and is asked once in 30 s. The catalog's entry has `sponsors` in place of `sponsor`, which changes the format. Not measured.
 
-**Independent check.** None yet.
+## Independent check
+
+**Mended: a sponsor that had been vouched for confirmed an old definition**, if its disk was from before the change. That used to take the one sponsor. Now any owner would do, for reads in the others too.
+Such a group's word no longer counts (`confirmed_view`). `nor_does_one_that_has_been_vouched_for` failed before. The cost is that a view with no other sponsor waits for the catalog's elections, until its collection reaches another group.
+
+Nothing else was found.
+
+- `router/sponsors.rs` changes, drops and reads a view, and one on top of it, by a seed. Meanwhile routers pause and die, requests come late or twice, ranges move, the collection is dropped and renamed, and groups elect, are lost and are removed.
+  In 1,000 seeds no read was stale and nothing hung. It fails within three seeds if a change or a renewal leaves the token with one sponsor.
+- On real processes, through 527 changes, 84 moves and 23 pauses, none of 12,236 reads was stale. 1,037 were made while the catalog had no primary.
+- `--seed 1 --seconds 50 --faults kill_majority` passed at its first run, with `others-serve` as it was.
+- Restores, full disks and a vouched catalog were only read.
+
+No listed promise is weaker. The first release changed a view with the catalog alone, but did not promise to, and its reads of a view broke P44 in each of the catalog's elections.

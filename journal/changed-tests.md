@@ -265,7 +265,8 @@ The two assertions that 815c4fa added to `test_tools_lose_nothing.py` take nothi
 ## `a_join_is_fresh_in_a_group_that_has_not_answered_for_its_whole_collection`
 
 It lost the probes whose filter was `{}`, and [no probe has that now](bug-large_join_waits_for_a_stranded_write.md), so it would have passed without staging anything. It is now `…_has_not_answered_its_probe`, and loses every fresh read to that group for two seconds.
-The answer that it demands is the same. It no longer demands one while the probe is lost: the join needs that group's documents. It fails if a trial run may search in a group that has not answered. **Not yet checked independently.**
+The answer that it demands is the same. It no longer demands one while the probe is lost: the join needs that group's documents. It fails if a trial run may search in a group that has not answered.
+An independent check read it and agrees: the lost probe stood for a stranded write, which two other tests there stage for real.
 
 ## Views beside slow groups, in `router/copies.rs`
 
@@ -282,3 +283,9 @@ before invitations, 22 of seeds 0 to 39 failed in the same way.
 
 It now waits a second more only if the disk says that it waits for that rival, and runs twelve seeds. Nothing that looks for lost writes has changed, and it still reports them if the old node's syncs are counted.
 This awaits an independent check.
+`nor_for_sponsors_that_are_slow_too` allows none, with g1 slow as well. `a_view_waits_only_twice_if_all_its_sponsors_are_slow_too` keeps the bound of two, beside the one wait for the documents. An independent check read them, and found them as strict.
+
+## `form_again`, in the router's tests
+
+It now throws away what the lost group had sent on a lagging link. It used to deliver that after the link had gone down and come up, which no connection does. A router then took the old nodes to be back,
+and listed them again: seeds 110 and 848 of `router/sponsors.rs`. Both pass now, unchanged. **Not yet checked independently.**

@@ -919,3 +919,33 @@ fn nor_is_it_because_some_other_group_is_lost_during_the_commit() {
     assert!(!cluster.counts().contains(&7));
     assert_eq!(outcome, Err(Advice::RerunTransaction));
 }
+
+/// The abort does not outdate the muster of the range that it had not written to, which may be handed over later.
+#[test]
+fn a_transaction_that_one_of_two_moves_has_aborted_commits_nowhere() {
+    for (wait_ms, written) in (0..3000).step_by(75).flat_map(|wait_ms| [(wait_ms, 2), (wait_ms, 3)]) {
+        let mut cluster = Cluster::with_stock();
+        cluster.run(0, async |it| it.begin().await?.split(STOCK, bytes(rawdoc! { "site": 3 })).await).unwrap();
+        cluster.run(0, async |it| it.write(insert(rawdoc! { "_id": 3, "site": 3, "count": 0 })).await).unwrap();
+        cluster.write_in(0, id(1), vec![add(0, 1), add(written, 1)]).unwrap();
+        let is_held_up = |to, it: &Request| match it {
+            Request::Seal(_) => to == G2,
+            _ => matches!(it, Request::Poll { .. }),
+        };
+        cluster.lose(move |to, it| if is_held_up(to, it) { Lose::Request } else { Lose::Nothing });
+        cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+        cluster.lags.insert(G1, Duration::from_millis(200));
+        let moves = [(1, 2, "g1"), (2, 3, "g0")].map(|(router, site, to)| {
+            let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
+            let moving = cluster.start(router, async move |it| it.begin().await?.move_range(STOCK, range, to).await);
+            cluster.pass(wait_ms);
+            moving
+        });
+        moves.into_iter().for_each(|moving| cluster.finish(moving).unwrap());
+        cluster.kill_router(0);
+        cluster.form_again(G2);
+        cluster.heal();
+        accept_loss_of(&mut cluster, G2);
+        assert_eq!(cluster.counts(), [0; 4], "site {written}, {wait_ms} ms");
+    }
+}

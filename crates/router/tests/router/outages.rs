@@ -359,6 +359,34 @@ fn and_so_does_a_join_whose_results_cannot_be_held_back() {
     }
 }
 
+/// The group that it reads is only prepared, and its next primary has not been told the commit's time.
+#[test]
+fn a_join_sees_a_commit_whose_time_was_foretold_to_an_earlier_primary() {
+    for by_union in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        cluster.paused = Some(0);
+        cluster.write_in(1, id(1), vec![add(1, 7), add(2, 7)]).unwrap();
+        let (withheld, decisions) = std::sync::mpsc::channel();
+        cluster.lose(move |_, request| match request {
+            Request::Decide { .. } => withheld.send(request.clone()).map_or(Lose::Nothing, |()| Lose::Request),
+            _ => Lose::Nothing,
+        });
+        cluster.set_clock_ahead(G2, Duration::from_secs(20));
+        cluster.commit(1, id(1), None).unwrap();
+        cluster.pass(2);
+        cluster.kill_router(1);
+        cluster.kill_router(2);
+        cluster.lose_primary(G2);
+        cluster.elect(G1);
+        cluster.paused = None;
+        let join = start_join(&mut cluster, 1, by_union);
+        cluster.pass(2000);
+        cluster.heal();
+        cluster.deliver_again(G1, decisions.try_recv().unwrap());
+        assert_eq!(cluster.finish(join), [7]);
+    }
+}
+
 /// The group goes on answering everything else.
 fn lose_probes_to(cluster: &mut Cluster, slow: GroupId) {
     cluster.lose(move |group, request| match request {
