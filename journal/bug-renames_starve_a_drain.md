@@ -24,3 +24,4 @@ The test is `a_rename_that_waits_for_a_drain_leaves_its_target_alone_and_the_nex
 An independent check read that. A target that is still provisional gets past the check only in a rename that waits, which checks again, after evicting it, before it begins.
 
 The count still outlived a drain that was stopped, if the next was of the same group. Stopping a drain now clears it, for one more pass over the catalog. `so_does_the_next_drain_of_the_same_group` fails without that.
+An independent check saw it fail so, and read the change. A collection that is being renamed just then keeps its count, as do all if the router dies before its pass and the command is not repeated. That only makes a later rename wait sooner.

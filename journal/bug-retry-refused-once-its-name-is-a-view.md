@@ -20,4 +20,4 @@ have run or have not. It failed before this fix, and passes with it.
 Its receipt is in every group, and the name's entry lists none. If a view's entry lists none, any one group that answers is now asked. `a_write_that_found_no_collection_is_not_refused_because_a_view_has_since_taken_its_name`
 fails without that. It costs such a refusal one more read of the catalog and one request.
 
-The refusal itself leaves no receipt, so a late copy can run once the view has gone. It is an error of the whole command, and not in `writeErrors`, so no promise calls it final.
+A later check found that one group's receipt [does not show that every group has it](bug-refusal-that-a-group-never-stored.md), which is mended. The refusal [now leaves one](bug-write_refused_for_a_view_runs_later.md) too.

@@ -19,4 +19,7 @@ and `test_a_retry_that_cannot_project_its_document_does_not_deny_the_write`. All
 
 **Limits.** A projection that uses the time shows each copy's own.
 
-Nobody has tried to break it yet.
+## Independent check
+
+A filter that can match no shard key [let a stopped batch go on](bug-stopped_batch_goes_on_in_a_late_copy.md), which is mended. pymongo raises what it does against MongoDB, with the collection and without.
+The second binding and the projection were only read, and nothing was found. The first tests were not run again without the fix.

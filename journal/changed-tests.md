@@ -242,7 +242,9 @@ A replica may stop with "refuses this replacement", if `may_be_turned_away`. Onl
 ## The model's repeat of a refusal for a view
 
 `router/orders` never repeated a write that had been refused for a view. [That refusal is now final](bug-write_refused_for_a_view_runs_later.md), so it is repeated like any other, and must get the same reply.
-Nothing else has changed, though a seed that repeats one now takes another course. This awaits an independent check.
+Nothing else has changed, though a seed that repeats one now takes another course.
+An independent check found it **stricter**: it only removes an exception. With the refusal's receipt taken out, CI's seeds fail at a repeat that differs. With it, seeds 1000 to 1399 pass.
+
 
 ## Four more excuses in `tests/differential/known.py`
 
