@@ -17,3 +17,16 @@ script, which now also fails on any dropped message. Only the script joins the p
 384 MiB for a link before it drops any. Dozens of threads that all sent such requests through one backup could still reach that.
 
 **Independent check.** By reading, for a node that reports to itself without end, and for a request that is held for good. Nothing was found.
+
+## A member's own messages
+
+**How it showed.** In [a later check](checks-of-the-last-round.md) the script counted one dropped message, on a crowded machine. No client waited past its limit.
+
+**Cause.** The fix let relayed requests fill a link to 384 MiB, but a backup's own messages on that link were still dropped from 64 MiB. So one router could keep a backup's acknowledgements from its primary.
+That run did not record which message it was, so this is the likely cause and not a proven one.
+
+**Fix.** A link's queue counts relayed bytes apart, and they do not count against a member's own (`server/src/net/links.rs`).
+
+**Test.** `what_a_member_relays_does_not_crowd_out_its_own_messages`, which fails without the fix.
+
+**Cost.** A link can hold 448 MiB where it held 384. The member's messages still wait their turn behind what it relays.

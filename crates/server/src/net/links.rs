@@ -20,7 +20,7 @@ use waybill_protocol::{FORMAT_VERSION, LARGE_MESSAGE_BYTES, LinkId};
 
 use super::dial::{self, Destination};
 use super::greeting::{Answer, Greeting, Party};
-use super::queue::{Passing, Queue};
+use super::queue::{Kind, Queue};
 use super::{Complaints, LinkTls, Source, Stream, frame};
 use crate::metrics::LinkMetrics;
 
@@ -207,33 +207,35 @@ impl Links {
     }
 
     pub(crate) fn send(&mut self, id: LinkId, message: &impl Serialize) {
-        self.push(id, message, Passing::Allowed);
+        self.push(id, message, Kind::Sent);
     }
 
     /// For a message that its sender can repeat. It passes no other, and is dropped if the link is far behind.
+    /// What is being relayed does not count, or one router could keep a backup's acknowledgements from its primary.
     pub(crate) fn offer(&mut self, id: LinkId, message: &impl Serialize) {
-        self.offer_within(id, message, OFFERED_BYTES_MAX);
+        let is_full = |link: &Link| link.unsent_bytes() - link.queue.relayed_bytes() > OFFERED_BYTES_MAX;
+        self.push_unless(id, message, Kind::Offered, is_full);
     }
 
     /// As `offer`, for a message whose sender is told to slow down, and would take seconds to repeat it.
     pub(crate) fn relay(&mut self, id: LinkId, message: &impl Serialize) {
-        self.offer_within(id, message, RELAYED_BYTES_MAX);
+        self.push_unless(id, message, Kind::Relayed, |link| link.unsent_bytes() > RELAYED_BYTES_MAX);
     }
 
-    fn offer_within(&mut self, id: LinkId, message: &impl Serialize, unsent_bytes_max: usize) {
-        if self.links.get(&id).is_some_and(|link| link.unsent_bytes() > unsent_bytes_max) {
+    fn push_unless(&mut self, id: LinkId, message: &impl Serialize, kind: Kind, is_full: impl Fn(&Link) -> bool) {
+        if self.links.get(&id).is_some_and(is_full) {
             self.metrics.dropped_messages.inc();
         } else {
-            self.push(id, message, Passing::Barred);
+            self.push(id, message, kind);
         }
     }
 
-    fn push(&mut self, id: LinkId, message: &impl Serialize, passing: Passing) {
+    fn push(&mut self, id: LinkId, message: &impl Serialize, kind: Kind) {
         let Some(link) = self.links.get_mut(&id) else { return };
         if link.unsent_bytes() > UNSENT_BYTES_MAX {
             return self.fail(id, io::Error::other("it has fallen too far behind"));
         }
-        link.queue.push(&mut link.stream, message, passing);
+        link.queue.push(&mut link.stream, message, kind);
         enlist(id, &mut link.is_dirty, &mut self.dirty);
     }
 

@@ -11,19 +11,22 @@ use super::{Stream, frame};
 
 #[derive(Default)]
 pub(super) struct Queue {
-    frames: VecDeque<Vec<u8>>,
+    frames: VecDeque<(Vec<u8>, Kind)>,
     /// How much of the first has been handed over.
     fed: usize,
     bytes: usize,
+    /// How many of those are of `Kind::Relayed`.
+    relayed_bytes: usize,
     /// What has gone straight to the stream since it was last fed.
     passed: usize,
 }
 
-/// Whether a small message may pass those in the queue.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Passing {
-    Allowed,
-    Barred,
+pub(super) enum Kind {
+    /// Only this kind may pass those in the queue, if it is small.
+    Sent,
+    Offered,
+    Relayed,
 }
 
 impl Queue {
@@ -31,17 +34,24 @@ impl Queue {
         self.bytes
     }
 
-    pub(super) fn push(&mut self, stream: &mut Stream, message: &impl Serialize, passing: Passing) {
+    pub(super) fn relayed_bytes(&self) -> usize {
+        self.relayed_bytes
+    }
+
+    pub(super) fn push(&mut self, stream: &mut Stream, message: &impl Serialize, kind: Kind) {
         let output = stream.output();
         let start = output.len();
         frame::append(message, output);
         let bytes = output.len() - start;
-        if bytes <= frame::PIECE_BYTES && (passing == Passing::Allowed || self.frames.is_empty()) {
+        if bytes <= frame::PIECE_BYTES && (kind == Kind::Sent || self.frames.is_empty()) {
             self.passed = self.passed.saturating_add(bytes);
         } else {
             let is_all = start == 0 && bytes > frame::PIECE_BYTES;
-            self.frames.push_back(if is_all { std::mem::take(output) } else { output.split_off(start) });
+            self.frames.push_back((if is_all { std::mem::take(output) } else { output.split_off(start) }, kind));
             self.bytes += bytes;
+            if kind == Kind::Relayed {
+                self.relayed_bytes += bytes;
+            }
         }
     }
 
@@ -65,7 +75,7 @@ impl Queue {
         let bytes_left = self.bytes.saturating_sub(unsent.max(frame::PIECE_BYTES));
         self.passed = 0;
         while self.bytes > bytes_left {
-            let first = &self.frames[0];
+            let (first, kind) = &self.frames[0];
             let part = &first[self.fed..first.len().min(self.fed + frame::PIECE_BYTES)];
             if part.len() == first.len() {
                 stream.output().extend_from_slice(part);
@@ -73,6 +83,9 @@ impl Queue {
                 frame::append_piece(part, stream.output());
             }
             (self.fed, self.bytes) = (self.fed + part.len(), self.bytes - part.len());
+            if *kind == Kind::Relayed {
+                self.relayed_bytes -= part.len();
+            }
             if self.fed == first.len() {
                 self.frames.pop_front();
                 self.fed = 0;

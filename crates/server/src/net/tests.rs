@@ -111,6 +111,19 @@ fn a_restarted_node_is_dialled_again_on_a_new_link() {
 }
 
 #[test]
+fn what_a_member_relays_does_not_crowd_out_its_own_messages() {
+    let (mut member, mut primary) = linked();
+    let (link, request) = (member.link.unwrap(), "x".repeat(1 << 20));
+    (0..100).for_each(|_| member.links.relay(link, &request));
+    member.offer("stored");
+    assert_eq!(member.metrics.dropped_messages.get(), 0);
+    run_until(&mut member, &mut primary, |_, primary| primary.heard.last().is_some_and(|last| last == "stored"));
+    // Once they have left, they are no longer allowed for.
+    (0..100).for_each(|_| member.offer(&request));
+    assert_eq!(member.metrics.dropped_messages.get(), 100 - 64);
+}
+
+#[test]
 fn a_node_that_does_not_read_costs_messages_and_not_memory() {
     let (mut router, _paused) = linked();
     let message = "x".repeat(1 << 20);
