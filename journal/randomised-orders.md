@@ -13,6 +13,9 @@ It now also has twins, `updateMany`, `deleteMany`, `$merge`, TTL indexes and `db
 - [`updateMany` and `deleteMany` skipped a document](bug-update_many_by_a_route_from_before_sharding.md), in one run of about 900.
 - [A backup lacked a collection that was still in use](bug-backup-amid-a-drop.md), in two runs of about 5,000.
 - [A write that had run was refused](bug-retry-refused-once-its-name-is-a-view.md), once its name was a view's.
+- The repeat of a miss was refused for a view, in one run of about 3,000. By its log, the miss had reached all groups but one that was electing, and its router then found the view, and answered from one group's receipt.
+  Once two groups were draining, the repeat asked the group that had none. `a_miss_that_a_view_cut_short_is_repeated_whichever_group_is_asked` stages it. [Receipts for refusals](bug-write_refused_for_a_view_runs_later.md) ended
+  that case, and left one in which the first router dies, which [is fixed too](bug-refusal-that-a-group-never-stored.md). The test was seen to fail in each case.
 
 ## Commands that last
 

@@ -603,6 +603,40 @@ fn free_the_name(cluster: &mut Cluster) -> bool {
     cluster.run(0, async |client| client.begin().await?.drop_collection(STOCK).await).unwrap().is_some()
 }
 
+/// The miss meets a silent group, and then finds a view. Its router goes on, or dies and leaves the answer to another copy.
+#[test]
+fn a_miss_that_a_view_cut_short_is_repeated_whichever_group_is_asked() {
+    let cases = [G0, G1, G2].into_iter().flat_map(|it| [(it, false), (it, true)]);
+    for (missed, dies) in cases {
+        let mut cluster = Cluster::new(3);
+        let sent = Sent::new(&cluster, id(1), add(1, 1));
+        let is_write = |request: &Request| matches!(request, Request::Write(_));
+        cluster.lose(move |to, it| if to == missed && is_write(it) { Lose::Request } else { Lose::Nothing });
+        let first = cluster.start(2, async |client| client.retryable(id(1)).write(add(1, 1)).await);
+        cluster.pass(50);
+        cluster.paused = Some(2);
+        define_view(&mut cluster);
+        cluster.lose_primary(missed);
+        cluster.paused = None;
+        let answer = if dies {
+            cluster.restart_router(2);
+            sent.deliver(&mut cluster)
+        } else {
+            cluster.finish(first)
+        };
+        assert_eq!(answer, Ok(Applied::default()));
+        cluster.restart_router(2);
+        cluster.heal();
+        cluster.elect(missed);
+        let others = [G0, G1, G2].into_iter().filter(|&it| it != missed);
+        others.clone().for_each(|group| cluster.lose_primary(group));
+        let repeat = cluster.start(1, async |client| client.retryable(id(1)).write(add(1, 1)).await);
+        cluster.pass(3000);
+        others.for_each(|group| cluster.elect(group));
+        assert_eq!(cluster.finish(repeat), answer, "{missed:?}, {dies}");
+    }
+}
+
 #[test]
 fn a_write_that_was_refused_for_a_view_never_runs() {
     for (was_used, silent) in [false, true].into_iter().flat_map(|it| [(it, None), (it, Some(G0)), (it, Some(G2))]) {
