@@ -408,6 +408,7 @@ fn a_join_is_fresh_in_a_group_that_has_not_answered_its_probe() {
         cluster.paused = None;
         let join = start_join(&mut cluster, 1, by_union);
         cluster.pass(2000);
+        assert!(!join.is_done());
         cluster.heal();
         assert_eq!(cluster.finish(join), [7]);
     }
