@@ -168,5 +168,5 @@ Each argument was read against the code. None of the two-story arguments was fou
 | Receipts | It holds. The seats cannot show that a write is a first try, since an earlier copy may have gone on without them. But not only drivers repeat: [a router does too](bug-plain-write-applies-twice-across-sharding.md), so a write that is not retryable needs the same groups once it has been sent. |
 | A restored cluster | True. The wait past two million sessions was a bug by this page's own rule, and is now [fixed](bug-many-restored-sessions-wait-for-the-catalog.md). |
 | `$expr` | Avoidable, as it said, and now [fixed](bug-write_by_expr_waits_for_unrelated_group.md). |
-| A dropped name | Avoidable, but the remedy was understated, and has been corrected. Today a collection has its name's receipts before it exists, and every change that passes receipts on rests on that. One that forgot the debt would apply a retry twice. Drivers retry writes by default, so few requests would gain. It was not attempted. |
+| A dropped name | Avoidable, but the remedy was understated, and has been corrected. Today a collection has its name's receipts before it exists, and every change that passes receipts on rests on that. One that forgot the debt would apply a retry twice. Drivers retry writes by default, so few requests would gain. It has since been [built, and left out](bug-dropped_name_waits_for_its_old_group.md). |
 | The ten seconds | The measurements were not repeated. "No two members are in touch" says too much: they are, at times. But every choice of primary is as bad, so the excuse is sound. |

@@ -949,3 +949,33 @@ fn a_transaction_that_one_of_two_moves_has_aborted_commits_nowhere() {
         assert_eq!(cluster.counts(), [0; 4], "site {written}, {wait_ms} ms");
     }
 }
+
+/// The name is taken while the group with its receipts elects. That group serves again, and only then is lost.
+#[test]
+fn a_name_that_has_been_used_again_no_longer_needs_its_old_group() {
+    const NEXT: &str = "freight.next";
+    // Of the balancer's rounds.
+    for phase in (0..1000).step_by(100) {
+        let mut cluster = Cluster::with_balancer(3, Some(Duration::from_secs(1)));
+        cluster.run(0, async |client| {
+            let mut operation = client.begin().await.unwrap();
+            for (name, group) in [(STOCK, "g2"), (NEXT, "g0")] {
+                operation.create_collection(name).await.unwrap();
+                operation.move_range(name, RangeChoice::Everything, group).await.unwrap();
+            }
+        });
+        let write = async |it: Client| it.retryable(id(1)).write(insert(rawdoc! { "_id": 1, "count": 1 })).await;
+        let answer = cluster.run(0, write);
+        cluster.run(0, async |it| it.begin().await?.drop_collection(STOCK).await).unwrap();
+        cluster.pass(phase);
+        cluster.lose_primary(G2);
+        let renaming = cluster.start(0, async |it| it.begin().await?.rename_collection(NEXT, STOCK, false).await);
+        cluster.pass(400);
+        cluster.elect(G2);
+        cluster.finish(renaming).unwrap();
+        cluster.pass(200);
+        cluster.form_again(G2);
+        accept_loss_of(&mut cluster, G2);
+        assert_eq!((cluster.run(2, write), cluster.counts()), (answer, vec![]), "at {phase}");
+    }
+}
