@@ -237,7 +237,8 @@ An independent check read the other lines that were removed from tests, and from
 
 ## The replica's test harness, for a refused newcomer
 
-A replica may stop with "refuses this replacement", if `may_be_turned_away`. Only one new test sets that, and any other reason to stop still panics. This awaits an independent check.
+A replica may stop with "refuses this replacement", if `may_be_turned_away`. Only the tests of refusals set that, and any other reason to stop still panics.
+An independent check found that **nothing is loosened**. The flag is off by default and a crash clears it, it excuses one message, and each test that sets it then judges whether the newcomer should have stopped.
 
 ## The model's repeat of a refusal for a view
 
@@ -269,7 +270,7 @@ The two assertions that 815c4fa added to `test_tools_lose_nothing.py` take nothi
 It lost the probes whose filter was `{}`, and [no probe has that now](bug-large_join_waits_for_a_stranded_write.md), so it would have passed without staging anything. It is now `…_has_not_answered_its_probe`, and loses every fresh read to that group for two seconds.
 The answer that it demands is the same. It no longer demands one while the probe is lost: the join needs that group's documents. It fails if a trial run may search in a group that has not answered.
 An independent check read it and agrees: the lost probe stood for a stranded write, which two other tests there stage for real.
-An independent check found it **as strict** about the answer: with `Confinement::admit` letting everything through, it reads 0 for 7. No probe can now wait where a search would not, which the tests of prepared writes beside it cover.
+A second found it **as strict** about the answer: with `Confinement::admit` letting everything through, it reads 0 for 7. No probe can now wait where a search would not, which the tests of prepared writes beside it cover.
 The check added that the join must still be waiting after the two seconds, so that it cannot again stage nothing.
 
 ## Views beside slow groups, in `router/copies.rs`
@@ -278,8 +279,6 @@ A view of that collection [now has all three groups for sponsors](bug-view_waits
 `nor_for_sponsors_that_are_slow_too` allows none, with g1 slow as well. `a_view_waits_only_twice_if_all_its_sponsors_are_slow_too` keeps the bound of two, beside the one wait for the documents.
 An independent check found them **as strict, or stricter**. Both that allow no wait fail if a slow catalog gets no stand-in. The third passes then, and only bounds the waits, as the old one did.
 No test now has a slow catalog and a sponsor that is not the reader's group, as a view has for 30 s if it was made before its collection.
-A replica may stop with "refuses this replacement", if `may_be_turned_away`. Only the tests of refusals set that, and any other reason to stop still panics.
-An independent check found that **nothing is loosened**. The flag is off by default and a crash clears it, it excuses one message, and each test that sets it then judges whether the newcomer should have stopped.
 
 ## `a_well_member_is_shut_out_only_once_both_others_hold_all_that_it_acknowledged`
 
