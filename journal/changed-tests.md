@@ -293,4 +293,6 @@ This awaits an independent check.
 ## `form_again`, in the router's tests
 
 It now throws away what the lost group had sent on a lagging link. It used to deliver that after the link had gone down and come up, which no connection does. A router then took the old nodes to be back,
-and listed them again: seeds 110 and 848 of `router/sponsors.rs`. Both pass now, unchanged. **Not yet checked independently.**
+and listed them again: seeds 110 and 848 of `router/sponsors.rs`. Both pass now, unchanged.
+
+**Independent verdict: as strict.** The line removes only messages *from* the lost group, whose links the same function has just taken down, and a real link's unread messages go with it. Late requests *to* its successor are kept. By reading.
