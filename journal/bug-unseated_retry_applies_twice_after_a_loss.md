@@ -27,3 +27,10 @@ The test is `a_write_that_only_an_aborted_one_has_overtaken_is_refused_wherever_
 
 Read, and found sound: every other reader of `highest` (votes, statuses, adoption, a move's last parcel, backups' outcomes, a removed group's ledger), the router's own IDs, and full disks.
 To these it looks like a direct write that failed. With logins on, 1,112 writes without the shard key were each sent at least twice while a group of two or three was lost. None applied twice.
+
+**A second check**, of `Head::expired`. Its test fails without it. It caused one bug, which is fixed. An idle session now keeps its names, so a retry of the number that it had reached changed nothing, and left it idle.
+If that retry was the first to apply, a move did not carry its number. With no seat having heard of it, and all the groups of the write lost, a repeat applied twice. `Sessions::reach` now makes the session live in any case,
+which logs one more row for each later statement of such a batch. The test is `nor_is_one_that_was_first_applied_by_a_late_retry` in `losses.rs`. It passes before `Head::expired`, and fails between that and this.
+
+`a_number_that_was_only_reached_stops_no_later_write_and_is_published_once` stages a reached write that commits, with and without a move before it falls idle, and then a new group. Nothing was found. Read, and found sound:
+only idle rows are asked for `expired`, and a bar stops no number that a session may still use. It leaves at most one row for a session in each group, as an expired receipt does.

@@ -180,7 +180,8 @@ impl Sessions {
         Ok(())
     }
 
-    /// Makes the number the session's highest, unless it has a higher, and gives it no fate.
+    /// Makes the number the session's highest, unless it has a higher, and gives it no fate. A retry makes an idle session
+    /// live again, so that the number follows its write in a move.
     pub(crate) fn reach(
         &mut self,
         store: &dyn Store,
@@ -192,7 +193,10 @@ impl Sessions {
         let mut session = self.take(overlay.view(store), id.session)?;
         session.add_names(overlay, names, time);
         if id.number > session.head.highest {
-            session.record(store, overlay, id.number, Receipts::new(), time)?;
+            session.move_to(store, overlay, id.number)?;
+        }
+        if id.number == session.head.highest {
+            (session.head.used_at, session.is_changed) = (session.head.used_at.max(time), true);
             overlay.put_record(keys::session(id.session), &session.head);
         }
         self.put_back(session);

@@ -656,6 +656,36 @@ fn a_write_that_went_on_without_its_seats_is_not_applied_again() {
     }
 }
 
+/// Its first try was prepared where it takes its document, and aborted. The session was idle there by the time of the second.
+#[test]
+fn nor_is_one_that_was_first_applied_by_a_late_retry() {
+    let mut cluster = Cluster::with_stock();
+    cluster.add_group(3);
+    let send = async |it: Client| {
+        let anywhere = rawdoc! { "site": { "$in": [0, 1, 2] }, "_id": 0 };
+        let rekey = update(anywhere, rawdoc! { "$set": { "site": 1 }, "$inc": { "count": 1 } }, false, false);
+        it.retryable(with_home(2, 1)).write(rekey).await
+    };
+    let unseated = |it: &Request| if matches!(it, Request::Claim(_)) { Lose::Request } else { Lose::Nothing };
+    cluster.lose(move |to, it| if to == G0 && matches!(it, Request::Seal(_)) { Lose::Request } else { unseated(it) });
+    cluster.start(0, send);
+    cluster.pass(1000);
+    let is_reached = |it: &Request| matches!(it, Request::Seal(seal) if seal.receipt_elsewhere.is_some());
+    assert!(cluster.requests.iter().any(|(to, it)| *to == G1 && is_reached(it)));
+    cluster.restart_router(0);
+    cluster.lose(move |_, it| unseated(it));
+    cluster.pass(4 * SESSION_TIMEOUT.as_millis() as u64);
+    assert_eq!(cluster.counts(), [0, 0, 0]);
+    cluster.run(0, send).unwrap();
+    move_site(&mut cluster, 1, "g3");
+    cluster.pass(50);
+    [G0, G1, G2].into_iter().for_each(|group| cluster.form_again(group));
+    [G0, G1, G2].into_iter().for_each(|group| accept_loss_of(&mut cluster, group));
+    cluster.heal();
+    let repeat = cluster.run(2, send).map(drop).map_err(|it| it.cause.code);
+    assert_eq!((repeat, cluster.counts()), (Err(Code::OutcomeUnknown), vec![1, 0]));
+}
+
 fn begin(cluster: &mut Cluster, id: TransactionId) -> RecoveryToken {
     cluster.write_in(0, id, vec![insert(rawdoc! { "site": 2 })]).unwrap()
 }

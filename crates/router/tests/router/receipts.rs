@@ -916,3 +916,35 @@ fn a_copy_that_yields_to_a_refusal_leaves_no_miss_for_a_later_one_to_find() {
         assert_eq!(sent.deliver_late(&mut cluster), refusal);
     }
 }
+
+/// The later write has its receipt in another group, so its document's group has only reached its number.
+#[test]
+fn a_number_that_was_only_reached_stops_no_later_write_and_is_published_once() {
+    for moves_first in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        let move_to = |cluster: &mut Cluster, to: &'static str| {
+            let range = RangeChoice::Holding(bytes(rawdoc! { "site": 0 }));
+            cluster.run(0, async move |client| client.begin().await?.move_range(STOCK, range, to).await).unwrap();
+        };
+        let send = |cluster: &mut Cluster, number| {
+            let anywhere = rawdoc! { "site": { "$in": [0, 1, 2] }, "_id": 0 };
+            let keyless = update(anywhere, rawdoc! { "$inc": { "count": 1 } }, false, false);
+            let write = if number == 2 { keyless } else { add(0, 1) };
+            Sent::new(cluster, with_home(2, number), write).deliver_late(cluster).map(drop).map_err(|it| it.cause.code)
+        };
+        assert_eq!([1, 2, 2].map(|number| send(&mut cluster, number)), [Ok(()); 3]);
+        moves_first.then(|| move_to(&mut cluster, "g1"));
+        timeouts(&mut cluster, 8);
+        cluster.requests.clear();
+        timeouts(&mut cluster, 4);
+        assert!(!cluster.requests.iter().any(|(_, it)| matches!(it, Request::BarExpired(_))));
+        cluster.add_group(3);
+        for to in ["g1", "g3"] {
+            move_to(&mut cluster, to);
+            assert_eq!([1, 2].map(|number| send(&mut cluster, number)), [Err(Code::TransactionTooOld); 2]);
+        }
+        assert_eq!([3, 3].map(|number| send(&mut cluster, number)), [Ok(()); 2]);
+        assert_eq!(cluster.counts(), [3, 0, 0]);
+        assert_eq!([1, 2, 3].map(|number| cluster.status(2, with_home(2, number))), [Status::Committed; 3]);
+    }
+}
