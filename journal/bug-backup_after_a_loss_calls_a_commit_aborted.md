@@ -13,4 +13,9 @@ A blind bucket needs nothing more: a restored cluster speaks only of the writes 
 **Cost.** Such a backup has a few more small documents for each session of before the loss. Where it is restored, such a session's aborted IDs of that time are unknown, even if they had been called `aborted`.
 The documents have a new field, which an older router passes over. A backup of another cluster takes one more request.
 
-**Limit.** The number 0 is left out, since the old numbers do not tell it from a session that was only asked about. No stock driver uses it.
+## Independent check
+
+Its test fails without the fix. It left out the number 0, which the old numbers do not tell from a session that was only asked about. Go's driver and Java's begin at 1, but early versions of Java's began at 0.
+That number is now listed too, and heeded only when it is the one in question. `nor_a_write_whose_number_was_zero` fails without that.
+
+Read, and found sound: a page with no documents, the same session on several pages, a loss that is accepted during the listing, a backup of a restored cluster, and an earlier build's backup, whose documents lack `lost`.

@@ -238,6 +238,10 @@ impl Worker {
                     if trusted(&document).get_bool("certain")? { Finding::Certain } else { Finding::Possible };
                 let is_lost = trusted(&document).get_bool("lost").unwrap_or(false);
                 for block in blocks_in(&document)? {
+                    // A session that was only ever asked about has the number 0 too, and is no namesake of one that went further.
+                    if is_lost && block.first == 0 && id.number > 0 {
+                        continue;
+                    }
                     let session = as_kept(block.session, keeper);
                     let block = if is_lost && id.number < block.first { Outcomes::only(id) } else { block };
                     if asked != given || session == asked {
@@ -314,13 +318,12 @@ fn named(prefix: &str, content: &RawDocument) -> Document {
     document.into_bytes().into()
 }
 
-/// A session that was only ever asked about has the number 0, and must not be taken for one that its asker has used.
 fn describe_lost(highest: Vec<TransactionId>) -> Vec<Document> {
     let describe = |id: TransactionId| {
         let content = rawdoc! { "certain": false, "lost": true, "blocks": [block_to_document(&Outcomes::only(id))] };
         named(&session_prefix(id.session), &content)
     };
-    highest.into_iter().filter(|id| id.number > 0).map(describe).collect()
+    highest.into_iter().map(describe).collect()
 }
 
 fn session_prefix(session: SessionId) -> String {

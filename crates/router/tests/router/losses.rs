@@ -862,17 +862,7 @@ fn if_no_group_is_left_the_first_to_be_accepted_waits_for_the_other() {
     assert!(listed.iter().all(|group| !group.joining));
 }
 
-/// The first number's write is in the backup, and only the lost group knew that it had committed.
-#[test]
-fn a_backup_calls_nothing_aborted_that_may_have_committed_in_a_lost_group() {
-    let mut cluster = Cluster::with_stock();
-    for number in [1, 2] {
-        cluster.write_in(0, numbered(1, number), vec![add(2, 1)]).unwrap();
-        cluster.commit(0, numbered(1, number), None).unwrap();
-    }
-    move_site(&mut cluster, 2, "g0");
-    cluster.form_again(G2);
-    accept_loss_of(&mut cluster, G2);
+fn restored_from(cluster: &mut Cluster) -> Cluster {
     let outcomes = cluster.run(1, async |client| {
         let at = Some(client.begin().await.unwrap().hold_snapshot().await.unwrap());
         let mut documents = Vec::new();
@@ -888,11 +878,40 @@ fn a_backup_calls_nothing_aborted_that_may_have_committed_in_a_lost_group() {
     });
     let mut restored = Cluster::new(1);
     restored.run(0, async |it| it.begin().await?.restore_outcomes(outcomes).await).unwrap();
-    let statuses = [numbered(1, 1), numbered(1, 2), numbered(1, 3), id(2)].map(|given| {
-        let inquiry = Inquiry { given, user: None, may_ask_of_others: true, ran_here: false };
-        restored.run(1, async move |it| it.worker.restored_status(&inquiry).await).map_err(|it| it.cause.code)
-    });
+    restored
+}
+
+fn restored_status(cluster: &mut Cluster, given: TransactionId) -> Result<Status, Code> {
+    let inquiry = Inquiry { given, user: None, may_ask_of_others: true, ran_here: false };
+    cluster.run(1, async move |it| it.worker.restored_status(&inquiry).await).map_err(|it| it.cause.code)
+}
+
+/// The first number's write is in the backup, and only the lost group knew that it had committed.
+#[test]
+fn a_backup_calls_nothing_aborted_that_may_have_committed_in_a_lost_group() {
+    let mut cluster = Cluster::with_stock();
+    for number in [1, 2] {
+        cluster.write_in(0, numbered(1, number), vec![add(2, 1)]).unwrap();
+        cluster.commit(0, numbered(1, number), None).unwrap();
+    }
+    move_site(&mut cluster, 2, "g0");
+    cluster.form_again(G2);
+    accept_loss_of(&mut cluster, G2);
+    let mut restored = restored_from(&mut cluster);
+    let statuses = [numbered(1, 1), numbered(1, 2), numbered(1, 3), id(2)].map(|it| restored_status(&mut restored, it));
     assert_eq!(statuses, [Err(Code::OutcomeUnknown), Ok(Status::Committed), Ok(Status::Aborted), Ok(Status::Aborted)]);
+}
+
+/// Java's driver once began at that number. Only the lost group had heard of it.
+#[test]
+fn nor_a_write_whose_number_was_zero() {
+    let mut cluster = Cluster::with_stock();
+    cluster.run(0, async |it| it.retryable(with_home(2, 0)).write(add_without_key()).await).unwrap();
+    cluster.form_again(G2);
+    accept_loss_of(&mut cluster, G2);
+    let mut restored = restored_from(&mut cluster);
+    let statuses = [0, 1].map(|number| restored_status(&mut restored, with_home(2, number)));
+    assert_eq!(statuses, [Err(Code::OutcomeUnknown), Ok(Status::Aborted)]);
 }
 
 /// A rival takes the locks that it has elsewhere, if it can, while the first voter has prepared and is slow to say so.
