@@ -5,8 +5,24 @@ or an abort with no recovery token, to a router that did not run it. The status 
 
 **Cause.** [A seat shows that an ID is new](bug-only_groups_loss_calls_its_commits_aborted.md) by having heard it claimed since the loss. A claim that was delayed across the whole loss could mislead it too; that was not staged.
 
-**Why it stays.** A first statement that is sent again is the same, to all that is left, as the first statement of a new session. To call neither aborted would leave unknown, for good, the status of
-every session's first transaction that did not commit. A seat in the catalog could tell them apart only if commits waited for it, against promise 5.
+**Why it stays.** Take two histories. In one, the ID committed in the only group while the catalog was electing, as promise 5 allows, and its router has since restarted. In the other, it was never used.
+Once the group is lost, nothing that is left differs. The client then sends the same command in both, and nothing more. Promise 4 owes `aborted` in the second, and forbids it in the first.
+So it is a choice: `OutcomeUnknown` would be honest, but for good, for every new session whose first transaction did not commit. Stock drivers often make that history, and never the first.
 
-An abort or a later statement could be told apart, by a flag in `Claim` that kept it from beginning a run. That has not been tried. It would change the format, leave the first case as it is,
-and make unknown the status of a new session's transaction whose first statement was malformed.
+Nothing that a command carries tells them apart.
+
+- A session's ID is random, and has no date. Its number may be 1 in both.
+- A driver's cluster time is the latest that it has seen anywhere, so one from after the loss comes with an old ID too.
+- A recovery token comes only in reply to a statement, and one that is sent again gets a new one. An abort that brings a token which names a group makes no claim, so it does no harm.
+  That is what Go's driver sends after a commit that timed out (`an_abort_with_a_token_does_not_make_a_lost_commit_look_new`).
+
+**The attempt.** A flag in `Claim` kept an abort, or a statement that failed, from beginning a run. Both histories were staged in the router's tests. They got the same answers as each other, with the flag and without.
+
+| All that is sent after the loss | As it is | With the flag |
+|---|---|---|
+| A first statement | `aborted` | `aborted` |
+| An abort with no token | `aborted` | `OutcomeUnknown` |
+| A statement that fails | `aborted` | `OutcomeUnknown` |
+
+An abort with no token is just what a stock driver sends when its first statement was lost with a router. So the flag took a status from those drivers to protect a client that aborts what it has committed, and left the first row wrong.
+It was dropped. `after_the_loss_of_most_seats_a_new_transaction_settles_whichever_of_its_commands_arrives` in `crates/router/tests/router/losses.rs` holds what is owed.

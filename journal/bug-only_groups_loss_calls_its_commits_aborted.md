@@ -35,3 +35,4 @@ even for a new ID: the asker's own session of that ID is unknown, and that is th
 
 **Two groups at once.** With g0 and g1 both formed again, accepting the loss of g0 failed, since `finish_joining` asked g1 for its sessions. The error named g1, and accepting that first was a way forward.
 It now asks a group that is left, if any is. `groups_that_were_lost_together_can_be_accepted_in_either_order` fails without that.
+A second check confirmed that, and staged three groups lost of four. By reading: with no loss the same group is asked as before, and a router that has not yet met the other successor only fails as it did.

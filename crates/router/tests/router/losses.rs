@@ -728,6 +728,38 @@ fn after_the_loss_of_most_seats_only_what_is_known_to_be_new_is_called_aborted()
     }
 }
 
+/// Each is all that the cluster hears of a new session. The last two follow a first statement that was lost on its way.
+/// A client that had committed the ID before the loss could send the very same, so this is what a cure for that would cost.
+#[test]
+fn after_the_loss_of_most_seats_a_new_transaction_settles_whichever_of_its_commands_arrives() {
+    let mut cluster = Cluster::new(1);
+    cluster.run(0, async |it| it.write(insert(rawdoc! {})).await).unwrap();
+    cluster.form_again(G0);
+    accept_loss_of(&mut cluster, G0);
+    assert_eq!(status_or_code(&mut cluster, 1, id(4)), Err(Code::OutcomeUnknown));
+    begin(&mut cluster, id(1));
+    cluster.run(0, async |it| it.worker.abort_transaction(id(2), None, None).await).unwrap_err();
+    assert!(cluster.run(0, async |it| it.worker.abort_for_failure(id(3), None).await));
+    assert_eq!([1, 2, 3].map(|session| status_or_code(&mut cluster, 1, id(session))), [Ok(Status::Aborted); 3]);
+}
+
+/// Go's driver aborts a transaction whose commit has timed out, and brings its token.
+#[test]
+fn an_abort_with_a_token_does_not_make_a_lost_commit_look_new() {
+    for is_sent_early in [false, true] {
+        let mut cluster = Cluster::new(1);
+        let token = begin(&mut cluster, id(1));
+        cluster.commit(0, id(1), None).unwrap();
+        cluster.form_again(G0);
+        (!is_sent_early).then(|| accept_loss_of(&mut cluster, G0));
+        let abort = cluster.start(2, async |it| it.worker.abort_transaction(id(1), Some(token), None).await);
+        cluster.pass(50);
+        is_sent_early.then(|| accept_loss_of(&mut cluster, G0));
+        assert_eq!(cluster.finish(abort).unwrap_err().advice, Advice::None);
+        assert_eq!(status_or_code(&mut cluster, 1, id(1)), Err(Code::OutcomeUnknown));
+    }
+}
+
 #[test]
 fn an_only_groups_successor_does_not_speak_for_the_vote_that_a_router_was_waiting_for() {
     let mut cluster = Cluster::new(1);
