@@ -403,11 +403,9 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [After the loss of a cluster's only group, its commits were called aborted](bug-only_groups_loss_calls_its_commits_aborted.md)
 - [A backup that was taken after a loss called a commit aborted](bug-backup_after_a_loss_calls_a_commit_aborted.md)
 - [An ID that is used again after a loss is called aborted (open)](bug-id_used_again_after_a_loss_is_called_aborted.md)
-- [A write that was refused for a view can run later (open)](bug-write_refused_for_a_view_runs_later.md)
-- [A retry can fail at its own `$$NOW`, though the write was applied (open)](bug-retry_fails_at_its_own_now.md)
-- [A write that went on without its seats can apply twice after a loss (open)](bug-unseated_retry_applies_twice_after_a_loss.md)
-- [A commit that only its pins outlive is called aborted (open)](bug-commit_that_only_pins_outlive_is_called_aborted.md)
-- [After the loss of a cluster's only group, its commits are called aborted (open)](bug-only_groups_loss_calls_its_commits_aborted.md)
+- [A range moved from under a prepared pin](bug-range_leaves_a_prepared_pin.md)
+- [A lease vouched for the absence of a twin](bug-lease_vouches_for_an_absent_twin.md)
+- [An interrupted launcher left a process that it could not find](bug-launcher-leaves-a-process-it-cannot-find.md)
 - [A write that was refused for a view ran later](bug-write_refused_for_a_view_runs_later.md)
 - [A retry failed at its own `$$NOW`, though the write was applied](bug-retry_fails_at_its_own_now.md)
 - [Two copies were refused, and a third went on](bug-outranked-miss-is-found-later.md)
