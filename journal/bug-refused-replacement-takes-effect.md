@@ -31,4 +31,15 @@ which it has used. When it stops, nothing that it has sent can seat it.
 **Tests.** `nor_both_however_long_its_last_application_takes_to_commit` and `nor_both_whatever_happens_meanwhile` (replica) failed with the wait.
 
 **The cost.** One more round trip to be accepted, and a refusal is three election timeouts sooner again. The messages between members change. A newcomer that is restarted forgets its invitations, so it relies on
-refusals that go on for three election timeouts being a current primary's. This fix awaits an independent check.
+refusals that go on for three election timeouts being a current primary's.
+
+## Independent check
+
+**No newcomer was both refused and seated**, in 1,500 seeds of `nor_both_whatever_happens_meanwhile`, and none hung. The tests of replacing, and `replace-live`, `replace-dead` and `replace-paused` under load (seed 13001), passed.
+
+**Mended: good replacements were refused.** Any two refusals that were three election timeouts apart were final, whatever had come between, and each new primary refuses for a moment. The extra round trip made that likely on a slow link.
+900 replacements of a dead member were staged, with delays of up to 2.5 s, lost messages, cuts, and restarts of the primary or the newcomer. 1 was refused before invitations, and 111 with them. Now a pause of an election timeout
+starts the count again (`REFUSAL_LAPSES`), and 9 are, each after three timeouts of refusals. `brief_refusals_by_one_new_primary_after_another_are_not_final` failed before. That change awaits a check of its own.
+
+**What it still costs.** While one newcomer is being refused, another whose round trip is longer than a heartbeat has to wait: 3.6 s where it was 0.2 s, at 400 ms. If something keeps restarting the refused one before it can give up,
+the other waits for as long as that goes on. At 120 ms it did not wait. By reading, a newcomer that outlives its whole group must be restarted, if the new group's term is lower than that of its invitation.

@@ -26,6 +26,15 @@ use crate::message::{Application, Body, Invitation};
 
 /// In election timeouts. A new primary refuses until it has heard from its backups, so one refusal is not final.
 const REFUSAL_FINAL: f64 = 3.0;
+/// In election timeouts. It applies at every heartbeat, so after a longer pause the refusals are counted afresh.
+const REFUSAL_LAPSES: f64 = 1.0;
+
+/// An unbroken run of refusals.
+struct Refused {
+    reason: String,
+    first_at: Instant,
+    last_at: Instant,
+}
 
 #[derive(Default)]
 pub(crate) struct Membership {
@@ -36,8 +45,7 @@ pub(crate) struct Membership {
     /// It stays only until another member has synced the news. Were all others to forget it, they would wait at the
     /// gate for this node.
     pub(crate) is_replaced: bool,
-    /// The primary's reason, and since when it has been refusing.
-    refusal: Option<(String, Instant)>,
+    refusal: Option<Refused>,
     /// The latest that it has applied with.
     invitation: Option<Invitation>,
     /// How many it has sent, as a primary.
@@ -182,11 +190,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if !self.membership.is_applicant || application.address != self.own_address() || is_overtaken {
             return;
         }
-        let since = self.membership.refusal.as_ref().map_or(self.now, |(_, since)| *since);
-        if self.now - since > self.election_timeouts(REFUSAL_FINAL) {
+        let goes_on = |run: &&Refused| self.now - run.last_at <= self.election_timeouts(REFUSAL_LAPSES);
+        let first_at = self.membership.refusal.as_ref().filter(goes_on).map_or(self.now, |run| run.first_at);
+        if self.now - first_at > self.election_timeouts(REFUSAL_FINAL) {
             self.stop(format!("the group refuses this replacement: {reason}"));
         }
-        self.membership.refusal = Some((reason, since));
+        self.membership.refusal = Some(Refused { reason, first_at, last_at: self.now });
     }
 
     pub(crate) fn membership_waits_for(&self) -> Option<String> {
@@ -194,7 +203,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             return Some(format!("another member to let it stop, because {}", self.epitaph()));
         }
         self.membership.is_applicant.then(|| match &self.membership.refusal {
-            Some((reason, _)) => format!("the primary to accept it as a member; so far it refuses: {reason}"),
+            Some(Refused { reason, .. }) => {
+                format!("the primary to accept it as a member; so far it refuses: {reason}")
+            }
             None => "a primary to accept it as a member, which takes both of the other members".to_owned(),
         })
     }

@@ -222,3 +222,23 @@ fn nor_both_whatever_happens_meanwhile() {
         assert!(group.members[old].replica.is_some() == is_seated || must_wait && !is_seated, "seated: {is_seated}");
     });
 }
+
+/// Each new primary refuses for a moment, and dies before the newcomer, which is far away, can answer its invitation.
+#[test]
+fn brief_refusals_by_one_new_primary_after_another_are_not_final() {
+    for seed in 0..12 {
+        let mut group = Group::new(seed, |_| {});
+        let [_, old, _] = group.roles();
+        start_replacement(&mut group, old);
+        (group.twin, group.members[old].delay_ms) = (None, 300);
+        for _ in 0..8 {
+            let primary = group.primary().unwrap();
+            group.crash(primary);
+            group.run(2000);
+            group.start(primary);
+            group.run_until("there is a primary", |group| group.primary().is_some());
+            group.run(300);
+        }
+        group.run_until("it is seated", has_taken_effect);
+    }
+}
