@@ -11,4 +11,7 @@ That was lucky. The old store would have come back without what it had not flush
 **Test.** `a_store_whose_replacement_found_no_room_takes_no_entry_until_it_is_replaced`, in `rocks/tests/quota.rs`, refuses each rename of an install and a wipe in turn. Without the fix the store takes
 the entry. The script shows the wait without the fix, and with it counts every document once that member leads.
 
-**Cost.** That member copies a whole store where the log might have done, and counts a damaged store. Nobody has tried to break this fix.
+**Cost.** That member copies a whole store where the log might have done, and counts a damaged store.
+
+**Independent check.** It ran the test and the script, and read all three callers: an install, the wipe of a store whose log is whole, and the discarding of one to make room. Each is left with damage noted, applies nothing, and tries again.
+Staging needs no open store, and a restart finds what a crash at that step would leave. It found no fault. It did not fill a real disk, nor take the fix out.

@@ -13,4 +13,5 @@ newcomer again, and this time it was accepted. The first command then deleted it
 A second reader agrees.
 
 **Mended later.** `cluster start` does not take that lock, so one that ran between the look and the deletion was not seen. `replace` now also holds the lock on the pid files (`launch::hold_starts`), and a launcher that has that
-lock checks that the cluster still lists its process. `test_a_refused_newcomer_cannot_be_started_while_it_is_being_deleted` failed before. This awaits an independent check.
+lock checks that the cluster still lists its process. `test_a_refused_newcomer_cannot_be_started_while_it_is_being_deleted` failed before.
+An independent check ran that test, and read for a launch before the layout is saved, the two locks taken in the other order, and a name that is given again to the same member or another. It found no fault, and staged nothing more.

@@ -287,7 +287,11 @@ at once, and vouches a second later. If one of the dead primary's messages is st
 before invitations, 22 of seeds 0 to 39 failed in the same way.
 
 It now waits a second more only if the disk says that it waits for that rival, and runs twelve seeds. Nothing that looks for lost writes has changed, and it still reports them if the old node's syncs are counted.
-This awaits an independent check.
+
+An independent check found that **the test was wrong, and its replacement is as strict**. The old test fails on 22 of 40 seeds before invitations, and on 15 with them, every time waiting for "the other node that is running".
+If the dead primary's last messages are first let fall, for 1 ms, it fails on none, in either. Otherwise the vouching is taken 354 to 356 ms later, and no write is lost. That wait is the rule of `ACTIVE_FOR`, which keeps two
+machines from turning each other out, and nothing promises a vouching within a second. The extra second comes after the crash, when what each disk holds is settled, and a vouching that is refused after it still fails the test.
+With the old node's syncs counted, the new test fails with "lost writes". `so_it_is_under_a_later_primary_even_the_old_node_itself` shares that wait, and fails then too.
 `nor_for_sponsors_that_are_slow_too` allows none, with g1 slow as well. `a_view_waits_only_twice_if_all_its_sponsors_are_slow_too` keeps the bound of two, beside the one wait for the documents. An independent check read them, and found them as strict.
 
 ## `form_again`, in the router's tests
