@@ -10,7 +10,6 @@
 
 **Cost.** One more round trip for each rename and each `$out`.
 
-**What still waits.** A group that fails in the few round trips after that check. Routers serve cached routes without asking anyone, so a group that has not been told
-would answer under the old name after another had answered under the new. The rename cannot be taken back either, since the silent group may have stored it.
+**What still waited.** A group that failed in the few round trips after that check. That has [since been fixed](bug-rename_waits_for_a_group_that_fails_late.md).
 
 **Independent check.** By reading. The wait comes before the ticket and stores nothing, so it can change no outcome.

@@ -1,8 +1,29 @@
-# A rename waits for a group that fails late (open)
+# A rename waited for a group that failed late
 
-**How it shows.** If one of a collection's groups loses its primary just after a rename has heard from it, the healthy groups serve neither name until it is back.
-This is what is left of [an earlier bug](bug-rename_spreads_an_outage.md). [The script](../tests/bugs/rename_waits_for_a_group_that_fails_late.py) is the test, and is expected to fail.
+**How it showed.** If one of a collection's groups lost its primary just after a rename had heard from it, the healthy groups served neither name until it was back.
+This was what was left of [an earlier bug](bug-rename_spreads_an_outage.md). [The script](../tests/bugs/rename_waits_for_a_group_that_fails_late.py) shows it.
 
-**Cause.** The catalog decides a rename before its groups have promised to stop serving the old name (`router/src/ddl/rename.rs`).
+**Cause.** The catalog decided a rename before its groups had stopped serving the old name. It could then be neither finished nor called off.
 
-**No fix has been tried.** [The waits that remain](waits-that-remain.md#avoidable-and-open) has one.
+**Fix.** The same steps, with the decision last (`catalog/src/rename.rs`, `router/src/ddl/rename.rs`). The groups of both collections first install a version that has no name, and so *suspend* them.
+Then the target's last prepared writers are waited for, its receipts are passed on, and the rename is decided. Whoever finds a group silent before that calls the rename off, and its own router tries again once the group is back.
+The same is done after a second if a prepared transaction is in the way while any group lacks a primary.
+
+**Why it is safe.** To decide and to call off are both writes over one revision of the target's entry, so only one ever succeeds, however late the other comes. Before that write nothing has been done that cannot be
+undone: a suspended collection keeps its documents, and a spare copy of a receipt does no harm. No entry is ever served at the nameless version, since both outcomes pass over it. So a group that holds it turns every older route away, and takes the next version, under either name, from
+the first router that has that. A late copy of it is ignored, or sends stale routers to the catalog. The rename is decided only once *every* group has stored the suspension, so one that is silent afterwards can never serve either name as it was.
+If it is called off, a group that never heard of it goes on under the old name, which is right. Silence only chooses between the two outcomes, so no clock is trusted.
+
+**Tests.** `crates/router/tests/router/renames.rs` fails a group at every step, with the rename's router running, paused or dead, with stale routes, retries and late copies of every request.
+`a_group_that_fails_at_any_step_holds_up_no_other` fails if a rename is never called off, and if either collection is not suspended.
+[The randomised orders](randomised-orders.md) passed 3,000 seeds with it, and the simulator 400 that change collections.
+
+**Cost.** A rename that replaces a collection makes one more write to the catalog, and each group installs two definitions where it installed one. Neither was measured. A try that is called off has held both names up
+for about half a second, and has aborted the open transactions that wrote to them. The catalog's entries have one more stage, and a group's `Holding` one more field.
+A replaced collection is dropped without waiting. If a group misses that, the balancer tells it. Once the catalog has been vouched for, that takes another group's word, so a collection that only this group held would stay, and hold up its removal.
+
+**What still waits.** Both names, if the *catalog* falls silent after the suspension. It may have stored either outcome, as with [a view while it changes](waits-that-remain.md#a-view-while-it-changes).
+
+## Independent check
+
+None yet.

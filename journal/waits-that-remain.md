@@ -29,7 +29,8 @@ a second replication round. The brief does not ask that of documents, so it is n
 | A filter that can match no key, and a refused insert | [Fixed](bug-empty_filter_waits_for_one_group.md) |
 | A write that gives its key in `$expr`, or whose filter is malformed | [Fixed](bug-write_by_expr_waits_for_unrelated_group.md) |
 | A stale route to a range's former owner, which was not listed | [Fixed](bug-stale_route_waits_for_a_former_owner.md) |
-| [Other writes under a dropped name; a rename](#avoidable-and-open) | **Avoidable, and open** |
+| A rename that loses one of its groups | [Fixed](bug-rename_waits_for_a_group_that_fails_late.md). One that loses the catalog is a transaction prepared with it, as [a view's change](#a-view-while-it-changes) is |
+| [Other writes under a dropped name](#avoidable-and-open) | **Avoidable, and open** |
 
 ## Seats
 
@@ -137,7 +138,6 @@ No two stories excuse these. Each fix would change a protocol that guards agains
 | Script | What would end the wait |
 |---|---|
 | [`dropped_name_waits_for_its_old_group`](../tests/bugs/dropped_name_waits_for_its_old_group.py) | The new collection's entry names the old groups, and only writes that may be repeats wait until their receipts have been passed on. So must every move, rename, drop and removal. |
-| [`rename_waits_for_a_group_that_fails_late`](../tests/bugs/rename_waits_for_a_group_that_fails_late.py) | Groups first promise to serve neither name until they hear from the catalog, which can then decide either way without them. A wait for the catalog would remain, as for a view. |
 
 ## The ten seconds in the chaos drill
 

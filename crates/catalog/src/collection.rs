@@ -71,7 +71,11 @@ pub enum Stage {
     Relocating(Relocation),
     /// Being renamed, unless the target changes first; see `rename`.
     Leaving(Departure),
-    /// Renamed to this, but some groups may still serve either name as it was.
+    /// To be replaced by the collection of that name, unless its rename is called off.
+    Yielding {
+        to: String,
+    },
+    /// Renamed to this, but the old name's entry may not say so yet.
     Arriving(Arrival),
     /// Some groups may still serve it.
     Dropping,
@@ -356,6 +360,7 @@ impl CollectionEntry {
             Stage::Provisional => "provisional",
             Stage::Relocating(_) => "relocating",
             Stage::Leaving(_) => "leaving",
+            Stage::Yielding { .. } => "yielding",
             Stage::Arriving(_) => "arriving",
             Stage::Dropping => "dropping",
             Stage::Dropped => "dropped",
@@ -387,6 +392,7 @@ impl CollectionEntry {
         }
         match &self.stage {
             Stage::Leaving(departure) => document.append(cstr!("rename"), departure.to_document()),
+            Stage::Yielding { to } => document.append(cstr!("yieldsTo"), to.as_str()),
             Stage::Arriving(arrival) => document.append(cstr!("rename"), arrival.to_document()),
             _ => {}
         }
@@ -412,6 +418,7 @@ impl CollectionEntry {
                     .transpose()?,
             }),
             "leaving" => Stage::Leaving(Departure::from_document(document.get_document("rename")?)?),
+            "yielding" => Stage::Yielding { to: document.get_str("yieldsTo")?.to_owned() },
             "arriving" => Stage::Arriving(Arrival::from_document(document.get_document("rename")?)?),
             "dropping" => Stage::Dropping,
             "dropped" => Stage::Dropped,

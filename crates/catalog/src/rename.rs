@@ -1,21 +1,22 @@
 //! Renaming, which changes two entries although each is stored by itself.
 //!
-//! Invariant: nobody is served under the new name until nobody can be under the old one, nor by the collection that it
-//! replaces. Neither entry is served while it shows a rename, and whoever meets one finishes it:
+//! Invariant: a rename is decided only once no group serves either collection, and it then needs no group. Until then it
+//! can be called off, which needs none either. Neither entry is served while it shows a rename, and whoever meets one goes on with it:
 //!
 //! 1. The source's entry says that it is `Leaving`, and names the revision of the target that it may replace.
-//! 2. That revision is replaced by one that is `Arriving`. This is the decision. If some other change gets there
-//!    first, the rename can never happen, and the source is made ready again.
-//! 3. Groups are told, and so turn away the routers that have either name cached. The target's receipts are
-//!    passed on, as the source's are when its name is next used.
-//! 4. The rename's *ticket* is marked. Then the source's entry is marked dropped, and only then the target's ready.
+//! 2. If that revision is a collection's, the next says that it is `Yielding`.
+//! 3. Their groups install a version of each that has no name. No route ever has that version, so they turn every
+//!    request away. The target's receipts are passed on, as the source's are when its name is next used.
+//! 4. The target's entry is replaced by one that is `Arriving`. This is the decision. If any other change to that entry gets
+//!    there first, the rename can never happen, and each collection is made ready again, at the version after the nameless one.
+//! 5. The rename's *ticket* is marked. Then the source's entry is marked dropped, and only then the target's ready.
 //!
 //! Both entries may change many times before the router that began the rename looks again. Its ticket tells it the
 //! outcome: once the source has stopped leaving, the ticket is marked if and only if the rename happened.
 
 use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::Result;
-use waybill_protocol::{CollectionId, GroupId, Install, Timestamp};
+use waybill_protocol::{Collection, CollectionId, GroupId, Install, Timestamp};
 
 use crate::fields::{group_id, list, number};
 use crate::{CollectionEntry, Stage};
@@ -31,7 +32,7 @@ pub struct Departure {
 pub struct Arrival {
     pub from: String,
     pub replaced: Option<Replaced>,
-    /// The groups that may have receipts for earlier writes under this name, and so all that hold `replaced`.
+    /// All the groups that hold `replaced`.
     pub holders: Vec<GroupId>,
     pub ticket: i64,
 }
@@ -49,31 +50,59 @@ impl CollectionEntry {
         Self { stage: Stage::Leaving(departure), ..self.revised() }
     }
 
-    /// The target's next entry, given the one that the departure names.
-    pub fn arrive(&self, departure: &Departure, target: &CollectionEntry) -> Self {
+    /// For the collection that `source` is to replace.
+    pub fn yield_to(&self, source: &CollectionEntry) -> Self {
+        Self { stage: Stage::Yielding { to: source.namespace.clone() }, ..self.revised() }
+    }
+
+    /// The rename that this collection is leaving by, if that can be decided by replacing `target`.
+    pub fn departure_for(&self, target: &CollectionEntry) -> Option<&Departure> {
+        let Stage::Leaving(departure) = &self.stage else { return None };
+        let is_vacant = match &target.stage {
+            Stage::Dropped => target.revision == departure.replaces_revision,
+            Stage::Yielding { to } => *to == self.namespace && target.revision == departure.replaces_revision + 1,
+            _ => false,
+        };
+        (is_vacant && target.namespace == departure.to).then_some(departure)
+    }
+
+    /// What the groups of a collection that is leaving or yielding are told.
+    pub fn suspend(&self) -> Install {
+        assert!(matches!(self.stage, Stage::Leaving(_) | Stage::Yielding { .. }), "{} is in no rename", self.namespace);
+        Install::of(Collection { namespace: String::new(), version: self.version + 1, ..self.definition() })
+    }
+
+    /// The next entry of a collection that is leaving or yielding. Some groups may have its nameless version.
+    fn resumed(&self) -> Self {
+        Self { version: self.version + 2, ..self.revised() }
+    }
+
+    /// The target's next entry. `time` is later than every request that either collection has served.
+    pub fn arrive(&self, departure: &Departure, target: &CollectionEntry, time: Timestamp) -> Self {
         let replaced =
-            (target.stage != Stage::Dropped).then(|| Replaced { id: target.id, version: target.version + 1 });
+            (target.stage != Stage::Dropped).then(|| Replaced { id: target.id, version: target.resumed().version });
         let (holders, ticket) = (target.holders(), departure.ticket);
         Self {
             namespace: departure.to.clone(),
             ancestor: if self.is_temporary && replaced.is_some() { target.ancestor } else { self.ancestor },
-            revision: departure.replaces_revision + 1,
-            placed_at: self.placed_at.max(target.placed_at),
+            revision: target.revision + 1,
+            placed_at: time.max(self.placed_at).max(target.placed_at),
             retries_after: self.retries_after.max(target.retries_after),
             stage: Stage::Arriving(Arrival { from: self.namespace.clone(), replaced, holders, ticket }),
             is_untold: false,
             is_temporary: false,
-            ..self.redefined()
+            ..self.resumed()
         }
     }
 
     /// At any other version, the collection is part of some other rename.
     pub fn is_leaving_for(&self, target: &CollectionEntry) -> bool {
-        (self.id, self.version + 1) == (target.id, target.version)
+        (self.id, self.version + 2) == (target.id, target.version)
     }
 
+    /// For the target's entry, and only once that has changed for the source's.
     pub fn cancel_rename(&self) -> Self {
-        Self { stage: Stage::Ready, ..self.revised() }
+        if self.stage == Stage::Dropped { self.revised() } else { Self { stage: Stage::Ready, ..self.resumed() } }
     }
 
     /// What the groups of the collection that this one replaces are told.

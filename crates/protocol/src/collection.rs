@@ -19,7 +19,7 @@ pub struct Collection {
     pub id: CollectionId,
     /// Rises with every change to the collection's name, options, indexes or ranges.
     pub version: u64,
-    /// `database.collection`, for messages.
+    /// `database.collection`. Empty while a rename has suspended the collection.
     pub namespace: String,
     /// A group refuses an update that would change a document's shard key.
     #[serde(deserialize_with = "crate::well_formed")]
@@ -64,6 +64,11 @@ impl Collection {
             placed_at: Timestamp::ZERO,
             dropped: false,
         }
+    }
+
+    /// No route has this version, and the next may have any name.
+    pub fn is_suspended(&self) -> bool {
+        self.namespace.is_empty()
     }
 
     pub fn reference(&self) -> CollectionRef {

@@ -206,6 +206,8 @@ pub struct Holding {
     pub requests_per_second: u64,
     pub owns_keys: bool,
     pub sweeping: bool,
+    /// As in `Collection`.
+    pub is_suspended: bool,
     /// Each move to this group, with how much of `bytes` it has brought.
     #[serde(deserialize_with = "crate::checked::amounts")]
     pub receiving: Vec<(MoveId, u64)>,

@@ -239,7 +239,8 @@ impl Collections {
 
     /// As `names_in`, for a collection that the session holds locks in, and so has not been renamed under it.
     pub(crate) fn names_held(&self, id: CollectionId, session: SessionId) -> NameFilter {
-        self.known(id).map_or(NameFilter::ALL, |held| NameFilter::of(session, held.name))
+        let held = self.known(id).filter(|held| !held.definition.is_suspended());
+        held.map_or(NameFilter::ALL, |held| NameFilter::of(session, held.name))
     }
 
     /// Whether it is live, or has been dropped but its documents are still here.

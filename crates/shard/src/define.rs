@@ -98,6 +98,9 @@ impl Shard {
     pub(crate) fn probe(&mut self, store: &dyn Store, probe: &Probe) -> Result<Occupancy> {
         let CollectionRef { id, version } = probe.collection;
         self.timeline.read_at(&mut self.overlay, self.now, probe.time);
+        if self.collections.live(id).is_some_and(|held| held.definition.is_suspended()) {
+            self.await_whole_commits(id, Timestamp::MAX)?;
+        }
         let is_redefined = self.collections.live(id).is_some_and(|held| held.definition.version > version);
         if !is_redefined && self.is_written_only_after(id, probe.time) {
             return Ok(Occupancy::UsedLater);

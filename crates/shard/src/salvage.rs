@@ -62,8 +62,10 @@ impl<'a> Salvage<'a> {
     }
 
     fn learn_name(&mut self, row: &[u8]) -> Result<(), StoreError> {
-        let Collection { id, namespace, .. } = decode_row(row)?;
-        self.namespaces.insert(id, namespace);
+        let collection: Collection = decode_row(row)?;
+        if !collection.is_suspended() {
+            self.namespaces.insert(collection.id, collection.namespace);
+        }
         Ok(())
     }
 

@@ -229,6 +229,7 @@ impl Worker {
             Stage::Ready | Stage::Dropped => return Ok(()),
             Stage::Provisional => return self.settle_provisional(entry, true).await.map(drop),
             Stage::Leaving(departure) => return self.continue_departure(entry, departure).await,
+            Stage::Yielding { to } => return self.continue_yielding(entry, to).await,
             Stage::Arriving(arrival) => return self.finish_arrival(entry, arrival).await,
             Stage::Dropping => {
                 self.tell_of_drop(entry).await?;
@@ -249,8 +250,8 @@ impl Worker {
         self.store_and_share(&next).await
     }
 
-    /// For a collection that these groups have dropped. A transaction that was prepared there may still commit, and its write
-    /// goes with the collection. So nobody may see the drop until that is decided, which a probe waits for.
+    /// For a collection that these groups have dropped or suspended. A transaction that was prepared there may still commit, and
+    /// its write goes with the collection. So nobody may see it go until that is decided, which a probe waits for.
     pub(super) async fn await_last_writers(&self, groups: &[GroupId], id: CollectionId) -> Result<(), Cause> {
         let probe = Probe { collection: CollectionRef { id, version: 1 }, evicts: false, time: self.floor() };
         self.call_each(groups, |_| Request::Probe(probe)).all().await
@@ -261,7 +262,7 @@ impl Worker {
         self.await_last_writers(&entry.layout.groups(), entry.id).await
     }
 
-    /// For the last step of a change, whose definition some group holds already, with no copy of the entry.
+    /// For the last step of a change, whose groups have no copy of the entry yet.
     pub(super) async fn store_and_share(&self, next: &CollectionEntry) -> Result<(), Cause> {
         if self.store_entry(next).await? && next.is_served() {
             self.call_each(&next.layout.groups(), |_| Request::Install(next.install())).detach();

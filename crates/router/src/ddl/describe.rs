@@ -145,7 +145,7 @@ impl Worker {
         Ok(each_once(entries))
     }
 
-    /// By the time it returns, every group knows of the drops and the decided renames that the entries show.
+    /// By the time it returns, the drops and the decided renames that the entries show have ended.
     async fn read_and_continue(&self, scope: Scope, filter: RawDocumentBuf) -> Result<Vec<CollectionEntry>, Cause> {
         let entries = self.read_entries_in(scope, filter).await?;
         let continue_change = async |entry: &CollectionEntry| {
@@ -158,21 +158,13 @@ impl Worker {
         Ok(entries)
     }
 
-    /// Once it returns, no group serves a collection that these entries are dropping or replacing. It needs no room in the catalog.
+    /// Once it returns, no group serves a collection that these entries are dropping. It needs no room in the catalog.
     pub(crate) async fn tell_of_drops(&self, entries: impl Iterator<Item = &CollectionEntry>) -> Result<(), Cause> {
         let tell = async |entry: &CollectionEntry| {
-            let Some(entry) = self.whole_or_later(entry).await? else { return Ok(()) };
-            match &entry.stage {
-                Stage::Dropping => {
-                    self.find_groups(&entry.holders()).await?;
-                    self.tell_of_drop(&entry).await
-                }
-                Stage::Arriving(arrival) => {
-                    self.find_groups(&entry.holders()).await?;
-                    self.tell_of_arrival(&entry, arrival).await
-                }
-                _ => Ok(()),
-            }
+            let entry = self.whole_or_later(entry).await?.filter(|entry| entry.stage == Stage::Dropping);
+            let Some(entry) = entry else { return Ok(()) };
+            self.find_groups(&entry.holders()).await?;
+            self.tell_of_drop(&entry).await
         };
         stream::iter(entries).map(Ok).try_for_each_concurrent(CHANGES_AT_ONCE, &tell).await
     }
@@ -227,15 +219,11 @@ fn each_once(mut entries: Vec<CollectionEntry>) -> Vec<CollectionEntry> {
     entries
 }
 
-/// The collection that the entry is dropping or replacing.
+/// The collection that the entry is dropping. One that a rename replaces has stopped serving before any entry says so.
 pub(crate) fn doomed_by(entry: &CollectionEntry) -> Option<CollectionId> {
-    match &entry.stage {
-        Stage::Arriving(arrival) => arrival.replaced.as_ref().map(|replaced| replaced.id),
-        Stage::Dropping => Some(entry.id),
-        _ => None,
-    }
+    (entry.stage == Stage::Dropping).then_some(entry.id)
 }
 
 fn is_changing_name(entry: &CollectionEntry) -> bool {
-    matches!(entry.stage, Stage::Dropping | Stage::Leaving(_) | Stage::Arriving(_))
+    matches!(entry.stage, Stage::Dropping | Stage::Leaving(_) | Stage::Yielding { .. } | Stage::Arriving(_))
 }

@@ -12,7 +12,7 @@
 use std::sync::{Arc, Mutex};
 
 use bson::rawdoc;
-use waybill_catalog::{CollectionEntry, Forgotten, Route, Stage, SystemCollection};
+use waybill_catalog::{CollectionEntry, Forgotten, Route, SystemCollection};
 use waybill_document::trusted;
 use waybill_protocol::{CollectionId, GroupId, Instant, Request, Survivors, Timestamp};
 
@@ -140,13 +140,7 @@ impl Worker {
         let mut survivors = Survivors { through, ids: (1..=SystemCollection::ID_MAX).map(CollectionId).collect() };
         let add = async |document: waybill_protocol::Document| {
             let entry = CollectionEntry::from_document(trusted(&document))?;
-            // The collection that a rename replaces is served until the rename drops it.
-            let replaced = if let Stage::Arriving(arrival) = &entry.stage {
-                arrival.replaced.as_ref().map(|it| it.id)
-            } else {
-                None
-            };
-            survivors.ids.extend(replaced.into_iter().chain([entry.id_in_groups()]));
+            survivors.ids.extend([entry.id_in_groups()]);
             Ok(())
         };
         let in_use = rawdoc! { "$or": [{ "stage": { "$ne": "dropped" } }, { "sponsors": { "$exists": true } }] };

@@ -4,9 +4,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::future::try_join;
 use waybill_catalog::{Arrival, CollectionEntry, Departure, Route, Stage, Standing, check_namespace, database_of};
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Request};
+use waybill_protocol::{GroupId, Request, Timestamp};
 
 use super::tickets::Ticket;
 use super::{IfProvisional, unfinished};
@@ -15,6 +16,7 @@ use crate::{Operation, Result, Worker};
 
 /// Two renames that want each other's names cancel each other, so they try again at different times.
 const RETRY_PAUSE_MAX: Duration = Duration::from_millis(20);
+const RESPITE_MAX: Duration = Duration::from_secs(1);
 const DRAIN_PAUSE: Duration = Duration::from_millis(100);
 const DRAIN_WAIT_MAX: Duration = Duration::from_secs(30);
 
@@ -83,18 +85,20 @@ impl Worker {
                 self.finish_build(source, build).await?.ok();
                 continue;
             }
-            // Neither name is served from the next step until all these groups have been told.
-            let holders: BTreeSet<_> = source.holders().into_iter().chain(target.holders()).collect();
-            self.await_primaries(&Vec::from_iter(holders)).await?;
+            // Or it would only hold up both names, and then be called off.
+            self.await_primaries(&groups_of(source, target)).await?;
             let _admitted = self.admit_rename(source, to).await?;
             let ticket = self.take_ticket().await?;
             let mut leaving = source.begin_rename(target, ticket.number);
             leaving.moves.renames_in_drain = drain.map(|(group, earlier_renames)| (group, earlier_renames + 1));
+            let left_at = self.now().instant;
             self.store_entry(&leaving).await?;
             if self.finish_rename(from, to, ticket).await.map_err(unfinished)? {
                 return Ok(());
             }
-            self.sleep(RETRY_PAUSE_MAX * (self.random() % 100) as u32 / 100).await;
+            // The names are served for about as long as they were held up.
+            let held_for = (self.now().instant - left_at).min(RESPITE_MAX);
+            self.sleep(held_for + RETRY_PAUSE_MAX * (self.random() % 100) as u32 / 100).await;
         }
     }
 
@@ -129,37 +133,87 @@ impl Worker {
             Some(target @ CollectionEntry { stage: Stage::Arriving(arrival), .. }) if target.id == source.id => {
                 self.finish_arrival(target, arrival).await
             }
-            Some(target) if target.revision == departure.replaces_revision => {
-                self.store_entry(&source.arrive(departure, target)).await.map(drop)
+            Some(target) if target.revision == departure.replaces_revision && target.stage == Stage::Ready => {
+                let yielding = target.yield_to(source);
+                if self.store_entry(&yielding).await? {
+                    self.decide(source, departure, &yielding).await
+                } else {
+                    Ok(())
+                }
             }
-            _ => self.store_entry(&source.cancel_rename()).await.map(drop),
+            Some(target) if source.departure_for(target).is_some() => self.decide(source, departure, target).await,
+            _ => self.store_and_share(&source.cancel_rename()).await,
         }
     }
 
-    pub(super) async fn tell_of_arrival(&self, target: &CollectionEntry, arrival: &Arrival) -> Result<(), Cause> {
-        self.call_each(&target.holders(), |_| Request::Install(target.install())).all().await?;
-        self.find_groups(&arrival.holders).await?;
-        if let Some(replaced) = &arrival.replaced {
-            self.call_each(&arrival.holders, |_| Request::Install(target.evict(replaced))).all().await?;
-            self.await_last_writers(&arrival.holders, replaced.id).await?;
+    pub(super) async fn continue_yielding(&self, target: &CollectionEntry, from: &str) -> Result<(), Cause> {
+        if let Some(source) = self.load_route(from).await?
+            && let Some(departure) = source.entry().departure_for(target)
+        {
+            return self.decide(source.entry(), departure, target).await;
         }
-        Ok(())
+        self.store_and_share(&target.cancel_rename()).await
+    }
+
+    /// Either way it is by one write over this revision of the target, so whoever comes first decides for all.
+    async fn decide(
+        &self,
+        source: &CollectionEntry,
+        departure: &Departure,
+        target: &CollectionEntry,
+    ) -> Result<(), Cause> {
+        let groups = groups_of(source, target);
+        self.find_groups(&groups).await?;
+        let Some(retries_after) =
+            self.unless_silent(&groups, self.prepare(source, target)).await.transpose()?.flatten()
+        else {
+            return self.store_and_share(&target.cancel_rename()).await;
+        };
+        let mut arriving = source.arrive(departure, target, self.tick());
+        arriving.retries_after = arriving.retries_after.max(retries_after);
+        self.store_entry(&arriving).await.map(drop)
+    }
+
+    /// All that a rename needs of the groups. Gives the result of `pass_on_receipts`, unless a transaction is in the way.
+    async fn prepare(&self, source: &CollectionEntry, target: &CollectionEntry) -> Result<Option<Timestamp>, Cause> {
+        let suspend = async |entry: &CollectionEntry| {
+            let install = entry.suspend();
+            self.call_each(&entry.holders(), |_| Request::Install(install.clone())).all().await
+        };
+        let vacate = async {
+            if target.stage != Stage::Dropped {
+                suspend(target).await?;
+                self.await_last_writers(&target.holders(), target.id).await?;
+            }
+            Ok(())
+        };
+        if self.unless_stranded(try_join(suspend(source), vacate)).await.transpose()?.is_none() {
+            return Ok(None);
+        }
+        self.pass_on_receipts(Some(&target.namespace), &target.holders(), &source.holders()).await.map(Some)
     }
 
     pub(super) async fn finish_arrival(&self, target: &CollectionEntry, arrival: &Arrival) -> Result<(), Cause> {
-        self.tell_of_arrival(target, arrival).await?;
-        let holders = target.holders();
-        let retries_after =
-            target.retries_after.max(self.pass_on_receipts(Some(&target.namespace), &arrival.holders, &holders).await?);
+        if let Some(replaced) = &arrival.replaced {
+            // This only frees its room. The balancer tells a group that misses it.
+            self.find_groups(&arrival.holders).await?;
+            self.call_each(&arrival.holders, |_| Request::Install(target.evict(replaced))).detach();
+        }
         self.mark_ticket(arrival.ticket).await?;
-        let time = self.tick();
+        let time = self.tick().max(target.placed_at);
         // The target may be ready only once the source is gone, whatever else has revised the source's entry meanwhile.
         while let Some(source) = self.load_route(&arrival.from).await?
             && source.entry().is_leaving_for(target)
             && !self.store_entry(&source.entry().finish_departure(time)).await?
         {}
-        self.store_and_share(&CollectionEntry { retries_after, ..target.finish_arrival(time) }).await
+        self.store_and_share(&target.finish_arrival(time)).await
     }
+}
+
+/// A name that has had no collection lists the catalog's group, which has nothing of it.
+fn groups_of(source: &CollectionEntry, target: &CollectionEntry) -> Vec<GroupId> {
+    let holders: BTreeSet<_> = source.holders().into_iter().chain(target.holders()).collect();
+    holders.into_iter().filter(|&group| group != GroupId::CATALOG).collect()
 }
 
 /// A rename calls off its collection's moves. So each leaves a drain twice as long as the last, and in the end long enough.

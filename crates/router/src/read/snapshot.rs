@@ -148,7 +148,7 @@ impl Operation {
     /// gives ranges up, and a time that may have fallen in such a moment is passed over.
     ///
     /// So is one at which a provisional collection was empty and yet may have existed, since a listing goes by its documents.
-    /// And one at which a collection was being dropped or replaced, unless its groups had been told before: a listing leaves it out, but
+    /// And one at which a collection was being dropped, unless its groups had been told before: a listing leaves it out, but
     /// they may have gone on serving it. All of this holds only for the entries that match `filter`.
     pub(crate) async fn settled_time(&self, filter: RawDocumentBuf) -> Result<Timestamp, Cause> {
         let (mut doubts, mut told, deadline) = (0, BTreeSet::new(), self.worker.now().instant + DOUBTING_MAX);
@@ -162,7 +162,8 @@ impl Operation {
             if self.worker.settle_empty_provisional(&entries, time).await? || !untold.is_empty() {
                 doubts += 1;
                 if doubts >= DOUBTS_MAX && self.worker.now().instant >= deadline {
-                    let message = "found no moment at which no collection was being dropped, replaced, or made and emptied: try again";
+                    let message =
+                        "found no moment at which no collection was being dropped, or made and emptied: try again";
                     return Err(Cause::new(Code::SnapshotUnavailable, message));
                 }
                 continue;

@@ -190,6 +190,7 @@ impl Balancer {
     fn tell_laggards(&self, census: &Census) {
         let entries: BTreeMap<_, _> = census.entries.iter().map(|entry| (entry.id, entry)).collect();
         for (group, held) in census.holdings.all() {
+            let awaits_word = held.is_suspended || held.moves().next().is_some();
             let install = match entries.get(&held.collection.id) {
                 Some(&entry) if lags(held, entry, entry.layout.ranges.iter().any(|it| it.group == group)) => {
                     if entry.is_abridged {
@@ -202,13 +203,13 @@ impl Balancer {
                     }
                     entry.install()
                 }
-                None if held.moves().next().is_some() && self.worker.may_catalog_have_forgotten() => {
+                None if awaits_word && self.worker.may_catalog_have_forgotten() => {
                     let (collection, others) = (held.collection, census.staying());
                     let tell = async move |worker: &Worker| worker.tell_if_dropped(group, collection, &others).await;
                     self.worker.start_chore(Chore::TellIfDropped(group, collection.id), tell);
                     continue;
                 }
-                None if held.moves().next().is_some() => CollectionEntry::gone(held.collection),
+                None if awaits_word => CollectionEntry::gone(held.collection),
                 _ => continue,
             };
             self.worker.call(group, Request::Install(install), None).detach();

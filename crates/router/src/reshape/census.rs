@@ -100,8 +100,8 @@ impl Census {
     }
 }
 
-/// Whether the group has missed the end of a move. It would keep its copies for ever, or seem to have the wrong ranges.
+/// Whether the group has missed the end of a move or a rename. It would keep its copies for ever, or seem to have the wrong ranges.
 pub(super) fn lags(held: &Holding, entry: &CollectionEntry, is_owner: bool) -> bool {
     held.collection.version < entry.version
-        && (held.owns_keys != is_owner || held.moves().any(|id| entry.moves.get(id).is_none()))
+        && (held.is_suspended || held.owns_keys != is_owner || held.moves().any(|id| entry.moves.get(id).is_none()))
 }

@@ -10,6 +10,8 @@ use crate::error::{Cause, is_outage};
 
 /// A busy primary is seldom silent for so long.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// A transaction is seldom prepared for so long, unless one of its groups is electing.
+const STRANDED_AFTER: Duration = Duration::from_secs(1);
 
 impl Worker {
     /// Gives `work` up if it takes long, and one of the groups that it needs is silent.
@@ -18,6 +20,17 @@ impl Worker {
         loop {
             let output = self.until(self.now().instant + PATIENCE, work.as_mut()).await;
             if output.is_some() || groups.iter().any(|&group| self.is_silent(group)) {
+                return output;
+            }
+        }
+    }
+
+    /// As `unless_silent`, for work that waits for prepared transactions, and so may need any group.
+    pub(crate) async fn unless_stranded<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let mut work = pin!(work);
+        loop {
+            let output = self.until(self.now().instant + STRANDED_AFTER, work.as_mut()).await;
+            if output.is_some() || self.0.links.borrow().any_troubled() {
                 return output;
             }
         }

@@ -270,21 +270,35 @@ fn a_keeper_that_was_formed_again_hides_no_document_of_another_group() {
 #[test]
 fn nor_does_one_that_is_still_joining() {
     const ORDERS: &str = "freight.orders";
-    let mut cluster = Cluster::with_sites();
-    let orders = (0..30).map(|id| insert(rawdoc! { "_id": id, "site": 0, "customer": id })).collect();
-    cluster.run(0, async |client| client.write_all(orders, false).await).unwrap();
-    create_index(&mut cluster, rawdoc! { "customer": 1 });
-    cluster.lose(|to, it| if to == G1 && matches!(it, Request::Install(_)) { Lose::Request } else { Lose::Nothing });
-    cluster.start(0, async |it| it.begin().await?.rename_collection(STOCK, ORDERS, false).await);
-    cluster.pass(100);
-    cluster.kill_router(0);
-    cluster.form_again(G1);
-    cluster.lose(|_, it| if matches!(it, Request::Enrol(_)) { Lose::Request } else { Lose::Nothing });
-    cluster.start(1, async |client| client.begin().await?.add_group_again("g1", vec!["g1".into()]).await);
-    cluster.pass(3000);
-    for id in 0..30 {
-        let count =
-            async move |it: Client| it.begin().await?.count(ORDERS, query(rawdoc! { "customer": id }), 0, None).await;
-        assert_eq!(cluster.run(2, count).unwrap(), 1, "customer {id}");
+    let marks_ticket = |request: &Request| format!("{request:?}").contains("marked");
+    for is_decided in [false, true] {
+        let mut cluster = Cluster::with_sites();
+        let orders = (0..30).map(|id| insert(rawdoc! { "_id": id, "site": 0, "customer": id })).collect();
+        cluster.run(0, async |client| client.write_all(orders, false).await).unwrap();
+        create_index(&mut cluster, rawdoc! { "customer": 1 });
+        let mut is_told = false;
+        cluster.lose(move |to, request| {
+            let tells = to == G1 && matches!(request, Request::Install(_));
+            is_told |= tells;
+            if is_told && (marks_ticket(request) || tells && !is_decided) { Lose::Request } else { Lose::Nothing }
+        });
+        let renaming = cluster.start(0, async |it| it.begin().await?.rename_collection(STOCK, ORDERS, false).await);
+        cluster.pass(100);
+        assert!(!renaming.is_done());
+        cluster.kill_router(0);
+        cluster.form_again(G1);
+        cluster.lose(|_, it| if matches!(it, Request::Enrol(_)) { Lose::Request } else { Lose::Nothing });
+        cluster.start(1, async |client| client.begin().await?.add_group_again("g1", vec!["g1".into()]).await);
+        cluster.pass(3000);
+        if !is_decided {
+            // Only the old name shows the rename yet, and whoever uses that finishes it.
+            assert!(cluster.counts().is_empty());
+        }
+        for id in 0..30 {
+            let count = async move |it: Client| {
+                it.begin().await?.count(ORDERS, query(rawdoc! { "customer": id }), 0, None).await
+            };
+            assert_eq!(cluster.run(2, count).unwrap(), 1, "customer {id}");
+        }
     }
 }

@@ -28,6 +28,7 @@ mod outages;
 mod permits;
 mod reads;
 mod receipts;
+mod renames;
 mod replays;
 mod reruns;
 mod snapshots;

@@ -242,6 +242,7 @@ impl Shard {
                 owns_keys: held.definition.ownership.includes(self.group),
                 orphan_bytes: held.custody.sweeps.iter().map(|sweep| spare_bytes(&sweep.keys)).sum(),
                 sweeping: !held.custody.sweeps.is_empty(),
+                is_suspended: held.definition.is_suspended(),
                 receiving: held
                     .custody
                     .inbound
