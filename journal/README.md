@@ -416,9 +416,6 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [A refusal was called final though a group had not stored it](bug-refusal-that-a-group-never-stored.md)
 - [A retry under a reused name applies twice after a loss (open)](bug-retry_under_a_reused_name_applies_twice_after_a_loss.md)
 - [A dropped name waits for its old group (open)](bug-dropped_name_waits_for_its_old_group.md)
-- [A rename waits for a group that fails late (open)](bug-rename_waits_for_a_group_that_fails_late.md)
+- [A rename waited for a group that failed late](bug-rename_waits_for_a_group_that_fails_late.md)
 - [A large join waited for a stranded write](bug-large_join_waits_for_a_stranded_write.md)
 - [A view waited while the catalog and its sponsor were both down](bug-view_waits_for_the_catalog_and_its_sponsor.md)
-- [A rename waits for a group that fails late](bug-rename_waits_for_a_group_that_fails_late.md)
-- [A large join waits for a stranded write (open)](bug-large_join_waits_for_a_stranded_write.md)
-- [A view waits while the catalog and its sponsor are both down (open)](bug-view_waits_for_the_catalog_and_its_sponsor.md)

@@ -20,10 +20,29 @@ If it is called off, a group that never heard of it goes on under the old name, 
 
 **Cost.** A rename that replaces a collection makes one more write to the catalog, and each group installs two definitions where it installed one. Neither was measured. A try that is called off has held both names up
 for about half a second, and has aborted the open transactions that wrote to them. The catalog's entries have one more stage, and a group's `Holding` one more field.
-A replaced collection is dropped without waiting. If a group misses that, the balancer tells it. Once the catalog has been vouched for, that takes another group's word, so a collection that only this group held would stay, and hold up its removal.
+The rename waits only 50 ms for a replaced collection to be dropped. It then leaves a note in the catalog, and the balancer tells the group that missed it (`router/src/ddl/eviction.rs`). A note stays if that group is down for long.
 
 **What still waits.** Both names, if the *catalog* falls silent after the suspension. It may have stored either outcome, as with [a view while it changes](waits-that-remain.md#a-view-while-it-changes).
 
 ## Independent check
 
-None yet.
+**One bug, which its author had foreseen, and it is fixed.** The drop of a replaced collection was sent and forgotten. A catalog that was vouched for takes another group's word for a drop, so a collection that only one group held stayed there,
+and that group could never be removed. Hence the note. `and_can_be_removed_although_the_catalog_has_been_vouched_for` fails without it. Nobody else has attacked the note.
+
+**No lost data or wrong answer was found.** These stories are now tests in `renames.rs`:
+
+| Story | The test fails if |
+|---|---|
+| The balancer's router stops at any point of a census of many pages, while a suspended collection is renamed from the last page to the first | the census reads the catalog at two times |
+| A vouched catalog has forgotten a collection that is suspended | the balancer takes its absence for a drop |
+| A backup picks its time at any step, and a stale router then writes to the target, with and without a try that is called off | the target is not suspended |
+| A group's disk, or the catalog's, fills at any step | (not tried with a fault put in) |
+| Retryable writes keep missing the new name while another group is down | (not tried with a fault put in) |
+
+**With the note,** 600 more seeds of the randomised orders passed, as did 300 of the simulator and 159 end-to-end tests of collections, `$out`, backups and the tools. Before it, 25 scripts on renames, drops and restores passed.
+The `promises` drill found nothing wrong with `names` or `backup` under kills, pauses, cuts, storms and swapped groups. One `restore` of 160 failed: it began while a storm had killed both routers, and never connected.
+
+**By reading only:** shared increments, global indexes' keepers, cursors, a group that is formed again during a rename, and `dropDatabase`.
+
+**Two older windows are a few round trips wider.** If the catalog's disks fill during a rename, its names give errors until there is room. And while some group is down, retryable writes that miss the new name
+revise its entry every 200 ms, so a try that takes longer is called off; `create` has the same limit.

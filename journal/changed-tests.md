@@ -301,8 +301,11 @@ and listed them again: seeds 110 and 848 of `router/sponsors.rs`. Both pass now,
 
 **Independent verdict: as strict.** The line removes only messages *from* the lost group, whose links the same function has just taken down, and a real link's unread messages go with it. Late requests *to* its successor are kept. By reading.
 and listed them again: seeds 110 and 848 of `router/sponsors.rs`. Both pass now, unchanged. **Not yet checked independently.**
+
 ## `nor_does_one_that_is_still_joining`, in `router/global.rs`
 
 It stopped a rename by holding back one group's definition, and took the rename for decided. That step [now comes before the decision](bug-rename_waits_for_a_group_that_fails_late.md), so the new name was still missing.
 It now runs twice: with the same message held back and one read of the old name, which finishes the rename; and with the rename stopped just after its decision. Its assertion is unchanged.
-With the check for a joining keeper taken out of `global/narrow.rs`, each of the two fails. No independent check has been made yet.
+With the check for a joining keeper taken out of `global/narrow.rs`, each of the two fails.
+
+**Independent check: as strict.** The second run is the old case. The added read only finishes a rename that nobody had been told of.

@@ -7,6 +7,7 @@
 mod collections;
 mod databases;
 mod describe;
+mod eviction;
 mod forget;
 mod groups;
 mod indexes;

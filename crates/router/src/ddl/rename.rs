@@ -195,9 +195,7 @@ impl Worker {
 
     pub(super) async fn finish_arrival(&self, target: &CollectionEntry, arrival: &Arrival) -> Result<(), Cause> {
         if let Some(replaced) = &arrival.replaced {
-            // This only frees its room. The balancer tells a group that misses it.
-            self.find_groups(&arrival.holders).await?;
-            self.call_each(&arrival.holders, |_| Request::Install(target.evict(replaced))).detach();
+            self.evict(target.evict(replaced), &arrival.holders).await?;
         }
         self.mark_ticket(arrival.ticket).await?;
         let time = self.tick().max(target.placed_at);

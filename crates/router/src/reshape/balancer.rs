@@ -77,11 +77,16 @@ struct Leeway {
 }
 
 impl Worker {
-    /// A catalog that was vouched for may lack a collection that nobody dropped. Then it takes some group's word.
+    /// A catalog that was vouched for may lack a collection that nobody dropped. Then it takes a rename's note, or some group's word.
     async fn tell_if_dropped(&self, group: GroupId, held: CollectionRef, others: &[GroupId]) -> Result<(), Cause> {
+        let tell =
+            async || self.call(group, Request::Install(CollectionEntry::gone(held)), None).await.reply().map(drop);
+        if self.is_noted_as_replaced(held.id).await? {
+            return tell().await;
+        }
         for &other in others {
             if self.probe(other, held, false, self.floor()).await? == Occupancy::Dropped {
-                return self.call(group, Request::Install(CollectionEntry::gone(held)), None).await.reply().map(drop);
+                return tell().await;
             }
         }
         Ok(())

@@ -57,7 +57,11 @@ fn before_and_after((from, to): (&str, &str)) -> [[Option<i32>; 2]; 2] {
 
 /// Long enough for a rename to be called off, and far less than a request would wait for its group.
 fn served<T: 'static>(cluster: &mut Cluster, work: impl AsyncFnOnce(Client) -> T + 'static) -> T {
-    let pending = cluster.start(1, work);
+    served_by(1, cluster, work)
+}
+
+fn served_by<T: 'static>(router: usize, cluster: &mut Cluster, work: impl AsyncFnOnce(Client) -> T + 'static) -> T {
+    let pending = cluster.start(router, work);
     cluster.pass(5000);
     assert!(pending.is_done(), "a request waits for a group that it does not need");
     cluster.finish(pending)
@@ -216,4 +220,161 @@ fn a_group_that_misses_the_end_of_a_rename_lets_the_replaced_collection_go() {
     cluster.pass(10_000);
     assert_eq!(definitions(&cluster), held - 1);
     assert_eq!(counts(&mut cluster, 2, (STOCK, A), 0), [None, Some(0)]);
+}
+
+#[test]
+fn and_can_be_removed_although_the_catalog_has_been_vouched_for() {
+    for is_vouched_first in [true, false] {
+        let mut cluster = with_two(Cluster::with_balancer(3, Some(Duration::from_millis(500))));
+        let vouch = |cluster: &mut Cluster| cluster.vouch_for(GroupId::CATALOG, cluster.store_of(GroupId::CATALOG));
+        if is_vouched_first {
+            vouch(&mut cluster);
+        }
+        cluster.lose(lose_drops);
+        cluster.run(1, async |it| it.begin().await?.rename_collection(STOCK, A, true).await).unwrap();
+        (0..3).for_each(|router| cluster.restart_router(router));
+        if !is_vouched_first {
+            vouch(&mut cluster);
+        }
+        cluster.heal();
+        let is_removed = (0..100).any(|_| {
+            cluster.pass(1000);
+            cluster.run(1, async |it| it.begin().await?.remove_group("g0").await).unwrap().state
+                == RemovalState::Completed
+        });
+        assert!(is_removed);
+        assert_eq!(counts(&mut cluster, 2, (STOCK, A), 0), [None, Some(0)]);
+    }
+}
+
+#[test]
+fn a_vouched_catalog_that_has_forgotten_a_suspended_collection_does_not_drop_it() {
+    for steps in 0..40 {
+        let cluster = Cluster::with_balancer(3, Some(Duration::from_millis(500)));
+        let old = cluster.store_of(GroupId::CATALOG);
+        let mut cluster = with_two(cluster);
+        cluster.pass(5000);
+        let definitions = cluster.rows(G2, Table::Records, b"c");
+        cluster.start(1, async |it| it.begin().await?.rename_collection(STOCK, A, true).await);
+        cluster.pass(steps);
+        cluster.kill_router(1);
+        cluster.vouch_for(GroupId::CATALOG, old);
+        cluster.pass(5000);
+        assert_eq!(cluster.rows(G2, Table::Records, b"c"), definitions);
+    }
+}
+
+/// The two names are many pages apart in the catalog, and the balancer's router stops at any point of its census.
+#[test]
+fn the_balancer_never_takes_a_suspended_collection_for_dropped() {
+    const LAST: &str = "freight.z";
+    let mut cluster = with_two(Cluster::with_balancer(3, Some(Duration::from_millis(10))));
+    for number in 0..200 {
+        cluster
+            .run(1, async move |it| it.begin().await?.create_collection(&format!("freight.n{number}")).await)
+            .unwrap();
+    }
+    cluster.lose(|_, request| match request {
+        Request::Install(install) if !install.collection.is_suspended() && !install.collection.dropped => Lose::Request,
+        _ => Lose::Nothing,
+    });
+    let mut names = (A, LAST);
+    for round in 0..300 {
+        cluster.pass(round % 43);
+        cluster.paused = Some(0);
+        if round % 5 == 0 {
+            cluster.elect(GroupId::CATALOG);
+        }
+        cluster.run(1, async move |it| it.begin().await?.rename_collection(names.0, names.1, false).await).unwrap();
+        cluster.paused = None;
+        names = (names.1, names.0);
+    }
+    cluster.heal();
+    cluster.pass(1000);
+    assert_eq!(counts(&mut cluster, 2, names, 1), [Some(100), None]);
+}
+
+#[test]
+fn a_backup_at_any_step_has_both_collections_as_they_were_at_its_time() {
+    for names @ (from, to) in RENAMES {
+        for (steps, is_called_off) in (0..40).flat_map(|steps| [(steps, false), (steps, true)]) {
+            let mut cluster = with_two(Cluster::new(3));
+            let renaming = cluster.start(0, async move |it| it.begin().await?.rename_collection(from, to, true).await);
+            cluster.pass(steps);
+            cluster.paused = Some(0);
+            let at = Some(cluster.run(1, async |it| it.begin().await?.hold_snapshot().await).unwrap());
+            if is_called_off {
+                cluster.lose_primary(G2);
+            }
+            // This router has the first routes, so it writes to the old collections if their groups still serve them.
+            let seen = served_by(2, &mut cluster, async move |it| {
+                (count_at(&it, to, 1).await, write(&it, to, add(1, 1)).await)
+            });
+            if is_called_off {
+                served(&mut cluster, async move |it| count_at(&it, from, 1).await);
+                cluster.elect(G2);
+            }
+            cluster.paused = None;
+            cluster.finish(renaming).unwrap();
+            let backed_up = cluster.run(1, async move |it| {
+                let reader = it.in_mode(id(1).session, Mode::Snapshot { at });
+                let mut counts = [None, None];
+                for collection in reader.begin().await.unwrap().list_snapshot().await.unwrap().collections {
+                    let Some(place) = [from, to].iter().position(|name| *name == collection.namespace) else {
+                        continue;
+                    };
+                    let mut found = Vec::new();
+                    for group in ["g0", "g1", "g2"] {
+                        let page =
+                            reader.begin().await.unwrap().read_snapshot(&collection.namespace, group, None).await;
+                        found.extend(numbers(&page.unwrap().documents, "count"));
+                    }
+                    assert_eq!(found, [found[0]; 3]);
+                    counts[place] = Some(found[0]);
+                }
+                counts
+            });
+            let [before, after] = before_and_after(names);
+            assert!(
+                backed_up == before || backed_up == after && seen.0 == after[1],
+                "{names:?} after {steps}: {backed_up:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_fills_at_any_step_leaves_a_rename_whole_or_undone() {
+    for names @ (from, to) in RENAMES {
+        for (full, steps) in [G0, G2, GroupId::CATALOG].into_iter().flat_map(|it| (0..35).map(move |steps| (it, steps)))
+        {
+            let mut cluster = with_two(Cluster::new(3));
+            let renaming = cluster.start(0, async move |it| it.begin().await?.rename_collection(from, to, true).await);
+            cluster.pass(steps);
+            cluster.set_disk_full(full, true);
+            let outcome = cluster.finish(renaming);
+            cluster.set_disk_full(full, false);
+            counts(&mut cluster, 1, names, 1);
+            let ([before, after], found) = (before_and_after(names), counts(&mut cluster, 1, names, 1));
+            assert!(found == after || found == before && outcome.is_err(), "{found:?}");
+            assert_eq!(counts(&mut cluster, 2, names, 2), found);
+        }
+    }
+}
+
+#[test]
+fn misses_under_the_new_name_do_not_starve_a_rename_while_another_group_is_down() {
+    let mut cluster = with_two(Cluster::new(3));
+    cluster.lose_primary(G2);
+    for session in 0..8 {
+        cluster.start(1, async move |it| {
+            for number in 1.. {
+                write(&it.retryable(waybill_protocol::TransactionId { number, ..id(session + 10) }), B, add(7, 1))
+                    .await;
+            }
+        });
+        cluster.pass(130);
+    }
+    cluster.pass(2000);
+    served(&mut cluster, async |it| it.begin().await?.rename_collection(A, B, false).await).unwrap();
 }
