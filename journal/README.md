@@ -318,6 +318,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Small validators filled every primary](bug-small_validators_fill_every_primary.md)
 - [A sorted findAndModify never returned while its first document was busy](bug-sorted_find_and_modify_never_ends.md)
 - [A session that nobody had heard of was `aborted`, and then committed](bug-status_of_an_unheard_session_says_aborted.md)
+- [A compaction swept by a horizon that a crash could take back](bug-sweep-by-an-unflushed-horizon.md)
 - [A store never resumed after a quota](bug-store_never_resumes_after_a_quota.md)
 - [A member whose disk filled as it installed a copy waited for space for ever](bug-failed_install_waits_for_space_for_ever.md)
 - [A stranger pinned a router's memory](bug-stranger_pins_router_memory.md)

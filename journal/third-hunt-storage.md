@@ -12,11 +12,10 @@ Two workloads ran on real processes, with that fix. Neither found a fault. They 
 
 Seven more cursors failed with 175 while an index was being dropped and built, and five snapshots were refused as too old. A disk's own volatile cache is not modelled.
 
-These suspicions were dismissed, by reading.
+One suspicion was left, and [proved real](bug-sweep-by-an-unflushed-horizon.md). These were dismissed, by reading.
 
 | Suspicion | Why not |
 |---|---|
-| A compaction sweeps by a horizon that a crash then takes back | It drops only what a flushed version hides, and the member applies its log again before it serves. After a vouching that loses those entries, an old snapshot could be wrong; that was not staged. |
 | A deleted version that a compaction still sees hides a copy that has moved back | A copy is dated by its recipient's clock, above every earlier version. Only a dropped collection's documents go by range, and its ID is never used again. |
 | A global index's entry passes for a dead one | Its value is always empty. |
 | A range is deleted in the log, and a rebuild skips rows that the store still shows | Builds, listings and postings all write blindly, after the deletion in the log. |

@@ -23,9 +23,9 @@ pub(crate) struct Background {
 }
 
 impl Background {
-    /// Takes the value of the horizon's row, once that is in the store.
-    pub(crate) fn set_horizon(&self, row: &[u8]) {
-        self.horizon.store(row.first_chunk().map_or(0, |bytes| u64::from_be_bytes(*bytes)), Ordering::Relaxed);
+    /// Takes the value of the horizon's row, once that has been flushed.
+    pub(crate) fn raise_horizon(&self, row: &[u8]) {
+        self.horizon.fetch_max(row.first_chunk().map_or(0, |bytes| u64::from_be_bytes(*bytes)), Ordering::Relaxed);
     }
 
     pub(crate) fn report(&self, error: StoreError) {
@@ -69,7 +69,7 @@ impl EventListener for Listener {
     }
 }
 
-/// Gives each compaction a `Sweeper` at the latest horizon.
+/// Gives each compaction a `Sweeper` at the latest horizon that is known to be flushed.
 pub(crate) struct SweeperFactory {
     pub table: Table,
     pub background: Arc<Background>,

@@ -32,9 +32,7 @@ impl Database {
         let rocks = DB::open_cf_descriptors(&options, path, options::families(budget, &background));
         let database = Self { rocks: rocks.map_err(store_error)?, background };
         database.applied(ReadTier::All)?;
-        if let Some(row) = database.rocks.get_cf(database.family(Table::Records), HORIZON_KEY).map_err(store_error)? {
-            database.background.set_horizon(&row);
-        }
+        database.sweep_by_flushed_horizon()?;
         Ok(database)
     }
 
@@ -65,6 +63,17 @@ impl Database {
         decode(&row).map_err(|error| StoreError::Damaged(format!("the applied position: {error}")))
     }
 
+    /// Never by a later one. A crash takes that back but not what was swept by it, and the log may be lost as well.
+    pub(crate) fn sweep_by_flushed_horizon(&self) -> Result<(), StoreError> {
+        let mut options = ReadOptions::default();
+        options.set_read_tier(ReadTier::Persisted);
+        let row = self.rocks.get_cf_opt(self.family(Table::Records), HORIZON_KEY, &options).map_err(store_error)?;
+        if let Some(row) = row {
+            self.background.raise_horizon(&row);
+        }
+        Ok(())
+    }
+
     /// Waits out an ordinary backlog of flushes. RocksDB's own wait will not do: on a full disk it never ends.
     pub(crate) fn write(&self, batch: &WriteBatch) -> Result<(), StoreError> {
         let mut options = WriteOptions::default();
@@ -87,8 +96,12 @@ impl Database {
         if is_flushing.map_err(store_error)?.is_some_and(|count| count > 0) {
             return Ok(());
         }
+        self.flush(false)
+    }
+
+    pub(crate) fn flush(&self, waits: bool) -> Result<(), StoreError> {
         let mut options = FlushOptions::default();
-        options.set_wait(false);
+        options.set_wait(waits);
         // Otherwise the call itself waits, until compactions have made room.
         options.set_allow_write_stall(true);
         let default = self.rocks.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("opening creates every family");

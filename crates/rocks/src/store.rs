@@ -92,6 +92,8 @@ impl RocksStore {
     /// Compacts everything now, and waits for it. Ordinary running never needs this.
     pub fn compact(&self) -> Result<(), StoreError> {
         let database = self.database()?;
+        database.flush(true)?;
+        database.sweep_by_flushed_horizon()?;
         let mut options = rust_rocksdb::CompactOptions::default();
         options.set_bottommost_level_compaction(rust_rocksdb::BottommostLevelCompaction::Force);
         for table in Table::ALL {

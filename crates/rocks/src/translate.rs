@@ -4,18 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use rust_rocksdb::WriteBatch;
-use waybill_storage::{Batch, HORIZON_KEY, Mutation, Rows, Scan, StoreError, Table, versions_end};
+use waybill_storage::{Batch, Mutation, Rows, Scan, StoreError, Table, versions_end};
 
 use crate::database::Database;
 use crate::options::document_of;
 use crate::rows::RocksRows;
 
-/// Adds every mutation to `batch`, and returns the last value that they give the horizon's row.
-pub(crate) fn translate<'a>(
-    entries: &'a [Bytes],
-    database: &Database,
-    batch: &mut WriteBatch,
-) -> Result<Option<&'a [u8]>, StoreError> {
+/// Adds every mutation to `batch`.
+pub(crate) fn translate(entries: &[Bytes], database: &Database, batch: &mut WriteBatch) -> Result<(), StoreError> {
     let families = Table::ALL.map(|table| database.family(table));
     let documents = families[Table::Documents as usize];
     // The versions in the batch, which a scan cannot see yet. They are sorted only if some are to be deleted.
@@ -61,5 +57,5 @@ pub(crate) fn translate<'a>(
             None => batch.delete_cf(families[Table::Records as usize], key),
         }
     }
-    Ok(records.get(HORIZON_KEY).copied().flatten())
+    Ok(())
 }

@@ -1,5 +1,5 @@
 //! A thread for the slow calls that the node's own must not wait for. Between them it scrubs, and watches
-//! the garbage in blob files.
+//! the flushed horizon and the garbage in blob files.
 //!
 //! A backup never reads its store, so damage could sit there unseen until it was the last copy. Scrubbing reads every
 //! row at a modest pace, after each start and then daily.
@@ -73,6 +73,9 @@ fn run(database: &Database, inbox: &Receiver<Chore>) {
             }
             Err(RecvTimeoutError::Timeout) if review_at <= Instant::now() => {
                 review_at = Instant::now() + REVIEW_GARBAGE_EVERY;
+                if let Err(error) = database.sweep_by_flushed_horizon() {
+                    tracing::warn!(%error, "cannot read the horizon; trying again");
+                }
                 if let Err(error) = garbage.review(database) {
                     tracing::warn!(%error, "cannot begin or end the collection of blob garbage; trying again");
                 }

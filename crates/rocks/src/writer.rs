@@ -60,15 +60,58 @@ fn apply(
     through: LogPosition,
 ) -> Result<(), StoreError> {
     batch.clear();
-    let horizon = translate(entries, database, batch)?;
+    translate(entries, database, batch)?;
     batch.put(APPLIED_KEY, encode(&through));
     database.write(batch)?;
 
-    if let Some(row) = horizon {
-        database.background.set_horizon(row);
-    }
     if batch.size_in_bytes() > KEPT_BATCH_BYTES_MAX {
         *batch = WriteBatch::new();
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use waybill_protocol::{LogIndex, Term, Timestamp};
+    use waybill_storage::{Batch, HORIZON_KEY, IndexEntry, Mutation, Table, VersionKind, version_key};
+
+    use super::*;
+    use crate::Budget;
+
+    fn put(database: &Database, index: u64, table: Table, key: &[u8], value: &[u8]) {
+        let mut entry = Batch::default();
+        entry.push(Mutation::Put { table, key, value });
+        let through = LogPosition { term: Term(1), index: LogIndex(index) };
+        apply(database, &mut WriteBatch::new(), &[entry.into_entry()], through).unwrap();
+    }
+
+    /// If the log is lost too and an operator vouches for the disk, the group reads by the horizon that is left.
+    #[test]
+    fn a_crash_leaves_every_row_that_the_horizon_which_it_leaves_still_needs() {
+        let [old, new] = [1, 2].map(|time| version_key(b"pallet", Timestamp(time), VersionKind::Whole));
+        let budget = Budget { block_cache_bytes: 1 << 20, write_buffer_bytes: 1 << 20 };
+        for is_flushed in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let database = Database::open(directory.path(), budget).unwrap();
+            put(&database, 1, Table::Documents, &old, b"old");
+            put(&database, 2, Table::Documents, &new, b"new");
+            put(&database, 3, Table::Indexes, b"old", &IndexEntry::DeadSince(Timestamp(2)).encode());
+            database.flush(true).unwrap();
+            put(&database, 4, Table::Records, HORIZON_KEY, &2u64.to_be_bytes());
+            if is_flushed {
+                database.flush(true).unwrap();
+            }
+            database.sweep_by_flushed_horizon().unwrap();
+            // With bounds that no unflushed row is between, this flushes nothing, as in the background.
+            for table in [Table::Documents, Table::Indexes] {
+                database.rocks.compact_range_cf(database.family(table), Some(b"a"), Some([b'z'; 20]));
+            }
+            drop(database);
+
+            let database = Database::open(directory.path(), budget).unwrap();
+            let has = |table, key: &[u8]| database.rocks.get_cf(database.family(table), key).unwrap().is_some();
+            assert_eq!(has(Table::Records, HORIZON_KEY), is_flushed);
+            assert_eq!([has(Table::Documents, &old), has(Table::Indexes, b"old")], [!is_flushed; 2]);
+        }
+    }
 }

@@ -73,7 +73,7 @@ pub struct Sweeper {
 }
 
 impl Sweeper {
-    /// Any majority-committed `horizon` will do: a member applies them all before it serves reads.
+    /// `horizon` must be one that no crash can take back from the store.
     pub fn new(table: Table, horizon: Timestamp) -> Self {
         Self { table, horizon, covered: Vec::new() }
     }

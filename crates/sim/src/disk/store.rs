@@ -86,7 +86,7 @@ impl SimulatedStore {
         if !compact {
             return 0;
         }
-        // A real compaction sees only some files, and may use a horizon that is itself not yet flushed.
+        // A real compaction sees only some files. This one is harsher: its horizon need not have been flushed.
         let (horizon, share) = (horizon(&self.live.rows), drive.dice.pick(&[0.5, 1.0]));
         sweep(&mut files.flushed.rows, horizon, || drive.dice.chance(share));
         sweep(&mut self.live.rows, horizon, || drive.dice.chance(share))
