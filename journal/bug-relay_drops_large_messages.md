@@ -30,3 +30,9 @@ That run did not record which message it was, so this is the likely cause and no
 **Test.** `what_a_member_relays_does_not_crowd_out_its_own_messages`, which fails without the fix.
 
 **Cost.** A link can hold 448 MiB where it held 384. The member's messages still wait their turn behind what it relays.
+
+**Independent check.** The subtraction cannot go wrong: relayed bytes are a part of the queue's, and both change in the same two places. Two gaps showed on real sockets. Each now has a test that failed before its fix.
+Nobody has tried to break those fixes.
+
+- A relayed message of 64 to 256 KiB skipped an empty queue, and so counted as the member's own. Some 500 of them still dropped an acknowledgement. They now always queue, at the cost of two copies
+  (`nor_do_relayed_messages_that_fit_in_one_piece`). Those under 64 KiB travel with the heartbeats, and 64 MiB of them unsent would still do it. The primary then sends its entries again.

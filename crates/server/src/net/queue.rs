@@ -43,7 +43,9 @@ impl Queue {
         let start = output.len();
         frame::append(message, output);
         let bytes = output.len() - start;
-        if bytes <= frame::PIECE_BYTES && (kind == Kind::Sent || self.frames.is_empty()) {
+        // What is relayed always waits here, since the stream does not know whose bytes it holds.
+        let may_skip = kind == Kind::Sent || kind == Kind::Offered && self.frames.is_empty();
+        if bytes <= frame::PIECE_BYTES && may_skip {
             self.passed = self.passed.saturating_add(bytes);
         } else {
             let is_all = start == 0 && bytes > frame::PIECE_BYTES;

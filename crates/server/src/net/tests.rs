@@ -124,6 +124,17 @@ fn what_a_member_relays_does_not_crowd_out_its_own_messages() {
 }
 
 #[test]
+fn nor_do_relayed_messages_that_fit_in_one_piece() {
+    let (mut member, mut primary) = linked();
+    let (link, request) = (member.link.unwrap(), "x".repeat(frame::PIECE_BYTES / 2));
+    (0..800).for_each(|_| member.links.relay(link, &request));
+    member.offer("stored");
+    assert_eq!(member.metrics.dropped_messages.get(), 0);
+    run_until(&mut member, &mut primary, |_, primary| primary.heard.last().is_some_and(|last| last == "stored"));
+    assert_eq!(primary.heard.iter().filter(|heard| **heard == request).count(), 800);
+}
+
+#[test]
 fn a_node_that_does_not_read_costs_messages_and_not_memory() {
     let (mut router, _paused) = linked();
     let message = "x".repeat(1 << 20);
