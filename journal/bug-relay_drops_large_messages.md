@@ -36,3 +36,5 @@ Nobody has tried to break those fixes.
 
 - A relayed message of 64 to 256 KiB skipped an empty queue, and so counted as the member's own. Some 500 of them still dropped an acknowledgement. They now always queue, at the cost of two copies
   (`nor_do_relayed_messages_that_fit_in_one_piece`). Those under 64 KiB travel with the heartbeats, and 64 MiB of them unsent would still do it. The primary then sends its entries again.
+- Each limit can be overshot by one message. So a last relayed message of over 64 MiB took a full link past 512 MiB, where it was broken. What is relayed beyond 384 MiB now counts against the member's own
+  (`a_link_that_is_full_of_both_drops_messages_and_is_not_broken`). Only one of its own of over 64 MiB could still break a link that is full of both, which is then dialled again.

@@ -213,7 +213,9 @@ impl Links {
     /// For a message that its sender can repeat. It passes no other, and is dropped if the link is far behind.
     /// What is being relayed does not count, or one router could keep a backup's acknowledgements from its primary.
     pub(crate) fn offer(&mut self, id: LinkId, message: &impl Serialize) {
-        let is_full = |link: &Link| link.unsent_bytes() - link.queue.relayed_bytes() > OFFERED_BYTES_MAX;
+        // The last that was relayed may have overshot its limit. That does count, or together they could break the link.
+        let relayed_bytes = |link: &Link| link.queue.relayed_bytes().min(RELAYED_BYTES_MAX);
+        let is_full = |link: &Link| link.unsent_bytes() - relayed_bytes(link) > OFFERED_BYTES_MAX;
         self.push_unless(id, message, Kind::Offered, is_full);
     }
 

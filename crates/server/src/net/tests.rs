@@ -135,6 +135,19 @@ fn nor_do_relayed_messages_that_fit_in_one_piece() {
 }
 
 #[test]
+fn a_link_that_is_full_of_both_drops_messages_and_is_not_broken() {
+    let (mut member, _paused) = linked();
+    let (link, request) = (member.link.unwrap(), "x".repeat(1 << 20));
+    (0..383).for_each(|_| member.links.relay(link, &request));
+    member.links.relay(link, &"x".repeat(waybill_protocol::MESSAGE_BYTES_MAX));
+    (0..100).for_each(|_| member.offer(&request));
+    member.say("heartbeat");
+    member.turn();
+    assert_eq!(member.heard, ["up"]);
+    assert_eq!(member.metrics.dropped_messages.get(), 100);
+}
+
+#[test]
 fn a_node_that_does_not_read_costs_messages_and_not_memory() {
     let (mut router, _paused) = linked();
     let message = "x".repeat(1 << 20);
