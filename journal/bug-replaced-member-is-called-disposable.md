@@ -15,4 +15,7 @@ member is replaced. `cluster replace` said that its directory "may be deleted". 
 
 The three messages were read, with all that `given-up --all` does, and the test passes. `cluster replace` still prints only the name on its standard output. The advice had one gap. A member
 that had set writes aside, rejoined, and was then replaced, has them only in `store/given-up`. `--all` neither printed nor mentioned those, and the alert had gone with the member. Its last lines now name each such history.
-`test_writes_given_up_by_vouching_can_be_read_as_documents` asserts that, and failed without it. Nobody has tried to break that addition. `remove-group` after a vouching was not staged.
+`test_writes_given_up_by_vouching_can_be_read_as_documents` asserts that, and failed without it. `remove-group` after a vouching was not staged.
+
+A second check read that addition, and found nothing wrong. The names go to standard error, so the documents stay valid JSON. Each is a path that `given-up` accepts, and a half-written history is not among them.
+If the member's own store or log is damaged, `--all` fails with that error before it names any. `given-up` without `--all` needs neither, and still reads them.

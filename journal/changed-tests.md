@@ -264,6 +264,8 @@ An independent check accepted all four. It offered the three that ask MongoDB ag
 The two assertions that 815c4fa added to `test_tools_lose_nothing.py` take nothing away, and pass.
 
 `test_writes_given_up_by_vouching_can_be_read_as_documents` has [one more assertion](bug-replaced-member-is-called-disposable.md#independent-check), and `rocks/tests/quota.rs` shares its helpers with a second test. Neither drops a check.
+An independent check found the first **stricter** and the second **as strict**. The assertion only reads a stopped member's disk, between a kill and a start that were there already, and without the fix the last line
+is a document. In `quota.rs` the old test has the same budget, entries, limits and assertions. Its renames are real, since only the other test's thread arms the refusal, and a lock keeps its quota from that test.
 
 ## `a_join_is_fresh_in_a_group_that_has_not_answered_for_its_whole_collection`
 
