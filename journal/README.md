@@ -415,7 +415,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [A batch that had stopped went on in a late copy](bug-stopped_batch_goes_on_in_a_late_copy.md)
 - [A write was told "no match" though a copy had run in a new group](bug-miss-overlooks-a-new-group.md)
 - [A refusal was called final though a group had not stored it](bug-refusal-that-a-group-never-stored.md)
-- [A retry under a reused name applies twice after a loss (open)](bug-retry_under_a_reused_name_applies_twice_after_a_loss.md)
+- [A retry under a reused name applied twice after a loss](bug-retry_under_a_reused_name_applies_twice_after_a_loss.md)
 - [A dropped name waits for its old group (open)](bug-dropped_name_waits_for_its_old_group.md)
 - [A rename waited for a group that failed late](bug-rename_waits_for_a_group_that_fails_late.md)
 - [A large join waited for a stranded write](bug-large_join_waits_for_a_stranded_write.md)

@@ -14,7 +14,7 @@ A router that still had the old route went on waiting.
 The loss is accepted. Nothing is left to collect, and a retry runs a second time. Without the fix the rename ends only when g0 has the receipt, and the retry is answered from it.
 `a_name_that_has_been_used_again_no_longer_needs_its_old_group`, in `router/losses.rs`, failed with the fix and passes without it.
 
-The gap is about a second, and longer if the catalog cannot be written. But a fix for a wait may risk no wrong answer. It widens [a bug that is there already](bug-retry_under_a_reused_name_applies_twice_after_a_loss.md), and could be tried again once that is fixed.
+The gap is about a second, and longer if the catalog cannot be written. But a fix for a wait may risk no wrong answer. It widened [another bug](bug-retry_under_a_reused_name_applies_twice_after_a_loss.md), and has not been tried again since that was fixed.
 
 **Nothing else broke it.** Staged: seven kinds of write, each after it had run, missed or been refused for a view, against a new collection with each of three shard keys or none; a repeat of a committed and of an aborted transaction;
 receipts that expired before they were collected; and a move that collecting called off. Read, and not staged: groups' copies of entries, abridged entries, `updateMany`, `$out`, forgetting, a removal that races the collecting, and vouching.

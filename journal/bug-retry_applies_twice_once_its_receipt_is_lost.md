@@ -20,7 +20,7 @@ A write that was waiting for the lost group may get the error though it never ra
 
 **Limit.** It rests on a seat that is left having heard the write's claim. That is certain if three seats ruled and one group of several is lost. A write that
 [went on without its seats](bug-retryable_write_takes_a_transactions_number.md) is covered by [a number that stays with its document](bug-unseated_retry_applies_twice_after_a_loss.md).
-A retry that meets [another collection under the name](bug-retry_under_a_reused_name_applies_twice_after_a_loss.md) is not covered.
+A retry that meets [another collection under the name](bug-retry_under_a_reused_name_applies_twice_after_a_loss.md) was not covered, so now no write with such a number runs, even one that stays in one group.
 
 ## Independent check
 

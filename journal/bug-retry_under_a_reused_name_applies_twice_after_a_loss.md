@@ -1,19 +1,21 @@
-# A retry under a reused name applies twice after a loss (open)
+# A retry under a reused name applied twice after a loss
 
-**How it shows.** A retryable write runs, and its collection is renamed. The group with its receipt is lost, the loss is accepted, and the old name gets a new collection. A retry runs there too, though the first
-copy's change lives on under the other name. It should fail with `OutcomeUnknown`. It takes a client that goes on retrying until an operator has acted, as `timeoutMS` can.
-[The script](../tests/bugs/retry_under_a_reused_name_applies_twice_after_a_loss.py) shows it for a write without the shard key. The router's harness showed it for a plain insert, whose renamed collection was then moved.
-By reading, the same holds after a drop, and while the name is unused the retry of an update is told that nothing matched.
+**How it showed.** A retryable write ran, and its collection was renamed. The group with its receipt was lost, the loss was accepted, and the old name got a new collection. A retry ran there too, though the first
+copy's change lived on under the other name. While the name was unused, it was told that nothing matched. It takes a client that goes on retrying until an operator has acted, as `timeoutMS` can.
 
-**Cause.** [The numbers from before a loss](bug-retry_applies_twice_once_its_receipt_is_lost.md) are consulted only for a write that searches, or may change a shard key. Any other is taken to have its receipt with its document.
+**Cause.** [The numbers from before a loss](bug-retry_applies_twice_once_its_receipt_is_lost.md) were consulted only for a write that searches, or may change a shard key. Any other was taken to have its receipt with its document.
 That is true only of the collection that the write first met.
 
-**Fixes that were thought through, and not built.**
+**Fix.** A write with such a number never runs, anywhere (`router/src/write/after_loss.rs`). If one of the name's groups has a receipt of its success, that is the answer. Otherwise it fails with `OutcomeUnknown`, and leaves no receipt.
+A router can be late to hear of the loss in two ways.
 
-| Fix | What it lacks |
-|---|---|
-| At the acceptance, list every group in the entries of unused names that listed the lost one. Or give the successor every group's sessions | It finds a receipt that moved with its document, but that of a write without the shard key is nowhere |
-| Mark an entry whose name has had another collection. Under it, a number from before a loss yields to its receipt or gets `OutcomeUnknown`, as `refusal` has it do | A router may not have heard of the loss, or may hear of it only in `call_by`, after the write was planned |
+- It hears while the write waits for the lost group. The number is checked again just before each request (`check_for_successor`).
+- It has not heard, and the route leads only to groups that are left. Those lack the receipt only if the name's receipts were passed on from the successor, by a router that had heard.
+  So each group's entry counts its losses, and a creation, rename, move, relocation or removal stores the sum in the collection's entry. A router that knows of fewer lists the groups before a retryable write.
+  A forgotten name has no count, but a creation and a rename both list the groups first.
 
-The second is the one to finish. The acceptance would have to mark and redefine every entry that involves the lost group, so that the route itself brings the news, and the name's later collections would inherit the mark.
-Misses need it too. It changes the format.
+**Tests.** `nor_is_one_whose_name_is_unused_or_has_another_collection` and the two after it in `router/losses.rs`, one for each part, and each fails without that part; and [the script](../tests/bugs/retry_under_a_reused_name_applies_twice_after_a_loss.py).
+The counts that a relocation and a removal store have no test.
+
+**Cost.** None in a cluster that has accepted no loss. After one, a retry from before it needs the catalog and all the name's groups. It gets `OutcomeUnknown` though it never ran, as when it was waiting for the lost group,
+or though it has a receipt of an error. So does the rest of a batch that was running at the time. `losses` is new in both kinds of entry, which changes the format.

@@ -1,8 +1,8 @@
 """A retryable write without the shard key changes a document in one group, and keeps its receipt in another. The collection is renamed. The receipt's
 group loses all its disks, its loss is accepted, and the old name is given a new collection. A retry then runs in that one too.
 
-Cause: only a write that searches is checked against the numbers from before a loss (`may_precede_loss`, in crates/router/src/write/batch.rs). Under the
-new collection's route this one goes straight to a group. It takes a client that goes on retrying until an operator has accepted the loss."""
+Cause: only a write that searched was checked against the numbers from before a loss (now crates/router/src/write/after_loss.rs). Under the
+new collection's route this one went straight to a group. It takes a client that goes on retrying until an operator has accepted the loss."""
 import contextlib
 
 from bson import Int64

@@ -40,6 +40,8 @@ pub struct CollectionEntry {
     /// A retryable write must come from a client that has seen this time. An older one may have run already, in a
     /// group that has not passed its receipt on.
     pub retries_after: Timestamp,
+    /// How many losses the cluster had accepted when the name's receipts were last passed on. Any of them may have left a gap.
+    pub losses: u32,
     pub layout: Layout,
     /// The key that `shardCollection` is checking the documents against. Writes must suit it already.
     pub coming_shard_key: Option<ComingKey>,
@@ -110,6 +112,7 @@ impl CollectionEntry {
             version: 1,
             placed_at: dropped.map_or(Timestamp::ZERO, |entry| entry.placed_at),
             retries_after: dropped.map_or(Timestamp::ZERO, |entry| entry.retries_after),
+            losses: dropped.map_or(0, |entry| entry.losses),
             layout: Layout::unsharded(group),
             coming_shard_key: None,
             moves: Moves::default(),
@@ -373,6 +376,7 @@ impl CollectionEntry {
             "version": self.version as i64,
             "placedAt": bson::Timestamp { time: self.placed_at.seconds(), increment: self.placed_at.increment() },
             "retriesAfter": bson::Timestamp { time: self.retries_after.seconds(), increment: self.retries_after.increment() },
+            "losses": i64::from(self.losses),
             "layout": self.layout.to_document(),
             "moves": self.moves.to_document(),
             "indexes": array_of(self.indexes.iter().map(IndexEntry::to_document)),
@@ -440,6 +444,7 @@ impl CollectionEntry {
             version: number(document, "version")?,
             placed_at: time("placedAt")?,
             retries_after: time("retriesAfter")?,
+            losses: number(document, "losses")?,
             layout: Layout::from_document(document.get_document("layout")?)?,
             coming_shard_key: document.get_document("comingShardKey").ok().map(coming).transpose()?,
             moves: Moves::from_document(document.get_document("moves")?)?,

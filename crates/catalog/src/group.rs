@@ -14,6 +14,8 @@ pub struct GroupEntry {
     /// The last id that had been drawn when it took the place of a lost group, if it did. It cannot know which routes of
     /// those collections its predecessor would have refused.
     pub forgot_through: CollectionId,
+    /// How many times its loss has been accepted.
+    pub losses: u32,
     /// In the order of the members' ids.
     pub addresses: Vec<String>,
     /// Of the group's roster, when `addresses` were last corrected by it. The group has the last word.
@@ -79,6 +81,7 @@ impl GroupEntry {
             "name": Self::name_of(self.id),
             "founding": self.founding.0.cast_signed(),
             "forgot_through": i64::from(self.forgot_through.0),
+            "losses": i64::from(self.losses),
             "addresses": addresses,
             "roster_version": i64::from(self.roster_version),
             "joining": self.joining,
@@ -93,6 +96,7 @@ impl GroupEntry {
             id: GroupId(number(document, "_id")?),
             founding: Founding(document.get_i64("founding")?.cast_unsigned()),
             forgot_through: CollectionId(number(document, "forgot_through")?),
+            losses: number(document, "losses")?,
             addresses: list(document, "addresses", |address| address.as_str().map(str::to_owned))?,
             roster_version: number(document, "roster_version")?,
             joining: document.get_bool("joining")?,

@@ -88,6 +88,7 @@ impl CollectionEntry {
             revision: target.revision + 1,
             placed_at: time.max(self.placed_at).max(target.placed_at),
             retries_after: self.retries_after.max(target.retries_after),
+            losses: self.losses.max(target.losses),
             stage: Stage::Arriving(Arrival { from: self.namespace.clone(), replaced, holders, ticket }),
             is_untold: false,
             is_temporary: false,

@@ -134,6 +134,7 @@ impl Worker {
         }
         entry.retries_after =
             entry.retries_after.max(self.pass_on_receipts(Some(namespace), &holders, &[group]).await?);
+        let entry = self.with_losses(entry);
         let _admitted = self.admit_growth(dropped, &entry).await?;
         Ok(self.store_entry(&entry).await?.then_some(entry))
     }
@@ -244,7 +245,7 @@ impl Worker {
                 let holders = next.layout.receipt_holders();
                 let passed = self.pass_on_receipts(Some(&entry.namespace), &[relocation.donor], &holders).await?;
                 next.retries_after = next.retries_after.max(passed);
-                next
+                self.with_losses(next)
             }
         };
         self.store_and_share(&next).await

@@ -103,6 +103,7 @@ impl Worker {
                         id,
                         founding,
                         forgot_through,
+                        losses: 0,
                         addresses,
                         roster_version: 0,
                         joining: true,
@@ -239,6 +240,7 @@ impl Worker {
             let fields = rawdoc! {
                 "founding": founding.0.cast_signed(),
                 "forgot_through": i64::from(self.last_collection_id().await?.0),
+                "losses": i64::from(entry.losses + 1),
                 "roster_version": 0_i64,
                 "joining": true,
             };

@@ -171,6 +171,7 @@ impl Worker {
         };
         let mut arriving = source.arrive(departure, target, self.tick());
         arriving.retries_after = arriving.retries_after.max(retries_after);
+        let arriving = self.with_losses(arriving);
         self.store_entry(&arriving).await.map(drop)
     }
 

@@ -171,7 +171,7 @@ impl Carrier<'_> {
                     continue;
                 }
                 None => {
-                    let next = entry.give_turn(leg.of);
+                    let next = worker.with_losses(entry.give_turn(leg.of));
                     if !worker.store_entry(&next).await? {
                         continue;
                     }

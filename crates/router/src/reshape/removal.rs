@@ -240,7 +240,8 @@ impl Worker {
         for namespace in namespaces {
             while let Some(route) = self.load_finished(&namespace).await?.filter(|route| route.entry().involves(closed))
             {
-                self.store_and_tell_sponsors(&route.entry().without_group(closed, heir, retries_after)).await?;
+                let next = self.with_losses(route.entry().without_group(closed, heir, retries_after));
+                self.store_and_tell_sponsors(&next).await?;
             }
         }
         Ok(())

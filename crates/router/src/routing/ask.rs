@@ -10,6 +10,7 @@ use super::overtaken::WayOut;
 use crate::Operation;
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::runtime::{Answer, Call, replaced_meanwhile};
+use crate::transaction::RECEIPT_MAY_BE_LOST;
 
 impl Operation {
     pub(crate) async fn ask_read(&self, route: &Arc<Route>, group: GroupId, read: Read) -> Result<Page, Fault> {
@@ -139,6 +140,10 @@ impl Operation {
             }
             if let Some(id) = self.retryable_id().filter(|_| is_write && foundings.is_joining_successor(group)) {
                 worker.check_fence(id).await?;
+            }
+            // It was planned before this router had heard of the loss.
+            if is_write && self.old_number().await?.is_some() {
+                return Err(Cause::new(Code::OutcomeUnknown, RECEIPT_MAY_BE_LOST));
             }
             if foundings.of(group) == founding {
                 return Ok(true);

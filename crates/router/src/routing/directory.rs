@@ -49,6 +49,7 @@ impl Worker {
             }
             self.correct_addresses(entry);
         }
+        self.process().foundings.count_losses(&entries);
         entries.sort_by_key(|entry| entry.id);
         let removed = entries.iter().filter(|entry| entry.standing == Standing::Removed);
         lock(&self.process().directory.1).extend(removed.map(|entry| entry.id));

@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, GroupEntry, SystemCollection};
@@ -27,6 +27,8 @@ pub(crate) struct Foundings {
     listed: Mutex<BTreeMap<GroupId, Listed>>,
     /// A time by which every successor among them had been listed.
     successors_listed_by: AtomicU64,
+    /// This router has heard of the first so many that the cluster has accepted.
+    losses: AtomicU32,
     /// For a collection: what `successors_listed_by` was, and a version that the catalog had not replaced after that.
     confirmed: Mutex<BTreeMap<CollectionId, (u64, u64)>>,
 }
@@ -56,6 +58,11 @@ impl Foundings {
         }
         listed.insert(id, Listed { founding, forgot_through, is_joining, succeeded_by });
         is_news
+    }
+
+    /// Call it once every one of them has been listed here.
+    pub(super) fn count_losses(&self, all: &[GroupEntry]) {
+        self.losses.fetch_max(all.iter().map(|entry| entry.losses).sum(), SeqCst);
     }
 
     /// It rises whenever this router hears of one.
@@ -118,6 +125,19 @@ impl Foundings {
 }
 
 impl Worker {
+    /// For an entry whose receipts are being passed on. Only a router that has heard of a successor can take them from it.
+    pub(crate) fn with_losses(&self, entry: CollectionEntry) -> CollectionEntry {
+        CollectionEntry { losses: entry.losses.max(self.process().foundings.losses.load(SeqCst)), ..entry }
+    }
+
+    /// Its groups may lack a receipt that was lost, though none of them is a successor.
+    pub(crate) async fn hear_of_losses(&self, entry: &CollectionEntry) -> Result<(), Cause> {
+        if entry.losses > self.process().foundings.losses.load(SeqCst) {
+            Box::pin(self.load_groups()).await?;
+        }
+        Ok(())
+    }
+
     /// False if the catalog has a later one.
     pub(super) async fn confirm_route(&self, entry: &CollectionEntry) -> Result<bool, Cause> {
         let foundings = &self.process().foundings;

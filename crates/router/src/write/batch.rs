@@ -15,7 +15,7 @@ use super::op::Path;
 use super::send::{Round, RunResult};
 use crate::error::{Cause, Fault, is_transient, unexpected_reply};
 use crate::operation::{Scope, perform_noted};
-use crate::transaction::{RECEIPT_MAY_BE_LOST, Transaction};
+use crate::transaction::Transaction;
 use crate::{Applied, Operation, Result, WriteOp, WriteOutcome};
 
 const MISSES_AT_ONCE: usize = 256;
@@ -92,6 +92,12 @@ impl Operation {
         }
         let (mut routed_by, mut pacer) = (None, self.worker.pacer());
         while let Some((index, _)) = batch.peek() {
+            if let Some(id) = self.old_number().await? {
+                let number = batch.first_number + index as u32;
+                let numbers = number..number + batch.run_from(index) as u32;
+                batch.take_run(index, Box::pin(self.recall_after_loss(namespace, id, numbers)).await?)?;
+                continue;
+            }
             let repeated = self.id_if_repeated(&batch, index, id);
             let route = match (self.route(namespace, create && repeated.is_none()).await, repeated) {
                 (Err(cause), Some(id)) if cause.code == Code::CommandNotSupportedOnView => {
@@ -110,6 +116,12 @@ impl Operation {
                         Box::pin(self.refuse_replay()).await?;
                     }
                     self.check_receipts_reach(&route)?;
+                    if self.retryable_id().is_some() {
+                        self.worker.hear_of_losses(route.entry()).await?;
+                        if self.old_number().await?.is_some() {
+                            continue;
+                        }
+                    }
                     self.step(&mut batch, &route, id).await?;
                     routed_by = Some(route);
                 }
@@ -166,12 +178,6 @@ impl Operation {
         }
         let number = batch.first_number + first as u32;
         batch.take_run(first, self.settle_unplaced(namespace, id, number, verdicts).await?)
-    }
-
-    /// A statement that leaves this error as its receipt, or yields to the one that is there.
-    pub(super) async fn refusal(&self, id: TransactionId, cause: Cause) -> Result<Change, Cause> {
-        let may_be_lost = self.worker.may_precede_loss(id).await?;
-        Ok(Change::Fail(if may_be_lost { Cause::new(Code::OutcomeUnknown, RECEIPT_MAY_BE_LOST) } else { cause }))
     }
 
     /// Takes the next run of writes that have receipts, starting at `first`, or else does as `recall_or_create` says.
@@ -238,16 +244,6 @@ impl Operation {
             }
             // A retry would be given another `_id`, and so might not find its receipt in the document's group.
             let search = search || self.retryable_id().is_some() && write.is_placed_by_new_id(route);
-            // A lost group may have sent its document to another, and have kept the receipt.
-            let search = search
-                || match self.retryable_id().filter(|_| self.worker.process().foundings.has_successors()) {
-                    Some(id)
-                        if !matches!(write, WriteOp::Update { multi: true, .. }) && write.may_change_key(route) =>
-                    {
-                        self.worker.may_precede_loss(id).await?
-                    }
-                    _ => false,
-                };
             let origin = if self.allows_twins { Origin::Restored } else { Origin::Written };
             let path = checked.and_then(|()| {
                 if search {
@@ -270,7 +266,7 @@ impl Operation {
                 if one_group && !round.is_only_for(group) {
                     break;
                 }
-                let change = Box::pin(self.refusal(id, cause.clone())).await?;
+                let change = Change::Fail(cause.clone());
                 round.push(group, Statement { number, change }, cause.message.len());
                 batch.take(index);
                 continue;

@@ -78,6 +78,7 @@ impl Operation {
                 drop(loading);
                 return self.leave_receipts(namespace, id, numbers.start, verdicts).await;
             }
+            Recalled::Nothing(_) if self.old_number().await?.is_some() => return Ok(Vec::new()),
             Recalled::Nothing(found) => found,
         };
         let mut tried = check_not_view(found.entry());
@@ -105,11 +106,7 @@ impl Operation {
         let miss = Change::Delete { target: Target { query, only: None }, image: false };
         let mut statements = Vec::with_capacity(verdicts.len());
         for (number, verdict) in (first..).zip(verdicts) {
-            let change = match verdict {
-                Ok(()) => miss.clone(),
-                Err(cause) => self.refusal(id, cause).await?,
-            };
-            statements.push(Statement { number, change });
+            statements.push(Statement { number, change: verdict.map_or_else(Change::Fail, |()| miss.clone()) });
         }
         let worker = self.worker.clone();
         let listed = worker.load_groups().await?;
@@ -278,7 +275,10 @@ fn open_among(groups: &[GroupEntry]) -> Vec<GroupId> {
     groups.iter().filter(|it| it.standing != Standing::Closing).map(|it| it.id).collect()
 }
 
-fn keep_best(kept: &mut BTreeMap<u32, StatementResult>, receipts: impl IntoIterator<Item = (u32, StatementResult)>) {
+pub(super) fn keep_best(
+    kept: &mut BTreeMap<u32, StatementResult>,
+    receipts: impl IntoIterator<Item = (u32, StatementResult)>,
+) {
     for (number, receipt) in receipts {
         if kept.get(&number).is_none_or(|best| receipt.outranks(best)) {
             kept.insert(number, receipt);

@@ -3,6 +3,7 @@
 //! Invariant: every statement outside a transaction goes out under an id and a number, its client's or one that the
 //! router lends it, and a group answers a repeat from its receipt. So resending is always safe.
 
+mod after_loss;
 mod batch;
 mod defer;
 mod families;

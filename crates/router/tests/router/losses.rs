@@ -425,6 +425,94 @@ fn nor_is_an_upsert_that_took_its_document_out_of_the_lost_group() {
     assert_eq!(repeat.unwrap_err().cause.code, Code::OutcomeUnknown);
 }
 
+fn rename(cluster: &mut Cluster, from: &'static str, to: &'static str) {
+    cluster.run(1, async move |it| it.begin().await?.rename_collection(from, to, true).await).unwrap();
+}
+
+/// Router 2 has the write applied in g0, with its receipt in g2. Then the collection is renamed.
+fn with_renamed_write() -> Cluster {
+    let mut cluster = Cluster::with_stock();
+    assert_eq!(send_without_key(&mut cluster, 1), Ok(1));
+    rename(&mut cluster, STOCK, "freight.shipped");
+    cluster
+}
+
+fn send_without_key(cluster: &mut Cluster, number: u64) -> Result<u64, Code> {
+    let applied = cluster.run(2, async move |it| it.retryable(with_home(2, number)).write(add_without_key()).await);
+    applied.map(|it| it.modified).map_err(|error| error.cause.code)
+}
+
+fn restock(cluster: &mut Cluster) {
+    cluster.run(1, async |it| it.write(insert(rawdoc! { "_id": 0, "site": 0, "count": 0 })).await).unwrap();
+}
+
+#[test]
+fn nor_is_one_whose_name_is_unused_or_has_another_collection() {
+    let mut cluster = with_renamed_write();
+    cluster.form_again(G2);
+    accept_loss_of(&mut cluster, G2);
+    assert_eq!(send_without_key(&mut cluster, 1), Err(Code::OutcomeUnknown));
+    restock(&mut cluster);
+    assert_eq!(send_without_key(&mut cluster, 1), Err(Code::OutcomeUnknown));
+    assert_eq!((send_without_key(&mut cluster, 2), cluster.counts()), (Ok(1), vec![1]));
+}
+
+/// Router 2 sleeps through the loss, and the name's new collection is in a group that is left.
+#[test]
+fn nor_does_a_router_that_has_not_heard_of_the_loss_apply_it_again() {
+    for is_made_by in ["insert", "rename", "move"] {
+        let mut cluster = with_renamed_write();
+        // Groups take turns at new collections: g2, then g0.
+        let names: &[&'static str] = match is_made_by {
+            "move" => &[STOCK],
+            "rename" => &["freight.first", "freight.spare"],
+            _ => &["freight.first"],
+        };
+        for &name in names {
+            let first = vec![insert(rawdoc! { "_id": 1, "count": 0 })];
+            cluster.run(1, async move |it| it.begin().await?.write(name, first, true).await).unwrap();
+        }
+        let to_g0 = async |it: Client| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g0").await;
+        // It has no route, and has just listed the groups.
+        cluster.restart_router(2);
+        cluster.pass(50);
+        cluster.paused = Some(2);
+        cluster.form_again(G2);
+        cluster.drop_link(2, G2);
+        accept_loss_of(&mut cluster, G2);
+        match is_made_by {
+            "move" => cluster.run(1, to_g0).unwrap(),
+            "rename" => rename(&mut cluster, "freight.spare", STOCK),
+            _ => {}
+        }
+        restock(&mut cluster);
+        cluster.paused = None;
+        let repeat = send_without_key(&mut cluster, 1);
+        cluster.mend_link(2, G2);
+        assert_eq!((repeat, cluster.counts()[0]), (Err(Code::OutcomeUnknown), 0), "{is_made_by}");
+    }
+}
+
+/// The retry was planned for the lost group, which has the name's new collection, and waited there.
+#[test]
+fn nor_does_one_that_hears_of_it_while_the_retry_waits() {
+    let mut cluster = with_renamed_write();
+    restock(&mut cluster);
+    let to_g2 = async |it: Client| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g2").await;
+    cluster.run(1, to_g2).unwrap();
+    assert_eq!(cluster.counts(), [0]);
+    cluster.lose_primary(G2);
+    let retry = cluster.start(2, async |it| it.retryable(with_home(2, 1)).write(add_without_key()).await);
+    cluster.pass(50);
+    cluster.paused = Some(2);
+    cluster.form_again(G2);
+    accept_loss_of(&mut cluster, G2);
+    restock(&mut cluster);
+    cluster.paused = None;
+    let repeat = cluster.finish(retry).map(drop).map_err(|it| it.cause.code);
+    assert_eq!((repeat, cluster.counts()), (Err(Code::OutcomeUnknown), vec![0]));
+}
+
 #[test]
 fn nor_is_a_repeat_that_the_lost_group_would_have_refused() {
     let mut cluster = Cluster::with_stock();

@@ -1,0 +1,55 @@
+//! Retryable writes whose numbers are from before a loss; see `old_numbers`.
+//!
+//! Invariant: none of them runs, in any group or collection. It may have run already, and its receipt may be lost. So it is
+//! answered from a receipt that is left, or else its outcome is unknown. That answer leaves no receipt.
+//!
+//! A router cannot reach a successor before it has heard of the loss. And wherever a name's receipts are passed on after
+//! that, its entry counts the loss, so a router that would write by that route hears of it first.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use waybill_document::Code;
+use waybill_protocol::{GroupId, Reply, Request, StatementResult, TransactionId};
+
+use super::missing::keep_best;
+use crate::Operation;
+use crate::error::{Cause, unexpected_reply};
+use crate::transaction::RECEIPT_MAY_BE_LOST;
+
+impl Operation {
+    /// The ID of a retryable write, if it may precede a loss that this router has heard of.
+    pub(crate) async fn old_number(&self) -> Result<Option<TransactionId>, Cause> {
+        match self.retryable_id().filter(|_| self.worker.process().foundings.has_successors()) {
+            Some(id) => Ok(Box::pin(self.worker.may_precede_loss(id)).await?.then_some(id)),
+            None => Ok(None),
+        }
+    }
+
+    /// The receipts of these statements, from the first on, for as long as each has one. It fails if the first has none.
+    pub(super) async fn recall_after_loss(
+        &self,
+        namespace: &str,
+        id: TransactionId,
+        numbers: Range<u32>,
+    ) -> Result<Vec<StatementResult>, Cause> {
+        let route = self.worker.load_route(namespace).await?;
+        let mut holders = route.map(|route| route.entry().layout.receipt_holders()).unwrap_or_default();
+        holders.retain(|&group| group != GroupId::CATALOG);
+        let request = Request::ListReceipts { id, first: numbers.start, end: numbers.end };
+        let (mut calls, mut kept) = (self.worker.call_each(&holders, |_| request.clone()), BTreeMap::new());
+        let mut refused = None;
+        while let Some((_, answer)) = calls.next().await {
+            let Reply::Receipts { receipts, refusal } = answer.reply()? else { return Err(unexpected_reply()) };
+            keep_best(&mut kept, receipts);
+            refused = refused.or(refusal);
+        }
+        // A miss or an error may have been outranked by the receipt that is lost.
+        kept.retain(|_, receipt| matches!(receipt, StatementResult::Done { .. }));
+        let results: Vec<_> = numbers.map_while(|number| kept.remove(&number)).collect();
+        if results.is_empty() {
+            return Err(refused.unwrap_or_else(|| Cause::new(Code::OutcomeUnknown, RECEIPT_MAY_BE_LOST)));
+        }
+        Ok(results)
+    }
+}
