@@ -274,6 +274,7 @@ The answer that it demands is the same. It no longer demands one while the probe
 An independent check read it and agrees: the lost probe stood for a stranded write, which two other tests there stage for real.
 A second found it **as strict** about the answer: with `Confinement::admit` letting everything through, it reads 0 for 7. No probe can now wait where a search would not, which the tests of prepared writes beside it cover.
 The check added that the join must still be waiting after the two seconds, so that it cannot again stage nothing.
+A further check read that assertion and found it **only stricter**. The answer that is demanded is the same, and the join needs the silent group's documents, so none that is right can come sooner.
 
 ## Views beside slow groups, in `router/copies.rs`
 
@@ -311,3 +312,10 @@ It now runs twice: with the same message held back and one read of the old name,
 With the check for a joining keeper taken out of `global/narrow.rs`, each of the two fails.
 
 **Independent check: as strict.** The second run is the old case. The added read only finishes a rename that nobody had been told of.
+
+## `nor_does_one_that_has_been_vouched_for`, in `router/copies.rs`
+
+It is new, and its commit changes no other test. An independent check, by reading alone, asked whether a router that has not heard the new term could still believe a vouched sponsor. Over a direct link it cannot.
+A node tells every link of a new term before it sends any reply of that term (`poll_for_router`), and `confirmed_view` looks at the term after the answer has come. A new router sends nothing until it has heard a term.
+One story was not ruled out, nor staged. The router reaches the sponsor through another member, the relayed news of the term is dropped, and the same member leads in both terms, having been resynced meanwhile.
+The router would believe it until its next ping.
