@@ -3,8 +3,8 @@
 Its router was paused after it had seen the view. Meanwhile the view was dropped, and another copy found no collection while one group
 was electing. That copy matched nothing, and went on.
 
-Cause: the group that was electing has no receipt of the miss, so it stores the refusal, which outranks the others' misses
-(`leave_receipts` in crates/router/src/write/missing.rs)."""
+Cause: the group that was electing had no receipt of the miss, so it stored the refusal, which outranked the others' misses
+(see `choose_verdicts` in crates/router/src/write/missing.rs)."""
 import contextlib
 
 from _by_hand import Session

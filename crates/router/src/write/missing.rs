@@ -4,6 +4,9 @@
 //! made, in any group, so every group is given its receipt first: the write is run there against a collection that is always
 //! empty. If a copy has run already, its group answers from that receipt instead; see `StatementResult::outranks`.
 //!
+//! Copies can disagree on whether it misses or is refused, and need not reach the same groups. So the catalog's group, which every
+//! copy needs anyway, keeps the first verdict that it is offered, and no other is ever given to a group.
+//!
 //! While some group is silent, only the groups that the name's entry lists are given the receipt, or any one if it lists none.
 //! The entry is then revised to list them. Whoever uses the name next must replace that revision, and passes their receipts on.
 //!
@@ -19,12 +22,15 @@ use std::time::Duration;
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, GroupEntry, Route, Stage, Standing, SystemCollection, check_namespace};
 use waybill_document::Code;
-use waybill_protocol::{Change, GroupId, Query, Reply, Request, Statement, StatementResult, Target, TransactionId};
+use waybill_protocol::{
+    Change, GroupId, Query, Reply, Request, SessionId, Statement, StatementResult, Target, TransactionId,
+};
 
 use super::batch::is_unsettled;
-use super::send::{Round, RunResult};
+use super::send::Round;
 use crate::ddl::{IfProvisional, check_not_view};
 use crate::error::{Cause, unexpected_reply};
+use crate::operation::Scope;
 use crate::{Operation, Worker};
 
 /// Misses leave an entry unrevised for this long, so that whoever would use the name has time to replace it.
@@ -100,13 +106,14 @@ impl Operation {
         namespace: &str,
         id: TransactionId,
         first: u32,
-        verdicts: Vec<Result<(), Cause>>,
+        mut verdicts: Vec<Result<(), Cause>>,
     ) -> Result<Vec<StatementResult>, Cause> {
-        let query = Query { filter: rawdoc! { "_id": 0 }.into_bytes().into(), sort: None, hint: None };
-        let miss = Change::Delete { target: Target { query, only: None }, image: false };
+        if self.retryable_id().is_some() {
+            verdicts = self.worker.choose_verdicts(id, first, verdicts).await?;
+        }
         let mut statements = Vec::with_capacity(verdicts.len());
         for (number, verdict) in (first..).zip(verdicts) {
-            statements.push(Statement { number, change: verdict.map_or_else(Change::Fail, |()| miss.clone()) });
+            statements.push(Statement { number, change: verdict.map_or_else(Change::Fail, |()| miss()) });
         }
         let worker = self.worker.clone();
         let listed = worker.load_groups().await?;
@@ -115,14 +122,12 @@ impl Operation {
             worker.check_fence(id).await?;
         }
         let groups = open_among(&listed);
-        if let Some(results) =
-            worker.unless_silent(&groups, self.miss_in_all(namespace, &listed, id, &statements)).await
-        {
+        if let Some(results) = worker.unless_silent(&groups, self.miss_in_all(&listed, id, &statements)).await {
             return results;
         }
         // Such a name can have no entry.
         if check_namespace(namespace).is_err() {
-            return self.miss_in_all(namespace, &listed, id, &statements).await;
+            return self.miss_in_all(&listed, id, &statements).await;
         }
         let found = worker.load_or_vacancy(namespace, IfProvisional::Use).await?;
         if found.entry().stage != Stage::Dropped {
@@ -133,22 +138,21 @@ impl Operation {
         if holders.is_empty() {
             holders.push(worker.first_to_answer(&worker.active_groups().await?).await);
         } else if !holders.iter().all(|holder| groups.contains(holder)) {
-            return self.miss_in_all(namespace, &listed, id, &statements).await;
+            return self.miss_in_all(&listed, id, &statements).await;
         }
         self.check_receipts_reach(&found)?;
-        let results = self.miss_in(namespace, &holders, id, &statements).await?;
+        let results = self.miss_in(&holders, id, &statements).await?;
         Ok(if worker.list_as_holders(found.entry(), &holders).await? { results } else { Vec::new() })
     }
 
     /// It gives no results if a group has been listed since. That one may have joined without these receipts, and have run a copy.
     async fn miss_in_all(
         &mut self,
-        namespace: &str,
         listed: &[GroupEntry],
         id: TransactionId,
         statements: &[Statement],
     ) -> Result<Vec<StatementResult>, Cause> {
-        let results = self.miss_in(namespace, &open_among(listed), id, statements).await?;
+        let results = self.miss_in(&open_among(listed), id, statements).await?;
         let was_listed =
             |group: &GroupEntry| listed.iter().any(|it| (it.id, it.founding) == (group.id, group.founding));
         Ok(if self.worker.load_groups().await?.iter().all(was_listed) { results } else { Vec::new() })
@@ -156,7 +160,6 @@ impl Operation {
 
     async fn miss_in(
         &mut self,
-        namespace: &str,
         groups: &[GroupId],
         id: TransactionId,
         statements: &[Statement],
@@ -166,13 +169,8 @@ impl Operation {
             statements.iter().for_each(|statement| round.push(group, statement.clone(), 0));
         }
         let nothing = self.worker.process().routes.system(SystemCollection::Nothing);
-        let runs = self.send_round(&nothing, round, Some(id), false).await?;
-        // Racing copies may have left an error in one group and a miss in another. The error is the answer, so it replaces the miss.
-        for (donor, outranked) in splits_among(&runs) {
-            self.worker.pass_on_session(namespace, id.session, donor, &outranked).await?;
-        }
         let mut kept = BTreeMap::new();
-        for run in runs {
+        for run in self.send_round(&nothing, round, Some(id), false).await? {
             keep_best(&mut kept, run.numbers.into_iter().zip(run.results.ok_or_else(unexpected_reply)?));
         }
         // The cluster may have no group.
@@ -219,6 +217,30 @@ impl Operation {
 }
 
 impl Worker {
+    /// For each statement, the first verdict that any copy has offered. It binds no copy that finds a collection.
+    async fn choose_verdicts(
+        &self,
+        id: TransactionId,
+        first: u32,
+        offered: Vec<Result<(), Cause>>,
+    ) -> Result<Vec<Result<(), Cause>>, Cause> {
+        let (mut round, count) = (Round::default(), offered.len());
+        for (number, verdict) in (first..).zip(offered) {
+            let change = verdict.map_or_else(Change::Fail, |()| miss());
+            round.push(GroupId::CATALOG, Statement { number, change }, 0);
+        }
+        let nothing = self.process().routes.system(SystemCollection::Nothing);
+        let id = TransactionId { session: shadow_of(id.session), ..id };
+        let run = self.operation(Scope::Plain).send_round(&nothing, round, Some(id), false).await?.pop();
+        let receipts = run.and_then(|run| run.results).filter(|it| it.len() == count).ok_or_else(unexpected_reply)?;
+        let chosen = |receipt| match verdict_in(receipt).ok_or_else(unexpected_reply)? {
+            // It has stored nothing.
+            Err(cause) if cause.code == Code::OutOfDiskSpace => Err(cause),
+            verdict => Ok(verdict),
+        };
+        receipts.iter().map(chosen).collect()
+    }
+
     /// Whether the name has stayed unused since it was `found` so, and its next user will pass on all that `holders` have now.
     async fn list_as_holders(&self, found: &CollectionEntry, holders: &[GroupId]) -> Result<bool, Cause> {
         let state = |it: &CollectionEntry| (it.id, it.version, it.placed_at, it.stage.clone());
@@ -248,18 +270,17 @@ impl Worker {
     }
 }
 
-/// Each group that has stored an error for a statement that others have missed, with those others. All were sent the same statements.
-fn splits_among(runs: &[RunResult]) -> Vec<(GroupId, Vec<GroupId>)> {
-    let is_split = |pair: (&StatementResult, &StatementResult)| match pair {
-        (StatementResult::Failed(error), StatementResult::Missed) => error.code != Code::OutOfDiskSpace,
-        _ => false,
-    };
-    let outranked_by = |donor: &RunResult| {
-        let differs =
-            |other: &&RunResult| donor.results.iter().flatten().zip(other.results.iter().flatten()).any(is_split);
-        (donor.group, runs.iter().filter(differs).map(|other| other.group).collect::<Vec<_>>())
-    };
-    runs.iter().map(outranked_by).filter(|(_, outranked)| !outranked.is_empty()).collect()
+/// The session under which the catalog's group keeps this one's verdicts, for the same user. Under its own, a miss that was
+/// chosen and never stored would count as a commit.
+fn shadow_of(session: SessionId) -> SessionId {
+    const MASK: u128 = 0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c834;
+    SessionId((u128::from_be_bytes(session.0) ^ MASK).to_be_bytes()).with_tag(session.tag())
+}
+
+/// It matches nothing in the collection that is always empty.
+fn miss() -> Change {
+    let query = Query { filter: rawdoc! { "_id": 0 }.into_bytes().into(), sort: None, hint: None };
+    Change::Delete { target: Target { query, only: None }, image: false }
 }
 
 /// If the receipt is of a kind that `leave_receipts` leaves.

@@ -10,7 +10,7 @@
 use futures::future::try_join_all;
 use waybill_catalog::Route;
 use waybill_document::Code;
-use waybill_protocol::{GroupId, NameHash, Reply, Request, SessionCursor, SessionId, Timestamp, TransactionId};
+use waybill_protocol::{GroupId, NameHash, Reply, Request, SessionCursor, Timestamp, TransactionId};
 
 use crate::error::{Cause, unexpected_reply};
 use crate::runtime::lock;
@@ -54,28 +54,6 @@ impl Worker {
             (next, retries_after) = (page.next, retries_after.max(page.complete_from));
         }
         Ok(retries_after)
-    }
-
-    /// The receipts of one live session's latest write, which was under that name.
-    pub(super) async fn pass_on_session(
-        &self,
-        namespace: &str,
-        session: SessionId,
-        donor: GroupId,
-        to: &[GroupId],
-    ) -> Result<(), Cause> {
-        let (name, mut next) = (Some(NameHash::of(namespace)), Some(SessionCursor::start_of(session)));
-        while let Some(from) = next.filter(|it| !it.is_idle && it.session == session) {
-            let Reply::Sessions(mut page) =
-                self.call(donor, Request::ListSessions { from, name }, None).await.reply()?
-            else {
-                return Err(unexpected_reply());
-            };
-            page.sessions.retain(|it| it.id == session);
-            self.call_each(to, |_| Request::AdoptSessions(page.sessions.clone())).all().await?;
-            next = page.next;
-        }
-        Ok(())
     }
 
     /// For when nothing will say any longer which groups have served the name.

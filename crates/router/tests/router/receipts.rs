@@ -674,8 +674,8 @@ fn a_refusal_that_is_stored_late_does_not_hide_what_another_copy_did() {
         let sent = Sent::new(&cluster, id(1), add(site, 1));
         let held = Rc::new(RefCell::new(None));
         let holder = held.clone();
-        cluster.lose(move |_, request| match request {
-            Request::Write(write) if write.collection.id == CollectionId::NOTHING => {
+        cluster.lose(move |to, request| match request {
+            Request::Write(write) if write.collection.id == CollectionId::NOTHING && to != GroupId::CATALOG => {
                 holder.replace(Some(request.clone()));
                 Lose::Request
             }
@@ -946,5 +946,77 @@ fn a_number_that_was_only_reached_stops_no_later_write_and_is_published_once() {
         assert_eq!([3, 3].map(|number| send(&mut cluster, number)), [Ok(()); 2]);
         assert_eq!(cluster.counts(), [3, 0, 0]);
         assert_eq!([1, 2, 3].map(|number| cluster.status(2, with_home(2, number))), [Status::Committed; 3]);
+    }
+}
+
+/// The paused copy has the one verdict and the other copy the other, which it settles while a group is silent.
+#[test]
+fn a_paused_copy_agrees_with_one_that_went_round_a_silent_group() {
+    for (was_view, silent) in [false, true].into_iter().flat_map(|it| [(it, G1), (it, G2)]) {
+        for steps in 0..24 {
+            let mut cluster = if was_view { with_view(3) } else { Cluster::new(3) };
+            let sent = Sent::new(&cluster, id(1), add(1, 1));
+            let paused = cluster.start(2, async |client| client.retryable(id(1)).write(add(1, 1)).await);
+            cluster.pass(steps);
+            cluster.paused = Some(2);
+            match was_view {
+                true => drop(free_the_name(&mut cluster)),
+                false => define_view(&mut cluster),
+            }
+            cluster.lose_primary(silent);
+            let answer = sent.deliver(&mut cluster);
+            cluster.elect(silent);
+            cluster.paused = None;
+            let story = format!("{was_view}, without {silent}, after {steps} steps");
+            assert_eq!(cluster.finish(paused), answer, "{story}");
+            assert_eq!(sent.deliver_late(&mut cluster), answer, "{story}");
+            free_the_name(&mut cluster);
+            cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
+            for to in ["g1", "g2"] {
+                cluster
+                    .run(0, async move |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, to).await)
+                    .unwrap();
+                assert_eq!(sent.deliver_late(&mut cluster), answer, "{story}");
+            }
+            assert_eq!(cluster.counts(), [1]);
+            assert_eq!(cluster.status(1, id(1)) == Status::Committed, answer.is_ok(), "{story}");
+        }
+    }
+}
+
+#[test]
+fn a_verdict_that_no_group_has_stored_is_no_commit_and_stops_no_copy() {
+    for is_asked_about in [false, true] {
+        let mut cluster = Cluster::new(3);
+        let sent = Sent::new(&cluster, id(1), add(1, 1));
+        let is_lost = |to, it: &Request| to != GroupId::CATALOG && matches!(it, Request::Write(_));
+        cluster.lose(move |to, it| if is_lost(to, it) { Lose::Request } else { Lose::Nothing });
+        let _dying = cluster.start(2, async |client| client.retryable(id(1)).write(add(1, 1)).await);
+        cluster.pass(50);
+        cluster.restart_router(2);
+        cluster.heal();
+        if is_asked_about {
+            assert_eq!(cluster.status(1, id(1)), Status::Aborted);
+            assert_eq!(sent.deliver(&mut cluster).unwrap_err().cause.code, Code::TransactionTooOld);
+        } else {
+            cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
+            let answer = sent.deliver(&mut cluster).unwrap();
+            assert_eq!(cluster.counts(), [2]);
+            free_the_name(&mut cluster);
+            assert_eq!(sent.deliver_late(&mut cluster).unwrap(), answer);
+        }
+    }
+}
+
+#[test]
+fn a_miss_that_a_full_group_or_catalog_could_not_store_can_be_sent_again() {
+    for full in [G0, G2, GroupId::CATALOG] {
+        let mut cluster = Cluster::new(3);
+        let sent = Sent::new(&cluster, id(1), add(1, 1));
+        cluster.set_disk_full(full, true);
+        assert_eq!(cluster.run(0, async |client| client.write(add(1, 1)).await).unwrap().matched, 0);
+        assert_eq!(sent.deliver(&mut cluster).unwrap_err().cause.code, Code::OutOfDiskSpace);
+        cluster.set_disk_full(full, false);
+        assert_eq!(sent.deliver(&mut cluster).unwrap().matched, 0);
     }
 }
