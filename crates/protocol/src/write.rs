@@ -213,6 +213,8 @@ pub enum StatementResult {
     Next,
     /// No match, in `CollectionId::NOTHING`.
     Missed,
+    /// `Failed`, in `CollectionId::NOTHING`.
+    Refused(Error),
 }
 
 /// The whole answer to a read, with every document in it locked.
@@ -240,16 +242,21 @@ impl Locked {
 impl StatementResult {
     pub const NO_MATCH: Self = Self::Done { matched: false, modified: false, upserted_id: None, image: None };
 
+    pub fn is_error(&self) -> bool {
+        matches!(self, Self::Failed(_) | Self::Refused(_))
+    }
+
     /// Of two groups' receipts for one statement, whether this one holds. A router that finds no collection leaves a miss or
-    /// an error in many groups, and meanwhile a copy may have run in one of them. That one knows better.
+    /// a refusal in many groups, and meanwhile a copy may have run in one of them. That one knows better.
     /// A full group has stored nothing, so while it says so no miss or error is final.
     pub fn outranks(&self, other: &Self) -> bool {
         let rank = |result: &Self| match result {
             Self::Missed => 0,
-            Self::Failed(error) if error.code != Code::OutOfDiskSpace => 1,
-            Self::Failed(_) => 2,
-            _ if *result == Self::NO_MATCH => 3,
-            _ => 4,
+            Self::Refused(_) => 1,
+            Self::Failed(error) if error.code != Code::OutOfDiskSpace => 2,
+            Self::Failed(_) => 3,
+            _ if *result == Self::NO_MATCH => 4,
+            _ => 5,
         };
         rank(self) > rank(other)
     }

@@ -32,7 +32,7 @@ impl ReceiptBytes {
                 StatementResult::Done { upserted_id, image, .. } => {
                     self.documents += upserted_id.iter().chain(image).map(|document| document.len()).sum::<usize>();
                 }
-                StatementResult::Failed(error) => self.errors += error_bytes(error),
+                StatementResult::Failed(error) | StatementResult::Refused(error) => self.errors += error_bytes(error),
                 StatementResult::Missed => {}
                 // These leave no receipt.
                 StatementResult::SearchTooLong

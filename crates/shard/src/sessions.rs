@@ -705,7 +705,7 @@ fn any_applied(receipts: &Receipts) -> bool {
 }
 
 fn is_applied(result: &StatementResult) -> bool {
-    !matches!(result, StatementResult::Failed(_))
+    !result.is_error()
 }
 
 fn results(receipts: &Receipts) -> impl Iterator<Item = &StatementResult> {

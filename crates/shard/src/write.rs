@@ -127,7 +127,7 @@ impl Shard {
             {
                 self.counters.replayed_statements += 1;
                 progress.results.push(result.clone());
-                if write.ordered && matches!(result, StatementResult::Failed(_)) {
+                if write.ordered && result.is_error() {
                     break;
                 }
                 continue;
@@ -157,13 +157,13 @@ impl Shard {
                 self.overlay.count_operation();
                 self.counters.statements += 1;
             }
-            let is_miss = collection.id() == CollectionId::NOTHING && result == StatementResult::NO_MATCH;
-            let result = if is_miss { StatementResult::Missed } else { result };
+            let result = if collection.id() == CollectionId::NOTHING { unplaced(result) } else { result };
             // A failure has a receipt too, or a late copy could succeed after its client was told of a duplicate key.
             // Only a full disk is spared, whose reserve is for decisions.
             let (logged, stops) = match &result {
                 StatementResult::Done { .. } | StatementResult::Missed => (true, false),
                 StatementResult::Failed(error) => (error.code != Code::OutOfDiskSpace, write.ordered),
+                StatementResult::Refused(_) => (true, write.ordered),
                 StatementResult::SearchTooLong
                 | StatementResult::Departed { .. }
                 | StatementResult::Locked(_)
@@ -419,5 +419,14 @@ fn as_result(halt: Halt) -> Result<Executed> {
             Ok(Executed { result: StatementResult::Failed(error), edit: None, unchanged: None })
         }
         halt => Err(halt),
+    }
+}
+
+/// Marks a result that no real collection gave, so that it yields to one that did.
+fn unplaced(result: StatementResult) -> StatementResult {
+    match result {
+        StatementResult::Failed(error) if error.code != Code::OutOfDiskSpace => StatementResult::Refused(error),
+        result if result == StatementResult::NO_MATCH => StatementResult::Missed,
+        result => result,
     }
 }

@@ -118,7 +118,9 @@ impl Shown {
             StatementResult::Departed { result, .. } => return self.note_result(route, group, change, result),
             // These are not shown as they are: the statement is run again, or its documents become a scan's page.
             StatementResult::SearchTooLong | StatementResult::Next | StatementResult::Locked(_) => return,
-            StatementResult::Failed(_) | StatementResult::Missed => return self.fix_snapshot(),
+            StatementResult::Failed(_) | StatementResult::Refused(_) | StatementResult::Missed => {
+                return self.fix_snapshot();
+            }
         };
         let target = match change {
             Change::Update { target, .. } | Change::Delete { target, .. } => target,

@@ -21,7 +21,6 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, GroupEntry, Route, Stage, Standing, SystemCollection, check_namespace};
-use waybill_document::Code;
 use waybill_protocol::{
     Change, GroupId, Query, Reply, Request, SessionId, Statement, StatementResult, Target, TransactionId,
 };
@@ -40,7 +39,7 @@ const REVISION_GAP: Duration = Duration::from_millis(200);
 enum Recalled {
     /// From the first on, for as long as each has one. There are none if a collection has the name by now.
     Receipts(Vec<StatementResult>),
-    /// Misses and errors that one group has, which the entry does not list. The copy that left them may not have reached the rest.
+    /// Misses and refusals that one group has, which the entry does not list. The copy that left them may not have reached the rest.
     Unspread(Vec<Result<(), Cause>>),
     /// The first has none, and this is the name's entry.
     Nothing(Arc<Route>),
@@ -176,7 +175,7 @@ impl Operation {
         // The cluster may have no group.
         let result_of = |Statement { number, change }: &Statement| match (kept.remove(number), change) {
             (Some(result), _) => result,
-            (None, Change::Fail(cause)) => StatementResult::Failed(cause.clone()),
+            (None, Change::Fail(cause)) => StatementResult::Refused(cause.clone()),
             (None, _) => StatementResult::Missed,
         };
         Ok(statements.iter().map(result_of).collect())
@@ -233,10 +232,10 @@ impl Worker {
         let id = TransactionId { session: shadow_of(id.session), ..id };
         let run = self.operation(Scope::Plain).send_round(&nothing, round, Some(id), false).await?.pop();
         let receipts = run.and_then(|run| run.results).filter(|it| it.len() == count).ok_or_else(unexpected_reply)?;
-        let chosen = |receipt| match verdict_in(receipt).ok_or_else(unexpected_reply)? {
-            // It has stored nothing.
-            Err(cause) if cause.code == Code::OutOfDiskSpace => Err(cause),
-            verdict => Ok(verdict),
+        let chosen = |receipt: &StatementResult| match receipt {
+            // It is full, and has stored nothing.
+            StatementResult::Failed(cause) => Err(cause.clone()),
+            receipt => verdict_in(receipt).ok_or_else(unexpected_reply),
         };
         receipts.iter().map(chosen).collect()
     }
@@ -287,7 +286,7 @@ fn miss() -> Change {
 fn verdict_in(receipt: &StatementResult) -> Option<Result<(), Cause>> {
     match receipt {
         StatementResult::Missed => Some(Ok(())),
-        StatementResult::Failed(cause) => Some(Err(cause.clone())),
+        StatementResult::Refused(cause) => Some(Err(cause.clone())),
         _ => None,
     }
 }

@@ -249,7 +249,7 @@ impl Applied {
                 Ok(Self { matched: matched.into(), modified: modified.into(), upserted_id, image })
             }
             StatementResult::Missed => Ok(Self::default()),
-            StatementResult::Failed(cause) => Err(cause),
+            StatementResult::Failed(cause) | StatementResult::Refused(cause) => Err(cause),
             StatementResult::SearchTooLong
             | StatementResult::Departed { .. }
             | StatementResult::Locked(_)

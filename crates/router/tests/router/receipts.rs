@@ -1020,3 +1020,26 @@ fn a_miss_that_a_full_group_or_catalog_could_not_store_can_be_sent_again() {
         assert_eq!(sent.deliver(&mut cluster).unwrap().matched, 0);
     }
 }
+
+#[test]
+fn a_paused_refusal_for_a_view_yields_to_the_error_of_a_copy_that_found_a_collection() {
+    for (owner, steps) in [G0, G1, G2].into_iter().flat_map(|it| (0..24).map(move |steps| (it, steps))) {
+        let mut cluster = with_view(3);
+        let sent = Sent::new(&cluster, id(1), stock_site(1));
+        let paused = cluster.start(2, async |client| client.retryable(id(1)).write(stock_site(1)).await);
+        cluster.pass(steps);
+        cluster.paused = Some(2);
+        free_the_name(&mut cluster);
+        create_in(&mut cluster, owner);
+        cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
+        let error = sent.deliver(&mut cluster).unwrap_err();
+        cluster.paused = None;
+        assert_eq!(cluster.finish(paused).unwrap_err(), error, "in {owner} after {steps} steps");
+        for to in ["g0", "g1", "g2"] {
+            cluster
+                .run(0, async move |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, to).await)
+                .unwrap();
+            assert_eq!(sent.deliver_late(&mut cluster).unwrap_err(), error, "in {owner} after {steps} steps");
+        }
+    }
+}
