@@ -11,4 +11,7 @@ write changed a document. The router went on, and said that nothing had matched.
 
 **Cost.** One more read of the catalog for a retryable write to a view or a missing collection. Not measured.
 
-Nobody has tried to break it yet.
+## Independent check
+
+**It holds.** The test fails with the second listing taken out. By reading, the write is planned afresh only once for each group that is listed or formed again, so it cannot loop, and a group that leaves or is stuck joining causes no new plan.
+A new plan meets the receipts of the last, so nothing runs twice. No join was staged with real processes.

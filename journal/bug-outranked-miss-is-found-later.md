@@ -4,10 +4,11 @@
 
 **Cause.** The record does not say, but this gives the same replies. One copy's refusal reached some groups first, and the other's miss the rest. Both ranked the receipts, and gave the error. The collection was then made in a group that had the miss, and answered from that alone.
 
-**Fix.** A router that finds such a split passes the session's receipts from the groups with the error to those with the miss, as a move would, before it answers (`splits_among`, in `router/src/write/missing.rs`).
+**Fix.** [The catalog's group chooses](bug-paused_refusal_disagrees_with_a_miss.md) between the two before either is stored, so there is no such split. The cost is on that page.
 
 **Test.** `a_copy_that_yields_to_a_refusal_leaves_no_miss_for_a_later_one_to_find`, in `router/receipts.rs`. It fails without the fix.
 
-**Cost.** Two more round trips for each group with the error, only after a split. [A miss that has been answered already](bug-paused_refusal_disagrees_with_a_miss.md) is still outranked.
+## Independent check
 
-Nobody has tried to break it yet.
+The first fix had a router that found a split replace the misses before it answered. By reading, that did no harm, but it was not enough: a miss could be answered, or found in a new collection, before it was replaced.
+It has been taken out. Its test is unchanged, and fails without the choice.

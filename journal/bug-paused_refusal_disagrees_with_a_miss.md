@@ -1,16 +1,24 @@
-# A paused refusal can disagree with a miss (open)
+# A paused refusal disagreed with a miss
 
-**How it shows.** A router sees that a name is a view's, and is paused. The view is dropped. Another copy of the write finds no collection while one group elects, and matches nothing. The first router then
-gives the view's error. In an ordered batch, it says that nothing after that ran, though the other copy went on. Nothing applies twice.
-[The script](../tests/bugs/paused_refusal_disagrees_with_a_miss.py) is the test, and is expected to fail.
+**How it showed.** A router saw that a name was a view's, and was paused. The view was dropped. Another copy of the write found no collection while one group elected, and matched nothing. The first router then
+gave the view's error. In an ordered batch, it said that nothing after that ran, though the other copy had gone on. [The script](../tests/bugs/paused_refusal_disagrees_with_a_miss.py) shows it.
+Likewise a paused refusal could hide the error, such as a duplicate key, that another copy had met in a real collection.
 
-**Why it is a bug.** An error in `writeErrors` is final (P34), and a command that is delivered again gets the same reply (P33).
+**Cause.** Such a write is settled in every group, or while one is silent in those that the name's entry lists. So each copy could leave its own verdict in some group, and no order of ranks can tell which was reported.
+And a refusal ranked the same as a real collection's error.
 
-**Cause.** There are two ways to settle such a write: in every group, or while one is silent in those that the name's entry lists. Receipts do not say which way they came. The group that was silent stores the refusal, and that outranks the miss.
-By reading, the same lack gives three lesser cases. A paused refusal and a real collection's error rank the same, so two copies can get different errors. A miss that was outranked still makes the status `committed`.
-And a copy that runs in a new collection can find a miss that [is about to be replaced](bug-outranked-miss-is-found-later.md).
+**Fix.** One place chooses. A retryable write first offers its verdict to the catalog's group, which keeps the first as a receipt, and only that one is given to any other group (`choose_verdicts`, in `router/src/write/missing.rs`).
+That group never changes, and such a write needed it already. The choice is not an answer: a copy that finds a collection pays it no heed, and the groups' receipts settle that race as before.
+There a refusal now has its own kind of receipt, `StatementResult::Refused`, which yields to anything from a real collection.
 
-**What was tried.** Replacing outranked misses mends the case in which neither copy has answered yet, and cannot mend this one. No other order of ranks can either, since the two copies may swap parts.
-To answer `OutcomeUnknown` for a split would also hide a real error from before a drop, and leaves the wrong receipt for a third copy.
+The catalog's group keeps the choice under a session that is derived from the client's, since backups list that group's ledger too. No test needs that; it is a precaution.
 
-**What would fix it.** A receipt that says it was *chosen*, by one listed group, and outranks those that were only offered. Every split would go to that group. That changes a stored format and the rule for listing holders, and has not been written.
+**Tests.** In `router/receipts.rs`, `a_paused_copy_agrees_with_one_that_went_round_a_silent_group` fails without the choice, and `a_paused_refusal_for_a_view_yields_to_the_error_of_a_copy_that_found_a_collection` without the rank.
+Two more cover a choice that no group has stored, and a full catalog. The randomised orders passed 600 seeds, and the simulator 300.
+
+**Cost.** A retryable write to a view or a missing collection takes one more replicated write, before the others, for every 256 statements. Not measured. It gets `OutOfDiskSpace` while the catalog's group is full, as it did while any other is.
+That group keeps its receipts while the session is live, and a small row for the session after that. `Refused` changes a stored format. Writes to a collection that exists are unchanged.
+
+**Limit.** If the catalog's group is vouched for between two copies, it may have lost the choice.
+
+Nobody has tried to break it yet.

@@ -11,4 +11,8 @@ lacked the receipt, and a late copy ran.
 
 **Cost.** While any group is full, a retryable write to a view gets `OutOfDiskSpace`, as one to a missing collection does. The repeat of a refusal asks every group.
 
-Nobody has tried to break it yet.
+## Independent check
+
+**It holds.** Each half was taken out, and a test failed. A full disk outranked a miss before this too, so no write that used to match nothing now fails: a retryable one gets `OutOfDiskSpace` and succeeds once there is room,
+and a plain one matches nothing at once (`a_miss_that_a_full_group_or_catalog_could_not_store_can_be_sent_again`). By reading, a real receipt still outranks a full disk, and a recalled verdict goes round a silent group as a miss does.
+No real disk was filled.

@@ -10,4 +10,7 @@
 
 **Cost.** Such a write waits for that one group's election. Its copies must meet somewhere.
 
-Nobody has tried to break it yet.
+## Independent check
+
+**It holds.** The test fails with the rule taken out. By reading, only a filter that excludes every key or is malformed gets another home, so no other write waits for a new group. Time is the only thing that can make a binding fail in
+one copy alone, since `$rand` and `$function` are refused. A `let` that fails in every copy also waits for the one group, which it need not.

@@ -8,7 +8,7 @@ and that the statement is malformed, which can depend on `$$NOW`.
 **Fix.** All three are now stored as a miss is (`router/src/write/missing.rs`): in every group, or while one is silent in those that the name's entry lists. The name's old groups are asked for a receipt first.
 
 A paused router may store its refusal after another copy has run, and then the groups' receipts differ. So they are ranked wherever they meet (`StatementResult::outranks`): a write that matched, then one that found no match in a real collection,
-then an error, then a miss. After an accepted loss, a router's refusal of a write that may be older than the loss is stored as `OutcomeUnknown`, since the receipt that it should yield to may be gone.
+then its error, then a refusal, then a miss. After an accepted loss, a router's refusal of a write that may be older than the loss is stored as `OutcomeUnknown`, since the receipt that it should yield to may be gone.
 
 **Tests.** In `crates/router/tests/router/receipts.rs`: `a_write_that_was_refused_for_a_view_never_runs` and `copies_that_find_no_collection_agree_though_only_one_is_well_formed` fail without it, and
 `a_refusal_that_is_stored_late_does_not_hide_what_another_copy_did` fails without the ranks. [The randomised test](randomised-orders.md) now repeats refused writes too. The refusals for room and after a loss have one each there too.
@@ -21,7 +21,7 @@ Half of the writes had [a `let` that failed in some copies](bug-retry_fails_at_i
 ## Independent check
 
 **It was broken in four ways, which are mended:** by [a full group or a router that died half way](bug-refusal-that-a-group-never-stored.md), by [a group that joins](bug-miss-overlooks-a-new-group.md), and by [racing copies](bug-outranked-miss-is-found-later.md).
-[A paused refusal during an election](bug-paused_refusal_disagrees_with_a_miss.md) was staged, and is **open**.
+[A paused refusal during an election](bug-paused_refusal_disagrees_with_a_miss.md) was staged too, and mended later.
 
 - **Drivers.** pymongo raises the same class, code and labels as against MongoDB 6.0.5, for a view, a malformed filter and a failing `let`: single writes, `findAndModify`, and batches of up to 100,000, ordered or not.
   That MongoDB has no `bulkWrite` command to compare. No other driver was tried.
