@@ -37,9 +37,9 @@ const REVISION_GAP: Duration = Duration::from_millis(200);
 
 /// What the last holders of a name's receipts know of some statements.
 enum Recalled {
-    /// From the first on, for as long as each has one. There are none if a collection has the name by now.
+    /// A real collection's, from the first on, for as long as each has one. There are none if a collection has the name by now.
     Receipts(Vec<StatementResult>),
-    /// Misses and refusals that one group has, which the entry does not list. The copy that left them may not have reached the rest.
+    /// Misses and refusals. The copy that left them may not have reached the other groups, or have revised the entry.
     Unspread(Vec<Result<(), Cause>>),
     /// The first has none, and this is the name's entry.
     Nothing(Arc<Route>),
@@ -189,8 +189,7 @@ impl Operation {
         let mut holders = found.entry().layout.receipt_holders();
         holders.retain(|&group| group != GroupId::CATALOG);
         // Every group that takes data has the receipts of misses that the entry lists no group for.
-        let is_unlisted = holders.is_empty();
-        if is_unlisted && (found.entry().view().is_some() || found.entry().was_view()) {
+        if holders.is_empty() && (found.entry().view().is_some() || found.entry().was_view()) {
             let active = self.worker.load_groups().await?.into_iter().filter(GroupEntry::takes_data);
             let active = Vec::from_iter(active.map(|group| group.id));
             if !active.is_empty() {
@@ -208,7 +207,6 @@ impl Operation {
         let results: Vec<_> = numbers.map_while(|number| kept.remove(&number)).collect();
         let Some(first) = results.first() else { return refused.map_or(Ok(Recalled::Nothing(found)), Err) };
         Ok(match verdict_in(first) {
-            _ if !is_unlisted => Recalled::Receipts(results),
             Some(_) => Recalled::Unspread(results.iter().map_while(verdict_in).collect()),
             None => Recalled::Receipts(results.into_iter().take_while(|it| verdict_in(it).is_none()).collect()),
         })

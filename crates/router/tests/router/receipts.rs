@@ -1043,3 +1043,31 @@ fn a_paused_refusal_for_a_view_yields_to_the_error_of_a_copy_that_found_a_collec
         }
     }
 }
+
+/// The name's old groups are all asked, but whoever is making its next collection may have taken their receipts already.
+#[test]
+fn a_refusal_that_one_listed_group_has_is_not_final_while_the_name_is_being_used_again() {
+    let malformed = || update(rawdoc! { "site": { "$unknown": 1 } }, rawdoc! { "$inc": { "count": 1 } }, false, false);
+    for (only, steps) in [G0, G2].into_iter().flat_map(|it| (0..40).map(move |steps| (it, steps))) {
+        let mut cluster = Cluster::with_sites();
+        drop_stock(&mut cluster);
+        let [first, late] = [malformed(), add(1, 1)].map(|write| Sent::new(&cluster, id(1), write));
+        let creating = cluster.start(1, async |client| client.write(stock_site(1)).await);
+        cluster.pass(steps);
+        cluster.paused = Some(1);
+        let is_lost = move |to, it: &Request| {
+            ![only, GroupId::CATALOG].contains(&to)
+                && matches!(it, Request::Write(write) if write.collection.id == CollectionId::NOTHING)
+        };
+        cluster.lose(move |to, it| if is_lost(to, it) { Lose::Request } else { Lose::Nothing });
+        let _dying = cluster.start(2, async move |client| client.retryable(id(1)).write(malformed()).await);
+        cluster.pass(50);
+        cluster.restart_router(2);
+        cluster.heal();
+        let answer = first.deliver(&mut cluster);
+        cluster.paused = None;
+        cluster.finish(creating).unwrap();
+        assert_eq!(late.deliver_late(&mut cluster), answer, "in {only} after {steps} steps");
+        assert_eq!(cluster.counts(), [1]);
+    }
+}
