@@ -14,11 +14,12 @@ There a refusal now has its own kind of receipt, `StatementResult::Refused`, whi
 The catalog's group keeps the choice under a session that is derived from the client's, since backups list that group's ledger too. No test needs that; it is a precaution.
 
 **Tests.** In `router/receipts.rs`, `a_paused_copy_agrees_with_one_that_went_round_a_silent_group` fails without the choice, and `a_paused_refusal_for_a_view_yields_to_the_error_of_a_copy_that_found_a_collection` without the rank.
-Two more cover a choice that no group has stored, and a full catalog. The randomised orders passed 600 seeds, and the simulator 300.
+Two more cover a choice that no group has stored, and a full catalog. The randomised orders passed 1,200 seeds, and the simulator 600.
+Under load, 16 clients sent 23,438 ordered `bulkWrite`s three times each, two copies at once, while the name changed 1,275 times and groups, the catalog's too, were killed or paused 22 times. Replies and data always agreed.
 
 **Cost.** A retryable write to a view or a missing collection takes one more replicated write, before the others, for every 256 statements. Not measured. It gets `OutOfDiskSpace` while the catalog's group is full, as it did while any other is.
 That group keeps its receipts while the session is live, and a small row for the session after that. `Refused` changes a stored format. Writes to a collection that exists are unchanged.
 
-**Limit.** If the catalog's group is vouched for between two copies, it may have lost the choice.
+**Limit.** If the catalog's group is vouched for between two copies, it may have lost the choice. A miss that a real error has outranked [still makes the status `committed`](bug-failed_write_is_called_committed_after_a_drop.md).
 
 Nobody has tried to break it yet.
