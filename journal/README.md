@@ -375,6 +375,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [The third hunt: security](third-hunt-security.md)
 - [A third hunt: the tools](third-hunt-tools.md)
 - [A third hunt: transactions, retries and time](third-hunt-transactions.md)
+- [A third hunt: the wire, the server and the launcher](third-hunt-wire.md)
 - [The waits that remain under promise 5](waits-that-remain.md)
 - [A backup lacked a collection that was still in use](bug-backup-amid-a-drop.md)
 - [`dbStats` counted half of a transaction](bug-db_stats_counts_half_of_a_transaction.md)

@@ -133,7 +133,7 @@ A router loads them as it starts, when it needs the catalog anyway, or as the re
 
 ## Avoidable, and open
 
-No two stories excuse these. Each fix would change a protocol that guards against lost data or a wrong answer, and none was attempted.
+No two stories excuse this one. Its fix changes a protocol that guards against a wrong answer. It was [built, and left out](bug-dropped_name_waits_for_its_old_group.md), since a retry could then apply twice after a loss.
 
 | Script | What would end the wait |
 |---|---|
@@ -162,7 +162,7 @@ Each argument was read against the code. None of the two-story arguments was fou
 
 | Section | Verdict |
 |---|---|
-| The table | **It missed two waits.** A view waited for a catalog that was only slow, which is [fixed](bug-views-wait-for-a-slow-catalog.md), and [waits](#a-view-without-the-catalog-or-its-sponsor) if its sponsor is down too. |
+| The table | **It missed two waits.** A view waited for a catalog that was only slow, which is [fixed](bug-views-wait-for-a-slow-catalog.md), and [waited](#a-view-without-the-catalog-or-its-sponsor) if its sponsor was down too, which is [fixed](bug-view_waits_for_the_catalog_and_its_sponsor.md) as well. |
 | Seats; a silent client; a router that has lost some groups; the end of a move; the catalog; a new collection; lost disks | They hold. |
 | A view while it changes | It holds. The 30 s count only while the catalog and the sponsor have primaries. |
 | Receipts | It holds. The seats cannot show that a write is a first try, since an earlier copy may have gone on without them. But not only drivers repeat: [a router does too](bug-plain-write-applies-twice-across-sharding.md), so a write that is not retryable needs the same groups once it has been sent. |
