@@ -39,7 +39,15 @@ refusals that go on for three election timeouts being a current primary's.
 
 **Mended: good replacements were refused.** Any two refusals that were three election timeouts apart were final, whatever had come between, and each new primary refuses for a moment. The extra round trip made that likely on a slow link.
 900 replacements of a dead member were staged, with delays of up to 2.5 s, lost messages, cuts, and restarts of the primary or the newcomer. 1 was refused before invitations, and 111 with them. Now a pause of an election timeout
-starts the count again (`REFUSAL_LAPSES`), and 9 are, each after three timeouts of refusals. `brief_refusals_by_one_new_primary_after_another_are_not_final` failed before. That change awaits a check of its own.
+starts the count again (`REFUSAL_LAPSES`), and 9 are, each after three timeouts of refusals. `brief_refusals_by_one_new_primary_after_another_are_not_final` failed before.
 
 **What it still costs.** While one newcomer is being refused, another whose round trip is longer than a heartbeat has to wait: 3.6 s where it was 0.2 s, at 400 ms. If something keeps restarting the refused one before it can give up,
 the other waits for as long as that goes on. At 120 ms it did not wait. By reading, a newcomer that outlives its whole group must be restarted, if the new group's term is lower than that of its invitation.
+
+## Independent check of the unbroken run
+
+**Nothing broke it**, and its test fails with the lapse taken out. By reading, it can only put a stop off, so it cannot make a newcomer both refused and seated. `cluster replace` has no time limit, and forgets a newcomer only once that has stopped.
+
+So the question was whether one that should stop still does. 300 replacements were staged beside a third member that was cut off, with up to half of the messages lost, and others repeated or late. None was seated.
+With the newcomer's delay at 0 or 300 ms, 199 of 200 stopped, within 8.9 s. Without the lapse all did, within 5.1 s. The other was still waiting after a minute, at the heaviest loss, and the member that had refused it no longer led.
+At 2.5 s all 100 waited, with or without the lapse, and that member no longer led either. No real processes were run.

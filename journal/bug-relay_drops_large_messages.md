@@ -32,9 +32,16 @@ That run did not record which message it was, so this is the likely cause and no
 **Cost.** A link can hold 448 MiB where it held 384. The member's messages still wait their turn behind what it relays.
 
 **Independent check.** The subtraction cannot go wrong: relayed bytes are a part of the queue's, and both change in the same two places. Two gaps showed on real sockets. Each now has a test that failed before its fix.
-Nobody has tried to break those fixes.
 
 - A relayed message of 64 to 256 KiB skipped an empty queue, and so counted as the member's own. Some 500 of them still dropped an acknowledgement. They now always queue, at the cost of two copies
   (`nor_do_relayed_messages_that_fit_in_one_piece`). Those under 64 KiB travel with the heartbeats, and 64 MiB of them unsent would still do it. The primary then sends its entries again.
 - Each limit can be overshot by one message. So a last relayed message of over 64 MiB took a full link past 512 MiB, where it was broken. What is relayed beyond 384 MiB now counts against the member's own
   (`a_link_that_is_full_of_both_drops_messages_and_is_not_broken`). Only one of its own of over 64 MiB could still break a link that is full of both, which is then dialled again.
+
+## Independent check of those two fixes
+
+**Nothing broke them**, and each test fails with its fix taken out. Thirty runs on real sockets each mixed 200 sent, offered and relayed messages, many within a few bytes of one or two pieces, with readers of ten speeds.
+All arrived once and whole, the offered and relayed ones in order, and afterwards the link took just 64 MiB of the member's own. No cluster was run.
+
+By reading, the subtraction cannot go below zero, and relayed messages alone reach about 480 MiB at most. Above 448 MiB the member's own are dropped until the link drains, but not its heartbeats.
+A small message can now pass a relayed one of 64 to 256 KiB on an idle link, as it always could on a busy one.

@@ -12,4 +12,18 @@ horizons, and they lack documents that nobody gave up. The vouching and that rea
 
 **Cost.** A compaction usually follows a flush at once, and so goes by the horizon of the flush before. Old versions stay longer by that interval and up to two seconds: in a quiet group, five minutes more.
 In one run of 50 s that replaced 7 MB a second, with 5 s of history and two kills, a store averaged 75 MiB where it had averaged 69. All 93 snapshots that were read again by an index were the same.
-Nobody has tried to break this fix.
+
+## Independent check
+
+**Nothing broke it.** The test fails if the unflushed row is read. Staged on real stores:
+
+- A store with a high flushed horizon was wiped, or had a copy with a lower one installed, and was then compacted. It swept by the new store's horizon alone. A restart has a test already.
+- With only the upkeep thread to read the horizon, a compaction kept the old version five seconds after the row was written, and dropped it five seconds after the flush. No standing test covers that thread's part.
+
+Read, and not staged:
+
+- A primary only raises the horizon, and a store that goes back is opened afresh, so keeping the highest is safe.
+- An idle member flushes within five minutes of its last write. It compacts nothing after that, so what its last compaction kept stays until there are more writes. That was so before, with one interval's versions fewer.
+- With less than half of its reserve free, a member makes no timed flush, and so its horizon may stand still. That can only keep rows longer. A drop asks for its own flush, and frees its range without the sweeper.
+
+No full disk was staged, and no load.
