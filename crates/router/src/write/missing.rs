@@ -268,10 +268,9 @@ impl Worker {
 }
 
 /// The session under which the catalog's group keeps this one's verdicts, for the same user. Under its own, a miss that was
-/// chosen and never stored would count as a commit.
+/// chosen and never stored would count as a commit. That group is never removed, so no kept ledger has a namesake of it.
 fn shadow_of(session: SessionId) -> SessionId {
-    const MASK: u128 = 0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c834;
-    SessionId((u128::from_be_bytes(session.0) ^ MASK).to_be_bytes()).with_tag(session.tag())
+    session.kept_for(GroupId::CATALOG).with_tag(session.tag())
 }
 
 /// It matches nothing in the collection that is always empty.

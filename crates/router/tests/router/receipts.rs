@@ -1071,3 +1071,27 @@ fn a_refusal_that_one_listed_group_has_is_not_final_while_the_name_is_being_used
         assert_eq!(cluster.counts(), [1]);
     }
 }
+
+/// The catalog's group keeps both a session's verdicts and a removed group's ledger, each under a name that is made from the session's.
+#[test]
+fn a_verdict_is_not_taken_for_another_users_session_in_a_removed_group() {
+    for removed in ["g0", "g1", "g2"] {
+        let mut cluster = Cluster::with_balancer(3, Some(std::time::Duration::from_secs(1)));
+        let name = waybill_catalog::UserName::new("clerk", "freight");
+        let owner = cluster.run(0, async move |client| client.worker.owner(&name).await).unwrap();
+        let own = TransactionId { session: owner.session(id(1).session), ..id(1) };
+        assert_eq!(Sent::new(&cluster, own, add(1, 1)).deliver(&mut cluster).unwrap().matched, 0);
+        let remove = async move |client: Client| client.begin().await?.remove_group(removed).await;
+        let is_removed = |_| {
+            cluster.pass(200);
+            cluster.run(0, remove).unwrap().state == RemovalState::Completed
+        };
+        assert!((0..100).any(is_removed));
+        let asker = Asker { owner: Some(owner), may_ask_of_others: false };
+        for (number, status) in [(1, Status::Committed), (2, Status::Aborted)] {
+            let given = TransactionId { number, ..id(1) };
+            let answer = cluster.run(0, async move |client| client.worker.status_for(asker, given, None).await);
+            assert_eq!(answer, Ok(status), "without {removed}");
+        }
+    }
+}
