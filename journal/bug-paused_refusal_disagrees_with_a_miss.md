@@ -22,4 +22,22 @@ That group keeps its receipts while the session is live, and a small row for the
 
 **Limit.** If the catalog's group is vouched for between two copies, it may have lost the choice. A miss that a real error has outranked [still makes the status `committed`](bug-failed_write_is_called_committed_after_a_drop.md).
 
-Nobody has tried to break it yet.
+## Independent check
+
+**The choice and the rank hold. The derived session had [a bug of its own](bug-verdict-is-taken-for-another-users-session.md), which is mended.**
+
+Staged, in `router/receipts.rs`:
+
+- **Expiry.** Verdicts fall idle with their sessions, and none is published to a group. A late copy is then refused, the status stays, and the next number runs (`verdicts_fall_idle_and_are_published_to_no_group`).
+- **A vouched catalog.** A write that was answered gets that answer again, and never runs (`an_answer_is_repeated_though_the_catalog_has_lost_its_verdict`). The limit above is for copies that race, and was not staged.
+- **A full catalog** costs more than a full group. The retry of an update that *was applied*, in a collection that has been dropped since, gets `OutOfDiskSpace` until there is room, and then its receipt. With a full group it gets the receipt at once.
+
+By reading alone:
+
+- **Twice, or for ever.** The choice picks only between two receipts that change nothing, and any receipt from a real collection outranks both. It is one round, and starts no new plan. Wherever an error was matched for, a `Refused` is matched too or cannot arrive.
+- **Collisions.** With logins a stem is a keyed hash, so no user can aim at another's derived session. Without them a client can, as it can at the session itself. The catalog's group runs no client's writes under their own IDs.
+- **Leaks.** No status asks for a derived session. A backup lists each as one more session, which no client's ID leads to. Old numbers are taken from seats and data groups, and a derived session is in neither.
+- **Growth.** The catalog's group keeps what every data group already does: the receipts of each live session's latest such write, under the same bounds, and a small row for good. Nothing bounds the number of sessions, so a user who may write can now fill
+  or load that group as well as the others. Its disk must allow for that.
+
+Nothing was run with real processes or under load, and no backup was restored.

@@ -15,7 +15,8 @@ lacked the receipt, and a late copy ran.
 
 **It left one way open, which is mended.** A refusal that was recalled from a group which the entry *does* list was repeated at once. But a paused router that was making the name's next collection could have taken that group's receipts
 already, and a late copy then ran. Now every recalled miss or refusal is stored again before it is repeated, at the cost of the first. `a_refusal_that_one_listed_group_has_is_not_final_while_the_name_is_being_used_again` fails without that.
-Nobody has tried to break this.
+A second check, by reading alone, found that this holds. Recalled verdicts are never empty, and storing them gives no result only if the name or the list of groups has changed, so it cannot spin.
+They are only misses and refusals, so nothing runs, and a real collection's receipt still outranks them. A repeat now needs the catalog's group to have room, unless that group has the verdict already.
 
 Otherwise it holds. Each half was taken out, and a test failed. A full disk outranked a miss before this too, so no write that used to match nothing now fails: a retryable one gets `OutOfDiskSpace` and succeeds once there is room,
 and a plain one matches nothing at once (`a_miss_that_a_full_group_or_catalog_could_not_store_can_be_sent_again`). By reading, a real receipt still outranks a full disk, and a recalled verdict goes round a silent group as a miss does.

@@ -319,7 +319,11 @@ It is new, and its commit changes no other test. An independent check, by readin
 A node tells every link of a new term before it sends any reply of that term (`poll_for_router`), and `confirmed_view` looks at the term after the answer has come. A new router sends nothing until it has heard a term.
 One story was not ruled out, nor staged. The router reaches the sponsor through another member, the relayed news of the term is dropped, and the same member leads in both terms, having been resynced meanwhile.
 The router would believe it until its next ping.
+
 ## `a_refusal_that_is_stored_late_does_not_hide_what_another_copy_did`
 
 It holds back a router's refusal, and delivers it to every group later. The first such request now goes [to the catalog's group](bug-paused_refusal_disagrees_with_a_miss.md), under another session, and to deliver that one would test nothing.
 So it lets that one pass, and holds the one for the groups, as before.
+
+**Independent check: as strict.** By reading. The request that it holds is the one that it held before: the refusal for a data group, under the client's own ID. It still goes to all three groups after the other copy has run, and no assertion has changed.
+The catalog's group now has a refusal as its choice too, which the other copy must ignore.

@@ -1095,3 +1095,47 @@ fn a_verdict_is_not_taken_for_another_users_session_in_a_removed_group() {
         }
     }
 }
+
+#[test]
+fn an_answer_is_repeated_though_the_catalog_has_lost_its_verdict() {
+    for was_view in [false, true] {
+        let mut cluster = if was_view { with_view(3) } else { Cluster::new(3) };
+        let (sent, old) = (Sent::new(&cluster, id(1), add(1, 1)), cluster.store_of(GroupId::CATALOG));
+        let answer = sent.deliver(&mut cluster);
+        cluster.vouch_for(GroupId::CATALOG, old);
+        cluster.pass(100);
+        match was_view {
+            true => drop(free_the_name(&mut cluster)),
+            false => define_view(&mut cluster),
+        }
+        assert_eq!(sent.deliver_late(&mut cluster), answer);
+        free_the_name(&mut cluster);
+        cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
+        assert_eq!(sent.deliver_late(&mut cluster), answer);
+        assert_eq!(cluster.counts(), [1]);
+    }
+}
+
+#[test]
+fn verdicts_fall_idle_and_are_published_to_no_group() {
+    let mut cluster = Cluster::new(3);
+    let sent: Vec<_> = (1..=20).map(|session| Sent::new(&cluster, id(session), add(1, 1))).collect();
+    sent.iter().for_each(|sent| drop(sent.deliver(&mut cluster).unwrap()));
+    let live = |cluster: &Cluster| cluster.rows(GroupId::CATALOG, waybill_storage::Table::Records, b"s");
+    assert!(live(&cluster) >= sent.len());
+    timeouts(&mut cluster, 5);
+    assert!(live(&cluster) < sent.len());
+    let is_clients = |id: &TransactionId| sent.iter().any(|sent| sent.id == *id);
+    let barred = cluster.requests.iter().filter_map(|(_, request)| match request {
+        Request::BarExpired(ids) => Some(ids),
+        _ => None,
+    });
+    let barred: Vec<_> = barred.flatten().collect();
+    assert!(!barred.is_empty() && barred.into_iter().all(is_clients));
+    for sent in &sent {
+        assert_eq!(sent.deliver_late(&mut cluster).unwrap_err().cause.code, Code::TransactionTooOld);
+        assert_eq!(cluster.status(1, sent.id), Status::Committed);
+        let next = Sent::new(&cluster, TransactionId { number: 2, ..sent.id }, add(1, 1));
+        assert_eq!(next.deliver(&mut cluster).unwrap().matched, 0);
+    }
+}
