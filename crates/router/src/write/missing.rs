@@ -108,7 +108,8 @@ impl Operation {
         mut verdicts: Vec<Result<(), Cause>>,
     ) -> Result<Vec<StatementResult>, Cause> {
         if self.retryable_id().is_some() {
-            verdicts = self.worker.choose_verdicts(id, first, verdicts).await?;
+            let chosen = self.worker.choose_verdicts(id, first, verdicts.clone()).await?;
+            verdicts = up_to_surprise(&verdicts, chosen);
         }
         let mut statements = Vec::with_capacity(verdicts.len());
         for (number, verdict) in (first..).zip(verdicts) {
@@ -265,6 +266,14 @@ impl Worker {
             }
         }
     }
+}
+
+/// An ordered batch stops at a refusal that this copy did not expect, and a miss that was stored beyond it would count as a commit.
+fn up_to_surprise(offered: &[Result<(), Cause>], mut chosen: Vec<Result<(), Cause>>) -> Vec<Result<(), Cause>> {
+    if let Some(place) = offered.iter().zip(&chosen).position(|(offered, chosen)| offered.is_ok() && chosen.is_err()) {
+        chosen.truncate(place + chosen[place..].iter().take_while(|it| it.is_err()).count());
+    }
+    chosen
 }
 
 /// The session under which the catalog's group keeps this one's verdicts, for the same user. Under its own, a miss that was

@@ -1139,3 +1139,20 @@ fn verdicts_fall_idle_and_are_published_to_no_group() {
         assert_eq!(next.deliver(&mut cluster).unwrap().matched, 0);
     }
 }
+
+/// As when the first statement's pattern comes from `$$NOW`.
+#[test]
+fn a_batch_that_stops_at_another_copys_refusal_is_no_commit() {
+    let malformed = || update(rawdoc! { "site": { "$unknown": 1 } }, rawdoc! { "$inc": { "count": 1 } }, false, false);
+    for (ordered, successes, status) in
+        [(true, vec![false], Status::Aborted), (false, vec![false, true], Status::Committed)]
+    {
+        let mut cluster = Cluster::new(3);
+        for first in [malformed(), add(1, 1)] {
+            let writes = vec![first, add(1, 1)];
+            let outcomes = cluster.run(0, async move |it| it.retryable(id(1)).write_all(writes, ordered).await);
+            assert_eq!(Vec::from_iter(outcomes.unwrap().iter().map(|it| it.result.is_ok())), successes);
+        }
+        assert_eq!(cluster.status(1, id(1)), status);
+    }
+}

@@ -1,0 +1,14 @@
+# A batch that stopped at its first statement was called committed
+
+**How it showed.** An ordered batch of updates went to a missing collection. Its first statement was malformed in the first copy alone, as can happen with `$$NOW`. Both copies gave that error and nothing else, but `transactionStatus` said `committed`.
+
+**Cause.** The second copy expected every statement to miss, and stored a miss for those after the refusal too. A miss counts as applied.
+
+**Fix.** Once [the choice](bug-paused_refusal_disagrees_with_a_miss.md) has given it a refusal where it offered a miss, a copy stores no later miss in that round (`up_to_surprise`, in `router/src/write/missing.rs`). An unordered batch takes the rest in its next round.
+It does not mend [the same status after a drop](bug-failed_write_is_called_committed_after_a_drop.md), where the error is a real collection's.
+
+**Test.** `a_batch_that_stops_at_another_copys_refusal_is_no_commit`, in `router/receipts.rs`. Without the fix, its ordered case gives `committed`.
+
+**Cost.** One more round for each run of such refusals in an unordered batch.
+
+Nobody has tried to break it yet.
