@@ -190,6 +190,19 @@ def test_a_backup_that_starts_while_its_router_is_down_waits_for_it(source, old,
     waybill("restore", "--check", "--from", tmp_path)
 
 
+def test_so_does_a_restore(source, target, old, new, tmp_path):
+    old.shop.things.insert_one({"_id": 1})
+    waybill("backup", "--uri", source.uri, "--out", tmp_path)
+    router = next(process for process in target.processes() if process["kind"] == "router")
+    with contextlib.ExitStack() as stack:
+        with target.killed(router["name"]):
+            restore = stack.enter_context(started("restore", "--uri", f"mongodb://127.0.0.1:{router['port']}/", "--from", tmp_path))
+            wait_for(restore, "Trying for")
+        finish(restore)
+    with MongoClient(target.uri) as client:
+        assert list(client.shop.things.find()) == [{"_id": 1}]
+
+
 def test_an_interrupted_restore_shows_nothing_and_expires_nothing(source, target, old, new, tmp_path):
     fill(shard(old.shop.things), 8000)
     old.shop.due.create_index("at", expireAfterSeconds=2)

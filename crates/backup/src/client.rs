@@ -68,7 +68,7 @@ impl Target {
         Deployment::discover(&self.uri)
     }
 
-    /// Waits for a router as long as a command would, since a backup is often begun by a timer.
+    /// Waits for a router as long as a command would, so that it does not matter whether they fail just before the start or just after.
     pub(crate) fn connect_patiently(&self) -> Result<Deployment> {
         let may_pass = |error: &&anyhow::Error| error.downcast_ref().is_some_and(|it: &NoServer| it.may_pass);
         let (began, mut found) = (Instant::now(), self.connect());

@@ -106,7 +106,7 @@ impl RestoreArgs {
             println!("The backup is whole: {summary}");
             return Ok(());
         }
-        let deployment = self.target.connect()?;
+        let deployment = self.target.connect_patiently()?;
         let client = Client::new(&deployment, 0)?;
         Restore { args: &self, client, deployment, manifest: &manifest, sums, digests }.run()?;
         omissions.verdict("Every document and all the rest has been restored, and the restore is finished")?;
