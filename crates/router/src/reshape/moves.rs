@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use waybill_catalog::{CollectionEntry, GroupEntry, Move, RangeChoice, Route};
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Holding, Install, MoveId, Placement, Reply, Request, Timestamp};
+use waybill_protocol::{CollectionId, GroupId, Holding, Install, MoveId, Placement, Reply, Request, Timestamp};
 
 use super::called_off;
 use crate::error::{Cause, is_outage, unexpected_reply};
@@ -55,7 +55,7 @@ impl Operation {
         self.change(namespace, async |worker, namespace| {
             let id = worker.load_existing(namespace).await?.entry().id;
             for group in worker.load_groups().await? {
-                while worker.holding(group.id, id).await?.is_some_and(|holding| holding.sweeping) {
+                while worker.holding_unless_removed(group.id, id).await?.is_some_and(|holding| holding.sweeping) {
                     worker.sleep(WAIT_PAUSE).await;
                 }
             }
@@ -111,7 +111,10 @@ impl Worker {
             }
             let bytes = match size {
                 Some(bytes) => bytes,
-                None => *size.insert(self.weigh(entry, proposed.donor, &proposed.keys).await?),
+                None => match self.weigh(entry, proposed.donor, &proposed.keys).await {
+                    Err(_) if self.process().directory.is_removed(proposed.donor) => continue,
+                    weighed => *size.insert(weighed?),
+                },
             };
             let Some(next) = entry.begin_move(Move { bytes, ..proposed }, by_hand)? else {
                 self.resume_index_builds(entry);
@@ -140,6 +143,14 @@ impl Worker {
         }
         self.sleep(WAIT_PAUSE).await;
         Ok(())
+    }
+
+    /// A drain may end at any time, and its group then holds nothing.
+    async fn holding_unless_removed(&self, group: GroupId, id: CollectionId) -> Result<Option<Holding>, Cause> {
+        match self.holding(group, id).await {
+            Err(_) if self.process().directory.is_removed(group) => Ok(None),
+            holding => holding,
+        }
     }
 
     async fn check_recipient(&self, group: GroupId) -> Result<(), Cause> {
@@ -349,7 +360,11 @@ impl Worker {
     ) -> Result<Option<CollectionEntry>, Cause> {
         let deadline = self.now().instant + START_WITHIN;
         loop {
-            if self.holding(stalled.donor, entry.id).await?.is_some_and(|held| is_carried(&held, stalled.id)) {
+            if self
+                .holding_unless_removed(stalled.donor, entry.id)
+                .await?
+                .is_some_and(|held| is_carried(&held, stalled.id))
+            {
                 return Ok(None);
             }
             let is_overdue = self.now().instant >= deadline;

@@ -224,3 +224,26 @@ fn it_gives_no_count_if_the_group_with_the_receipts_has_been_removed() {
     cluster.run(0, async |it| it.begin().await?.rename_collection(OTHER, STOCK, false).await).unwrap();
     assert_eq!(cluster.counts(), [1, 1, 1]);
 }
+
+#[test]
+fn a_move_goes_on_if_its_donor_is_removed_before_it_has_answered() {
+    let mut cluster = Cluster::with_balancer(3, Some(std::time::Duration::from_secs(1))).split_by_site();
+    let first = OnceCell::new();
+    cluster.lose(move |group, request| {
+        let is_held = group == G1 && matches!(request, Request::Transfer(_));
+        if is_held && first.set(()).is_ok() { Lose::Request } else { Lose::Nothing }
+    });
+    let range = RangeChoice::Holding(bytes(rawdoc! { "site": 1 }));
+    let moving = cluster.start(1, async move |it| it.begin().await?.move_range(STOCK, range, "g2").await);
+    cluster.pass(20);
+    assert!(!moving.is_done());
+    cluster.paused = Some(1);
+    cluster.run(0, async |it| {
+        while it.begin().await.unwrap().remove_group("g1").await.unwrap().state != RemovalState::Completed {
+            it.worker.sleep(std::time::Duration::from_millis(100)).await;
+        }
+    });
+    cluster.lose_primary(G1);
+    cluster.paused = None;
+    cluster.finish(moving).unwrap();
+}
