@@ -327,3 +327,8 @@ So it lets that one pass, and holds the one for the groups, as before.
 
 **Independent check: as strict.** By reading. The request that it holds is the one that it held before: the refusal for a data group, under the client's own ID. It still goes to all three groups after the other copy has run, and no assertion has changed.
 The catalog's group now has a refusal as its choice too, which the other copy must ignore.
+
+## `switching_off_any_rule_is_caught`
+
+It failed at 444e7b1 by finding [a real bug](bug-move-fails-when-a-donor-is-removed.md), which was fixed. That search took ten minutes, since `ResendParcel` was first caught by its 1,201st seed.
+So it now runs ten seeds at a time. The seeds, their limit, the order in which they are judged and the verdict are the same.

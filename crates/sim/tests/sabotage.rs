@@ -6,8 +6,9 @@ use waybill_sim::{
     RESHAPE_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS, Script, run,
 };
 
-/// The rarest catch comes about once in a few hundred seeds.
+/// The rarest catch comes about once in a thousand seeds.
 const SEEDS_MAX: u64 = 3000;
+const SEEDS_AT_ONCE: u64 = 10;
 
 #[test]
 fn switching_off_any_rule_is_caught() {
@@ -78,9 +79,22 @@ fn catch(rule: Rule) -> Option<String> {
 
 /// Only a wrong answer counts, not a stall, and only from a seed that passes with the rule on.
 fn catch_by_seed(rule: Rule, first: u64) -> Option<String> {
-    let mut failures = (first..first + SEEDS_MAX).filter_map(|seed| Some((seed, run(seed, false).err()?.promise)));
+    let mut failures =
+        (first..first + SEEDS_MAX).step_by(SEEDS_AT_ONCE as usize).flat_map(|from| failures_from(rule, from));
     let (seed, promise) = failures.find(|(_, promise)| *promise != Promise::Progress)?;
     Rule::switch_off(None);
     assert!(run(seed, false).is_ok(), "seed {seed} fails even with {rule:?} on");
     Some(format!("seed {seed}, which breaks {promise:?}"))
+}
+
+/// In the order of their seeds.
+fn failures_from(rule: Rule, from: u64) -> Vec<(u64, Promise)> {
+    let run_without = move |seed| {
+        Rule::switch_off(Some(rule));
+        Some((seed, run(seed, false).err()?.promise))
+    };
+    std::thread::scope(|scope| {
+        let runs: Vec<_> = (from..from + SEEDS_AT_ONCE).map(|seed| scope.spawn(move || run_without(seed))).collect();
+        runs.into_iter().filter_map(|run| run.join().unwrap()).collect()
+    })
 }
