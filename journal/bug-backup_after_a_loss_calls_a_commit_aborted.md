@@ -19,3 +19,6 @@ Its test fails without the fix. It left out the number 0, which the old numbers 
 That number is now listed too, and heeded only when it is the one in question. `nor_a_write_whose_number_was_zero` fails without that.
 
 Read, and found sound: a page with no documents, the same session on several pages, a loss that is accepted during the listing, a backup of a restored cluster, and an earlier build's backup, whose documents lack `lost`.
+
+**A second check**, of the number 0, found nothing. It was by reading, and a run of its test. A `lost` block begins at its very number, so only that of 0 is passed over, and only for a higher number.
+A cluster that has accepted no loss lists none. Where such a backup is restored, a session that was only asked about cannot use the number 0, and its status is unknown.

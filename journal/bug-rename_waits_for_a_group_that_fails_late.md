@@ -27,7 +27,7 @@ The rename waits only 50 ms for a replaced collection to be dropped. It then lea
 ## Independent check
 
 **One bug, which its author had foreseen, and it is fixed.** The drop of a replaced collection was sent and forgotten. A catalog that was vouched for takes another group's word for a drop, so a collection that only one group held stayed there,
-and that group could never be removed. Hence the note. `and_can_be_removed_although_the_catalog_has_been_vouched_for` fails without it. Nobody else has attacked the note.
+and that group could never be removed. Hence the note. `and_can_be_removed_although_the_catalog_has_been_vouched_for` fails without it.
 
 **No lost data or wrong answer was found.** These stories are now tests in `renames.rs`:
 
@@ -46,3 +46,9 @@ The `promises` drill found nothing wrong with `names` or `backup` under kills, p
 
 **Two older windows are a few round trips wider.** If the catalog's disks fill during a rename, its names give errors until there is room. And while some group is down, retryable writes that miss the new name
 revise its entry every 200 ms, so a try that takes longer is called off; `create` has the same limit.
+
+**A second check, of the note, found nothing.** It is stored only after the decision, and read only for a suspended or moving collection that has no entry, once the catalog has been vouched for.
+An id is not drawn again: a catalog that has the note has the counter too, unless a paused router stored the note after a vouching, and then the counter has leapt past all that the groups hold. A restore draws new ids, and carries no notes.
+`a_note_drops_no_collection_that_is_made_after_a_vouching` stops the rename's router at steps on both sides of the note, vouches for a catalog that has kept or forgotten everything, and has a second vouching forget new collections while they are suspended.
+It fails if any id counts as noted. The rest was by reading.
+A note is also left for good if its router dies before the group answers. That is one small document each time.

@@ -19,3 +19,15 @@ The counts that a relocation and a removal store have no test.
 
 **Cost.** None in a cluster that has accepted no loss. After one, a retry from before it needs the catalog and all the name's groups. It gets `OutcomeUnknown` though it never ran, as when it was waiting for the lost group,
 or though it has a receipt of an error. So does the rest of a batch that was running at the time. `losses` is new in both kinds of entry, which changes the format.
+
+## Independent check
+
+**No second application or wrong answer was found.** A cluster that has accepted no loss takes none of the new paths: it has no successor, and every count is 0.
+
+**Staged:** `nor_does_one_that_sleeps_through_the_loss_at_any_step`. The retry's router stops at any step, and the name is unused, in use, in a group that is left, or sharded after the loss. It fails if `old_number` finds none.
+
+**Read, and found sound:** every caller of `pass_on_receipts`, a search's commit, misses and refusals by a router that has not heard, abridged entries, the other writers of a group's entry, and a receipt of no match.
+A removal's count still has no test, and a relocation's has none that needs it. Nothing was run under load.
+
+**Two stories were not ruled out, nor staged.** A rename to a forgotten name lists the groups in the router that begins it, but stores the count of the one that decides it. That one would have to miss the loss
+for as long as a name takes to be forgotten, and it lists the groups every second. And a router's count never falls, so after a catalog that was vouched for has forgotten a loss, the router may not notice the next by its count.

@@ -34,3 +34,6 @@ which logs one more row for each later statement of such a batch. The test is `n
 
 `a_number_that_was_only_reached_stops_no_later_write_and_is_published_once` stages a reached write that commits, with and without a move before it falls idle, and then a new group. Nothing was found. Read, and found sound:
 only idle rows are asked for `expired`, and a bar stops no number that a session may still use. It leaves at most one row for a session in each group, as an expired receipt does.
+
+**A third check**, of that change to `Sessions::reach`, found nothing. It was by reading, and a run of its tests. The change alters no fate, receipt or bar, and a number whose receipts have expired stays refused.
+In any cluster, a session stays live for longer, and each later statement logs the session's row again, with the latest receipts that share it. That cost was not measured.

@@ -513,6 +513,41 @@ fn nor_does_one_that_hears_of_it_while_the_retry_waits() {
     assert_eq!((repeat, cluster.counts()), (Err(Code::OutcomeUnknown), vec![0]));
 }
 
+/// Its router stops at any step, and goes on once the loss has been accepted and the name has a document that matches.
+#[test]
+fn nor_does_one_that_sleeps_through_the_loss_at_any_step() {
+    for (name_is, steps) in
+        ["unused", "in use", "in g0", "sharded later"].into_iter().flat_map(|it| (0..16).map(move |steps| (it, steps)))
+    {
+        let mut cluster = with_renamed_write();
+        if name_is != "unused" {
+            cluster.run(1, async |it| it.begin().await?.create_collection(STOCK).await).unwrap();
+        }
+        if name_is == "in g0" {
+            cluster
+                .run(1, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g0").await)
+                .unwrap();
+        }
+        let retry = cluster.start(2, async |it| it.retryable(with_home(2, 1)).write(add_without_key()).await);
+        cluster.pass(steps);
+        cluster.paused = Some(2);
+        cluster.form_again(G2);
+        accept_loss_of(&mut cluster, G2);
+        if name_is == "sharded later" {
+            let key = bytes(rawdoc! { "site": "hashed" });
+            cluster.run(1, async |it| it.begin().await?.shard_collection(STOCK, key, false).await).unwrap();
+        }
+        restock(&mut cluster);
+        cluster.paused = None;
+        let first = cluster.finish(retry).map(|it| it.modified).map_err(|it| it.cause.code);
+        for answer in [first, send_without_key(&mut cluster, 1)] {
+            assert!(matches!(answer, Ok(1) | Err(Code::OutcomeUnknown)), "{name_is} after {steps}: {answer:?}");
+        }
+        assert_eq!(cluster.counts(), [0], "{name_is} after {steps}");
+        assert_eq!((send_without_key(&mut cluster, 2), cluster.counts()), (Ok(1), vec![1]));
+    }
+}
+
 #[test]
 fn nor_is_a_repeat_that_the_lost_group_would_have_refused() {
     let mut cluster = Cluster::with_stock();

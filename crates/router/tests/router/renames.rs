@@ -264,6 +264,45 @@ fn a_vouched_catalog_that_has_forgotten_a_suspended_collection_does_not_drop_it(
     }
 }
 
+/// The first rename's router stops at any step, so its note may be forgotten, kept, or stored after the vouching.
+/// A second vouching forgets the later collections while they are suspended, so the balancer looks for their notes.
+#[test]
+fn a_note_drops_no_collection_that_is_made_after_a_vouching() {
+    for (forgets, steps) in (0..120).step_by(4).flat_map(|steps| [(false, steps), (true, steps)]) {
+        let cluster = Cluster::with_balancer(3, Some(Duration::from_millis(10)));
+        let old = cluster.store_of(GroupId::CATALOG);
+        let mut cluster = with_two(cluster);
+        cluster.lose(lose_drops);
+        cluster.start(1, async |it| it.begin().await?.rename_collection(STOCK, A, true).await);
+        cluster.pass(steps);
+        cluster.paused = Some(1);
+        cluster.vouch_for(GroupId::CATALOG, if forgets { old } else { cluster.store_of(GroupId::CATALOG) });
+        cluster.paused = None;
+        cluster.pass(200);
+        cluster.kill_router(1);
+        let noted = cluster.store_of(GroupId::CATALOG);
+        cluster.lose(|_, request| match request {
+            Request::Install(install) if install.collection.namespace.starts_with("freight.later") => Lose::Request,
+            _ => Lose::Nothing,
+        });
+        for (from, to) in [("freight.new_c", "freight.later_c"), ("freight.new_d", "freight.later_d")] {
+            cluster.run(2, async move |it| write(&it, from, insert(rawdoc! { "site": 0 })).await);
+            cluster.run(2, async move |it| it.begin().await?.rename_collection(from, to, false).await).unwrap();
+        }
+        cluster.vouch_for(GroupId::CATALOG, noted);
+        cluster.pass(1000);
+        let installed = || {
+            cluster.requests.iter().filter_map(|(_, request)| match request {
+                Request::Install(install) => Some(&install.collection),
+                _ => None,
+            })
+        };
+        let later = Vec::from_iter(installed().filter(|it| it.namespace.starts_with("freight.new")).map(|it| it.id));
+        assert!(!later.is_empty());
+        assert!(!installed().any(|it| it.dropped && later.contains(&it.id)), "after {steps}");
+    }
+}
+
 /// The two names are many pages apart in the catalog, and the balancer's router stops at any point of its census.
 #[test]
 fn the_balancer_never_takes_a_suspended_collection_for_dropped() {
