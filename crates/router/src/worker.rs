@@ -67,6 +67,7 @@ pub(crate) struct Core {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Chore {
     LoadGroups,
+    ReadOldNumbers,
     LoadSeating,
     MoveSeats,
     RestateSeats(GroupId),
@@ -385,6 +386,10 @@ impl Worker {
         }
         self.start_chore(Chore::SummarizeRestores, async |worker| worker.summarize_restores().await);
         // A group asks any router to settle its transactions, so every router must come to know every group.
-        self.start_chore(Chore::LoadGroups, async |worker| worker.load_groups().await.map(drop));
+        self.start_chore(Chore::LoadGroups, async |worker| {
+            worker.load_groups().await?;
+            worker.read_old_numbers_ahead();
+            Ok(())
+        });
     }
 }

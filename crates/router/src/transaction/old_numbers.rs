@@ -26,10 +26,11 @@ use super::claim::MAJORITY;
 use crate::Worker;
 use crate::error::{Cause, unexpected_reply};
 use crate::runtime::lock;
+use crate::worker::Chore;
 
 const READ_PAUSE: Duration = Duration::from_millis(10);
 
-/// A router's copy, which is read when it is first needed after each loss.
+/// A router's copy, which is read once it hears of each loss.
 #[derive(Default)]
 pub(crate) struct OldNumbers {
     copy: Mutex<Highest>,
@@ -139,6 +140,13 @@ impl Worker {
             }
         }
         missing.map_or(Ok(true), Err)
+    }
+
+    /// Every retryable write needs them, and the first might come while the catalog is silent.
+    pub(crate) fn read_old_numbers_ahead(&self) {
+        if self.process().foundings.has_successors() {
+            self.start_chore(Chore::ReadOldNumbers, async |worker| worker.consult_old_numbers(|_| ()).await);
+        }
     }
 
     /// Of every loss that this router knows of by the time that it returns. With none, it does not wait.

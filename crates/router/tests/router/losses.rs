@@ -1183,3 +1183,22 @@ fn a_name_that_has_been_used_again_no_longer_needs_its_old_group() {
         assert_eq!((cluster.run(2, write), cluster.counts()), (answer, vec![]), "at {phase}");
     }
 }
+
+#[test]
+fn long_after_a_loss_a_routers_first_retryable_write_needs_no_catalog() {
+    for has_loss in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        if has_loss {
+            cluster.form_again(G2);
+            accept_loss_of(&mut cluster, G2);
+        }
+        cluster.restart_router(2);
+        cluster.pass(3000);
+        cluster.run(2, async |it| it.write(add(0, 1)).await).unwrap();
+        cluster.lose_primary(GroupId::CATALOG);
+        let write = cluster.start(2, async |it| it.retryable(id(1)).write(add(0, 1)).await);
+        cluster.pass(3000);
+        assert!(write.is_done(), "it waits for the catalog; with a loss: {has_loss}");
+        assert_eq!(cluster.finish(write).unwrap().modified, 1);
+    }
+}
