@@ -10,3 +10,6 @@ The drain ended, and the command failed with `NoSuchTransaction`. No data was ha
 **Tests.** `a_move_goes_on_if_its_donor_is_removed_before_it_has_answered` fails without the fix, at the weighing. The seed, which is in `failed-seeds.txt`, met the wait. The wait for orphans has no test.
 
 **Cost.** None.
+
+**Independent check, by reading only.** It found no wrong takeover, since the entry is read again and a removal has taken the move out of it, and no hidden error but a removed group's.
+If an entry still names a removed group, as after a paused router's creation, the weighing is tried again with no pause until the balancer or a request mends the entry.

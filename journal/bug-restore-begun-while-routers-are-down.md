@@ -9,3 +9,5 @@
 **Test.** `test_so_does_a_restore`, in `tests/test_backup.py`.
 
 **Cost.** With a mistyped address it warns at once, and fails only after four minutes.
+
+**Independent check, by reading only.** It found no fault: the wait is bounded, comes before any change, and is not made for `--check` or where every server has turned it away.

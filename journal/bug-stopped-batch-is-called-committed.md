@@ -11,4 +11,5 @@ It does not mend [the same status after a drop](bug-failed_write_is_called_commi
 
 **Cost.** One more round for each run of such refusals in an unordered batch.
 
-Nobody has tried to break it yet.
+**Independent check, by reading only.** It mends its case and always keeps at least one verdict, but one story with three copies seems to be left, and was not staged.
+Two copies leave the choice at a refusal and then a miss, and stop before any group has a receipt; a third finds a view under the name and offers two refusals, so nothing is cut off and it stores the miss, which counts as a commit.

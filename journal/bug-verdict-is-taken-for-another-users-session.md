@@ -11,4 +11,4 @@ which is in the user's tag. So the verdicts looked like a namesake that had comm
 
 **Cost.** None. No release had the other mask.
 
-Nobody has tried to break it yet.
+**Independent check, by reading only.** It found no fault: the mask is one that no removable group has, it differs from theirs above the tag, and no two sessions share a shadow.

@@ -332,6 +332,9 @@ The catalog's group now has a refusal as its choice too, which the other copy mu
 
 It failed at 444e7b1 by finding [a real bug](bug-move-fails-when-a-donor-is-removed.md), which was fixed. That search took ten minutes, since `ResendParcel` was first caught by its 1,201st seed.
 So it now runs ten seeds at a time. The seeds, their limit, the order in which they are judged and the verdict are the same.
+
+**Independent check: as strict.** By reading only: each thread switches the rule off for itself, the same 3,000 seeds are judged in the same order, and the first catch must still pass with the rule on.
+Up to ten times as many simulations now run at once, and their memory was not measured.
 ## `a_backup_calls_nothing_aborted_that_may_have_committed_in_a_lost_group`
 
 Its backup, restore and inquiry became `restored_from` and `restored_status`, which `nor_a_write_whose_number_was_zero` shares.
