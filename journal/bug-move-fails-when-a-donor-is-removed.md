@@ -12,4 +12,4 @@ The drain ended, and the command failed with `NoSuchTransaction`. No data was ha
 **Cost.** None.
 
 **Independent check, by reading only.** It found no wrong takeover, since the entry is read again and a removal has taken the move out of it, and no hidden error but a removed group's.
-If an entry still names a removed group, as after a paused router's creation, the weighing is tried again with no pause until the balancer or a request mends the entry.
+If an entry still names a removed group, as after a paused router's creation, the weighing was tried again with no pause until the balancer or a request mended the entry. It now pauses.

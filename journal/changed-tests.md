@@ -303,7 +303,6 @@ It now throws away what the lost group had sent on a lagging link. It used to de
 and listed them again: seeds 110 and 848 of `router/sponsors.rs`. Both pass now, unchanged.
 
 **Independent verdict: as strict.** The line removes only messages *from* the lost group, whose links the same function has just taken down, and a real link's unread messages go with it. Late requests *to* its successor are kept. By reading.
-and listed them again: seeds 110 and 848 of `router/sponsors.rs`. Both pass now, unchanged. **Not yet checked independently.**
 
 ## `nor_does_one_that_is_still_joining`, in `router/global.rs`
 

@@ -112,7 +112,10 @@ impl Worker {
             let bytes = match size {
                 Some(bytes) => bytes,
                 None => match self.weigh(entry, proposed.donor, &proposed.keys).await {
-                    Err(_) if self.process().directory.is_removed(proposed.donor) => continue,
+                    Err(_) if self.process().directory.is_removed(proposed.donor) => {
+                        self.sleep(WAIT_PAUSE).await;
+                        continue;
+                    }
                     weighed => *size.insert(weighed?),
                 },
             };
