@@ -268,10 +268,13 @@ impl Worker {
     }
 }
 
-/// An ordered batch stops at a refusal that this copy did not expect, and a miss that was stored beyond it would count as a commit.
+/// An ordered batch stops at a refusal, and a miss that was stored beyond it would count as a commit. Only a batch that is
+/// not ordered offers one there.
 fn up_to_surprise(offered: &[Result<(), Cause>], mut chosen: Vec<Result<(), Cause>>) -> Vec<Result<(), Cause>> {
-    if let Some(place) = offered.iter().zip(&chosen).position(|(offered, chosen)| offered.is_ok() && chosen.is_err()) {
-        chosen.truncate(place + chosen[place..].iter().take_while(|it| it.is_err()).count());
+    let goes_on = |pair: &[Result<(), Cause>]| matches!(pair, [Err(_), Ok(())]);
+    let mut pairs = offered.windows(2).zip(chosen.windows(2));
+    if let Some(place) = pairs.position(|(offered, chosen)| goes_on(chosen) && !goes_on(offered)) {
+        chosen.truncate(place + 1);
     }
     chosen
 }
@@ -308,6 +311,23 @@ pub(super) fn keep_best(
     for (number, receipt) in receipts {
         if kept.get(&number).is_none_or(|best| receipt.outranks(best)) {
             kept.insert(number, receipt);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use waybill_document::Code;
+
+    use super::*;
+
+    #[test]
+    fn a_miss_follows_a_refusal_only_if_this_copy_went_on_so_itself() {
+        let verdicts = |text: &str| {
+            Vec::from_iter(text.chars().map(|it| if it == 'm' { Ok(()) } else { Err(Cause::new(Code::BadValue, "")) }))
+        };
+        for (offered, chosen, kept) in [("mmm", "mrm", 2), ("rr", "rm", 1), ("rmr", "rmr", 3), ("rrm", "mmm", 3)] {
+            assert_eq!(up_to_surprise(&verdicts(offered), verdicts(chosen)).len(), kept, "{offered} and {chosen}");
         }
     }
 }
