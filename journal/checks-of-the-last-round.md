@@ -283,3 +283,52 @@ Three more runs were made on **4fecd3d**, at a load of 54 to 88.
 
 **What this does not show.** Fixes landed after both commits. The three drills were not run, nor the scripts of open bugs. No random load here loses a group for good, so the fixes for accepted losses
 were met only by their scripts. The expiry and restore workloads broke no promise, but were only in runs that ended inconclusive.
+
+## A restore that began with no router
+
+A `promises` run of names and restore, seed 2, 150 s, **fails** `restore/failed`: one restore of 160. It was made while [renames were being fixed](bug-rename_waits_for_a_group_that_fails_late.md),
+on a build from about 65220f0; the exact commit was not recorded. It was not run again. Someone who wrote neither the server nor that rule judged its record.
+
+The restore began in a storm. Both routers refused its connection, and it exited 1 after 33 ms, saying so. The next audits show that it changed nothing.
+A router answered 0.2 s later, and the next restore succeeded.
+
+**It breaks no listed promise.** The exit status was true (P64), nothing changed and it could be repeated (P66), and no answer was wrong (P53). Only a backup is promised to outlast the loss of all routers.
+So the rule, that every restore succeeds, asks for more than is promised. **It has not been changed, and the run stands as a failure.** Up to 444e7b1, any run of restore under storms could fail in this way.
+
+A rule as strict about the promises would excuse a failure only if every router refused the first connection, and the drill's own record has them all dead at that time. It would then demand
+that the next audit find the collections untouched, which today's rule does not check after a failure, and that the restore succeed once a router is back.
+That still passes a history that fails today. The better remedy is for a restore to wait for its first router, as a backup does (`connect_patiently`), and for the rule to stay.
+d571c0c has since made it wait. This check did not run that commit.
+
+## Repeated on 444e7b1
+
+Someone who wrote none of the server repeated the check on the release build of **444e7b1**, without link-time optimisation. Three clusters at a time and the simulator shared 12 cores,
+and the machine's load was 32 to 75. These are all of the runs. Each was made once, and no check or limit was changed. **None broke a promise. One was inconclusive.**
+
+In the `promises` drill no process died unprompted, and the longest that a group took no write after a single fault was 1.6 s.
+
+| Seed | Workloads and flags | Kinds of fault | Faults | Acknowledged | Result |
+|---|---|---|--:|--:|---|
+| 70018 | names, births, backup, bank, pages; 200 s | late-router, both storms | 8 | 65,664 | **inconclusive**: 14 backups, of 50 wanted; no violation |
+| 70019 | all, escrow, skew, lookup, NEW, cursors, births, twins, bulky, move; logins | all | 24 | 290,955 | holds |
+| 70020 | expiry, restore, cursors, births; 280 s | late-router, slow-clock, fast-clock, storm | 15 | 65,325 | holds, with 87 restores |
+| 70021 | rerun, split, status, move; 4 groups, 3 routers | both storms, both swaps, late-router, kill-all, full-primary, full-group | 8 | 72,202 | holds |
+| 70022 | all, NEW, cursors, births, twins, move, build; `--ranged`; clocks | nasty-old-mark, storm, swap-group-kills, rolling-restart, each replace-\* | 7 | 229,002 | holds |
+| 70027 | names, births, bulky, inc, move; 4 groups, 3 routers; 150 s | late-router, storm, swap-group-kills, pause-primary | 7 | 109,238 | holds |
+| 70031 | names, backup; 200 s | late-router, both storms | 8 | 28,063 | holds, with 146 backups |
+
+All of 70018's backups succeeded, but they grew from 0.5 s to as much as 43 s. The likely cause is the hundreds of collections that births makes; that was not traced.
+70031 was added afterwards, with a lighter load, and does not take its place. Its backups had no bank or pages to be judged by.
+
+| Run | Result |
+|---|---|
+| `chaos`, seed 70023 | holds: 46 faults, 85,884 operations |
+| `chaos --reshape`, seed 70024 | holds: 56 faults, 158,341 operations |
+| `chaos --pipelines --restores 2`, seed 70026, 120 s | holds: 35 faults, 86,117 operations |
+| `chaos --grey`, seed 70028, 120 s | holds: 27 faults, 69,414 operations |
+| `chaos --backups --global-indexes`, seed 70030, 120 s | holds: 21 faults, 112,656 operations |
+| `power-cut` on ext4 and xfs, seeds 70025 and 70029 | 16,564 and 19,657 acknowledged writes survived six rounds |
+| Simulator: 100 seeds from 38,010,001 into each of 18 families; 8,010,001 into the silent one | 1,800 pass |
+
+**Not run:** the scripts in `tests/bugs`, the three drills, 9201, 9206, 9239 and 60007, cut-90s, `--shard-late`, `--weak`, and the simulator's twins.
+No run here loses a group for good. **Commits after 444e7b1 were not checked.**
