@@ -6,7 +6,7 @@
 
 **Fix.** It connects as a backup does.
 
-**Test.** `test_so_does_a_restore`, in `tests/test_backup.py`.
+**Test.** `test_so_does_a_restore`, in `tests/test_backup.py`, which fails without the fix.
 
 **Cost.** With a mistyped address it warns at once, and fails only after four minutes.
 
