@@ -116,7 +116,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [A coverage count that was wrong](a-coverage-count-that-was-wrong.md), and [other tests that were changed](changed-tests.md)
 - [Every suspicion and loosened check of 59a52e3, with its verdict](suspects.md)
 - [Suspect: a successor reads documents on its own thread](suspect-inherit-reads-on-the-thread.md)
-- [Limits that were thought unavoidable](unavoidable.md)
+- [Limits that were thought unavoidable](unavoidable.md), and [exceptions that the fixes added](exceptions-added.md)
 - [Why each request ends](why-each-request-ends.md)
 
 **The round of fixes: one page for each bug.** Those that are still open are in [the README](../README.md#known-issues).

@@ -10,7 +10,8 @@ for their copies (`router/src/routing/copies.rs`). A copy is only ever an entry 
 so it gives no stale answer. A move's router gives both groups the donor's choice before it goes to the catalog. That choice is final, and its copy
 claims no new revision. If that router has died, any other works the same copy out from the donor's word.
 
-**Tests.** The first five in `crates/router/tests/router/copies.rs`. Four fail without the fix. The other shows that a donor's election holds up no
+**Tests.** In `crates/router/tests/router/copies.rs`: `a_stale_route_is_replaced_without_the_catalog_even_by_a_groups_next_primary`, `a_move_holds_nothing_up_wherever_it_loses_the_catalog`,
+`nor_if_its_router_dies_at_the_same_moment` and `a_name_leads_to_its_latest_collection_without_the_catalog` fail without the fix. `a_move_holds_no_other_group_up_wherever_it_loses_its_donor` shows that a donor's election holds up no
 other group at any step of a move, which was so already.
 
 **Cost.** A new row, `j`, a new field in `Install`, and a new request, `FetchCopy`, which change the format. An `Install` is about twice as large, and a

@@ -13,3 +13,6 @@ race. It became likely when large commits came to be staged in turns, after thei
 `crates/shard/tests/shard/half_written.rs`.
 
 **Cost.** Like a read, it now waits while such a transaction's other group is down. An unbroken run of overlapping large commits delays it until there is a gap.
+
+**Independent check.** Staged at c43cd52, on two groups. Four transactions each inserted 20,000 documents across both, while another client asked for `collStats` without a pause, and went on asking through six moves.
+It saw only multiples of 20,000, and each commit was counted as soon as it was acknowledged. By reading, both requests that give a tally wait first. No primary was killed.

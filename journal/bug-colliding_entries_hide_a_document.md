@@ -14,3 +14,6 @@ spread or narrowed by it, and are then compared whole.
 
 **Cost.** `Write::posted` changes its format, and takes about seven bytes more for each entry. Each entry is hashed with SHA-256 up to three times in its router, and once in its
 document's group; not measured. Nothing stored changes.
+
+**Independent check.** By reading; nothing was found. The collection's id has a fixed length, so two postings cannot give SHA-256 the same bytes. What still uses xxh3 on a posting only picks a keeper or a sample.
+A collision in the digest by which a restore compares documents could hide one damaged document, but cannot cause the damage.

@@ -23,3 +23,5 @@ were worked through, and not built:
 - *Say how long ago the transaction began*, with its first request to each group, and move the snapshot if the group had acknowledged a later write by then.
   That needs no more messages, and is the one to try. A request that is delayed for longer than the claim took would move a snapshot for nothing, and a
   prepared transaction's time is not known until it is decided.
+
+**Independent check.** It broke this fix with that jump. The roll call that replaced it [has a check of its own](bug-clock_jump_behind_a_cut_hides_a_write.md), and this page's script still passes.

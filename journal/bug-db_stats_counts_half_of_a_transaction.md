@@ -13,7 +13,7 @@ chosen as for a backup, and reads at it what it has no tally of: up to 20,000 do
 **Tests.** `crates/router/tests/router/figures.rs`, and those in `growth.rs`. With the present tally in place of that of the time, the first two fail.
 
 **Cost.** A new request. For a minute after it was asked for a tally, a primary keeps up to 2^18 changes, about 10 MB. A command that has to start again needs every group, and not only those
-of its collections. Small collections are no longer read, so the usual case is cheaper than before.
+of its collections. It fails if [no time can be settled](bug-backup-amid-a-drop.md) for 20 s. Small collections are no longer read, so the usual case is cheaper than before.
 
 ## Independent check
 

@@ -20,4 +20,7 @@ with hundreds of them it has to be repeated.
 
 Fifteen odd comments were all listed through another router: `$ref`, `$id`, dotted and empty names, code with a deep scope, a bad pattern, and depths
 about the limit. But by reading, one database's owner could make 32 users, and take every place again. The places are now shared among databases
-first, which `one_databases_many_users_hide_nobody_else` (wire) shows. That mend awaits a check of its own.
+first, which `one_databases_many_users_hide_nobody_else` (wire) shows.
+
+A second check read that (`keep_fair_share`), and found no way round. Both sorts are stable, so each database has a place before any has two, and within it each user.
+To hide another database's only operation takes users in 32 databases.

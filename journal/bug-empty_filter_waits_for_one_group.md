@@ -8,7 +8,8 @@ session's receipt group, as did an insert that was refused before it was sent.
 **Fix.** Both go to any owner that has just shown that it has a primary (`Scan::open`, a join's probes, `WriteOp::receipt_home`). Copies may then choose different groups, which does no harm: under this shard key none can change anything,
 every owner has the receipts from before the collection had that key, and whatever takes the name is given every owner's. An upsert can change something, so it keeps its one group.
 
-**Tests.** The last three in `router/outages.rs`. All fail without the fix. The last two repeat the write before and after the collection is sharded or dropped.
+**Tests.** `a_filter_that_can_match_no_key_needs_no_particular_group`, `nor_does_an_insert_that_is_refused_for_its_shard_key_and_it_stays_refused` and
+`a_write_that_can_match_no_key_keeps_its_answer_whichever_group_is_asked`, in `router/outages.rs`. All fail without the fix. The last two repeat the write before and after the collection is sharded or dropped.
 
 **Cost.** One more round trip for such a request, and a quarter of a second if it is the first to meet the silence. A group that fails between its two answers is still waited for.
 

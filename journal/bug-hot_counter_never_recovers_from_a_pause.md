@@ -17,7 +17,7 @@ a commit took the busiest thread 2.8 times as long with 10,000 clients as with 1
 
 The script was run once before the fix, and showed the bug. It was run four times after it. Two passed. Two could not tell, because the
 machine's capacity had halved during the run: one of those had caught up, and the other was 12 s behind, with no more capacity than it was
-offered. It has yet to be run on a quiet machine.
+offered. It passed again [at 2798367](checks-of-the-last-round.md#repeated-on-2798367).
 
 **Independent check.** `Totals` was read against the old rule for guards and overflow, and no difference was found. The script was run twice more, on 32 cores that others were using. Both passed,
 with no move failed and no backlog at the end.

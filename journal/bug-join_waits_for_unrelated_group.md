@@ -14,7 +14,7 @@ the time, the run is thrown away and made again, and the same searches need no s
 are the answer. They are held back until it ends, so `$out` and `$merge` write nothing from a run that is thrown away. Whichever ends first wins, the probes or a good run.
 
 **Tests.** `a_join_waits_only_for_the_groups_that_it_reads_in_and_is_fresh_in_those` and `a_join_waits_only_for_the_prepared_writes_that_it_reads_and_then_sees_them`.
-Both fail without the fix. `a_join_is_fresh_in_a_group_that_has_not_answered_for_its_whole_collection` reads a stale document if a trial run does not probe.
+Both fail without the fix. `a_join_is_fresh_in_a_group_that_has_not_answered_its_probe` reads a stale document if a trial run does not probe.
 
 **Cost.** None while the probes are prompt. Otherwise the whole pipeline runs before its first batch, once or usually at most twice, and its results are
 held as a sort's are.

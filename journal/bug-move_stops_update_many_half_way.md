@@ -11,8 +11,8 @@ each move (`follow_moves` in `router/src/write/many.rs`).
 
 **Test.** `an_update_of_many_tells_twins_apart_however_often_their_ranges_move_under_it` in `router/crossings.rs`.
 
-**What is left.** If another client writes one of the twins meanwhile, the update can still fail with 175, as the guarantees say. Its
-reply then counts none of the documents that it did change, like that of any `updateMany` that fails part-way.
+**What was left.** If another client wrote one of the twins meanwhile, the update could still fail with 175. Its
+reply then counted none of the documents that it did change, like that of any `updateMany` that failed part-way.
 
 **Cost.** A new kind of read in the protocol. A round that a move has overtaken takes one read and one more round for each such move, in
 place of two reads and a round. Not measured.

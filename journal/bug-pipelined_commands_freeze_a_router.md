@@ -18,7 +18,7 @@ for 21 s, and the groups aborted another user's transaction. So did 60 small com
 
 Now the executor gives each user (without `auth`, each address) one share of each round, and returns to the sockets after a quarter of a second of
 counted work (`router/src/runtime/executor.rs`). Decoding a frame and hashing a password count as work. The other user's slowest find took 0.8 s, and its
-transaction committed. The test is `one_clients_many_connections_take_turns_with_other_clients` (wire). That mend awaits a check of its own.
+transaction committed. The test is `one_clients_many_connections_take_turns_with_other_clients` (wire).
 
 Twenty users, which one database's owner can make, still held a find up for 6 s. So all the users of one database have a larger share together, which
 `one_databases_many_users_take_turns_with_other_databases` (router) shows. They can still hold up each other, as can clients at one address without `auth`.

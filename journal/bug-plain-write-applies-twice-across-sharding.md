@@ -9,7 +9,8 @@ to a missing collection looked only if the client could retry.
 
 **Fix.** Both look for the receipt of any write that has been sent before (`id_if_repeated` in `router/src/write/batch.rs`), as inserts and refused writes already did.
 
-**Tests.** The first and the last in `router/in_flight.rs`. Both fail without the fix.
+**Tests.** `a_write_applies_once_though_its_collection_is_sharded_meanwhile` and `a_write_that_ran_before_its_collection_was_renamed_is_not_told_that_it_matched_nothing`,
+in `router/in_flight.rs`. Both fail without the fix.
 
 **Cost.** Such a write, once it has met a stale route, needs the groups that a retryable one would: the one that keeps its receipt, or those of a collection that is gone. Not measured.
 

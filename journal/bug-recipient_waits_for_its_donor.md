@@ -9,3 +9,5 @@
 **Tests.** `nor_if_it_loses_its_router_along_with_its_donor`, in `router/copies.rs`, fails without the fix. The next one writes to the range that moved.
 
 **Cost.** None otherwise. If the recipient was not told either, [the range itself must wait](waits-that-remain.md#the-end-of-a-move).
+
+**Independent check.** By reading; nothing was found. The donor is still asked, and wins if it answers first. A copy stands in only while it is silent, and the group that is then asked checks the route's version, so a stale copy costs a round and no answer.

@@ -11,3 +11,7 @@ founding, the read fails with `SnapshotUnavailable` (`router/src/routing/foundin
 **Test.** `a_successor_does_not_answer_for_a_time_before_its_predecessor_gave_a_range_away`, in `crates/router/tests/router/foundings.rs`. Without the fix, both reads found nothing.
 
 **Cost.** Each page of such a read takes a read of the catalog. A cursor, transaction or backup that spans the acceptance of a loss fails.
+
+**Independent check.** By reading. Pages of queries and of backups are checked, and a tally that a successor cannot give is read as a backup is. One read is not: `had_documents`, which asks whether a collection
+that a transaction has just made was in use at a backup's time. If its group is lost and the loss accepted between that time and the listing, the backup could leave the collection out where it would otherwise start again.
+Its documents were all in the lost group. That was not staged.

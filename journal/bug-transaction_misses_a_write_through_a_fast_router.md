@@ -13,3 +13,6 @@ two messages' delay, so it is not a proof.
 **Test.** `so_it_does_if_the_earlier_came_through_a_fast_router`, in `crates/sim/src/fast_clock.rs`. It fails without the fix.
 
 **Cost.** Protocol: `Ping` has the wall clock. A node reads its clocks twice in each turn. Speed was not measured.
+
+**Independent check.** The check that followed [broke this kind of fix](bug-clock_jump_behind_a_cut_hides_a_write.md) with a clock that jumps behind a new cut. No answer rests on it now: the roll call covers every acknowledged
+write, whichever clock dated it, and was attacked in its turn.

@@ -13,3 +13,6 @@ for. A later page, or a transaction with writes of its own, then went on through
 `a_transaction_with_writes_of_its_own_does_not_see_a_unique_key_twice_either`, in `crates/shard/tests/shard/half_written.rs`.
 
 **Cost.** One more lookup of a lock for each query by a unique key. Not measured.
+
+**Independent check.** Staged at c43cd52. Six transactions each handed 10,000 unique keys to other documents, in both directions. Meanwhile 1,787 queries for one key, in batches of one, each found exactly one document.
+A quarter were in transactions with a write of their own. By reading, the only other use of a guess, `guess_holder`, comes after that wait and tests the version of its own time. No primary was killed.

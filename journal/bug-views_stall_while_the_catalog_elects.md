@@ -8,7 +8,9 @@
 (`router/src/ddl/views.rs`). A read still asks the catalog. While that is silent, the router uses its cached definition, or the copy that the sponsor keeps, if the sponsor, having made sure
 of its lead, still has the token. That counts as a read at the snapshot's time, so any change is dated later. No one election holds the read up.
 
-**Tests.** The last five in `crates/router/tests/router/copies.rs`. Three fail without the fix. The others guard against a stale answer, and
+**Tests.** In `crates/router/tests/router/copies.rs`: `a_view_is_read_without_the_catalog_in_any_kind_of_session`, `a_cached_view_is_never_older_than_one_that_has_been_seen`,
+`a_cached_route_does_not_hide_that_a_views_source_has_become_a_view`, `a_view_whose_change_was_cut_short_gets_another_sponsor` and
+`a_router_learns_a_view_without_the_catalog_even_after_its_sponsor_has_left`. Three fail without the fix. The others guard against a stale answer, and
 fail if the token is not dropped, or a view is not resolved again.
 
 **Cost.** A new field in the catalog's entry. To change or drop a view now waits for its sponsor's election: if one of the two could change

@@ -8,7 +8,8 @@
 (`timeless_clauses` in `document/src/variables.rs`), and every copy has it in the same places. Nothing else can differ: `$rand` is refused. A filter that is malformed, and has no mark, fails in every copy and under any
 shard key, so any owner may keep its receipt.
 
-**Tests.** The last two in `router/outages.rs`, which fail without the fix; the one in `variables.rs`, which binds each kind of clause at two times; and `a_write_by_an_expression_finds_its_receipt_wherever_its_keys_move`.
+**Tests.** `a_write_that_names_its_key_in_an_expression_needs_only_that_keys_group` and `a_write_whose_filter_is_malformed_needs_no_particular_group`,
+in `router/outages.rs`, which fail without the fix; the one in `variables.rs`, which binds each kind of clause at two times; and `a_write_by_an_expression_finds_its_receipt_wherever_its_keys_move`.
 
 **Cost.** Such a write's receipt is now in another group, so a retry must not cross from a router of an earlier build to one of this. Builds with different format versions never share a cluster.
 If only the time narrows the key, [copies can match in any group](waits-that-remain.md#receipts), and so any may keep the receipt.

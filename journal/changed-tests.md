@@ -1,7 +1,7 @@
 # Existing tests that the round of fixes changed
 
 A changed test has to be checked by someone who did not change it. These verdicts come from reading, unless one says that it was run.
-New cases, renamed helpers and new fields in messages are left out.
+New cases, renamed functions and new fields in messages are left out.
 
 ## Checked here
 
@@ -14,13 +14,39 @@ New cases, renamed helpers and new fields in messages are left out.
 | `ac5d053`: `hold_each_write` is split from `stays_undone`, in `router/permits.rs` | Yes. The same writes are held, and the same steps and assertions follow. |
 | `891cd74`: `cursor_resumes_on_half_built_index.py` has two groups | Yes: with one, no transaction can begin while the backups are paused, so the script would pass without trying. **Run** at 59a52e3, it still shows the bug: 3,263 of 4,000 documents. |
 | `ff53695`: `size: Tally { bytes: 0, .. }`, in `shard/moves.rs` | Yes. It is the old condition, in the reply's new shape. The new count of documents is not asserted there. |
-| `35f3ab7`: `sim/src/fast_clock.rs` plays one story twice; `restart_ahead` moves to `_fast_clocks.py` | Yes. The first play has its old shape, seed, leads and assertion. The helper's default is still 50 ms, and for a node it waits as before. |
+| `35f3ab7`: `sim/src/fast_clock.rs` plays one story twice; `restart_ahead` moves to `_fast_clocks.py` | Yes. The first play has its old shape, seed, leads and assertion. Its default is still 50 ms, and for a node it waits as before. |
 | `d666066`: the script `dead_coordinator` waits 200 ms before it counts prepares | Yes, though it changes timing. It counts the *backups'* prepares, and nothing promises when they hear of a commit. Every expected line stays, and the commits are still held when the router dies. |
 | `fe14602`: the counters' final state is read again, at rest | Yes. A write that its client gave up on may land after the first read. That read stays, and must still show every write acknowledged before it. |
 | `4cba01d`: a script, and not a seed, catches the loss of `FreshAboveDecided` | The rule is still caught, and now for certain. But nothing shows any longer that random seeds would catch it. |
 | `734a9c9`, `8633646`: the main batch gains 80 seeds that tie commit times, and leaves new paths to other batches | Every old seed and path stays. `TiedIncrements` may now be reached by the new seeds alone. |
 | `9fc72d8`: three tests of a damaged store, in `rocks/tests/store.rs` | Yes. They demanded or allowed the wipe that was [the bug](bug-passing_read_error_at_start_erases_the_store.md), and now demand the data. |
 | The examples must also print `aborted`; one test leaves `pymongo_suite_failures.txt`; `prepared-failover` kills twice more | Stricter. |
+
+## Every other edit, from 59a52e3 to c43cd52
+
+An independent check read the lines that were removed or changed in the tests, drills and models that 59a52e3 had, in the simulator since a200c8f, and in the bugs' scripts, the `promises` drill and
+the power cuts since they were first written. It left out only what has a verdict of its own on this page. These had none. **No limit, seed or assertion was loosened to get a pass.**
+
+| Change | As strict? |
+|---|---|
+| The model of a group: no restart after a fault from beyond the fault model, and two properties allow for that fault | Yes. The old models have `beyond: None`, so neither applies. They keep their bounds, and gain heartbeats and a property. |
+| The model of a replacement: with `takes_name`, no second disk is lost while the newcomer is at the gate | Yes. Every old run has it off, and the same steps. The new model is narrower there, and says so. |
+| The fuzz target `bytes` compares two keys only if both can be encoded, and their values compared | Yes. Those now fail past [the budget for work](bug-encoding_a_key_escapes_the_work_budget.md), and then there is no key to be out of order. The property tests demand that they succeed. |
+| The simulator's operator may be `is_restless`; its clients may fall silent; its store prunes what is staged | Yes. The first two draw nothing unless a new range of seeds asks for them. The third follows the real store. |
+| The simulator's main batch gains 45 hasty counters, and `ClaimToStart` and its kin are caught from `STRAY_SEEDS` | Yes. Every old seed stays, and each old rule keeps its seeds and their limit. |
+| Chaos's errands: one more process of load, and `others-serve` judges it | Stricter. The probes, the 2.5 s and the faults' draws are the same. |
+| Chaos's `kill_primary` calls `outlast_the_promise` | Yes. It is the same 11 to 12 s, by the same draw. |
+| `prepared-failover` waits until the cluster is healthy before its first kill too | Yes. The two old shapes keep their sizes and their 10 s. |
+| `test_a_request_that_stops_a_primary…` gains three faults, and waits for a death after `swell` | Stricter. The four old cases demand the same number of deaths, with no wait. |
+| `put_an_old_disk_beside_a_laggard` takes one of three marks, in place of a flag | Stricter. The two old cases are unchanged. |
+| The cluster of `test_grey_failures.py` has `test_commands` | Yes. It only allows hold points, and the old tests set none. |
+| `test_vouching_needs_consent…` and `test_health_readiness_and_status_through_an_outage` gain assertions | Stricter. The second now waits until the survivor is not ready before it starts another member, which only lengthens the outage. |
+| `pymongo_suite_failures.txt` loses two lines, and gains none | Stricter. |
+| The shard's and the document's tests follow new fields and results | Yes. Each new field is empty or off, and each new result is unwrapped. |
+| The `promises` drill: `--clock-error 0` turns the jumps off, and a backup is run by `tool` | Yes. The default is the same, and so is every old fault. But `restore` is not run with full disks, as [its record says](checks-of-the-last-round.md#can-the-checks-fail). |
+| The power cuts take their options by name | Yes. The defaults, the draws and the verdict are the same. |
+| The scripts of 59a52e3 | Of 118, 115 are as they were written. The other three have verdicts on this page. |
+| `make test` runs `tests/bugs` apart, and only its open bugs | Yes. It had none of them. A fixed bug's script runs only in `make drill NAME=bugs`, so CI rests on that bug's quicker test. |
 
 ## Checked elsewhere
 
@@ -144,6 +170,7 @@ It now excuses only what both the old rule and the new did, and its test has tho
 An independent check read every change to a file that the harness already had. **One was looser than it had to be**, and it narrowed that. The checks of the history (`sim/src/check`) are unchanged.
 
 | Change | As strict? |
+|---|---|
 | `world/routers.rs` lets a router hang up on a transaction's statement | **No.** Any hanging up had been a violation. [The seats](one-fate.md) need it, but it was excused with no fault at all. In `CALM_SEEDS` it now needs the statement's own time limit, and 140 of those pass. Under faults it is still excused without proof that seats were silent. |
 | `world/clients.rs`: a call may have a limit in place of its timeout | Yes. Only the patient and calm twins have one, and reaching it is a violation. An older seed draws and waits as before. |
 | `faults.rs` strikes nothing, and a dead router's calls break at once | Yes. Both are only for those twins. |
@@ -233,7 +260,7 @@ An independent check read the other lines that were removed from tests, and from
 | The simulator's `DATED_SEEDS` | No earlier seed is that large, and a smaller one draws and sends as before. |
 | The router's harness can lag, repeat messages and restart a router | Each is off unless a test asks for it, and turns still have 40 rows. |
 | `set_processor_use` for `set_working`, `list_contents` for `list_views`, and an offer's `founding` | They follow the code, and the assertions are unchanged. |
-| Helpers taken out of tests in `livelocks.rs`, `replays.rs`, `shard/moves.rs`, `test_interrupted_starts.py`, `test_tools_lose_nothing.py` and `test_wrong_clocks.py` | The old cases take the same steps. |
+| Functions taken out of tests in `livelocks.rs`, `replays.rs`, `shard/moves.rs`, `test_interrupted_starts.py`, `test_tools_lose_nothing.py` and `test_wrong_clocks.py` | The old cases take the same steps. |
 
 ## The replica's test harness, for a refused newcomer
 
@@ -263,7 +290,7 @@ An independent check accepted all four. It offered the three that ask MongoDB ag
 
 The two assertions that 815c4fa added to `test_tools_lose_nothing.py` take nothing away, and pass.
 
-`test_writes_given_up_by_vouching_can_be_read_as_documents` has [one more assertion](bug-replaced-member-is-called-disposable.md#independent-check), and `rocks/tests/quota.rs` shares its helpers with a second test. Neither drops a check.
+`test_writes_given_up_by_vouching_can_be_read_as_documents` has [one more assertion](bug-replaced-member-is-called-disposable.md#independent-check), and `rocks/tests/quota.rs` shares its functions with a second test. Neither drops a check.
 An independent check found the first **stricter** and the second **as strict**. The assertion only reads a stopped member's disk, between a kill and a start that were there already, and without the fix the last line
 is a document. In `quota.rs` the old test has the same budget, entries, limits and assertions. Its renames are real, since only the other test's thread arms the refusal, and a lock keeps its quota from that test.
 
@@ -295,7 +322,6 @@ An independent check found that **the test was wrong, and its replacement is as 
 If the dead primary's last messages are first let fall, for 1 ms, it fails on none, in either. Otherwise the vouching is taken 354 to 356 ms later, and no write is lost. That wait is the rule of `ACTIVE_FOR`, which keeps two
 machines from turning each other out, and nothing promises a vouching within a second. The extra second comes after the crash, when what each disk holds is settled, and a vouching that is refused after it still fails the test.
 With the old node's syncs counted, the new test fails with "lost writes". `so_it_is_under_a_later_primary_even_the_old_node_itself` shares that wait, and fails then too.
-`nor_for_sponsors_that_are_slow_too` allows none, with g1 slow as well. `a_view_waits_only_twice_if_all_its_sponsors_are_slow_too` keeps the bound of two, beside the one wait for the documents. An independent check read them, and found them as strict.
 
 ## `form_again`, in the router's tests
 
@@ -334,6 +360,7 @@ So it now runs ten seeds at a time. The seeds, their limit, the order in which t
 
 **Independent check: as strict.** By reading only: each thread switches the rule off for itself, the same 3,000 seeds are judged in the same order, and the first catch must still pass with the rule on.
 Up to ten times as many simulations now run at once, and their memory was not measured.
+
 ## `a_backup_calls_nothing_aborted_that_may_have_committed_in_a_lost_group`
 
 Its backup, restore and inquiry became `restored_from` and `restored_status`, which `nor_a_write_whose_number_was_zero` shares.

@@ -24,6 +24,7 @@ a second replication round. The brief does not ask that of documents, so it is n
 | [A retryable write under a dropped name](#receipts), or with a filter that leaves several groups open | Needed |
 | [After a group was lost, or the catalog vouched for](#after-lost-disks) | Outside the fault model |
 | [In a restored cluster](#a-restored-cluster) | Needed while a router starts. That it lasted for good past two million sessions is [fixed](bug-many-restored-sessions-wait-for-the-catalog.md) |
+| A retryable write's half second for its seats; a slow primary's five seconds more; a join for a slow group; a rename for a drain; a move, a drop or a tally for a prepared transaction | [Each is the cost of a fix](exceptions-added.md#waits) |
 | A join too large to hold back, for a group that it does not read | [Fixed](bug-large_join_waits_for_unrelated_group.md) |
 | The same, for a stranded write that it does not read | [Fixed](bug-large_join_waits_for_a_stranded_write.md) |
 | A filter that can match no key, and a refused insert | [Fixed](bug-empty_filter_waits_for_one_group.md) |
