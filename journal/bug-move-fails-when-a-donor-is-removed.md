@@ -13,3 +13,4 @@ The drain ended, and the command failed with `NoSuchTransaction`. No data was ha
 
 **Independent check, by reading only.** It found no wrong takeover, since the entry is read again and a removal has taken the move out of it, and no hidden error but a removed group's.
 If an entry still names a removed group, as after a paused router's creation, the weighing was tried again with no pause until the balancer or a request mended the entry. It now pauses.
+`a_move_of_such_a_collection_does_not_spin_while_it_waits`, in `router/changes.rs`, stages that. In half a second it sends the catalog 22 requests, and 502 without the pause.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Document, Request, Transfer};
+use waybill_protocol::{Document, GroupId, Request, Transfer};
 use waybill_router::*;
 
 use crate::client::*;
@@ -1219,4 +1219,33 @@ fn a_collection_is_not_seen_to_go_before_a_transaction_whose_write_goes_with_it(
         let is_committed = cluster.finish(commit).is_ok();
         assert_eq!(cluster.finish(seen_after), Ok(is_committed.into()));
     }
+}
+
+/// Its entry names a removed group until some other router mends it.
+#[test]
+fn a_move_of_such_a_collection_does_not_spin_while_it_waits() {
+    let mut has_waited = false;
+    for steps in 0..12 {
+        let mut cluster = Cluster::with_balancer(2, Some(BALANCER_PERIOD));
+        let creating = cluster.start(2, async |client| client.begin().await?.create_collection(A).await);
+        cluster.pass(steps);
+        cluster.paused = Some(2);
+        remove(&mut cluster, "g0");
+        (cluster.paused, cluster.awake) = (None, Some(2));
+        cluster.finish(creating).unwrap();
+        let moving = cluster.start(2, async |it| it.begin().await?.move_range(A, RangeChoice::Everything, "g1").await);
+        let asked = Rc::new(Cell::new(0));
+        let counting = asked.clone();
+        cluster.lose(move |to, _| {
+            counting.set(counting.get() + u32::from(to == GroupId::CATALOG));
+            Lose::Nothing
+        });
+        cluster.pass(500);
+        has_waited |= !moving.is_done();
+        // Without a pause, it asks once in every round trip.
+        assert!(asked.get() < 100, "{} requests to the catalog, after {steps} steps", asked.get());
+        cluster.awake = None;
+        cluster.finish(moving).unwrap();
+    }
+    assert!(has_waited);
 }

@@ -1202,3 +1202,31 @@ fn long_after_a_loss_a_routers_first_retryable_write_needs_no_catalog() {
         assert_eq!(cluster.finish(write).unwrap().modified, 1);
     }
 }
+
+#[test]
+fn a_loss_that_a_vouched_catalog_has_forgotten_lets_nothing_run_again_or_be_called_aborted() {
+    let mut cluster = with_renamed_write();
+    let lone = async |it: Client| {
+        let writes = vec![add(2, 1)];
+        it.retryable(id(2)).begin().await?.write("freight.shipped", writes, true).await
+    };
+    cluster.run(0, lone).unwrap();
+    let old = cluster.store_of(GroupId::CATALOG);
+    cluster.form_again(G2);
+    accept_loss_of(&mut cluster, G2);
+    restock(&mut cluster);
+    cluster.vouch_for(GroupId::CATALOG, old);
+    cluster.restart_router(2);
+    cluster.pass(2000);
+    // The successor is a stranger again, until the loss is accepted a second time.
+    assert_eq!(send_without_key(&mut cluster, 1), Err(Code::HostUnreachable));
+    for router in 0..3 {
+        assert_ne!(status_or_code(&mut cluster, router, id(2)), Ok(Status::Aborted));
+    }
+    accept_loss_of(&mut cluster, G2);
+    restock(&mut cluster);
+    assert_eq!((send_without_key(&mut cluster, 1), cluster.counts()), (Err(Code::OutcomeUnknown), vec![0]));
+    for router in 0..3 {
+        assert_eq!(status_or_code(&mut cluster, router, id(2)), Err(Code::OutcomeUnknown));
+    }
+}

@@ -1156,3 +1156,53 @@ fn a_batch_that_stops_at_another_copys_refusal_is_no_commit() {
         assert_eq!(cluster.status(1, id(1)), status);
     }
 }
+
+/// Two copies die once they have left the catalog a refusal and then a miss. The third finds a view, and offers two refusals.
+#[test]
+fn nor_is_one_whose_third_copy_expected_the_refusal_but_not_the_miss_after_it() {
+    let malformed = || update(rawdoc! { "site": { "$unknown": 1 } }, rawdoc! { "$inc": { "count": 1 } }, false, false);
+    for (ordered, successes, status) in
+        [(true, vec![false], Status::Aborted), (false, vec![false, true], Status::Committed)]
+    {
+        let mut cluster = Cluster::new(3);
+        let send = |first| async move |it: Client| it.retryable(id(1)).write_all(vec![first, add(1, 1)], ordered).await;
+        let is_receipt = |to, it: &Request| to != GroupId::CATALOG && matches!(it, Request::Write(_));
+        cluster.lose(move |to, it| if is_receipt(to, it) { Lose::Request } else { Lose::Nothing });
+        for first in [malformed(), add(1, 1)] {
+            let dying = cluster.start(2, send(first));
+            cluster.pass(50);
+            assert!(!dying.is_done());
+            cluster.restart_router(2);
+        }
+        cluster.heal();
+        define_view(&mut cluster);
+        let outcomes = cluster.run(0, send(add(1, 1))).unwrap();
+        assert_eq!(Vec::from_iter(outcomes.iter().map(|it| it.result.is_ok())), successes);
+        assert_eq!(cluster.status(1, id(1)), status);
+    }
+}
+
+/// On an old disk the catalog may have lost the choice, and the two may then disagree. Neither ever runs.
+#[test]
+fn a_paused_refusal_agrees_with_a_miss_across_a_vouching_for_a_current_disk() {
+    for (is_current, silent) in [false, true].into_iter().flat_map(|it| [(it, G1), (it, G2)]) {
+        for steps in 0..24 {
+            let mut cluster = with_view(3);
+            let (sent, old) = (Sent::new(&cluster, id(1), add(1, 1)), cluster.store_of(GroupId::CATALOG));
+            let paused = cluster.start(2, async |client| client.retryable(id(1)).write(add(1, 1)).await);
+            cluster.pass(steps);
+            cluster.paused = Some(2);
+            cluster.vouch_for(GroupId::CATALOG, if is_current { cluster.store_of(GroupId::CATALOG) } else { old });
+            free_the_name(&mut cluster);
+            cluster.lose_primary(silent);
+            let answer = sent.deliver(&mut cluster);
+            cluster.elect(silent);
+            cluster.paused = None;
+            let (first, story) = (cluster.finish(paused), format!("without {silent}, after {steps} steps"));
+            assert!(first == answer || !is_current, "{story}: {first:?} and {answer:?}");
+            cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
+            sent.deliver_late(&mut cluster).ok();
+            assert_eq!(cluster.counts(), [1], "{story}");
+        }
+    }
+}
