@@ -43,3 +43,11 @@ By reading alone:
   or load that group as well as the others. Its disk must allow for that.
 
 Nothing was run with real processes or under load, and no backup was restored.
+
+## What one user can do to the catalog
+
+A later check staged it with logins: one database's user sent batches of 1 to 100,000 deletes to a missing collection and to a view, each in a new session, on 16 to 200 connections for two minutes.
+
+- **Fill it, as it can any group.** The catalog's log and store grew to 56 MiB and each data group's to about 48, and no primary passed 280 MiB of memory. Disks have no quotas, and no promise gives them one (P75, X17). The documents now say that the catalog's are among them.
+- **A full catalog refuses such writes**, with the retryable `OutOfDiskSpace`. That is P57, since they must store something there. A retry of an applied write gets its receipt once there is room.
+- **Depose its primary**, [which was a bug](bug-long_batches_receipts_depose_a_primary.md).

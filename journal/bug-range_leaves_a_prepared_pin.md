@@ -18,7 +18,7 @@ a lock on a document that was matched and left unchanged counts as a pin. A prep
 ## Independent check
 
 The test fails without the fix. On real processes, 48 clients pinned a document in the donor and shared counters in two other groups. Moves of another range took 0.2 s at most, and the donor was drained in 8 s.
-But a pin that is prepared when another of its groups elects holds up such a move until that election ends, as it did in one of two tries. The donor's inserts went on meanwhile.
+But a pin that is prepared when another of its groups elects holds up such a move until that election ends, as it did in one of two tries. The donor's inserts went on meanwhile. That is [an open bug](bug-move_waits_for_a_pin_in_another_range.md).
 
 ## Independent check
 

@@ -44,7 +44,7 @@ The `promises` drill found nothing wrong with `names` or `backup` under kills, p
 
 **By reading only:** shared increments, global indexes' keepers, cursors, a group that is formed again during a rename, and `dropDatabase`.
 
-**Two older windows are a few round trips wider.** If the catalog's disks fill during a rename, its names give errors until there is room. And while some group is down, retryable writes that miss the new name
+**Two older windows are a few round trips wider.** If the catalog's disks fill during a rename, its names give errors until there is room, which is [an open bug](bug-full_catalog_stops_reads_of_a_renamed_collection.md). And while some group is down, retryable writes that miss the new name
 revise its entry every 200 ms, so a try that takes longer is called off; `create` has the same limit.
 
 **A second check, of the note, found nothing.** It is stored only after the decision, and read only for a suspended or moving collection that has no entry, once the catalog has been vouched for.

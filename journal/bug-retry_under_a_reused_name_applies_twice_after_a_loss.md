@@ -34,5 +34,6 @@ for as long as a name takes to be forgotten, and it lists the groups every secon
 
 **It caused one wait, which is fixed.** Every retryable write now consults the old numbers, and a router read them only when it first needed them. So in a cluster that had ever accepted a loss, a router's first retryable write
 waited for any election in the catalog, though its own group was well. A router now reads them as soon as its regular listing of the groups shows a successor. Until that read ends, such a write still needs the catalog.
+That breaks no promise: it follows the loss of three disks, and the catalog is then [the ID's only arbiter](waits-that-remain.md#after-lost-disks). To go on without it could apply a write twice.
 The test is `long_after_a_loss_a_routers_first_retryable_write_needs_no_catalog`, which fails without that.
 An independent check, by reading only, found no fault: the early read is the one that a write would make at that moment, and a write still reads again after any later loss.

@@ -38,17 +38,17 @@ where they now allow an error or a wait that they did not. Each must be the reco
 | P44 | A join that cannot be held back waits for a group that is slow, but has a primary | The cost of [not waiting for a stranded write](bug-large_join_waits_for_a_stranded_write.md). It used to wait for any group |
 | P44 | A read by `_id` without the shard key asks every group | The cost of [one order of twins](bug-move_changes_which_twin_is_read.md). Any group may hold a match |
 | P44 | A drop, a rename over a collection and a tally wait for the transactions that are prepared there | They need those documents: [a drop](bug-drop-seen-before-a-write-that-it-took.md), [a tally](bug-coll_stats_counts_part_of_a_commit.md) |
-| P60 | A move waits for a prepared pin anywhere in its collection | The cost of [preventing write skew](bug-range_leaves_a_prepared_pin.md). **It is wider than it need be**: a pin that named its range would hold only that |
+| P60 | A move waits for a prepared pin anywhere in its collection | The cost of [preventing write skew](bug-range_leaves_a_prepared_pin.md). **It is wider than it need be**: a pin that named its range would hold only that. It is [a known issue](bug-move_waits_for_a_pin_in_another_range.md) |
 | P62 | A move that writes outrun pauses them for longer | The cost of [its ending](bug-moves_give_way_for_ever.md) |
 
 ## Differences from MongoDB
 
 P39 allows the differences that are listed, and [the list](../docs/query-language.md#what-differs) has grown. None of the new lines is a fix's cost, but for [the three that follow 8.0](bug-announces-8-and-follows-6.md).
-The others were found by [comparing](same-answers.md#seeds-that-replay), and left on purpose. They succeed with another answer than 6.0.5's, and have no script.
+The others were found by [comparing](same-answers.md#seeds-that-replay), and left on purpose. They succeed with another answer than 6.0.5's, and only the last has a script.
 
 | Difference | Why it was left |
 |---|---|
 | `$zip` with a missing default; `$sum` of a small double beside integers; a decimal logarithm of infinity | MongoDB moves values to the wrong column, loses the double, and has the wrong sign |
 | A decimal NaN that a sum makes has no sign | A NaN's sign has no meaning, and no comparison sees it |
 | The place of a field that is set again after `$group` or a join | [MongoDB gives either order](bug-copied_document_forgets_a_removed_fields_place.md) |
-| A sort of the one match of an `_id` succeeds, where MongoDB refuses parallel arrays | The document is the right one |
+| A sort of the one match of an `_id` succeeds, where MongoDB refuses parallel arrays | The document is the right one. It is [a known issue](bug-sort_of_one_match_differs_from_mongodb.md) |

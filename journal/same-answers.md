@@ -64,4 +64,7 @@ that an earlier run left unexplained cannot be had again. Seeds 7001 to 7016 and
 Those that are not excused still fail their seeds. `$log(Infinity, 0.1)`, from an earlier run, [has its excuse](changed-tests.md#testsdifferentialknownpy): MongoDB's sign is wrong for a decimal.
 
 **Why 71005's sort still succeeds.** A filter that fixes `_id` is planned as one lookup, which counts as sorted, so no sort key is ever made. MongoDB skips the sort only if the filter is a bare `_id`. To refuse as it does, a find, a read that
-takes its lock and a `findAndModify` would each have to tell those filters apart, and make a key only to throw it away. That is more than a few lines on the busiest path, and would turn the one right document into an error. The difference is listed, and the seed still fails.
+takes its lock and a `findAndModify` would each have to tell those filters apart, and make a key only to throw it away. That is more than a few lines on the busiest path, and would turn the one right document into an error. It is [an open bug](bug-sort_of_one_match_differs_from_mongodb.md), and the seed still fails.
+
+**The other four, against P39.** They were run again on c43cd52, with the same results. A tie in `$bottomN` (71014) and two faults in one statement (71007, 71016) were listed differences when that promise was written.
+They fail only because `known.py` cannot prove it of these cases, and it was not made looser. 71006 has one fault, which both refuse, and only the code differs.

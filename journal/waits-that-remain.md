@@ -32,6 +32,7 @@ a second replication round. The brief does not ask that of documents, so it is n
 | A stale route to a range's former owner, which was not listed | [Fixed](bug-stale_route_waits_for_a_former_owner.md) |
 | A rename that loses one of its groups | [Fixed](bug-rename_waits_for_a_group_that_fails_late.md). One that loses the catalog is a transaction prepared with it, as [a view's change](#a-view-while-it-changes) is |
 | [Other writes under a dropped name](#avoidable-and-open) | **Avoidable, and open** |
+| [A move, for a pin in another range](#avoidable-and-open) | **Avoidable, and open** |
 
 ## Seats
 
@@ -119,6 +120,9 @@ These follow an operator's word that acknowledged writes are lost, which takes t
 A group that was formed again is offered a route from before then. In one story the route is current. In the other its predecessor had given the range away. It is empty in both, and
 to take a write in the second loses that write, against promise 1. Only the catalog still knows, so each router [asks it once for each such collection](bug-successor_serves_a_stale_route.md).
 
+A retryable write arrives, for any group. In one story it ran before the loss, and its receipt is gone. In the other it is new. Only [the old numbers](bug-retry_applies_twice_once_its_receipt_is_lost.md) tell, and the catalog owns them, so it is that ID's arbiter.
+A router reads them once: as it starts, when it needs the catalog anyway, or within about a second of the operator's command.
+
 A catalog that was vouched for may have forgotten a collection. A group's copy of that collection's entry looks like any other, and a write that follows it goes where no other router will look. So a router's
 first use of a name asks the catalog, until the copies have been [renewed](bug-forgotten-collection-comes-back.md).
 
@@ -134,11 +138,12 @@ A router loads them as it starts, when it needs the catalog anyway, or as the re
 
 ## Avoidable, and open
 
-No two stories excuse this one. Its fix changes a protocol that guards against a wrong answer. It was [built, and left out](bug-dropped_name_waits_for_its_old_group.md), since a retry could then apply twice after a loss.
+No two stories excuse these. Each one's fix changes a protocol that guards against a wrong answer. The first was [built, and left out](bug-dropped_name_waits_for_its_old_group.md), since a retry could then apply twice after a loss.
 
 | Script | What would end the wait |
 |---|---|
 | [`dropped_name_waits_for_its_old_group`](../tests/bugs/dropped_name_waits_for_its_old_group.py) | The new collection's entry names the old groups, and only writes that may be repeats wait until their receipts have been passed on. So must every move, rename, drop and removal. |
+| [`move_waits_for_a_pin_in_another_range`](../tests/bugs/move_waits_for_a_pin_in_another_range.py) | A pin names the shard keys that its read covered, and holds only those. |
 
 ## The ten seconds in the chaos drill
 
