@@ -109,6 +109,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [An independent review](independent-review.md)
 - [A second hunt for requests that stop a group](second-hunt.md)
 - [A third hunt](third-hunt.md)
+- [A fourth hunt: renames and accepted losses](fourth-hunt.md)
 - [Failures that were seen once](unexplained-failures.md)
 - [The last checks](final-checks.md)
 - [An independent check of the promises](independent-check.md)
@@ -382,6 +383,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [A join too large to hold back waited for a group that it did not read](bug-large_join_waits_for_unrelated_group.md)
 - [A lost group's commits were called aborted](bug-lost_group_calls_its_commits_aborted.md)
 - [Half of a transaction committed, once the group that had dropped it was lost](bug-lost_refusal_commits_half_of_a_transaction.md)
+- [A change of shard key that a lost group had refused leaves a second copy of its document (open)](bug-lost_refusal_copies_a_document.md)
 - [A cluster restored with many sessions needed the catalog for good](bug-many-restored-sessions-wait-for-the-catalog.md)
 - [A write that was not retryable could apply twice, or deny that it had applied](bug-plain-write-applies-twice-across-sharding.md)
 - [A range moved from under a shard key that a transaction had used and left](bug-range_leaves_a_key_that_was_passed_through.md)
