@@ -115,6 +115,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [An independent check of the promises](independent-check.md)
 - [The same check, repeated on the round of fixes](checks-of-the-last-round.md)
 - [A coverage count that was wrong](a-coverage-count-that-was-wrong.md), and [other tests that were changed](changed-tests.md)
+- [The fixes' tests, run against 59a52e3](tests-against-59a52e3.md)
 - [Every suspicion and loosened check of 59a52e3, with its verdict](suspects.md)
 - [Suspect: a successor reads documents on its own thread](suspect-inherit-reads-on-the-thread.md)
 - [Limits that were thought unavoidable](unavoidable.md), and [exceptions that the fixes added](exceptions-added.md)
