@@ -32,6 +32,7 @@ fn catch(rule: Rule) -> Option<String> {
         Rule::InheritLocks => "inherited_prepare",
         Rule::FreshAboveDecided => "fresh_after_decision",
         Rule::RestartGate => "restart_gate",
+        Rule::ResendParcel => return catch_by_count("lost_parcel"),
         Rule::SpareShares
         | Rule::EscrowGuards
         | Rule::FollowEitherOutcome
@@ -44,7 +45,7 @@ fn catch(rule: Rule) -> Option<String> {
         }
         Rule::ShutOutPredecessor => return catch_by_seed(rule, MEMBERSHIP_SEEDS.start),
         Rule::FollowDocuments => return catch_by_seed(rule, STOCKTAKE_SEEDS.start),
-        Rule::LogChanges | Rule::ResendParcel => return catch_by_seed(rule, CROWDED_SEEDS.start),
+        Rule::LogChanges => return catch_by_seed(rule, CROWDED_SEEDS.start),
         Rule::CatchUp
         | Rule::DrainPrepared
         | Rule::CarryReceipts
@@ -72,9 +73,22 @@ fn catch(rule: Rule) -> Option<String> {
         Rule::RetestExpiry => return catch_by_seed(rule, PIPELINE_SEEDS.start),
         _ => return catch_by_seed(rule, 0),
     };
+    let (recorded, replayed) = replay(script);
+    (replayed != Some(recorded)).then(|| format!("the script {script}"))
+}
+
+/// The script must go as recorded until it counts another number of documents. A stall or an error is no catch.
+fn catch_by_count(script: &str) -> Option<String> {
+    let (recorded, replayed) = replay(script);
+    let (_, line) = recorded.lines().zip(replayed.as_ref()?.lines()).find(|(before, now)| before != now)?;
+    let count: u32 = line.strip_prefix("count ")?.split_once(": ")?.1.parse().ok()?;
+    Some(format!("the script {script}, which counts {count}"))
+}
+
+fn replay(script: &str) -> (String, Option<String>) {
     let recorded = std::fs::read_to_string(format!("tests/scripts/{script}")).unwrap();
     let replayed = std::panic::catch_unwind(|| goldenscript::generate(&mut Script::default(), &recorded).ok());
-    (replayed.ok().flatten().as_ref() != Some(&recorded)).then(|| format!("the script {script}"))
+    (recorded, replayed.ok().flatten())
 }
 
 /// Only a wrong answer counts, not a stall, and only from a seed that passes with the rule on.

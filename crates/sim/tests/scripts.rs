@@ -24,6 +24,7 @@ scripts!(
     resync,
     restart_gate,
     lost_locks,
+    lost_parcel,
     stray_transactions,
     failed_sync,
     starved_resync,

@@ -12,7 +12,7 @@
 //! | `back-up NAME`, `restore NAME`, `erase NAME` | Copies a member's data directory, puts it back, or empties it. |
 //! | `fail-sync NAME` | Fails a member's next sync, and leaves what it wrote readable. The member stops and restarts. |
 //! | `clock NAME behind=SPAN` | Sets a wall clock wrong. |
-//! | `hold POINT`, `lift POINT` | Parks commits on every router at one of its `HoldPoint`s. |
+//! | `hold POINT`, `lift POINT` | Parks commits or moves on every router at one of its `HoldPoint`s. |
 //! | `wait SPAN`, `elect GROUP`, `settle` | Lets time pass: a span, until a new primary, or until all is at rest. |
 //! | `show GROUP` | Prints each member's state. |
 //!

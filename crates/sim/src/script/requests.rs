@@ -6,6 +6,8 @@
 //! | `find VALUE [in=NAME]` | Gives the `_id` of each document that has a value. |
 //! | `index FIELD`, `make-global FIELD`, `drop-index FIELD` | Builds a local index, makes it global, or drops it. |
 //! | `fill GROUP COUNT` | Writes that many other documents. |
+//! | `count GROUP` | Counts the documents whose keys begin with that group's name, wherever they now are. |
+//! | `move GROUP to GROUP` | Moves the range that the first group had at the start. |
 //! | `commit NAME`, `abort NAME`, `status NAME` | Ends a transaction, or asks for its status. |
 //! | `replies` | Waits for the requests that have had no reply yet. |
 //!
@@ -43,6 +45,7 @@ struct Pending {
 
 enum Request {
     Statement(Document),
+    Admin(Document),
     Fill { site: i32, count: u32 },
     End(&'static str),
     Status,
@@ -103,6 +106,19 @@ impl Requests {
                 )
             }
             "fill" => (Request::Fill { site: site(subject)?, count: next(arguments)?.parse()? }, None),
+            "count" => {
+                let pipeline = vec![
+                    doc! {"$match": {"site": site(subject)?}},
+                    doc! {"$count": "value"},
+                    doc! {"$project": {"value": {"$toString": "$value"}}},
+                ];
+                (Request::Statement(doc! {"aggregate": COLLECTION, "pipeline": pipeline, "cursor": {}}), None)
+            }
+            "move" => {
+                let (namespace, _to) = (format!("{DATABASE}.{COLLECTION}"), next(arguments)?);
+                let command = doc! {"moveChunk": namespace, "find": {"site": site(subject)?}, "to": next(arguments)?};
+                (Request::Admin(command), None)
+            }
             "commit" => (Request::End("commitTransaction"), Some(subject)),
             "abort" => (Request::End("abortTransaction"), Some(subject)),
             "status" => (Request::Status, Some(subject)),
@@ -143,6 +159,7 @@ async fn send(
     let reply = match (request, &mut transaction) {
         (Request::Statement(command), None) => driver.call(DATABASE, command).await?,
         (Request::Statement(command), Some(transaction)) => driver.statement(transaction, command).await?,
+        (Request::Admin(command), _) => driver.call(ADMIN, command).await?,
         (Request::End(name), Some(transaction)) => driver.call(ADMIN, transaction.ending(name)).await?,
         (Request::Status, Some(transaction)) => {
             return Ok(match ask_status(&mut driver, transaction.id, None).await? {
