@@ -6,7 +6,7 @@ use waybill_sim::{
     RESHAPE_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS, Script, run,
 };
 
-/// The rarest catch comes about once in a thousand seeds.
+/// A rule that seeds catch less often than once in three hundred needs a script, or chance would fail this test.
 const SEEDS_MAX: u64 = 3000;
 const SEEDS_AT_ONCE: u64 = 10;
 
@@ -32,7 +32,9 @@ fn catch(rule: Rule) -> Option<String> {
         Rule::InheritLocks => "inherited_prepare",
         Rule::FreshAboveDecided => "fresh_after_decision",
         Rule::RestartGate => "restart_gate",
-        Rule::ResendParcel => return catch_by_count("lost_parcel"),
+        Rule::ResendParcel => return catch_by_answer("lost_parcel", |count| count.parse::<u32>().is_ok()),
+        Rule::Ceiling => return catch_by_answer("read_before_failover", |invoice| invoice == "sent"),
+        Rule::HonourLeases => return catch_by_answer("wounded_leaseholder", |invoice| invoice == "sent"),
         Rule::SpareShares
         | Rule::EscrowGuards
         | Rule::FollowEitherOutcome
@@ -40,7 +42,7 @@ fn catch(rule: Rule) -> Option<String> {
         | Rule::IncrementsInOrder => {
             return catch_by_seed(rule, COUNTER_SEEDS);
         }
-        Rule::CheckAhead | Rule::HonourLeases | Rule::CheckDeferred | Rule::ReadDeferred | Rule::DropStaleCopies => {
+        Rule::CheckAhead | Rule::CheckDeferred | Rule::ReadDeferred | Rule::DropStaleCopies => {
             return catch_by_seed(rule, COUNTER_SEEDS);
         }
         Rule::ShutOutPredecessor => return catch_by_seed(rule, MEMBERSHIP_SEEDS.start),
@@ -77,12 +79,11 @@ fn catch(rule: Rule) -> Option<String> {
     (replayed != Some(recorded)).then(|| format!("the script {script}"))
 }
 
-/// The script must go as recorded until it counts another number of documents. A stall or an error is no catch.
-fn catch_by_count(script: &str) -> Option<String> {
+/// The script must go as recorded until it gets a wrong answer. A stall or an error is no catch.
+fn catch_by_answer(script: &str, is_wrong: fn(&str) -> bool) -> Option<String> {
     let (recorded, replayed) = replay(script);
     let (_, line) = recorded.lines().zip(replayed.as_ref()?.lines()).find(|(before, now)| before != now)?;
-    let count: u32 = line.strip_prefix("count ")?.split_once(": ")?.1.parse().ok()?;
-    Some(format!("the script {script}, which counts {count}"))
+    is_wrong(line.split_once(": ")?.1).then(|| format!("the script {script}, at `{line}`"))
 }
 
 fn replay(script: &str) -> (String, Option<String>) {

@@ -25,6 +25,8 @@ scripts!(
     restart_gate,
     lost_locks,
     lost_parcel,
+    wounded_leaseholder,
+    read_before_failover,
     stray_transactions,
     failed_sync,
     starved_resync,

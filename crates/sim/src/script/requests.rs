@@ -3,6 +3,7 @@
 //! | Command | Does |
 //! |---|---|
 //! | `put KEY VALUE [in=NAME]`, `get KEY [in=NAME]` | Writes or reads, alone or in a transaction, which its first use starts. |
+//! | `swap KEY VALUE [in=NAME]` | Writes, and gives the value that was there. |
 //! | `find VALUE [in=NAME]` | Gives the `_id` of each document that has a value. |
 //! | `index FIELD`, `make-global FIELD`, `drop-index FIELD` | Builds a local index, makes it global, or drops it. |
 //! | `fill GROUP COUNT` | Writes that many other documents. |
@@ -81,6 +82,11 @@ impl Requests {
             "put" => {
                 let update = doc! {"q": filter(subject)?, "u": {"$set": {"value": next(arguments)?}}, "upsert": true};
                 (Request::Statement(doc! {"update": COLLECTION, "updates": [update]}), arguments.take_key("in"))
+            }
+            "swap" => {
+                let update = doc! {"$set": {"value": next(arguments)?}};
+                let command = doc! {"findAndModify": COLLECTION, "query": filter(subject)?, "update": update};
+                (Request::Statement(command), arguments.take_key("in"))
             }
             "get" => {
                 (Request::Statement(doc! {"find": COLLECTION, "filter": filter(subject)?}), arguments.take_key("in"))
@@ -193,6 +199,9 @@ fn describe(reply: &Reply) -> String {
         return code.name() + &label.map(|label| format!(" ({label})")).unwrap_or_default();
     }
     let Some(body) = reply.success() else { return "the connection broke".to_owned() };
+    if let Ok(old) = body.get_document("value").and_then(|document| document.get_str("value")) {
+        return format!("was {old}");
+    }
     let Ok(batch) = body.get_document("cursor").and_then(|cursor| cursor.get_array("firstBatch")) else {
         return "ok".to_owned();
     };
