@@ -2,15 +2,20 @@
 
 It happens twice. The first time the log still reaches back, and the old primary rolls back. The second time gigabytes
 are written during the cut, so its rollback point is gone and it must resync beside the live traffic.
+
+A router that could reach the successor would rightly send it the unanswered writes again. So the burst goes through a
+router of its own, which is cut off with the primary and killed before the cut ends. A fleet has no such router.
 """
 
 import asyncio
+import contextlib
 import itertools
 import os
 import statistics
 import time
 
 import pymongo
+from pymongo.asynchronous.collection import AsyncCollection
 
 from drills import staging
 from drills.cluster import Cluster, Process, wait_for
@@ -19,7 +24,7 @@ from drills.staging import DATABASE, MainJob, connect, require, say
 
 BALLAST_DOCUMENT_BYTES = 16 << 10
 BURST_BATCH = 100
-# Shorter than an election, so that the router gives up on the burst and does not send it to the successor.
+# On a fleet only this keeps the burst from the successor, and an election that ends sooner fails the drill.
 BURST_LIMIT_S = 0.45
 CALM_S = 10
 
@@ -80,20 +85,27 @@ class Drill:
     async def cut_primary_off(self, batches: list[list[dict]], ballast_bytes: int) -> tuple[Process, Process, float]:
         self.cluster.wait_until_healthy()
         primary = self.cluster.primary(self.group)
+        own_router = None if self.args.hosts else self.cluster.routers()[-1]
+        burst = (connect(own_router) if own_router else self.client)[DATABASE].burst
         # Opens the connections that the burst will need.
-        await asyncio.gather(*(self.database.burst.find_one() for _ in batches))
+        await asyncio.gather(*(burst.find_one() for _ in batches))
         say(f"cutting {primary.name} off for {self.args.cut_s} s")
-        with self.cluster.firewall.cut([primary], self.cluster.backups(self.group)):
+        with self.cluster.firewall.cut([primary, own_router] if own_router else [primary], self.cluster.backups(self.group)):
             ends = time.monotonic() + self.args.cut_s
-            acknowledged = await asyncio.gather(*map(self.insert_briefly, batches))
-            require(not any(acknowledged), "a primary without a majority acknowledged a write")
-            await self.require_burst_invisible()
+            if own_router:
+                await asyncio.gather(self.send_burst(burst, batches), self.probe(burst, primary, ends))
+                await burst.database.client.close()
+                self.cluster.kill(own_router)
+            else:
+                await self.send_burst(burst, batches)
             await self.add_ballast(ballast_bytes)
             ends = max(ends, time.monotonic() + CALM_S)
             while time.monotonic() < ends:
                 await self.require_burst_invisible()
                 await asyncio.sleep(0.5)
         healed = time.time()
+        if own_router:
+            self.cluster.start(own_router)
 
         def rejoined():
             member, leader = self.cluster.process(primary.name), self.cluster.primary(self.group)
@@ -105,17 +117,21 @@ class Drill:
         await self.require_burst_invisible()
         return primary, after, healed
 
-    async def insert_briefly(self, documents: list[dict]) -> bool:
-        try:
-            with pymongo.timeout(BURST_LIMIT_S):
-                await self.database.burst.insert_many(documents, ordered=False)
-        except pymongo.errors.PyMongoError:
-            return False
-        return True
+    async def send_burst(self, burst: AsyncCollection, batches: list[list[dict]]) -> None:
+        acknowledged = await asyncio.gather(*(insert_briefly(burst, batch) for batch in batches))
+        require(not any(acknowledged), "a primary without a majority acknowledged a write")
+        await self.require_burst_invisible()
+
+    async def probe(self, burst: AsyncCollection, primary: Process, ends: float) -> None:
+        """Asks the cut-off primary for the burst for as long as it believes that it leads. It need not answer."""
+        while time.monotonic() < ends:
+            with contextlib.suppress(pymongo.errors.PyMongoError), pymongo.timeout(BURST_LIMIT_S):
+                await require_empty(burst)
+            if (await asyncio.to_thread(self.cluster.process, primary.name)).state != "primary":
+                return
 
     async def require_burst_invisible(self) -> None:
-        visible = await self.database.burst.count_documents({})
-        require(visible == 0, f"{visible} writes that no majority stored are visible")
+        await require_empty(self.database.burst)
 
     async def add_ballast(self, size: int) -> None:
         async def add_mebibyte(_):
@@ -134,6 +150,20 @@ class Drill:
         require(False, f"{name} never became primary again")
 
 
+async def insert_briefly(burst: AsyncCollection, documents: list[dict]) -> bool:
+    try:
+        with pymongo.timeout(BURST_LIMIT_S):
+            await burst.insert_many(documents, ordered=False)
+    except pymongo.errors.PyMongoError:
+        return False
+    return True
+
+
+async def require_empty(burst: AsyncCollection) -> None:
+    visible = await burst.count_documents({})
+    require(visible == 0, f"{visible} writes that no majority stored are visible")
+
+
 def seconds_between(timeline: list[dict], start: float, end: float) -> list[dict]:
     return [second for second in timeline if start - 1 < second["unix_ms"] / 1000 < end]
 
@@ -149,4 +179,4 @@ if __name__ == "__main__":
     parser.add_argument("--ballast-mib", type=int, default=2048, help="written during the second cut")
     parser.add_argument("--log-retention-mib", type=int, default=512)
     options = parser.parse_args()
-    staging.run_drill(Drill(options), options, log_retention_mib=options.log_retention_mib)
+    staging.run_drill(Drill(options), options, spare_routers=1, log_retention_mib=options.log_retention_mib)

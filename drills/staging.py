@@ -59,11 +59,16 @@ def arguments(description: str) -> argparse.ArgumentParser:
     return parser
 
 
-def run_drill(drill: Callable[[Cluster, "MainJob"], Awaitable[dict]], args: argparse.Namespace, **settings) -> None:
-    """Runs `drill` on a new cluster or a fleet under the main job, audits, and prints the figures as JSON."""
+def run_drill(
+    drill: Callable[[Cluster, "MainJob"], Awaitable[dict]], args: argparse.Namespace, spare_routers: int = 0, **settings
+) -> None:
+    """Runs `drill` on a new cluster or a fleet under the main job, audits, and prints the figures as JSON.
+
+    A new cluster's last routers are the `spare_routers`, which the main job does not use.
+    """
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     try:
-        with fleet_under_load(args) if args.hosts else cluster_under_load(args, settings) as (cluster, job):
+        with fleet_under_load(args) if args.hosts else cluster_under_load(args, spare_routers, settings) as (cluster, job):
             figures = asyncio.run(drill(cluster, job))
             say(f"before the audit: {json.dumps(figures)}")
             report = job.finish()
@@ -75,11 +80,11 @@ def run_drill(drill: Callable[[Cluster, "MainJob"], Awaitable[dict]], args: argp
 
 
 @contextlib.contextmanager
-def cluster_under_load(args: argparse.Namespace, settings: dict) -> Iterator[tuple[Cluster, "MainJob"]]:
+def cluster_under_load(args: argparse.Namespace, spare_routers: int, settings: dict) -> Iterator[tuple[Cluster, "MainJob"]]:
     settings = {"test_commands": True, **settings, **dict(setting.split("=", 1) for setting in args.set)}
-    with Cluster(args.port, args.groups, args.routers, settings) as cluster:
+    with Cluster(args.port, args.groups, args.routers + spare_routers, settings) as cluster:
         try:
-            with MainJob(cluster, args.rate or WRITES_PER_GROUP_S * args.groups) as job:
+            with MainJob(cluster, cluster.routers()[: args.routers], args.rate or WRITES_PER_GROUP_S * args.groups) as job:
                 yield cluster, job
         except Exception:
             logs = cluster.scratch.with_name(f"{cluster.scratch.name}-logs")
@@ -114,12 +119,13 @@ class FleetJob:
 
 
 class MainJob:
-    """`waybill bench` at a fixed rate, through every router, until `finish`."""
+    """`waybill bench` at a fixed rate, through `routers`, until `finish`."""
 
-    def __init__(self, cluster: Cluster, rate: int):
+    def __init__(self, cluster: Cluster, routers: list[Process], rate: int):
+        uri = f"mongodb://{','.join(f'127.0.0.1:{router.port}' for router in routers)}/"
         self._progress = cluster.scratch / "bench.log"
         self._output = cluster.scratch / "bench.json"
-        self._argv = [cluster.binary, "bench", "--uri", cluster.uri, "--rate", str(rate), "--seconds", "3000", "--json"]
+        self._argv = [cluster.binary, "bench", "--uri", uri, "--rate", str(rate), "--seconds", "3000", "--json"]
         self._report = None
 
     def __enter__(self) -> "MainJob":
