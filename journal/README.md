@@ -99,7 +99,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [The simulator](simulator.md), and [what it found](bugs-found-by-simulation.md)
 - [Model checking](model-checking.md)
 - [Fuzzing](fuzzing.md)
-- [The drills](drills.md)
+- [The drills](drills.md), and [a false alarm of `long-partition`](long-partition-burst.md)
 - [Failures at the full peak](failures-at-the-peak.md)
 - [The black-box check](black-box-check.md)
 - [Checking shared increments](checking-shared-increments.md)

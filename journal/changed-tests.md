@@ -366,3 +366,27 @@ Up to ten times as many simulations now run at once, and their memory was not me
 Its backup, restore and inquiry became `restored_from` and `restored_status`, which `nor_a_write_whose_number_was_zero` shares.
 
 **Independent verdict: as strict.** The lines were only moved. The steps, their order, the routers, the four IDs and the expected answers are the same. By reading the diff, and a run.
+
+## `long-partition`'s burst
+
+The drill assumed that an election outlasts the burst's limit of 450 ms, [which is not so](long-partition-burst.md). On one machine the burst now goes through a spare router, which is cut off with the primary and killed before the cut ends.
+The limit, the burst, the cuts, the main job and its three routers are the same. So are the checks: no write of the burst is acknowledged, none is ever visible, and at least 2,000 operations roll back.
+It adds reads through the spare router, which can ask only the cut-off primary. Those may go unanswered, but an answer must be empty.
+
+It no longer requires that a router which reaches the successor sends it nothing of a burst that timed out, which nothing promises. On a fleet it takes the same steps as before; that was read, and not run.
+
+## Scripts for three rules in `switching_off_any_rule_is_caught`
+
+A rule that one seed in 800 catches is missed by all 3,000 about once in 40 changes to the server. These three now have scripts.
+
+| Rule | Seeds caught it | Script | The wrong answer without the rule |
+|---|---|---|---|
+| `ResendParcel` | about once in 800 | `lost_parcel` | a move keeps 32 documents of 500 |
+| `Ceiling` | first at the 810th | `read_before_failover` | a transaction sees a write that came after its snapshot |
+| `HonourLeases` | first at the 123rd, and by none of 1,100 others | `wounded_leaseholder` | a transaction sees half of another |
+
+As with seeds, only a wrong answer counts: the first line that differs from the record must be that answer, and `tests/scripts.rs` requires the record with the rule on. With 100 other seeds for the scripts' world, each script gave
+its record every time with the rule, and its wrong answer every time without. The test no longer runs some 2,000 seeds in search of these three, and one such seed once met a real bug by chance.
+
+The other rules were all caught within 200 seeds. The 17 that took longest were counted on other seeds. The rarest were `ProlongOnlyUnchanged` (8 in 4,180), `HideOverlay` (5 in 1,177), `KeptPagesHeedStaged` (2 in 443) and `CheckHolder` (8 in 1,211).
+They have no scripts. At those rates the first is missed about once in 300 changes, and the others far more rarely.

@@ -37,8 +37,8 @@ often the more there are.
 
 **Staging choices.** A primary reports a prepare as in doubt after one second, so thousands cannot be held in place
 unless routers are also told to ignore that; `holdBeforeSettle` does so, and is lifted with the blow. Showing that a
-successor holds the locks needs the opposite, so `prepared-failover` kills again for that. In `long-partition` the burst has a
-time limit shorter than an election; otherwise the router would rightly resend it to the successor, and the dropped
+successor holds the locks needs the opposite, so `prepared-failover` kills again for that. In `long-partition` the burst goes through
+[a router that is cut off too](long-partition-burst.md); any other would rightly resend it to the successor, and the dropped
 writes would appear after all. "Settled" is timed by a read or write that must wait for every lock, never by asking for
 statuses, since asking settles.
 

@@ -6,7 +6,7 @@ use waybill_sim::{
     RESHAPE_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS, Script, run,
 };
 
-/// A rule that seeds catch less often than once in three hundred needs a script, or chance would fail this test.
+/// A rule that seeds catch only once in many hundreds needs a script, or chance would fail this test.
 const SEEDS_MAX: u64 = 3000;
 const SEEDS_AT_ONCE: u64 = 10;
 
