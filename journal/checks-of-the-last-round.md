@@ -1,7 +1,7 @@
 # The independent check of the round of fixes
 
 Someone who wrote none of the server ran [the promises](../docs/promises.md) against the fixes as they arrived, with every node as its own process.
-These are all of those runs, failures included. [One section](#repeated-after-the-last-fix) repeats the check on what was then the final server, [the next](#repeated-on-the-fixes-since-8d0580a) on later fixes, and the rest on [2798367](#repeated-on-2798367) and later commits, down to [8905e2f](#repeated-on-8905e2f). Until then the machine had 32 cores and a load of 50 to 225 for all but the last two drills, so other timings here mean little.
+These are all of those runs, failures included. [One section](#repeated-after-the-last-fix) repeats the check on what was then the final server, [the next](#repeated-on-the-fixes-since-8d0580a) on later fixes, and the rest on [2798367](#repeated-on-2798367) and later commits, down to [c43cd52](#repeated-on-c43cd52). Until then the machine had 32 cores and a load of 50 to 225 for all but the last two drills, so other timings here mean little.
 A commit marked * was built with the optimised `dev` profile, and the others for release. **None before those sections is a final server.**
 
 ## What it found
@@ -331,4 +331,53 @@ All of 70018's backups succeeded, but they grew from 0.5 s to as much as 43 s. T
 | Simulator: 100 seeds from 38,010,001 into each of 18 families; 8,010,001 into the silent one | 1,800 pass |
 
 **Not run:** the scripts in `tests/bugs`, the three drills, 9201, 9206, 9239 and 60007, cut-90s, `--shard-late`, `--weak`, and the simulator's twins.
-No run here loses a group for good. **Commits after 444e7b1 were not checked.**
+No run here loses a group for good.
+
+The full CI **failed** at 444e7b1: simulator seed 650001173 met a real bug, a move that failed when its donor was removed. It has been fixed.
+
+## Repeated on c43cd52
+
+Two independent checks ran on the release build of **c43cd52**. **`long-partition` failed in the first. No other run broke a promise, and one script was inconclusive.**
+
+### The first check
+
+These figures are from a summary made at the time. The raw results were not kept.
+
+| Run | Result |
+|---|---|
+| `promises`, seed 2: names, restore; 150 s | holds: 17 faults, and 127 of 127 restores. Whether one of them began with no router was not confirmed |
+| `promises`, seed 70032: all, move; all faults | holds: 24 faults, 347,525 acknowledged |
+| `promises`, seed 70033: rerun, split, status, move; 4 groups, 3 routers | holds: 8 faults, 83,591 acknowledged |
+| `chaos --reshape`, seed 70034 | holds: 50 faults, 155,356 operations |
+| Simulator: seed 650001173, and 1,700 new seeds | pass |
+| `bugs`: 81 of the 169 fixed scripts. Which is not recorded, but for the relay's and the hot counter's | all 81 are gone |
+| `coordinator-loss` | passes: 10,000 settled in 1.35 s |
+| `prepared-failover` | passes: 3,003 prepared, and a write after 338 ms |
+| `long-partition` | **fails**: "1040 writes that no majority stored are visible" |
+| The full CI | passes |
+
+### The second check
+
+Two clusters at a time and the simulator shared 28 cores with other work, and the machine's load was 48 to 219. These are all of the runs. Each was made once, and no check or limit was changed.
+In the `promises` drill no process died unprompted, and the longest that a group took no write after a single fault was 1.3 s.
+
+| Seed | Workloads and flags | Kinds of fault | Faults | Acknowledged | Result |
+|---|---|---|--:|--:|---|
+| 70050 | names, births, rerun, split, bulky, move; 4 groups, 3 routers; 150 s | late-router, both storms, swap-group-kills, pause-primary | 6 | 43,758 | holds |
+| 70053 | all, NEW, cursors, names, births, twins, move, build; `--ranged`; clocks | nasty-old-mark, storm, both swaps, rolling-restart, each replace-\* | 8 | 385,842 | holds |
+| 70055 | names, expiry, restore, cursors, births; 220 s | late-router, slow-clock, fast-clock, storm, kill-all | 14 | 91,301 | holds, with 113 restores |
+| 70064 | all, escrow, skew, lookup, NEW, cursors, twins, rerun, split, move, build; 3 routers; 11 minutes | all, both storms, late-router, nasty-old-mark, slow-clock, fast-clock, full-primary, swap-group-kills, replace-dead, rolling-restart | 34 | 870,329 | holds |
+| 70065 | rerun, split, status, births, bank, move; 3 routers; 300 s | full-primary, full-group, replace-live, replace-paused, swap-group, flip-bytes | 13 | 253,568 | holds |
+
+| Run | Result |
+|---|---|
+| `chaos --pipelines --restores 2`, seed 70054, 120 s | holds: 30 faults, 41,278 operations |
+| `chaos --reshape`, seed 70056 | holds: 51 faults, 114,346 operations |
+| `chaos --grey`, seed 70058, 120 s | holds: 26 faults, 50,606 operations |
+| `power-cut` on ext4 and xfs, seeds 70051 and 70052 | 8,839 and 9,195 acknowledged writes survived six rounds |
+| Simulator: 350 seeds from 40,010,001 into each of 18 families; 10,001 into the silent one | 6,300 pass |
+| The dated and patient twins of the first 30 of each. Silent seeds got only dated ones | 1,050 pass |
+| `bugs`: all 169 fixed scripts | 168 are gone. `hot_counter_never_recovers_from_a_pause` was **inconclusive**: the machine's capacity halved while it ran, though the load that it offered did recover |
+
+**Not run, for want of time:** the workload backup, cut-90s, `--logins`, `--weak` and `--shard-late`; `chaos` without options, or with `--backups` or `--global-indexes`;
+and 9201, 9206, 9239 and 60007. Nor did the second check run the three drills or the scripts of open bugs. No random load here loses a group for good.
