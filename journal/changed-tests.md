@@ -390,3 +390,8 @@ its record every time with the rule, and its wrong answer every time without. Th
 
 The other rules were all caught within 200 seeds. The 17 that took longest were counted on other seeds. The rarest were `ProlongOnlyUnchanged` (8 in 4,180), `HideOverlay` (5 in 1,177), `KeptPagesHeedStaged` (2 in 443) and `CheckHolder` (8 in 1,211).
 They have no scripts. At those rates the first is missed about once in 300 changes, and the others far more rarely.
+
+## `retirement_keeps_up_with_sessions_that_are_used_once_and_leaves_their_status`
+
+It polls the number of a retryable write, and expected `Committed` with no time. That vote is [now `Written`](bug-commit_is_acknowledged_for_a_write_that_took_its_number.md), which says more, and it expects exactly that.
+Two literals in the router's tests have the new fields, with the values that keep their meaning: `is_transaction: false` in `crossings.rs`, and `Sought::TransactionOrWrite` in `losses.rs`.

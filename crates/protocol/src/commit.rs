@@ -62,7 +62,7 @@ pub enum Vote {
         ballot: Ballot,
         time: Timestamp,
     },
-    /// `time` is the exact commit time. It is absent once every participant has finished, and for a retryable write.
+    /// `time` is the exact commit time. It is absent once every participant has finished.
     /// The clock on the reply is at or above the commit time in any case.
     Committed {
         time: Option<Timestamp>,
@@ -75,6 +75,9 @@ pub enum Vote {
     Bereft(Box<Bereft>),
     /// It was bereft, and was let go because no group that was left had a write of it. The lost ones may have committed it.
     Abstained,
+    /// A retryable write has committed under the number. To a transaction this is a refusal: none has committed under it
+    /// here, and none will.
+    Written,
 }
 
 /// Only `DecideWithout` these groups can end the attempt.
@@ -89,6 +92,8 @@ pub struct Bereft {
 }
 
 impl Vote {
+    /// The reason that `Written` stands for.
+    pub const WRITTEN: &str = "a retryable write has used its number";
     /// A router acts on this reason, since trying again would not help.
     pub const NO_SPACE: &str =
         "its disks are nearly full, and what is left of `disk_reserve_mib` would not hold these writes";

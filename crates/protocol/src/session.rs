@@ -17,6 +17,8 @@ pub struct LiveSession {
     pub names: NameFilter,
     /// `highest` has committed, and has no receipts to show for it, as a transaction never has.
     pub is_spent: bool,
+    /// A transaction has committed under `highest`, whatever receipts there are.
+    pub is_transaction: bool,
     /// `highest` had receipts, and they went when the session fell idle. So no repeat of it may run.
     pub has_expired: bool,
     /// The numbers from `highest` up that the group has refused.

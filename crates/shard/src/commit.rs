@@ -190,6 +190,10 @@ impl Shard {
             }
             Fate::Undecided => None,
             Fate::Committed => Some(Vote::Committed { time: None }),
+            Fate::Written => {
+                self.refuse(store, id, Vote::WRITTEN)?;
+                Some(Vote::Written)
+            }
             Fate::Refused if self.sessions.has_abstained(self.overlay.view(store), id)? => Some(Vote::Abstained),
             Fate::Refused => {
                 Some(self.refuse(store, id, attempt.and_then(|it| self.open.why_ended(it)).unwrap_or(FENCED))?)

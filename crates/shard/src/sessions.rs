@@ -2,6 +2,7 @@
 //!
 //! Invariant: a number's fate never changes once it has one, and is never forgotten. It costs a bit: the ledger keeps
 //! numbers in blocks, and the block in use shares a row with the latest receipts, so that a write updates one row.
+//! The one exception: a transaction that was prepared before a write's receipts came turns `Written` into `Committed`.
 //!
 //! A number beneath the session's highest, and not committed, is refused: a driver uses its numbers in order. That says
 //! nothing of a transaction that is prepared, so callers look for one of those first. So is a number that has been refused
@@ -32,8 +33,10 @@ pub(crate) type Receipts = Vec<(u32, StatementResult)>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fate {
     Undecided,
-    /// For a retryable write, at least one statement is.
+    /// By a transaction, and perhaps by a retryable write as well.
     Committed,
+    /// At least one statement of a retryable write has committed, and no transaction has.
+    Written,
     Refused,
 }
 
@@ -70,6 +73,8 @@ struct Head {
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Block {
     committed: Bits,
+    /// Those of `committed` that only a retryable write has.
+    written: Bits,
     refused: Bits,
     /// Refused by a voter on its ballot. Other refusals are left by status queries, even of a number that committed elsewhere.
     vetoed: Bits,
@@ -78,6 +83,16 @@ struct Block {
 }
 
 impl Block {
+    /// A write never hides a transaction, whichever comes first.
+    fn commit(&mut self, number: u64, is_transaction: bool) {
+        if is_transaction {
+            self.written.remove(number);
+        } else if !self.committed.contains(number) {
+            self.written.insert(number);
+        }
+        self.committed.insert(number);
+    }
+
     fn is_empty(&self) -> bool {
         [&self.committed, &self.refused, &self.vetoed, &self.abstained].iter().all(|bits| bits.0.is_empty())
     }
@@ -106,6 +121,13 @@ impl Bits {
         let (byte, bit) = Self::place(number);
         self.0.resize(self.0.len().max(byte + 1), 0);
         self.0[byte] |= bit;
+    }
+
+    fn remove(&mut self, number: u64) {
+        let (byte, bit) = Self::place(number);
+        if let Some(byte) = self.0.get_mut(byte) {
+            *byte &= !bit;
+        }
     }
 }
 
@@ -284,7 +306,9 @@ impl Session {
 
     pub(crate) fn fate(&self, view: View<'_>, number: u64) -> Result<Fate, StoreError> {
         let block = self.block(view, number)?;
-        Ok(if block.committed.contains(number) {
+        Ok(if block.written.contains(number) {
+            Fate::Written
+        } else if block.committed.contains(number) {
             Fate::Committed
         } else if block.refused.contains(number) || self.has_passed(number) || self.is_refused_to_all(view, number)? {
             Fate::Refused
@@ -368,7 +392,7 @@ impl Session {
         self.record(store, overlay, number, receipts, time)?;
         self.change_block(store, overlay, number, |block| {
             if is_transaction || is_applied && !(is_lifted && block.refused.contains(number)) {
-                block.committed.insert(number);
+                block.commit(number, is_transaction);
             }
         })
     }
@@ -429,9 +453,17 @@ impl Session {
             let earlier = self.earlier_receipts.range(from..).next().map(|(&statement, result)| (statement, result));
             latest.into_iter().chain(earlier).min_by_key(|(statement, _)| *statement)
         };
-        let (is_spent, refused) = (self.is_spent(highest), self.refusals(view)?);
-        let mut summary =
-            LiveSession { id: self.id, highest, used_at, names, receipts: Vec::new(), is_spent, has_expired, refused };
+        let mut summary = LiveSession {
+            id: self.id,
+            highest,
+            used_at,
+            names,
+            receipts: Vec::new(),
+            is_spent: self.is_spent(highest),
+            is_transaction: self.fate(view, highest)? == Fate::Committed,
+            has_expired,
+            refused: self.refusals(view)?,
+        };
         for (statement, result) in std::iter::successors(next(first), |(last, _)| next(last.checked_add(1)?)) {
             if *room == 0 {
                 return Ok((summary, Some(SessionCursor { session: self.id, number: highest, statement, ..from })));
@@ -482,7 +514,7 @@ impl Session {
         }
         self.change_block(store, overlay, number, |block| {
             if committed {
-                block.committed.insert(number);
+                block.commit(number, other.is_transaction);
             }
         })?;
         Ok(true)

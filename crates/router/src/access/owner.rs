@@ -90,7 +90,7 @@ impl Worker {
         if asker.may_ask_of_others && self.read_users(rawdoc! {}).await?.len() > 1 {
             return Ok(None);
         }
-        self.inquire(TransactionId { session: owner.session(given.session).anyones(), ..given }, None).await?;
+        self.settle_id(TransactionId { session: owner.session(given.session).anyones(), ..given }, None).await?;
         // One that came before its group's fence may have committed.
         self.used_as(given.session).await.map(Some)
     }

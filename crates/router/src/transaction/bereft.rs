@@ -121,7 +121,7 @@ fn decision_of(votes: &[Vote]) -> Result<Option<Decision>, Cause> {
         match vote {
             Vote::Committed { time: Some(time) } => return Ok(Some(Decision::Commit(*time))),
             Vote::Committed { time: None } => is_superseded = true,
-            Vote::Refused { .. } => is_refused = true,
+            Vote::Refused { .. } | Vote::Written => is_refused = true,
             Vote::Bereft(bereft) => (latest, has_writes) = (latest.max(bereft.time), has_writes || bereft.has_writes),
             // Then none of the others has a write either.
             Vote::Abstained => {}

@@ -10,6 +10,7 @@ use waybill_document::Code;
 use waybill_protocol::{Ballot, Decision, RouterMessage, Rule, TransactionId, Vote};
 
 use super::session::{IN_USE_PAUSE, Stage, aborted};
+use super::status::Sought;
 use super::turnstile::Pass;
 use super::{Outcome, Transaction};
 use crate::error::Cause;
@@ -101,7 +102,7 @@ impl Worker {
                 Found::Open(_) => break false,
                 Found::Ended(verdict) => return Ok(verdict),
                 Found::InDoubt(ballot) => break Box::pin(self.settle(ballot)).await? != Decision::Abort,
-                Found::Elsewhere => break Box::pin(self.inquire(id, token)).await?,
+                Found::Elsewhere => break Box::pin(self.inquire(id, token, Sought::Transaction)).await?,
                 Found::InUse => {
                     self.sleep(pause).await;
                     pause = (pause * 2).min(IN_USE_PAUSE_MAX);

@@ -81,7 +81,7 @@ impl Worker {
             let (mut is_prepared, mut has_committed) = (false, false);
             while let Some((_, answer)) = polls.next().await {
                 match vote_of(answer)? {
-                    Vote::Refused { .. } => {}
+                    Vote::Refused { .. } | Vote::Written => {}
                     Vote::Abstained => return Err(lost_outcome()),
                     Vote::Prepared { .. } => is_prepared = true,
                     Vote::Committed { time: None } => has_committed = true,
@@ -135,6 +135,7 @@ impl Worker {
                 }
                 Ok(Vote::Committed { time: None }) => superseded = true,
                 Ok(Vote::Refused { reason }) => return Ok(Tally::refused(group, &reason, is_prepared)),
+                Ok(Vote::Written) => return Ok(Tally::refused(group, Vote::WRITTEN, is_prepared)),
                 Ok(Vote::Abstained) => {
                     return Ok(Tally { decision: Decision::Abort, refusal: Some(GROUP_LOST.to_owned()), is_prepared });
                 }

@@ -10,7 +10,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bson::spec::BinarySubtype;
-use bson::{Binary, RawDocumentBuf, rawdoc};
+use bson::{Binary, RawBsonRef, RawDocumentBuf, rawdoc};
 use waybill_catalog::SystemCollection;
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Decision, Document, GroupId, Reply, Request, TransactionId, Vote, decode, encode};
@@ -32,6 +32,22 @@ pub enum Status {
     Aborted,
     /// A group that is needed for the answer has no primary.
     Pending,
+}
+
+/// What counts as a commit of an ID.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Sought {
+    Transaction,
+    TransactionOrWrite,
+}
+
+/// What some groups have shown of an ID.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Shown {
+    Nothing,
+    /// A retryable write, which was not sought.
+    OnlyWrite,
+    Commit,
 }
 
 impl Worker {
@@ -69,17 +85,23 @@ impl Worker {
     }
 
     /// A token finds a commit with fewer groups. But it speaks of one attempt, and "aborted" speaks of the ID.
-    async fn settle_id(&self, id: TransactionId, token: Option<RecoveryToken>) -> Result<bool, Cause> {
-        Ok(token.is_some() && self.inquire(id, token).await? || self.inquire(id, None).await?)
+    pub(crate) async fn settle_id(&self, id: TransactionId, token: Option<RecoveryToken>) -> Result<bool, Cause> {
+        let inquire = |token| self.inquire(id, token, Sought::TransactionOrWrite);
+        Ok(token.is_some() && inquire(token).await? || inquire(None).await?)
     }
 
     /// Whether it committed. If not, it never will.
-    pub(crate) async fn inquire(&self, id: TransactionId, token: Option<RecoveryToken>) -> Result<bool, Cause> {
+    pub(super) async fn inquire(
+        &self,
+        id: TransactionId,
+        token: Option<RecoveryToken>,
+        sought: Sought,
+    ) -> Result<bool, Cause> {
         self.load_key().await?;
         if let Some(token) = token.filter(|token| !token.groups.is_empty() && token.proves(self, id))
             && self.find_groups(&token.groups).await?
         {
-            let has_committed = self.canvass(id, &token.groups, true).await?;
+            let has_committed = self.canvass(id, &token.groups, true, sought).await? == Shown::Commit;
             // A successor refuses whatever its predecessor had voted for, and the token may lack the other voters.
             if has_committed || !token.groups.iter().all(|&group| self.process().foundings.is_successor(group)) {
                 return Ok(has_committed);
@@ -89,27 +111,40 @@ impl Worker {
         let known = self.process().directory.groups();
         let founding_of = |group| (group, self.process().foundings.of(group));
         let asked: Vec<_> = known.iter().copied().map(founding_of).collect();
-        if self.canvass(id, &known, false).await? {
+        let shown = self.canvass(id, &known, false, sought).await?;
+        if shown == Shown::Commit {
             return Ok(true);
         }
         if self.may_have_committed_before_loss(id).await? && !self.is_known_aborted(id, &known).await? {
             return Err(lost_outcome());
         }
-        self.add_fence(id).await?;
+        self.add_fence(id, shown).await?;
         self.load_groups().await?;
         let listed = self.process().directory.groups().into_iter();
-        self.canvass(id, &listed.filter(|&group| !asked.contains(&founding_of(group))).collect::<Vec<_>>(), false).await
+        let unasked: Vec<_> = listed.filter(|&group| !asked.contains(&founding_of(group))).collect();
+        Ok(self.canvass(id, &unasked, false, sought).await? == Shown::Commit)
     }
 
     /// Whether any of the groups has committed the ID, or has prepared an attempt that commits. Those that have not
     /// voted refuse it from now on. If they are `all_voters`, an aborted ballot speaks for all. One refusal does not: its
     /// group could be lost while the others are prepared.
-    async fn canvass(&self, id: TransactionId, groups: &[GroupId], all_voters: bool) -> Result<bool, Cause> {
+    async fn canvass(
+        &self,
+        id: TransactionId,
+        groups: &[GroupId],
+        all_voters: bool,
+        sought: Sought,
+    ) -> Result<Shown, Cause> {
         let mut polls = self.call_each(groups, |_| Request::Poll { id, attempt: None });
-        let mut missing = None;
+        let (mut shown, mut missing) = (Shown::Nothing, None);
         while let Some((_, answer)) = polls.next().await {
             let ballot = match vote_of(answer) {
-                Ok(Vote::Committed { .. }) => return Ok(true),
+                Ok(Vote::Committed { .. }) => return Ok(Shown::Commit),
+                Ok(Vote::Written) if sought == Sought::TransactionOrWrite => return Ok(Shown::Commit),
+                Ok(Vote::Written) => {
+                    shown = Shown::OnlyWrite;
+                    continue;
+                }
                 Ok(Vote::Prepared { ballot, .. }) => ballot,
                 Ok(Vote::Bereft(bereft)) => bereft.ballot,
                 Ok(Vote::Refused { .. }) => continue,
@@ -123,14 +158,14 @@ impl Worker {
                 }
             };
             if self.settle(ballot).await? != Decision::Abort {
-                return Ok(true);
+                return Ok(Shown::Commit);
             } else if all_voters {
                 // The others' refusals still matter, in that they free its locks.
                 polls.detach();
-                return Ok(false);
+                return Ok(shown);
             }
         }
-        missing.map_or(Ok(false), Err)
+        missing.map_or(Ok(shown), Err)
     }
 
     /// For a ballot that has been refused. Successors alone cannot say that their predecessors had not committed it.
@@ -163,12 +198,16 @@ impl Worker {
                 return Ok(true);
             }
         }
-        self.is_fenced(id).await
+        Ok(self.is_fenced(id).await? && !self.has_fence_bit(id, "written").await?)
     }
 
-    async fn add_fence(&self, id: TransactionId) -> Result<(), Cause> {
+    /// One beside a write only stops transactions. It must not have the ID called aborted once that write's group is lost.
+    async fn add_fence(&self, id: TransactionId, shown: Shown) -> Result<(), Cause> {
         let (filter, bit) = fence_of(id);
-        let change = rawdoc! { "$bit": { "numbers": { "or": bit } } };
+        let change = match shown {
+            Shown::OnlyWrite => rawdoc! { "$bit": { "numbers": { "or": bit }, "written": { "or": bit } } },
+            _ => rawdoc! { "$bit": { "numbers": { "or": bit } } },
+        };
         self.upsert_in_catalog(SystemCollection::Fences, filter, change).await
     }
 
@@ -178,10 +217,14 @@ impl Worker {
     }
 
     async fn is_fenced(&self, id: TransactionId) -> Result<bool, Cause> {
+        self.has_fence_bit(id, "numbers").await
+    }
+
+    async fn has_fence_bit(&self, id: TransactionId, field: &str) -> Result<bool, Cause> {
         for session in [id.session, id.session.anyones()] {
             let (filter, bit) = fence_of(TransactionId { session, ..id });
             for fences in Box::pin(self.read_catalog(SystemCollection::Fences, filter)).await? {
-                if trusted(&fences).get_i64("numbers")? & bit != 0 {
+                if trusted(&fences).get(field)?.and_then(RawBsonRef::as_i64).is_some_and(|bits| bits & bit != 0) {
                     return Ok(true);
                 }
             }

@@ -244,6 +244,7 @@ fn a_refusal_that_is_passed_on_while_a_write_is_prepared_does_not_hide_its_commi
         names: waybill_protocol::NameFilter::ALL,
         receipts: Vec::new(),
         is_spent: false,
+        is_transaction: false,
         has_expired: false,
         refused: vec![1],
     };

@@ -21,12 +21,12 @@ fn lose_decisions(cluster: &mut Cluster) {
     cluster.lose(|_, it| if matches!(it, Request::Decide { .. }) { Lose::Request } else { Lose::Nothing });
 }
 
-fn accept_loss_of(cluster: &mut Cluster, group: GroupId) {
+pub(crate) fn accept_loss_of(cluster: &mut Cluster, group: GroupId) {
     let name = format!("g{}", group.0);
     cluster.run(1, async move |it| it.begin().await?.add_group_again(&name, vec![name.clone()]).await).unwrap();
 }
 
-fn status_or_code(cluster: &mut Cluster, router: usize, id: TransactionId) -> Result<Status, Code> {
+pub(crate) fn status_or_code(cluster: &mut Cluster, router: usize, id: TransactionId) -> Result<Status, Code> {
     cluster.run(router, async move |it| it.worker.transaction_status(id, None).await).map_err(|it| it.cause.code)
 }
 
@@ -333,7 +333,7 @@ fn a_drop_ends_whatever_becomes_of_a_transaction_that_is_prepared_in_its_collect
     }
 }
 
-fn move_site(cluster: &mut Cluster, site: i32, to: &'static str) {
+pub(crate) fn move_site(cluster: &mut Cluster, site: i32, to: &'static str) {
     let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
     cluster.run(1, async move |it| it.begin().await?.move_range(STOCK, range, to).await).unwrap();
 }

@@ -23,6 +23,7 @@ mod medley;
 mod memory;
 mod missing;
 mod moves;
+mod numbers;
 mod orders;
 mod outages;
 mod permits;

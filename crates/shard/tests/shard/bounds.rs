@@ -79,7 +79,7 @@ fn retirement_keeps_up_with_sessions_that_are_used_once_and_leaves_their_status(
     };
     let (early, late) = (live_after(4000), live_after(16_000));
     assert!(late < early * 2, "{early} sessions were live, and later {late}");
-    assert_eq!(vote(primary.call(Request::Poll { id: first, attempt: None })), Vote::Committed { time: None });
+    assert_eq!(vote(primary.call(Request::Poll { id: first, attempt: None })), Vote::Written);
 }
 
 #[test]

@@ -1,0 +1,192 @@
+//! A retryable write and a transaction under one number, which takes a write that its seats never hear of.
+
+use std::time::Duration;
+
+use bson::rawdoc;
+use waybill_document::Code;
+use waybill_protocol::{GroupId, Request, TransactionId};
+use waybill_router::{Advice, RecoveryToken, RemovalState, Status};
+
+use crate::client::*;
+use crate::cluster::{Cluster, Lose, SESSION_TIMEOUT};
+use crate::losses::{accept_loss_of, move_site, status_or_code};
+
+const REFUSED: Result<(), Advice> = Err(Advice::RerunTransaction);
+/// The count of every document that the transaction inserts.
+const OF_TRANSACTION: i32 = 7;
+
+/// The transaction is open at these sites, through router 0.
+fn open_at(cluster: &mut Cluster, sites: &[i32]) -> RecoveryToken {
+    let inserts = sites.iter().map(|site| insert(rawdoc! { "_id": 10 + site, "site": *site, "count": OF_TRANSACTION }));
+    cluster.write_in(0, id(1), inserts.collect()).unwrap()
+}
+
+fn write_without_seats(cluster: &mut Cluster, site: i32) {
+    cluster.lose(|_, it| if matches!(it, Request::Claim(_)) { Lose::Request } else { Lose::Nothing });
+    let write = insert(rawdoc! { "_id": 20, "site": site, "count": 8 });
+    cluster.run(1, async |it| it.retryable(id(1)).write(write).await).unwrap();
+    cluster.heal();
+}
+
+/// The write is at site 2.
+fn with_number_taken(sites: &[i32]) -> (Cluster, RecoveryToken) {
+    let mut cluster = Cluster::with_stock();
+    let token = open_at(&mut cluster, sites);
+    write_without_seats(&mut cluster, 2);
+    (cluster, token)
+}
+
+fn commit(cluster: &mut Cluster, router: usize, token: Option<RecoveryToken>) -> Result<(), Advice> {
+    cluster.commit(router, id(1), token).map_err(|it| it.advice)
+}
+
+fn documents_of_transaction(cluster: &mut Cluster) -> usize {
+    cluster.pass_until(Cluster::is_quiet);
+    cluster.counts().into_iter().filter(|&count| count == OF_TRANSACTION).count()
+}
+
+fn remove(cluster: &mut Cluster, name: &'static str) {
+    let remove = async move |it: Client| it.begin().await?.remove_group(name).await;
+    let is_removed = |_| {
+        cluster.pass(1000);
+        cluster.run(1, remove).unwrap().state == RemovalState::Completed
+    };
+    assert!((0..1000).any(is_removed));
+}
+
+fn with_balancer() -> Cluster {
+    Cluster::with_balancer(3, Some(Duration::from_secs(1))).split_by_site()
+}
+
+#[test]
+fn a_commit_on_another_router_does_not_take_the_write_for_its_transaction() {
+    for sites in [&[0][..], &[2], &[0, 2]] {
+        for has_token in [false, true] {
+            let (mut cluster, token) = with_number_taken(sites);
+            let token = Some(token).filter(|_| has_token);
+            for router in [2, 1, 0, 2] {
+                assert_eq!(commit(&mut cluster, router, token.clone()), REFUSED, "{sites:?}, {has_token}, {router}");
+            }
+            assert_eq!(documents_of_transaction(&mut cluster), 0);
+            assert_eq!(cluster.status(2, id(1)), Status::Committed, "the write has");
+        }
+    }
+}
+
+#[test]
+fn nor_does_the_second_copy_of_a_seal() {
+    for sites in [&[2][..], &[0, 2]] {
+        let (mut cluster, _) = with_number_taken(sites);
+        cluster.lose(|to, it| if to == G2 && matches!(it, Request::Seal(_)) { Lose::Reply } else { Lose::Nothing });
+        let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+        cluster.pass(50);
+        assert!(!committing.is_done());
+        cluster.heal();
+        assert_eq!(cluster.finish(committing).map_err(|it| it.advice), REFUSED, "{sites:?}");
+        assert_eq!(documents_of_transaction(&mut cluster), 0);
+    }
+}
+
+#[test]
+fn nor_does_a_commit_during_which_one_of_its_groups_is_lost() {
+    for lost in [G1, G2] {
+        let (mut cluster, _) = with_number_taken(&[0, 1, 2]);
+        cluster
+            .lose(|to, it| if to == G0 && matches!(it, Request::Poll { .. }) { Lose::Request } else { Lose::Nothing });
+        let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+        cluster.pass(100);
+        cluster.form_again(lost);
+        accept_loss_of(&mut cluster, lost);
+        assert!(!committing.is_done());
+        cluster.heal();
+        assert_eq!(cluster.finish(committing).map_err(|it| it.advice), REFUSED, "without {lost:?}");
+        assert_eq!(documents_of_transaction(&mut cluster), 0);
+    }
+}
+
+#[test]
+fn a_write_is_still_a_write_once_its_receipt_has_moved_or_expired_or_its_session_has_gone_on() {
+    for (has_expired, next) in [(false, None), (true, None), (false, Some(2)), (false, Some(2000))] {
+        let (mut cluster, _) = with_number_taken(&[0]);
+        cluster.pass(if has_expired { 3 * SESSION_TIMEOUT.as_millis() as u64 } else { 0 });
+        move_site(&mut cluster, 2, "g1");
+        if let Some(number) = next {
+            let next = TransactionId { number, ..id(1) };
+            cluster.run(1, async move |it| it.retryable(next).write(add(2, 1)).await).unwrap();
+        }
+        [G1, G2].into_iter().for_each(|group| cluster.elect(group));
+        assert_eq!(commit(&mut cluster, 2, None), REFUSED, "{has_expired}, {next:?}");
+        assert_eq!(cluster.status(2, id(1)), Status::Committed);
+    }
+}
+
+#[test]
+fn a_removed_groups_ledger_tells_them_apart() {
+    for has_committed in [false, true] {
+        let mut cluster = with_balancer();
+        let token = open_at(&mut cluster, &[0]);
+        has_committed.then(|| commit(&mut cluster, 0, None).unwrap());
+        write_without_seats(&mut cluster, 2);
+        ["g2", "g0"].into_iter().for_each(|name| remove(&mut cluster, name));
+        for token in [Some(token), None] {
+            assert_eq!(commit(&mut cluster, 2, token), if has_committed { Ok(()) } else { REFUSED });
+        }
+        assert_eq!(cluster.status(2, id(1)), Status::Committed);
+    }
+}
+
+/// The write's receipt reaches one of the transaction's groups while that is prepared, or once it has forgotten the outcome.
+#[test]
+fn a_write_never_hides_a_transaction_that_has_committed() {
+    for is_prepared in [false, true] {
+        let (mut cluster, token) = with_number_taken(&[0, 1]);
+        let is_held_up = move |it: &Request| is_prepared && matches!(it, Request::Decide { .. });
+        cluster.lose(move |_, it| if is_held_up(it) { Lose::Request } else { Lose::Nothing });
+        commit(&mut cluster, 0, None).unwrap();
+        cluster.pass(100);
+        assert_eq!(cluster.statuses().map(|it| it.prepared).sum::<usize>(), if is_prepared { 2 } else { 0 });
+        move_site(&mut cluster, 2, "g0");
+        move_site(&mut cluster, 2, "g1");
+        cluster.heal();
+        assert_eq!(documents_of_transaction(&mut cluster), 2);
+        cluster.kill_router(0);
+        for token in [Some(token), None] {
+            assert_eq!(commit(&mut cluster, 2, token), Ok(()), "is prepared: {is_prepared}");
+        }
+    }
+}
+
+/// The group that has both passes both on.
+#[test]
+fn a_transactions_commit_outlives_its_group_beside_a_writes_receipt() {
+    let (mut cluster, token) = with_number_taken(&[0]);
+    commit(&mut cluster, 0, None).unwrap();
+    move_site(&mut cluster, 2, "g0");
+    move_site(&mut cluster, 0, "g1");
+    lose(&mut cluster, G0);
+    assert_eq!(commit(&mut cluster, 2, Some(token)), Ok(()));
+}
+
+#[test]
+fn a_commit_that_only_a_lost_group_knew_of_is_unknown_beside_the_write() {
+    let (mut cluster, token) = with_number_taken(&[0]);
+    commit(&mut cluster, 0, None).unwrap();
+    lose(&mut cluster, G0);
+    for token in [Some(token), None] {
+        assert_eq!(commit(&mut cluster, 2, token), Err(Advice::RepeatCommit));
+    }
+}
+
+#[test]
+fn a_refused_commit_does_not_have_the_write_called_aborted_once_its_group_is_lost() {
+    let mut cluster = Cluster::with_stock();
+    cluster.run(1, async |it| it.retryable(id(1)).write(add(2, 1)).await).unwrap();
+    assert_eq!(commit(&mut cluster, 2, None), REFUSED);
+    lose(&mut cluster, G2);
+    assert_eq!(status_or_code(&mut cluster, 2, id(1)), Err(Code::OutcomeUnknown));
+}
+
+fn lose(cluster: &mut Cluster, group: GroupId) {
+    cluster.form_again(group);
+    accept_loss_of(cluster, group);
+}
