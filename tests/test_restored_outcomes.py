@@ -94,6 +94,18 @@ def test_a_number_that_a_backup_had_reached_does_not_run_again(tmp_path):
         assert client.shop.invoices.find_one()["cents"] == 400
 
 
+def test_a_commit_is_not_acknowledged_for_a_restored_write(tmp_path):
+    written = new_id()
+    with running() as (old, client), Connection(old.ports[0]) as connection:
+        fields = {"lsid": written["sessionId"], "txnNumber": written["transactionNumber"]}
+        assert connection.command("shop", {"insert": "invoices", "documents": [{"_id": 0}], **fields})["n"] == 1
+        waybill("backup", "--uri", old.uri, "--out", tmp_path)
+    with running() as (new, client):
+        waybill("restore", "--uri", new.uri, "--from", tmp_path)
+        assert send(new, written, "admin", {"commitTransaction": 1})["code"] == 251
+        assert status(client, written) == "committed"
+
+
 def test_a_commit_just_before_or_after_the_backups_time_is_not_guessed_at(tmp_path):
     close = {}
     with running(groups=2) as (old, client):

@@ -94,11 +94,13 @@ pub struct Outcomes {
     pub session: SessionId,
     pub first: u64,
     pub bits: Bytes,
+    /// Those of them that only a retryable write has committed.
+    pub written: Bytes,
 }
 
 impl Outcomes {
     pub fn only(id: TransactionId) -> Self {
-        Self { session: id.session, first: id.number, bits: Bytes::from_static(&[1]) }
+        Self { session: id.session, first: id.number, bits: Bytes::from_static(&[1]), written: Bytes::new() }
     }
 
     pub fn highest(&self) -> Option<u64> {
@@ -107,7 +109,15 @@ impl Outcomes {
     }
 
     pub fn contains(&self, number: u64) -> bool {
+        self.is_set(&self.bits, number)
+    }
+
+    pub fn is_only_written(&self, number: u64) -> bool {
+        self.is_set(&self.written, number)
+    }
+
+    fn is_set(&self, bits: &[u8], number: u64) -> bool {
         let Some(place) = number.checked_sub(self.first) else { return false };
-        self.bits.get((place / 8) as usize).is_some_and(|byte| byte >> (place % 8) & 1 == 1)
+        bits.get((place / 8) as usize).is_some_and(|byte| byte >> (place % 8) & 1 == 1)
     }
 }

@@ -44,7 +44,7 @@ pub use router::{Config, Router, Stats};
 pub use routing::Permit;
 pub use runtime::{DatabaseTurn, Effect, NodeId, Pacer, TaskId};
 pub use survey::{GroupSurvey, MemberSurvey, Reach};
-pub use transaction::{HoldPoint, OpenTransaction, RecoveryToken, Status};
+pub use transaction::{HoldPoint, OpenTransaction, RecoveryToken, Sought, Status};
 pub use waybill_catalog::{IndexChoice, Modification, RangeChoice, View};
 pub use worker::Worker;
 pub use write::{Applied, WriteOp, WriteOutcome};

@@ -31,7 +31,7 @@ use waybill_protocol::{
 use crate::access::Signer;
 use crate::error::{Cause, unexpected_reply};
 use crate::operation::perform;
-use crate::{Operation, RecoveryToken, Result, SnapshotPage, Status, Worker};
+use crate::{Operation, RecoveryToken, Result, SnapshotPage, Sought, Status, Worker};
 
 const OUTCOMES: SystemCollection = SystemCollection::Outcomes;
 const UNKNOWN: &str = "unknown";
@@ -42,6 +42,7 @@ const INSERTS_IN_FLIGHT_MAX: usize = 32;
 pub struct Inquiry {
     /// As its client gave it.
     pub given: TransactionId,
+    pub sought: Sought,
     pub user: Option<UserName>,
     pub may_ask_of_others: bool,
     /// It is known to have been begun in this cluster.
@@ -184,7 +185,7 @@ impl Worker {
     async fn find_restored(&self, inquiry: &Inquiry) -> Result<Status, Cause> {
         let refuse =
             |why: &str| Err(Cause::new(Code::OutcomeUnknown, format!("the transaction's outcome is unknown: {why}")));
-        let found = self.find_namesakes(inquiry.given).await?;
+        let found = self.find_namesakes(inquiry.given, inquiry.sought).await?;
         let mut tags = Vec::new();
         if let Some(user) = inquiry.user.as_ref().filter(|_| !found.is_empty()) {
             for document in self.outcomes_under(&user_prefix(user)).await? {
@@ -213,11 +214,16 @@ impl Worker {
     }
 
     /// The sessions that clients had under this ID, as any user or as none.
-    async fn find_namesakes(&self, given: TransactionId) -> Result<BTreeMap<SessionId, Finding>, Cause> {
+    async fn find_namesakes(
+        &self,
+        given: TransactionId,
+        sought: Sought,
+    ) -> Result<BTreeMap<SessionId, Finding>, Cause> {
         let mut found = BTreeMap::<_, Finding>::new();
         let note = |block: Outcomes, finding| {
             let best = found.entry(block.session).or_default();
-            *best = (*best).max(if block.contains(given.number) { finding } else { Finding::Absent });
+            let counts = sought == Sought::TransactionOrWrite || !block.is_only_written(given.number);
+            *best = (*best).max(if block.contains(given.number) && counts { finding } else { Finding::Absent });
         };
         self.visit_namesakes(given, note).await?;
         Ok(found)
@@ -335,7 +341,12 @@ fn user_prefix(user: &UserName) -> String {
 }
 
 fn block_to_document(block: &Outcomes) -> RawDocumentBuf {
-    rawdoc! { "session": binary(&block.session.0), "first": block.first as i64, "bits": binary(&block.bits) }
+    let mut document =
+        rawdoc! { "session": binary(&block.session.0), "first": block.first as i64, "bits": binary(&block.bits) };
+    if !block.written.is_empty() {
+        document.append(bson::raw::cstr!("written"), binary(&block.written));
+    }
+    document
 }
 
 fn blocks_in(document: &Document) -> Result<Vec<Outcomes>, Cause> {
@@ -344,7 +355,10 @@ fn blocks_in(document: &Document) -> Result<Vec<Outcomes>, Cause> {
 }
 
 fn block_from_document(document: &RawDocument) -> Result<Outcomes, Cause> {
+    // Backups by earlier releases never have it.
+    let written = document.get("written")?.and_then(RawBsonRef::as_binary);
     Ok(Outcomes {
+        written: written.map(|it| Bytes::copy_from_slice(it.bytes)).unwrap_or_default(),
         session: SessionId(document.get_binary("session")?.bytes.try_into().map_err(|_| unexpected_reply())?),
         first: document.get_i64("first")? as u64,
         bits: Bytes::copy_from_slice(document.get_binary("bits")?.bytes),

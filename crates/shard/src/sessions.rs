@@ -693,7 +693,8 @@ pub(crate) fn committed_in_row(key: &[u8], row: &[u8]) -> Result<Outcomes, Store
             (session, place, decode_row(row)?)
         }
     };
-    Ok(Outcomes { session, first: place.saturating_mul(BLOCK_NUMBERS), bits: block.committed.0.into() })
+    let (bits, written) = (block.committed.0.into(), block.written.0.into());
+    Ok(Outcomes { session, first: place.saturating_mul(BLOCK_NUMBERS), bits, written })
 }
 
 /// Of a session's row, live or idle.

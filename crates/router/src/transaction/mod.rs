@@ -37,6 +37,6 @@ pub(crate) use shown::{Limit, rests_on_its_lock};
 pub(crate) use shut_out::TurnedAway;
 pub(crate) use state::{Company, Transaction};
 pub(crate) use status::FENCED;
-pub use status::Status;
+pub use status::{Sought, Status};
 pub use token::RecoveryToken;
 pub(crate) use turnstile::Turnstile;

@@ -36,7 +36,7 @@ pub enum Status {
 
 /// What counts as a commit of an ID.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Sought {
+pub enum Sought {
     Transaction,
     TransactionOrWrite,
 }

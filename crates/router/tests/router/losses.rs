@@ -5,7 +5,7 @@ use std::time::Duration;
 use bson::rawdoc;
 use waybill_document::Code;
 use waybill_protocol::{Decision, GroupId, Request, SessionId, TransactionId, Vote};
-use waybill_router::{Advice, Inquiry, Mode, RangeChoice, RecoveryToken, Status};
+use waybill_router::{Advice, Inquiry, Mode, RangeChoice, RecoveryToken, Sought, Status};
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose, SESSION_TIMEOUT};
@@ -1017,7 +1017,7 @@ fn if_no_group_is_left_the_first_to_be_accepted_waits_for_the_other() {
     assert!(listed.iter().all(|group| !group.joining));
 }
 
-fn restored_from(cluster: &mut Cluster) -> Cluster {
+pub(crate) fn restored_from(cluster: &mut Cluster) -> Cluster {
     let outcomes = cluster.run(1, async |client| {
         let at = Some(client.begin().await.unwrap().hold_snapshot().await.unwrap());
         let mut documents = Vec::new();
@@ -1037,7 +1037,8 @@ fn restored_from(cluster: &mut Cluster) -> Cluster {
 }
 
 fn restored_status(cluster: &mut Cluster, given: TransactionId) -> Result<Status, Code> {
-    let inquiry = Inquiry { given, user: None, may_ask_of_others: true, ran_here: false };
+    let inquiry =
+        Inquiry { given, sought: Sought::TransactionOrWrite, user: None, may_ask_of_others: true, ran_here: false };
     cluster.run(1, async move |it| it.worker.restored_status(&inquiry).await).map_err(|it| it.cause.code)
 }
 

@@ -5,11 +5,11 @@ use std::time::Duration;
 use bson::rawdoc;
 use waybill_document::Code;
 use waybill_protocol::{GroupId, Request, TransactionId};
-use waybill_router::{Advice, RecoveryToken, RemovalState, Status};
+use waybill_router::{Advice, Inquiry, RecoveryToken, RemovalState, Sought, Status, WriteOp};
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose, SESSION_TIMEOUT};
-use crate::losses::{accept_loss_of, move_site, status_or_code};
+use crate::losses::{accept_loss_of, move_site, restored_from, status_or_code};
 
 const REFUSED: Result<(), Advice> = Err(Advice::RerunTransaction);
 /// The count of every document that the transaction inserts.
@@ -21,9 +21,17 @@ fn open_at(cluster: &mut Cluster, sites: &[i32]) -> RecoveryToken {
     cluster.write_in(0, id(1), inserts.collect()).unwrap()
 }
 
-fn write_without_seats(cluster: &mut Cluster, site: i32) {
+fn lose_claims(cluster: &mut Cluster) {
     cluster.lose(|_, it| if matches!(it, Request::Claim(_)) { Lose::Request } else { Lose::Nothing });
-    let write = insert(rawdoc! { "_id": 20, "site": site, "count": 8 });
+}
+
+fn first_statement(site: i32) -> WriteOp {
+    insert(rawdoc! { "_id": 20, "site": site, "count": 8 })
+}
+
+fn write_without_seats(cluster: &mut Cluster, site: i32) {
+    lose_claims(cluster);
+    let write = first_statement(site);
     cluster.run(1, async |it| it.retryable(id(1)).write(write).await).unwrap();
     cluster.heal();
 }
@@ -156,6 +164,20 @@ fn a_write_never_hides_a_transaction_that_has_committed() {
     }
 }
 
+/// The first statement's receipt, which has moved there, lets the second run.
+#[test]
+fn nor_does_one_that_goes_on_in_the_transactions_group() {
+    let (mut cluster, token) = with_number_taken(&[0]);
+    commit(&mut cluster, 0, None).unwrap();
+    move_site(&mut cluster, 2, "g0");
+    lose_claims(&mut cluster);
+    let batch = vec![first_statement(2), add(0, 1)];
+    cluster.run(1, async |it| it.retryable(id(1)).begin().await?.write(STOCK, batch, true).await).unwrap();
+    cluster.heal();
+    assert_eq!(cluster.counts(), [1, 0, 0, OF_TRANSACTION, 8]);
+    assert_eq!(commit(&mut cluster, 2, Some(token)), Ok(()));
+}
+
 /// The group that has both passes both on.
 #[test]
 fn a_transactions_commit_outlives_its_group_beside_a_writes_receipt() {
@@ -184,6 +206,20 @@ fn a_refused_commit_does_not_have_the_write_called_aborted_once_its_group_is_los
     assert_eq!(commit(&mut cluster, 2, None), REFUSED);
     lose(&mut cluster, G2);
     assert_eq!(status_or_code(&mut cluster, 2, id(1)), Err(Code::OutcomeUnknown));
+}
+
+#[test]
+fn a_restored_backup_tells_them_apart() {
+    for has_committed in [false, true] {
+        let (mut cluster, _) = with_number_taken(&[0]);
+        has_committed.then(|| commit(&mut cluster, 0, None).unwrap());
+        let mut restored = restored_from(&mut cluster);
+        let found = [Sought::Transaction, Sought::TransactionOrWrite].map(|sought| {
+            let inquiry = Inquiry { given: id(1), sought, user: None, may_ask_of_others: true, ran_here: false };
+            restored.run(1, async move |it| it.worker.restored_status(&inquiry).await).unwrap()
+        });
+        assert_eq!(found, [if has_committed { Status::Committed } else { Status::Aborted }, Status::Committed]);
+    }
 }
 
 fn lose(cluster: &mut Cluster, group: GroupId) {

@@ -6,7 +6,7 @@ use bson::{RawArray, RawBsonRef, Uuid, rawdoc};
 use waybill_catalog::{Action, UserName};
 use waybill_document::{Code, Error};
 use waybill_protocol::{SessionId, TransactionId};
-use waybill_router::{Advice, Asker, Inquiry, Owner, Result, Status};
+use waybill_router::{Advice, Asker, Inquiry, Owner, Result, Sought, Status};
 
 use super::operations::{Reach, kill_sessions_where, sessions_listed_as};
 use crate::call::Call;
@@ -42,7 +42,7 @@ async fn was_restored(call: &Call<'_>, id: TransactionId, if_pending: Advice) ->
         return Ok(false);
     }
     let user = call.connection.user_name();
-    let inquiry = Inquiry { given, may_ask_of_others: user.is_none(), user, ran_here };
+    let inquiry = Inquiry { given, sought: Sought::Transaction, may_ask_of_others: user.is_none(), user, ran_here };
     match call.worker().restored_status(&inquiry).await? {
         Status::Pending => {
             let cause = Error::new(Code::HostUnreachable, "the catalog's group has no primary");
@@ -85,7 +85,7 @@ pub(super) async fn transaction_status(call: &mut Call<'_>) -> Result<()> {
     } else {
         Box::pin(worker.status_for(Asker { owner: call.connection.owner(), may_ask_of_others }, id, token)).await
     };
-    let inquiry = Inquiry { given, user: whose, may_ask_of_others, ran_here };
+    let inquiry = Inquiry { given, sought: Sought::TransactionOrWrite, user: whose, may_ask_of_others, ran_here };
     let status = match here {
         Ok(Status::Aborted) => Box::pin(worker.restored_status(&inquiry)).await?,
         // Nobody has used the session here, so only a backup can tell whose it is.
