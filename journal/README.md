@@ -344,7 +344,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Costly TTL indexes in many databases kept a group busy](bug-costly_ttl_indexes_keep_a_group_busy.md)
 - [Accepting one group's loss aborted an acknowledged transaction in another](bug-lost_group_aborts_an_acknowledged_transaction.md)
 - [A retryable write can take a transaction's number while its seats are down (open)](bug-retryable_write_takes_a_number_without_its_seats.md)
-- [An aborted transaction's commit is acknowledged, if a write took its number (open)](bug-commit_is_acknowledged_for_a_write_that_took_its_number.md)
+- [An aborted transaction's commit was acknowledged, if a write took its number](bug-commit_is_acknowledged_for_a_write_that_took_its_number.md)
 - [A write that was reported aborted became committed while a group was added](bug-aborted-write-misses-in-a-joining-group.md)
 - [A backup held the collection of a transaction that it did not hold](bug-backup-holds-an-uncommitted-collection.md)
 - [`collStats` read each group at its own time](bug-coll-stats-reads-each-group-at-its-own-time.md)

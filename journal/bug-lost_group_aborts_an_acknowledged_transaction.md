@@ -53,7 +53,7 @@ and acknowledged a transaction that had aborted. Its coordinator now does so onl
 A repeat on another router still speaks of the ID, as in any cluster.
 An independent check saw that test fail without the fix, and broke it: the loss of any group during the commit counted, though the transaction had never touched it. Now only a loss of one on the ballot does
 (`Foundings::has_successor_since`). `nor_is_it_because_some_other_group_is_lost_during_the_commit` failed before. A further check read that change for a commit that it could call aborted, and found none:
-a successor that was known before the seals was sent them itself. But another use of the number [is still taken for a commit](bug-commit_is_acknowledged_for_a_write_that_took_its_number.md) in other ways, with a loss or without.
+a successor that was known before the seals was sent them itself. But another use of the number [was still taken for a commit](bug-commit_is_acknowledged_for_a_write_that_took_its_number.md) in other ways, with a loss or without.
 
 **The refusal of uncertain reads** was read by another check, against moves and renames after the commit, a guessed time on either side of the true one, and kept pages. It found nothing: every page goes through `read_at`, and an earlier time goes to the donor.
 

@@ -3,8 +3,8 @@ The transaction aborts. Its commit, sent to another router, is acknowledged all 
 
 This breaks docs/guarantees.md: "A number is for one run", and an acknowledged commit has none of its writes.
 
-Cause: it follows from retryable_write_takes_a_number_without_its_seats.py. A group keeps one bit for a number that has committed, whether
-a write or a transaction used it, and gives that as its vote (`vote_cast` in crates/shard/src/commit.rs)."""
+Cause: it follows from retryable_write_takes_a_number_without_its_seats.py. A group kept one bit for a number that has committed, whether
+a write or a transaction used it, and gave that as its vote (`vote_cast` in crates/shard/src/commit.rs)."""
 import os
 import signal
 
