@@ -409,6 +409,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [After the loss of a cluster's only group, its commits were called aborted](bug-only_groups_loss_calls_its_commits_aborted.md)
 - [A backup that was taken after a loss called a commit aborted](bug-backup_after_a_loss_calls_a_commit_aborted.md)
 - [An ID that is used again after a loss is called aborted (open)](bug-id_used_again_after_a_loss_is_called_aborted.md)
+- [A write that went on without its seats is called aborted after a loss (open)](bug-unseated_write_is_called_aborted_after_a_loss.md)
 - [A range moved from under a prepared pin](bug-range_leaves_a_prepared_pin.md)
 - [A lease vouched for the absence of a twin](bug-lease_vouches_for_an_absent_twin.md)
 - [An interrupted launcher left a process that it could not find](bug-launcher-leaves-a-process-it-cannot-find.md)
