@@ -395,3 +395,6 @@ They have no scripts. At those rates the first is missed about once in 300 chang
 
 It polls the number of a retryable write, and expected `Committed` with no time. That vote is [now `Written`](bug-commit_is_acknowledged_for_a_write_that_took_its_number.md), which says more, and it expects exactly that.
 Two literals in the router's tests have the new fields, with the values that keep their meaning: `is_transaction: false` in `crossings.rs`, and `Sought::TransactionOrWrite` in `losses.rs`.
+
+**Independent verdict: as strict.** That number is used by one write and nothing else, so `Written` is the one right vote, and a ledger that had forgotten it would say `Refused`. The load and the bound are the same.
+That `Written` is a status of `committed` once the session has retired is checked in the router's `numbers.rs`. The two literals keep their meaning. By reading the diff, and a run.

@@ -222,6 +222,118 @@ fn a_restored_backup_tells_them_apart() {
     }
 }
 
+/// What may happen to a ledger, or to the receipts that pass between ledgers.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Upheaval {
+    Moves,
+    Drop,
+    Rename,
+    Expiry,
+    Elections,
+    Loss,
+    Removal,
+}
+
+impl Upheaval {
+    const ALL: [Self; 7] =
+        [Self::Moves, Self::Drop, Self::Rename, Self::Expiry, Self::Elections, Self::Loss, Self::Removal];
+
+    /// Moves need the collection that was sharded, and all its groups.
+    fn may_follow(self, first: Self) -> bool {
+        self != first && (self != Self::Moves || matches!(first, Self::Expiry | Self::Elections))
+    }
+
+    fn befall(self, cluster: &mut Cluster) {
+        match self {
+            Self::Moves => {
+                [(0, "g2"), (2, "g1"), (1, "g0")].into_iter().for_each(|(site, to)| move_site(cluster, site, to))
+            }
+            Self::Drop => {
+                cluster.run(1, async |it| it.begin().await?.drop_collection(STOCK).await).unwrap();
+                restock(cluster);
+            }
+            Self::Rename => {
+                cluster
+                    .run(1, async |it| it.begin().await?.rename_collection(STOCK, "freight.old", true).await)
+                    .unwrap();
+                restock(cluster);
+            }
+            Self::Expiry => cluster.pass(3 * SESSION_TIMEOUT.as_millis() as u64),
+            Self::Elections => [G0, G1, G2].into_iter().for_each(|group| cluster.elect(group)),
+            Self::Loss => lose(cluster, G1),
+            Self::Removal => remove(cluster, "g0"),
+        }
+    }
+}
+
+fn restock(cluster: &mut Cluster) {
+    cluster.run(1, async |it| it.write(first_statement(0)).await).unwrap();
+}
+
+/// Session 1 ends with its transaction, and session 2 with a write. `id(3)` is a change of shard key.
+#[test]
+fn a_drivers_transactions_stay_committed_among_its_writes() {
+    let numbered = |session, number| TransactionId { number, ..id(session) };
+    let pairs = Upheaval::ALL.into_iter().flat_map(|first| Upheaval::ALL.map(|then| [first, then]));
+    for pair in pairs.filter(|[first, then]| then.may_follow(*first)) {
+        let mut cluster = if pair.contains(&Upheaval::Removal) { with_balancer() } else { Cluster::with_sites() };
+        let write = |cluster: &mut Cluster, id, write: WriteOp| {
+            cluster.run(1, async move |it| it.retryable(id).write(write).await).unwrap();
+        };
+        let new = |number: i32, site: i32| insert(rawdoc! { "_id": number, "site": site, "count": 0 });
+        let mut tokens = Vec::new();
+        for session in [1, 2] {
+            write(&mut cluster, numbered(session, 1), new(session as i32, 0));
+            let inserts = [0, 2].map(|site| new(10 * session as i32 + 100 + site, site));
+            tokens.push(cluster.write_in(0, numbered(session, 2), inserts.into()).unwrap());
+            cluster.commit(0, numbered(session, 2), None).unwrap();
+        }
+        write(&mut cluster, numbered(2, 3), new(3, 2));
+        write(&mut cluster, id(3), update(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "site": 2 } }, false, false));
+        cluster.kill_router(0);
+        pair.into_iter().for_each(|upheaval| upheaval.befall(&mut cluster));
+        for (session, token) in (1..).zip(tokens) {
+            for token in [Some(token), None] {
+                assert!(cluster.commit(2, numbered(session, 2), token).is_ok(), "{pair:?}: {session}");
+            }
+        }
+        for write in [numbered(1, 1), numbered(2, 1), numbered(2, 3)] {
+            assert_eq!(cluster.status(2, write), Status::Committed, "{pair:?}: {write:?}");
+        }
+        assert_ne!(status_or_code(&mut cluster, 2, id(3)), Ok(Status::Aborted), "{pair:?}");
+    }
+}
+
+#[test]
+fn a_drop_or_a_rename_leaves_them_apart() {
+    for has_committed in [false, true] {
+        for upheaval in [Upheaval::Drop, Upheaval::Rename] {
+            let (mut cluster, token) = with_number_taken(&[0, 1]);
+            has_committed.then(|| commit(&mut cluster, 0, None).unwrap());
+            cluster.kill_router(0);
+            upheaval.befall(&mut cluster);
+            for token in [Some(token), None] {
+                assert_eq!(commit(&mut cluster, 2, token), if has_committed { Ok(()) } else { REFUSED });
+            }
+            assert_eq!(cluster.status(2, id(1)), Status::Committed);
+        }
+    }
+}
+
+/// The transaction's commit is passed to a group that has the write, which goes on saying only that.
+#[test]
+fn a_commit_that_was_passed_to_the_writes_group_is_not_called_aborted_once_its_own_is_lost() {
+    let (mut cluster, token) = with_number_taken(&[0]);
+    commit(&mut cluster, 0, None).unwrap();
+    move_site(&mut cluster, 0, "g2");
+    assert_eq!(commit(&mut cluster, 2, None), Ok(()));
+    lose(&mut cluster, G0);
+    for token in [Some(token), None] {
+        assert_ne!(commit(&mut cluster, 2, token), REFUSED);
+    }
+    assert_eq!(documents_of_transaction(&mut cluster), 1);
+}
+
 fn lose(cluster: &mut Cluster, group: GroupId) {
     cluster.form_again(group);
     accept_loss_of(cluster, group);
