@@ -190,11 +190,14 @@ impl Shard {
             }
             Fate::Undecided => None,
             Fate::Committed => Some(Vote::Committed { time: None }),
+            // `Written` would pass for a refusal, of a transaction that a lost group may have committed.
+            Fate::Refused | Fate::Written if self.sessions.has_abstained(self.overlay.view(store), id)? => {
+                Some(Vote::Abstained)
+            }
             Fate::Written => {
                 self.refuse(store, id, Vote::WRITTEN)?;
                 Some(Vote::Written)
             }
-            Fate::Refused if self.sessions.has_abstained(self.overlay.view(store), id)? => Some(Vote::Abstained),
             Fate::Refused => {
                 Some(self.refuse(store, id, attempt.and_then(|it| self.open.why_ended(it)).unwrap_or(FENCED))?)
             }

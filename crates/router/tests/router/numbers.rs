@@ -334,6 +334,36 @@ fn a_commit_that_was_passed_to_the_writes_group_is_not_called_aborted_once_its_o
     assert_eq!(documents_of_transaction(&mut cluster), 1);
 }
 
+/// Its prepare in g0 has no write in it. The receipt comes there, and g0 is not told that g2 has committed.
+#[test]
+fn a_write_does_not_turn_an_abstention_into_a_refusal() {
+    let mut cluster = Cluster::with_stock();
+    let unchanged = update(rawdoc! { "site": 0, "_id": 0 }, rawdoc! { "$set": { "count": 0 } }, false, false);
+    let token = cluster.write_in(0, id(1), vec![add(2, 1), unchanged]).unwrap();
+    write_without_seats(&mut cluster, 1);
+    cluster.lose(|to, it| match it {
+        Request::Seal(_) if to == G2 => Lose::Reply,
+        Request::Decide { .. } if to != G2 => Lose::Request,
+        _ => Lose::Nothing,
+    });
+    let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+    cluster.pass(50);
+    cluster.paused = Some(0);
+    move_site(&mut cluster, 1, "g0");
+    commit(&mut cluster, 1, Some(token.clone())).unwrap();
+    cluster.pass(50);
+    cluster.kill_router(1);
+    cluster.form_again(G2);
+    cluster.pass(10);
+    cluster.heal();
+    cluster.run(2, async |it| it.begin().await?.add_group_again("g2", vec!["g2".into()]).await).unwrap();
+    cluster.pass_until(Cluster::is_quiet);
+    assert_eq!(commit(&mut cluster, 2, Some(token)), Err(Advice::RepeatCommit));
+    cluster.paused = None;
+    assert_eq!(cluster.finish(committing).map_err(|it| it.advice), Err(Advice::RepeatCommit));
+    assert_eq!(cluster.status(2, id(1)), Status::Committed, "the write has");
+}
+
 fn lose(cluster: &mut Cluster, group: GroupId) {
     cluster.form_again(group);
     accept_loss_of(cluster, group);
