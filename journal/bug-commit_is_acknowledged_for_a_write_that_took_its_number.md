@@ -28,5 +28,27 @@ The script passed 3 of 3 runs, 1,500 simulator seeds passed, and so did a chaos 
 
 **Cost.** The format changes. A session that makes retryable writes takes up to 65 more bytes in its row, and so in each write's log entry, and two bits for each number in place of one, in backups too. No round is added. Not measured.
 
-**Limits.** A backup by an earlier release does not say which numbers were writes', so after its restore a commit under one of those is still acknowledged.
+**Limits.** A backup by an earlier release does not say which numbers were writes', so after its restore a commit under one of those is still acknowledged, as [backups.md](../docs/backups.md#backing-up) says.
 If a transaction did commit, and all its groups are lost, its repeated commit may be unknown where the write used to answer for it.
+
+## Independent check
+
+**Verdict: sound, with one mend.** No way was found for it to touch a stock driver.
+
+**What broke.** A group that had [abstained](bug-commit_that_only_pins_outlive_is_called_aborted.md), and had been passed a write's receipt under the same number while it was prepared, voted `Written`. That passed for a refusal,
+so a transaction that had committed in a lost group was called aborted when its commit was repeated. It takes a number that is used twice. An abstention now comes first (`vote_cast`).
+`a_write_does_not_turn_an_abstention_into_a_refusal` fails without that. Nobody else has checked this mend.
+
+**Why drivers are safe.** Only a receipt sets the bit, and only under its own ID. A router's own transactions each take a fresh ID from `lend_id`, and their receipts are under another.
+To test that, a build was made to panic if a ballot or a commit ever met `Written`, or a write and a transaction committed under one number. Of the router's tests only the 13 that misuse a number tripped it.
+Nor did 1,600 simulator seeds, with moves, global indexes, renames and shared IDs, or a run of `promises` with 15 faults and 183,585 operations.
+That run's verdict was a violation, since it had the `backup` and `restore` workloads together, and 56 backups were rightly refused during a restore. It found nothing else.
+
+- Every match on `Fate` and `Vote` was read. The wildcards and comparisons all treat `Written` as decided, and not as a transaction's commit.
+- `a_drivers_transactions_stay_committed_among_its_writes` repeats commits after pairs of moves, drops, renames, expiry, elections, a loss and a removal. `a_drop_or_a_rename_leaves_them_apart` does so with a number used twice.
+- `adopt_highest` leaves `Written` as it is when a transaction's commit is passed to it, as it does a refusal. The transaction's own group answers for it, and if that is lost the commit is not refused. That has a test.
+- `Written` leaves no veto, and its fence is not taken for an abort. By reading, each can only turn `aborted` into unknown.
+- A backup by c43cd52 restored, and its transactions' commits were acknowledged. So was one under a write's number, which is the limit above. After the backup by 59a52e3 in `tests/`, every such commit is `OutcomeUnknown`.
+- `promises` held, with `rerun`, `status` and `move` among its workloads: seed 4107 before the mend (15 faults, 296,512 operations, groups added and removed), and seed 4108 after it (13 faults, 70,567 operations, 75 backups).
+
+Not tried: logins, full disks, the loss of a group under load, and the cost.
