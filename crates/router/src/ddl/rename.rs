@@ -163,7 +163,8 @@ impl Worker {
         target: &CollectionEntry,
     ) -> Result<(), Cause> {
         let groups = groups_of(source, target);
-        self.find_groups(&groups).await?;
+        // A name that has been forgotten has no count of losses, so this router must know of all from before its entry.
+        self.load_groups().await?;
         let Some(retries_after) =
             self.unless_silent(&groups, self.prepare(source, target)).await.transpose()?.flatten()
         else {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bson::rawdoc;
+use waybill_catalog::SystemCollection;
 use waybill_document::Code;
 use waybill_protocol::{Decision, GroupId, Request, SessionId, TransactionId, Vote};
 use waybill_router::{Advice, Inquiry, Mode, RangeChoice, RecoveryToken, Sought, Status};
@@ -1229,5 +1230,50 @@ fn a_loss_that_a_vouched_catalog_has_forgotten_lets_nothing_run_again_or_be_call
     assert_eq!((send_without_key(&mut cluster, 1), cluster.counts()), (Err(Code::OutcomeUnknown), vec![0]));
     for router in 0..3 {
         assert_eq!(status_or_code(&mut cluster, router, id(2)), Err(Code::OutcomeUnknown));
+    }
+}
+
+/// Router 2 goes on alone. The listings of the groups that it asks for as it wakes are lost, and not sent again for a second.
+fn wake_without_a_listing(cluster: &mut Cluster) {
+    cluster.pass(1000);
+    let groups = SystemCollection::Groups.route().entry().id;
+    let is_listing = move |it: &Request| it.collection().is_some_and(|it| it.id == groups);
+    cluster.lose(move |_, it| if is_listing(it) { Lose::Request } else { Lose::Nothing });
+    (cluster.paused, cluster.awake) = (None, Some(2));
+    cluster.pass(3);
+    cluster.heal();
+}
+
+/// It stops at any step of the rename, until the loss has been accepted and the name forgotten.
+#[test]
+fn a_rename_to_a_forgotten_name_by_a_router_that_has_not_heard_of_a_loss_lets_nothing_run_again() {
+    const SPARE: &str = "freight.spare";
+    // The first changes a document in g0, and the second one in g2. Both have their receipts in g2.
+    for (site, write) in [(0, add_without_key()), (2, add(2, 1))] {
+        for steps in 0..8 {
+            let mut cluster = Cluster::with_stock();
+            let first = vec![insert(rawdoc! { "_id": site, "site": site, "count": 0 })];
+            cluster.run(1, async move |it| it.begin().await?.write(SPARE, first, true).await).unwrap();
+            let to_g1 = async |it: Client| it.begin().await?.move_range(SPARE, RangeChoice::Everything, "g1").await;
+            cluster.run(1, to_g1).unwrap();
+            let send = |write| async move |it: Client| it.retryable(with_home(2, 1)).write(write).await;
+            cluster.run(0, send(write.clone())).unwrap();
+            rename(&mut cluster, STOCK, "freight.shipped");
+            cluster.restart_router(2);
+            cluster.pass(50);
+
+            let renaming = cluster.start(2, async |it| it.begin().await?.rename_collection(SPARE, STOCK, false).await);
+            cluster.pass(steps);
+            cluster.paused = Some(2);
+            cluster.form_again(G2);
+            cluster.drop_link(2, G2);
+            accept_loss_of(&mut cluster, G2);
+            cluster.pass(4 * SESSION_TIMEOUT.as_millis() as u64);
+            wake_without_a_listing(&mut cluster);
+            cluster.finish(renaming).ok();
+            let repeat = cluster.run(2, send(write.clone())).map(drop).map_err(|it| it.cause.code);
+            assert_eq!(repeat, Err(Code::OutcomeUnknown), "site {site}, after {steps} steps");
+            assert!(!cluster.counts().contains(&1), "site {site}, after {steps} steps");
+        }
     }
 }
