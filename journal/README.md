@@ -433,5 +433,6 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [A large join waited for a stranded write](bug-large_join_waits_for_a_stranded_write.md)
 - [A view waited while the catalog and its sponsor were both down](bug-view_waits_for_the_catalog_and_its_sponsor.md)
 - [A retry applied twice after a rename to a forgotten name](bug-rename-to-a-forgotten-name-misses-a-loss.md)
+- [Losses that a vouched catalog had forgotten hid the next one](bug-forgotten-losses-hide-the-next.md)
 - [A move failed when a donor was removed](bug-move-fails-when-a-donor-is-removed.md)
 - [A restore gave up at once if its routers were down](bug-restore-begun-while-routers-are-down.md)

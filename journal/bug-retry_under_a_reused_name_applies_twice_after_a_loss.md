@@ -30,7 +30,7 @@ or though it has a receipt of an error. So does the rest of a batch that was run
 A removal's count still has no test, and a relocation's has none that needs it. Nothing was run under load.
 
 **Two stories were not ruled out.** A rename to a forgotten name lists the groups in the router that begins it, but stores the count of the one that decides it. That one would have to miss the loss
-for as long as a name takes to be forgotten, and it lists the groups every second. That has since been staged, and [is fixed](bug-rename-to-a-forgotten-name-misses-a-loss.md). And a router's count never falls, so after a catalog that was vouched for has forgotten a loss, the router may not notice the next by its count.
+for as long as a name takes to be forgotten, and it lists the groups every second. That has since been staged, and [is fixed](bug-rename-to-a-forgotten-name-misses-a-loss.md). And a router's count never falls, so after a catalog that was vouched for has forgotten a loss, the router may not notice the next by its count. [So is that](bug-forgotten-losses-hide-the-next.md).
 
 **It caused one wait, which is fixed.** Every retryable write now consults the old numbers, and a router read them only when it first needed them. So in a cluster that had ever accepted a loss, a router's first retryable write
 waited for any election in the catalog, though its own group was well. A router now reads them as soon as its regular listing of the groups shows a successor. Until that read ends, such a write still needs the catalog.

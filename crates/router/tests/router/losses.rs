@@ -1277,3 +1277,33 @@ fn a_rename_to_a_forgotten_name_by_a_router_that_has_not_heard_of_a_loss_lets_no
         }
     }
 }
+
+/// Only the two losses are forgotten. The write, and the loss that takes its receipt, both come after the vouching.
+#[test]
+fn a_router_that_had_counted_forgotten_losses_still_hears_of_the_next() {
+    let mut cluster = Cluster::new(3);
+    let old = cluster.store_of(GroupId::CATALOG);
+    for _ in 0..2 {
+        cluster.form_again(G2);
+        accept_loss_of(&mut cluster, G2);
+    }
+    cluster.pass(2000);
+    cluster.vouch_for(GroupId::CATALOG, old);
+    accept_loss_of(&mut cluster, G2);
+    cluster.pass(2000);
+    // Router 2 never has this route.
+    let mut cluster = cluster.split_by_site();
+    restock(&mut cluster);
+    cluster.run(0, async |it| it.retryable(with_home(2, 1)).write(add_without_key()).await).unwrap();
+    rename(&mut cluster, STOCK, "freight.shipped");
+
+    cluster.paused = Some(2);
+    cluster.form_again(G2);
+    cluster.drop_link(2, G2);
+    accept_loss_of(&mut cluster, G2);
+    restock(&mut cluster);
+    cluster.run(1, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g0").await).unwrap();
+    wake_without_a_listing(&mut cluster);
+    let repeat = send_without_key(&mut cluster, 1);
+    assert_eq!((repeat, cluster.counts()), (Err(Code::OutcomeUnknown), vec![0]));
+}

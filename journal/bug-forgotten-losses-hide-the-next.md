@@ -1,0 +1,14 @@
+# Losses that a vouched catalog had forgotten hid the next one
+
+**How it showed.** It was [suspected](bug-retry_under_a_reused_name_applies_twice_after_a_loss.md#independent-check), and staged on the router's test cluster. A catalog was vouched for on a disk from before two losses.
+Afterwards a write ran, the group with its receipt was lost, and its name got another collection. A retry, through a router that had not listed the groups since that loss, ran a second time. The vouching had given up nothing of that write.
+
+**Cause.** A router's count of losses never fell. It still counted the forgotten ones, so an entry that counted the new one was no news to it.
+
+**Fix.** The count belongs to one era of the catalog. A listing from a later era replaces it, and until then any entry that counts a loss makes the router list the groups (`router/src/routing/foundings.rs`).
+
+**Test.** `a_router_that_had_counted_forgotten_losses_still_hears_of_the_next`, in `router/losses.rs`, fails without the fix. There is no script: it needs one request to the catalog to be late while later ones are not.
+
+**Cost.** One more listing of the groups after a vouching. No format changes.
+
+**Limit.** A router that has not reached the catalog since the vouching keeps its old count, as it does [its old routes](bug-forgotten-collection-comes-back.md). That was not staged.
