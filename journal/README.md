@@ -434,5 +434,6 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [A view waited while the catalog and its sponsor were both down](bug-view_waits_for_the_catalog_and_its_sponsor.md)
 - [A retry applied twice after a rename to a forgotten name](bug-rename-to-a-forgotten-name-misses-a-loss.md)
 - [Losses that a vouched catalog had forgotten hid the next one](bug-forgotten-losses-hide-the-next.md)
+- [A vouched sponsor was believed by a router that had not heard its term](bug-vouched-sponsor-is-believed-before-its-term-is-known.md)
 - [A move failed when a donor was removed](bug-move-fails-when-a-donor-is-removed.md)
 - [A restore gave up at once if its routers were down](bug-restore-begun-while-routers-are-down.md)

@@ -343,7 +343,7 @@ With the check for a joining keeper taken out of `global/narrow.rs`, each of the
 It is new, and its commit changes no other test. An independent check, by reading alone, asked whether a router that has not heard the new term could still believe a vouched sponsor. Over a direct link it cannot.
 A node tells every link of a new term before it sends any reply of that term (`poll_for_router`), and `confirmed_view` looks at the term after the answer has come. A new router sends nothing until it has heard a term.
 One story was not ruled out, nor staged. The router reaches the sponsor through another member, the relayed news of the term is dropped, and the same member leads in both terms, having been resynced meanwhile.
-The router would believe it until its next ping.
+The router would believe it until its next ping. That [has since been fixed](bug-vouched-sponsor-is-believed-before-its-term-is-known.md).
 
 ## `a_refusal_that_is_stored_late_does_not_hide_what_another_copy_did`
 

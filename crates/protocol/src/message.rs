@@ -281,7 +281,8 @@ pub enum Reply {
     },
     Sessions(SessionPage),
     Placement(Placement),
-    Occupancy(Occupancy),
+    /// With the term of the primary that says so.
+    Occupancy(Occupancy, Term),
     Copy(Option<EntryCopy>),
     Whereabouts(Option<GroupId>),
     Transferred(Transferred),

@@ -666,7 +666,7 @@ impl Shard {
                 (Reply::Copy(self.fetch_copy(store, *name, *known)?), self.gate_on_all())
             }
             Request::Probe(probe) => {
-                (Reply::Occupancy(self.probe(store, probe)?), self.confirmed_if(true, self.gate_on_all()))
+                (Reply::Occupancy(self.probe(store, probe)?, self.term), self.confirmed_if(true, self.gate_on_all()))
             }
             Request::Enrol(cluster) => {
                 self.enrolment.enrol(&mut self.overlay, *cluster)?;

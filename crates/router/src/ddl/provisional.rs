@@ -10,7 +10,7 @@ use bson::RawDocumentBuf;
 use futures::{StreamExt, TryStreamExt, stream};
 use waybill_catalog::{CollectionEntry, Stage};
 use waybill_document::Code;
-use waybill_protocol::{CollectionRef, GroupId, Occupancy, Probe, Reply, Request, Timestamp};
+use waybill_protocol::{CollectionRef, GroupId, Occupancy, Probe, Reply, Request, Term, Timestamp};
 
 use super::{in_use, within};
 use crate::Worker;
@@ -138,9 +138,13 @@ impl Worker {
         evicts: bool,
         time: Timestamp,
     ) -> Result<Occupancy, Cause> {
+        Ok(self.probe_with_term(group, Probe { collection, evicts, time }).await?.0)
+    }
+
+    pub(super) async fn probe_with_term(&self, group: GroupId, probe: Probe) -> Result<(Occupancy, Term), Cause> {
         self.find_groups(&[group]).await?;
-        match self.call(group, Request::Probe(Probe { collection, evicts, time }), None).await.reply()? {
-            Reply::Occupancy(occupancy) => Ok(occupancy),
+        match self.call(group, Request::Probe(probe), None).await.reply()? {
+            Reply::Occupancy(occupancy, term) => Ok((occupancy, term)),
             _ => Err(unexpected_reply()),
         }
     }

@@ -16,7 +16,7 @@ use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use waybill_catalog::{CollectionEntry, Route, Sponsors, Stage, SystemCollection, View, database_of};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{CollectionId, Document, GroupId, Instant, Occupancy, Request, Timestamp};
+use waybill_protocol::{CollectionId, Document, GroupId, Instant, Occupancy, Probe, Request, Term, Timestamp};
 
 use super::IfProvisional;
 use crate::error::Cause;
@@ -163,16 +163,16 @@ impl Worker {
         let (route, held_at) = self.process().routes.get_view(namespace)?;
         let sponsors = route.entry().sponsors.as_ref().filter(|_| at.is_none_or(|time| held_at <= time))?;
         let time = self.floor().max(at.unwrap_or(Timestamp::ZERO));
-        let ask = |&group| async move { (self.ask_sponsor(sponsors, group, false, time).await, group) };
+        let ask = |&group| self.ask_sponsor(sponsors, group, false, time);
         // If none is left, the caller can look for a later copy, which may name more.
         let well = sponsors.groups.iter().filter(|&&group| !self.0.links.borrow().is_troubled(group));
         let mut answers: FuturesUnordered<_> = well.map(ask).collect();
         loop {
             match answers.next().await? {
                 // One that has been vouched for may have forgotten that it dropped the token.
-                (Ok(Occupancy::Unused), group) if !self.may_have_lost_writes(group) => return Some(route.clone()),
+                Ok((Occupancy::Unused, term)) if !term.was_vouched_since(Term(0)) => return Some(route.clone()),
                 // The others may be silent, and there may be a later copy to look for.
-                (Ok(Occupancy::Dropped), _) => return None,
+                Ok((Occupancy::Dropped, _)) => return None,
                 _ => {}
             }
         }
@@ -304,7 +304,7 @@ impl Worker {
     /// Whether they all still hold the token.
     async fn ask_sponsors(&self, sponsors: &Sponsors, drops: bool) -> Result<bool, Cause> {
         let ask = |&group| self.ask_sponsor(sponsors, group, drops, self.floor());
-        Ok(try_join_all(sponsors.groups.iter().map(ask)).await?.iter().all(|said| *said == Occupancy::Unused))
+        Ok(try_join_all(sponsors.groups.iter().map(ask)).await?.iter().all(|(said, _)| *said == Occupancy::Unused))
     }
 
     async fn ask_sponsor(
@@ -313,11 +313,12 @@ impl Worker {
         group: GroupId,
         drops: bool,
         time: Timestamp,
-    ) -> Result<Occupancy, Cause> {
-        let said = self.probe(group, sponsors.reference(), drops, time).await?;
+    ) -> Result<(Occupancy, Term), Cause> {
+        let probe = Probe { collection: sponsors.reference(), evicts: drops, time };
+        let (said, term) = self.probe_with_term(group, probe).await?;
         // Its predecessor may have dropped the token, so it can no more speak for the view than one that has closed.
         let is_unsure = self.process().foundings.may_have_forgotten(group, sponsors.token);
-        Ok(if is_unsure { Occupancy::Closed } else { said })
+        Ok((if is_unsure { Occupancy::Closed } else { said }, term))
     }
 
     async fn view_in_catalog(&self, namespace: &str, at: Option<Timestamp>) -> Result<Option<(View, Edition)>, Cause> {

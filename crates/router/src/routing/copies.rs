@@ -64,12 +64,8 @@ impl Worker {
     }
 
     /// Whether it has ever been vouched for.
-    pub(crate) fn may_have_lost_writes(&self, group: GroupId) -> bool {
-        self.0.links.borrow().term(group).was_vouched_since(Term(0))
-    }
-
     pub(crate) fn may_catalog_have_forgotten(&self) -> bool {
-        self.may_have_lost_writes(GroupId::CATALOG)
+        self.0.links.borrow().term(GroupId::CATALOG).was_vouched_since(Term(0))
     }
 
     /// It waits until every group is well, or it would begin again and again.

@@ -4,7 +4,9 @@
 //! ledger. Reads of its old versions still go to it for as long as its nodes are left running.
 
 use waybill_document::Code;
-use waybill_protocol::{Failure, GroupId, Occupancy, Placement, Reply, Request, SessionPage, Timestamp, TransactionId};
+use waybill_protocol::{
+    Failure, GroupId, Occupancy, Placement, Reply, Request, SessionPage, Term, Timestamp, TransactionId,
+};
 
 use crate::error::Cause;
 
@@ -53,7 +55,7 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
             let collection = install.collection.clone();
             Ok(Reply::Placement(Placement { collection, sessions_complete_from: Timestamp::ZERO }))
         }
-        Request::Probe(_) => Ok(Reply::Occupancy(Occupancy::Closed)),
+        Request::Probe(_) => Ok(Reply::Occupancy(Occupancy::Closed, Term::default())),
         Request::ListReceipts { .. } => Ok(Reply::Receipts { receipts: Vec::new(), refusal: None }),
         Request::ListSessions { .. } => {
             Ok(Reply::Sessions(SessionPage { sessions: Vec::new(), next: None, complete_from: Timestamp::ZERO }))

@@ -174,6 +174,13 @@ impl Cluster {
         self.elect(id);
     }
 
+    /// No router hears of the new term before its next ping, as when a backup relays for it and the news is lost.
+    pub(crate) fn vouch_unannounced(&mut self, id: GroupId, old: MemoryStore) {
+        let workers = std::mem::take(&mut self.workers);
+        self.vouch_for(id, old);
+        self.workers = workers;
+    }
+
     /// The primary falls silent, and all that it held in memory is lost.
     pub(crate) fn lose_primary(&mut self, id: GroupId) {
         self.groups.get_mut(&id).unwrap().shard = None;

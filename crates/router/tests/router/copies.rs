@@ -441,6 +441,22 @@ fn nor_does_one_that_has_been_vouched_for() {
 }
 
 #[test]
+fn even_to_a_router_that_has_not_heard_of_that() {
+    for before_ms in [50, 100, 150, 200, 250] {
+        let mut cluster = with_views();
+        cluster.pass(5);
+        let old = cluster.store_of(G2);
+        change(&mut cluster, async |it| define(it, NEAR, "stock", 0, ViewChange::Replace).await);
+        cluster.lags.extend([G0, G1].map(|group| (group, Duration::from_millis(10))));
+        cluster.lose_primary(GroupId::CATALOG);
+        cluster.pass(1500 + before_ms);
+        cluster.vouch_unannounced(G2, old);
+        let first_site = async |it: Client| it.begin().await?.count(NEAR, query(rawdoc! { "site": 0 }), 0, None).await;
+        assert_eq!(cluster.run(2, first_site), Ok(0), "after {before_ms} ms");
+    }
+}
+
+#[test]
 fn a_change_waits_only_for_the_groups_of_the_views_collection_and_holds_up_no_read() {
     let mut cluster = with_views();
     change(&mut cluster, async |it| it.write(ARCHIVE, vec![insert(rawdoc! { "site": 0 })], true).await);
