@@ -11,4 +11,14 @@ Afterwards a write ran, the group with its receipt was lost, and its name got an
 
 **Cost.** One more listing of the groups after a vouching. No format changes.
 
-**Limit.** A router that has not reached the catalog since the vouching keeps its old count, as it does [its old routes](bug-forgotten-collection-comes-back.md). That was not staged.
+**Limit.** A router that has not reached the catalog since the vouching keeps its old count, as it does [its old routes](bug-forgotten-collection-comes-back.md). That has since been [staged, and is a bug](bug-cut_off_router_counts_forgotten_losses.md).
+
+## Independent check
+
+**It holds for a router that has heard of the vouching.** The test fails if the count never falls. It passed without the check of the era in `hear_of_losses`, so `so_does_one_that_has_heard_only_of_the_vouching` was added, which does not.
+The repeat of a listing that spans a vouching has no test.
+
+**By reading.** That repeat happens once for each vouching, so it ends. A cluster that has accepted no loss waits for nothing new. In any other, the listing follows a vouching, which has emptied the router's routes anyway.
+A count that is stored too high, by a change that spans the vouching, is safe, but makes each retryable write to that name list the groups. It did so before, in any router that started later.
+
+It was run with [the same scripts](bug-rename-to-a-forgotten-name-misses-a-loss.md#independent-check).

@@ -11,3 +11,13 @@ The router woke, its regular listing was late, and it finished the rename. A ret
 **Test.** `a_rename_to_a_forgotten_name_by_a_router_that_has_not_heard_of_a_loss_lets_nothing_run_again`, in `router/losses.rs`, fails without the fix. There is no script: it needs one request to the catalog to be late while later ones are not.
 
 **Cost.** One more read of the catalog in each rename, while both names are held up. Not measured.
+
+## Independent check
+
+**It holds.** The test fails with the listing taken out, after 5 steps.
+
+**No new wait, by reading.** The listing needs only the catalog, which the decision needs anyway, and no group. It comes before any group is told to suspend the collection, so a silent catalog now finds both names still served.
+It adds no loop. A loss after the listing cannot be missed: the name has an entry by then, and only a router that has heard of the successor can take its receipts.
+
+**Real processes.** With this fix and the two after it, 31 scripts about renames, losses, vouching, relays and views were run once. The 30 of fixed bugs passed, and the open one showed. None of them stages this story.
+A minute of the `promises` drill held, with `--workloads names,births --faults late-router,storm`. Its 185 renames that succeeded are too few to measure the cost.

@@ -11,4 +11,13 @@ until the next ping. The catalog was electing. A read gave the old view's answer
 
 **Cost.** `Reply::Occupancy` has one more field, which changes the format.
 
-**Limit.** A router learns that the *catalog* has been vouched for in the old way, so by the same story it can be one ping late. That was not staged.
+**Limit.** A router learns that the *catalog* has been vouched for in the old way, so by the same story it can be one ping late. That has since been [staged, and is a bug](bug-cut_off_router_counts_forgotten_losses.md).
+
+## Independent check
+
+**It holds.** The test fails if the router goes by the term that it has heard.
+
+**By reading.** The answer is held until a majority confirms that very term, so a deposed primary cannot give one from the era before. A removed group's stand-in says `Closed`, which is never believed, and a successor is judged as before.
+No other caller looks at the term, and nothing waits for it.
+
+It was run with [the same scripts](bug-rename-to-a-forgotten-name-misses-a-loss.md#independent-check). No real relay was made to lose the news.

@@ -43,6 +43,8 @@ pub(crate) struct Cluster {
     pub(crate) paused: Option<usize>,
     /// All the routers but this one are paused.
     pub(crate) awake: Option<usize>,
+    /// The answers to this router's pings of this group are lost, as a relay might lose them.
+    pub(crate) unanswered: Option<(usize, GroupId)>,
     /// A primary that is in one long turn, and sends nothing until that ends.
     pub(crate) busy: Option<GroupId>,
     /// All that these groups say reaches the routers so much later.
@@ -102,6 +104,7 @@ impl Cluster {
             rows_per_turn: 40,
             paused: None,
             awake: None,
+            unanswered: None,
             no_room_from: usize::MAX,
             busy: None,
             lags: BTreeMap::new(),
@@ -357,6 +360,7 @@ impl Cluster {
                 RouterMessage::Ping { reaches_catalog, .. } => {
                     self.reaches_catalog = *reaches_catalog;
                     match self.lags.get(&to) {
+                        _ if self.unanswered == Some((router, to)) => {}
                         Some(&lag) => self.lagging.push((self.now.instant + lag, router, to, leadership)),
                         None => worker.handle_message(self.now, node(to), leadership),
                     }

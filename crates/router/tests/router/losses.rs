@@ -1307,3 +1307,52 @@ fn a_router_that_had_counted_forgotten_losses_still_hears_of_the_next() {
     let repeat = send_without_key(&mut cluster, 1);
     assert_eq!((repeat, cluster.counts()), (Err(Code::OutcomeUnknown), vec![0]));
 }
+
+/// The same story, but router 2 is `kept_away` from before the vouching, and has not listed the groups since.
+fn with_a_loss_counted_in_place_of_another(kept_away: impl Fn(&mut Cluster)) -> Cluster {
+    let mut cluster = Cluster::new(3);
+    let old = cluster.store_of(GroupId::CATALOG);
+    for _ in 0..2 {
+        cluster.form_again(G2);
+        accept_loss_of(&mut cluster, G2);
+    }
+    cluster.pass(2000);
+    kept_away(&mut cluster);
+    cluster.vouch_unannounced(GroupId::CATALOG, old);
+    cluster.pass(1000);
+    accept_loss_of(&mut cluster, G2);
+    cluster.pass(2000);
+    let mut cluster = cluster.split_by_site();
+    restock(&mut cluster);
+    cluster.run(0, async |it| it.retryable(with_home(2, 1)).write(add_without_key()).await).unwrap();
+    rename(&mut cluster, STOCK, "freight.shipped");
+
+    cluster.form_again(G2);
+    cluster.drop_link(2, G2);
+    accept_loss_of(&mut cluster, G2);
+    restock(&mut cluster);
+    cluster.run(1, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g0").await).unwrap();
+    cluster
+}
+
+#[test]
+fn so_does_one_that_has_heard_only_of_the_vouching() {
+    let mut cluster = with_a_loss_counted_in_place_of_another(|it| it.paused = Some(2));
+    wake_without_a_listing(&mut cluster);
+    let repeat = send_without_key(&mut cluster, 1);
+    assert_eq!((repeat, cluster.counts()), (Err(Code::OutcomeUnknown), vec![0]));
+}
+
+/// An open bug: journal/bug-cut_off_router_counts_forgotten_losses.md.
+#[test]
+#[should_panic(expected = "applied twice")]
+fn so_should_one_that_is_given_a_route_before_the_news_of_the_vouching() {
+    let mut cluster = with_a_loss_counted_in_place_of_another(|it| it.paused = Some(2));
+    cluster.unanswered = Some((2, GroupId::CATALOG));
+    wake_without_a_listing(&mut cluster);
+    let repeat = cluster.start(2, async |it| it.retryable(with_home(2, 1)).write(add_without_key()).await);
+    cluster.pass(100);
+    cluster.unanswered = None;
+    cluster.finish(repeat).ok();
+    assert_eq!(cluster.counts(), [0], "applied twice");
+}
