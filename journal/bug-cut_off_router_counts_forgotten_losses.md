@@ -8,4 +8,10 @@
 
 **Cause.** An entry's count of losses does not say which era it is from. The router compares it with its own, from the era before.
 
-**Open.** A whole fix would store the era with the count, and take it from the catalog's own answer. That changes two formats, and was not built.
+**Fix, for the first.** A copy says in which term the catalog had it, and a router now takes that as news of a vouching (`route_from_groups`, in `router/src/routing/copies.rs`). It then lists the groups before such a write.
+
+**Test.** `a_router_that_is_cut_off_from_the_catalog_hears_of_the_vouching_from_a_groups_copy`, in `router/losses.rs`, fails without the fix, as the script does.
+
+**Cost.** Such a router empties its cache of routes, as the others have. Its retryable writes to a name that counts a loss wait for the catalog. No format changes.
+
+**The second is open.** So, by reading, is the first if the copy names no term, because its sender had not cached the route. A whole fix would store the era with the count, and take it from the catalog's own answer. That changes two formats, and was not built.

@@ -1,8 +1,8 @@
 """A retry applies twice, as in retry_under_a_reused_name_applies_twice_after_a_loss.py, through a router that has not reached the catalog since
 that was vouched for on disks from before two accepted losses. The write, and the loss of its receipt, both come after the vouching.
 
-Cause: the router still counts the forgotten losses, so a route that counts the new one is no news to it (`hear_of_losses` in
-crates/router/src/routing/foundings.rs). It takes that route from a group's copy, which does not make it start a new era."""
+Cause: the router still counted the forgotten losses, so a route that counts the new one was no news to it (`hear_of_losses` in
+crates/router/src/routing/foundings.rs). It took that route from a group's copy, which did not make it start a new era."""
 import contextlib
 import shutil
 

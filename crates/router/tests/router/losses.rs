@@ -1356,3 +1356,13 @@ fn so_should_one_that_is_given_a_route_before_the_news_of_the_vouching() {
     cluster.finish(repeat).ok();
     assert_eq!(cluster.counts(), [0], "applied twice");
 }
+
+#[test]
+fn a_router_that_is_cut_off_from_the_catalog_hears_of_the_vouching_from_a_groups_copy() {
+    let mut cluster = with_a_loss_counted_in_place_of_another(|it| it.drop_link(2, GroupId::CATALOG));
+    let repeat = cluster.start(2, async |it| it.retryable(with_home(2, 1)).write(add_without_key()).await);
+    cluster.pass(3000);
+    cluster.mend_link(2, GroupId::CATALOG);
+    let repeat = cluster.finish(repeat).map(drop).map_err(|it| it.cause.code);
+    assert_eq!((repeat, cluster.counts()), (Err(Code::OutcomeUnknown), vec![0]));
+}
