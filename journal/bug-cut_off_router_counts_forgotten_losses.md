@@ -15,3 +15,11 @@
 **Cost.** Such a router empties its cache of routes, as the others have. Its retryable writes to a name that counts a loss wait for the catalog. No format changes.
 
 **The second is open.** So, by reading, is the first if the copy names no term, because its sender had not cached the route. A whole fix would store the era with the count, and take it from the catalog's own answer. That changes two formats, and was not built.
+
+## Independent check
+
+**Of taking a copy's term as news, by reading: sound while the clocks keep vouchings in order.** Every term in a copy was heard from a primary of this catalog: a catalog that is formed again is foreign to the old groups,
+and a group's old disk has only lower terms. The router's term never falls, so it empties its cache, and repeats a listing, once for each era. In a cluster that was never vouched for, it only hears of an election sooner.
+
+**One thing is worse.** If a second vouching, on older disks, has a clock behind the first, copies carry a term above the catalog's. A router that started later then adopts it, and does not notice a third vouching below it.
+Before, only routers that had heard that term themselves were blind, and a restart cured them. This was not staged.
