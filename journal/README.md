@@ -435,7 +435,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [A retry applied twice after a rename to a forgotten name](bug-rename-to-a-forgotten-name-misses-a-loss.md)
 - [Losses that a vouched catalog had forgotten hid the next one](bug-forgotten-losses-hide-the-next.md)
 - [A vouched sponsor was believed by a router that had not heard its term](bug-vouched-sponsor-is-believed-before-its-term-is-known.md)
-- [A router that has not heard of a vouching counts forgotten losses (partly open)](bug-cut_off_router_counts_forgotten_losses.md)
+- [A router that has not heard of a vouching counts forgotten losses](bug-cut_off_router_counts_forgotten_losses.md)
 - [A vouched catalog forgets a refusal (open)](bug-vouching_forgets_a_refusal.md)
 - [A move failed when a donor was removed](bug-move-fails-when-a-donor-is-removed.md)
 - [A restore gave up at once if its routers were down](bug-restore-begun-while-routers-are-down.md)

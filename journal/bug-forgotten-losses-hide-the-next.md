@@ -5,13 +5,13 @@ Afterwards a write ran, the group with its receipt was lost, and its name got an
 
 **Cause.** A router's count of losses never fell. It still counted the forgotten ones, so an entry that counted the new one was no news to it.
 
-**Fix.** The count belongs to one era of the catalog. A listing from a later era replaces it, and until then any entry that counts a loss makes the router list the groups (`router/src/routing/foundings.rs`).
+**First fix.** The count belonged to one era of the catalog, and a listing from a later era replaced it. The rest of this page is about that. Now [counts are not compared at all](bug-cut_off_router_counts_forgotten_losses.md).
 
 **Test.** `a_router_that_had_counted_forgotten_losses_still_hears_of_the_next`, in `router/losses.rs`, fails without the fix. There is no script: it needs one request to the catalog to be late while later ones are not.
 
 **Cost.** One more listing of the groups after a vouching. No format changes.
 
-**Limit.** A router that has not reached the catalog since the vouching keeps its old count, as it does [its old routes](bug-forgotten-collection-comes-back.md). That has since been [staged, and is a bug](bug-cut_off_router_counts_forgotten_losses.md).
+**Limit.** A router that has not reached the catalog since the vouching keeps its old count, as it does [its old routes](bug-forgotten-collection-comes-back.md). That has since been [staged, and fixed](bug-cut_off_router_counts_forgotten_losses.md).
 
 ## Independent check
 

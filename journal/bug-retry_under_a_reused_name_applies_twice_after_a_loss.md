@@ -11,7 +11,7 @@ A router can be late to hear of the loss in two ways.
 
 - It hears while the write waits for the lost group. The number is checked again just before each request (`check_for_successor`).
 - It has not heard, and the route leads only to groups that are left. Those lack the receipt only if the name's receipts were passed on from the successor, by a router that had heard.
-  So each group's entry counts its losses, and a creation, rename, move, relocation or removal stores the sum in the collection's entry. A router that knows of fewer lists the groups before a retryable write.
+  So each group's entry counts its losses, and a creation, rename, move, relocation or removal stores the sum in the collection's entry. If that is not 0, a router [lists the groups](bug-cut_off_router_counts_forgotten_losses.md) between getting the route and a retryable write.
   A forgotten name has no count, but a creation and a rename both list the groups first.
 
 **Tests.** `nor_is_one_whose_name_is_unused_or_has_another_collection` and the two after it in `router/losses.rs`, one for each part, and each fails without that part; and [the script](../tests/bugs/retry_under_a_reused_name_applies_twice_after_a_loss.py).

@@ -122,6 +122,7 @@ to take a write in the second loses that write, against promise 1. Only the cata
 
 A retryable write arrives, for any group. In one story it ran before the loss, and its receipt is gone. In the other it is new. Only [the old numbers](bug-retry_applies_twice_once_its_receipt_is_lost.md) tell, and the catalog owns them, so it is that ID's arbiter.
 A router reads them once: as it starts, when it needs the catalog anyway, or within about a second of the operator's command.
+A route whose receipts have been passed on since a loss may follow one that the router has not heard of. So a retryable write by it waits until the router has [listed the groups since it got that route](bug-cut_off_router_counts_forgotten_losses.md).
 
 A catalog that was vouched for may have forgotten a collection. A group's copy of that collection's entry looks like any other, and a write that follows it goes where no other router will look. So a router's
 first use of a name asks the catalog, until the copies have been [renewed](bug-forgotten-collection-comes-back.md).

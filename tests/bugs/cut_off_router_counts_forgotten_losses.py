@@ -2,7 +2,7 @@
 that was vouched for on disks from before two accepted losses. The write, and the loss of its receipt, both come after the vouching.
 
 Cause: the router still counted the forgotten losses, so a route that counts the new one was no news to it (`hear_of_losses` in
-crates/router/src/routing/foundings.rs). It took that route from a group's copy, which did not make it start a new era."""
+crates/router/src/routing/foundings.rs). It took that route from a group's copy."""
 import contextlib
 import shutil
 

@@ -121,10 +121,8 @@ impl Worker {
         let request = Request::FetchCopy { name: NameHash::of(namespace), known };
         let mut calls = self.call_each(&self.process().directory.groups(), |_| request.clone());
         while let Some((group, answer)) = calls.next().await {
-            let Ok(Reply::Copy(Some(copy))) = answer.result else { continue };
-            // A router that is cut off from the catalog has no other way to hear of a vouching.
-            self.process().routes.note_catalog_term(copy.known_in);
-            if let Ok(entry) = CollectionEntry::from_document(trusted(&copy.entry))
+            if let Ok(Reply::Copy(Some(copy))) = answer.result
+                && let Ok(entry) = CollectionEntry::from_document(trusted(&copy.entry))
                 // A copy keeps its old name until a rename has ended.
                 && entry.namespace == namespace
                 && !self.process().routes.catalog_term().was_vouched_since(copy.known_in)

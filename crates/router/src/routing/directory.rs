@@ -40,14 +40,8 @@ impl Worker {
     /// Fresh from the catalog, in order, without those that have been removed.
     pub(crate) async fn load_groups(&self) -> Result<Vec<GroupEntry>, Cause> {
         self.load_key().await?;
-        // A listing that spans a vouching could be from either era.
-        let (documents, term) = loop {
-            let term = self.process().routes.catalog_term();
-            let documents = self.read_catalog(SystemCollection::Groups, rawdoc! {}).await?;
-            if !self.process().routes.catalog_term().was_vouched_since(term) {
-                break (documents, term);
-            }
-        };
+        let last_route = self.process().routes.last_number();
+        let documents = self.read_catalog(SystemCollection::Groups, rawdoc! {}).await?;
         let entries = documents.iter().map(|document| GroupEntry::from_document(trusted(document)));
         let mut entries = entries.collect::<Result<Vec<_>, _>>()?;
         for entry in &mut entries {
@@ -56,7 +50,8 @@ impl Worker {
             }
             self.correct_addresses(entry);
         }
-        self.process().foundings.count_losses(&entries, term);
+        self.process().foundings.count_losses(&entries);
+        self.process().routes.note_listing(last_route);
         entries.sort_by_key(|entry| entry.id);
         let removed = entries.iter().filter(|entry| entry.standing == Standing::Removed);
         lock(&self.process().directory.1).extend(removed.map(|entry| entry.id));

@@ -8,13 +8,13 @@
 //! route there only if the catalog has confirmed it, or an earlier one, since.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 
 use bson::rawdoc;
-use waybill_catalog::{CollectionEntry, GroupEntry, SystemCollection};
+use waybill_catalog::{CollectionEntry, GroupEntry, Route, SystemCollection};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{CollectionId, Founding, GroupId, Identity, Term, Timestamp};
+use waybill_protocol::{CollectionId, Founding, GroupId, Identity, Timestamp};
 
 use super::routes::replaces;
 use crate::Worker;
@@ -27,17 +27,10 @@ pub(crate) struct Foundings {
     listed: Mutex<BTreeMap<GroupId, Listed>>,
     /// A time by which every successor among them had been listed.
     successors_listed_by: AtomicU64,
-    losses: Mutex<Losses>,
+    /// The most that any listing has counted.
+    losses: AtomicU32,
     /// For a collection: what `successors_listed_by` was, and a version that the catalog had not replaced after that.
     confirmed: Mutex<BTreeMap<CollectionId, (u64, u64)>>,
-}
-
-/// This router has heard of the first `count` losses that the catalog had in the era of `term`. In a later era it may have
-/// forgotten some, and have counted others in their place.
-#[derive(Clone, Copy, Default)]
-struct Losses {
-    count: u32,
-    term: Term,
 }
 
 struct Listed {
@@ -67,14 +60,9 @@ impl Foundings {
         is_news
     }
 
-    /// Call it once every one of them has been listed here. They were read in the era of `term`.
-    pub(super) fn count_losses(&self, all: &[GroupEntry], term: Term) {
-        let (mut known, count) = (lock(&self.losses), all.iter().map(|entry| entry.losses).sum());
-        if term.was_vouched_since(known.term) {
-            *known = Losses { count, term };
-        } else if !known.term.was_vouched_since(term) {
-            *known = Losses { count: count.max(known.count), term: term.max(known.term) };
-        }
+    /// Call it once every one of them has been listed here.
+    pub(super) fn count_losses(&self, all: &[GroupEntry]) {
+        self.losses.fetch_max(all.iter().map(|entry| entry.losses).sum(), SeqCst);
     }
 
     /// It rises whenever this router hears of one.
@@ -139,16 +127,13 @@ impl Foundings {
 impl Worker {
     /// For an entry whose receipts are being passed on. Only a router that has heard of a successor can take them from it.
     pub(crate) fn with_losses(&self, entry: CollectionEntry) -> CollectionEntry {
-        CollectionEntry { losses: entry.losses.max(lock(&self.process().foundings.losses).count), ..entry }
+        CollectionEntry { losses: entry.losses.max(self.process().foundings.losses.load(SeqCst)), ..entry }
     }
 
-    /// Its groups may lack a receipt that was lost, though none of them is a successor.
-    pub(crate) async fn hear_of_losses(&self, entry: &CollectionEntry) -> Result<(), Cause> {
-        if entry.losses == 0 {
-            return Ok(());
-        }
-        let known = *lock(&self.process().foundings.losses);
-        if entry.losses > known.count || self.process().routes.catalog_term().was_vouched_since(known.term) {
+    /// Its groups may lack a receipt that was lost, though none of them is a successor. To have counted as many losses proves
+    /// nothing: a catalog that was vouched for may have forgotten those, and counted others.
+    pub(crate) async fn hear_of_losses(&self, route: &Arc<Route>) -> Result<(), Cause> {
+        if route.entry().losses > 0 && !self.process().routes.is_older_than_listing(route) {
             Box::pin(self.load_groups()).await?;
         }
         Ok(())

@@ -3,7 +3,8 @@
 //! Invariant: every route is from the catalog's latest era. No group could tell that an earlier one has been forgotten.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
@@ -32,6 +33,10 @@ pub(crate) const OR_MOVED_TOO_OFTEN: &str = "or has since had more moves than it
 
 pub(crate) struct Routes {
     cache: RwLock<Cache>,
+    /// Routes are numbered from 1 as they are cached.
+    last_number: AtomicU64,
+    /// The groups have been listed since the route with this number was cached.
+    listed_after: AtomicU64,
     filters: FilterCache,
     system: [Arc<Route>; SystemCollection::ALL.len()],
 }
@@ -48,6 +53,7 @@ struct Cache {
 
 struct Cached {
     route: Arc<Route>,
+    number: u64,
     /// The catalog had stored its entry by then.
     stored_by: Timestamp,
     /// Since the last sweep.
@@ -64,6 +70,8 @@ impl Routes {
     pub(crate) fn new() -> Self {
         Self {
             cache: RwLock::default(),
+            last_number: AtomicU64::default(),
+            listed_after: AtomicU64::default(),
             filters: FilterCache::default(),
             system: SystemCollection::ALL.map(|system| Arc::new(system.route())),
         }
@@ -92,7 +100,7 @@ impl Routes {
 
     fn get_if(&self, namespace: &str, is_wanted: impl Fn(&Route) -> bool) -> Option<(Arc<Route>, Timestamp)> {
         let cache = self.cache.read().expect("another thread of this router has panicked");
-        let Cached { route, stored_by, is_used } =
+        let Cached { route, stored_by, is_used, .. } =
             cache.by_namespace.get(namespace).filter(|it| is_wanted(&it.route))?;
         if !is_used.load(Relaxed) {
             is_used.store(true, Relaxed);
@@ -124,6 +132,22 @@ impl Routes {
         let entry = cache.by_namespace.get(namespace).map(|cached| cached.route.entry());
         let is_known = entry.is_some_and(|entry| entry.id_in_groups() == id);
         if is_known { cache.term } else { Term::default() }
+    }
+
+    pub(super) fn last_number(&self) -> u64 {
+        self.last_number.load(SeqCst)
+    }
+
+    /// A listing of the groups has ended, which began when `last_number` was this.
+    pub(super) fn note_listing(&self, number: u64) {
+        self.listed_after.fetch_max(number, SeqCst);
+    }
+
+    /// Whether a whole listing of the groups has followed this very route's arrival.
+    pub(super) fn is_older_than_listing(&self, route: &Arc<Route>) -> bool {
+        let cache = self.cache.read().expect("another thread of this router has panicked");
+        let cached = cache.by_namespace.get(&route.entry().namespace);
+        cached.is_some_and(|it| Arc::ptr_eq(&it.route, route) && it.number <= self.listed_after.load(SeqCst))
     }
 
     /// Whether this router has since learnt that some range has moved.
@@ -167,7 +191,8 @@ impl Routes {
             }
             large.push_back((entry.namespace.clone(), bytes));
         }
-        by_namespace.insert(entry.namespace.clone(), Cached { route, stored_by, is_used: true.into() });
+        let number = self.last_number.fetch_add(1, SeqCst) + 1;
+        by_namespace.insert(entry.namespace.clone(), Cached { route, number, stored_by, is_used: true.into() });
     }
 }
 

@@ -117,7 +117,7 @@ impl Operation {
                     }
                     self.check_receipts_reach(&route)?;
                     if self.retryable_id().is_some() {
-                        self.worker.hear_of_losses(route.entry()).await?;
+                        self.worker.hear_of_losses(&route).await?;
                         if self.old_number().await?.is_some() {
                             continue;
                         }

@@ -1343,10 +1343,8 @@ fn so_does_one_that_has_heard_only_of_the_vouching() {
     assert_eq!((repeat, cluster.counts()), (Err(Code::OutcomeUnknown), vec![0]));
 }
 
-/// An open bug: journal/bug-cut_off_router_counts_forgotten_losses.md.
 #[test]
-#[should_panic(expected = "applied twice")]
-fn so_should_one_that_is_given_a_route_before_the_news_of_the_vouching() {
+fn so_does_one_that_is_given_a_route_before_the_news_of_the_vouching() {
     let mut cluster = with_a_loss_counted_in_place_of_another(|it| it.paused = Some(2));
     cluster.unanswered = Some((2, GroupId::CATALOG));
     wake_without_a_listing(&mut cluster);
@@ -1358,11 +1356,27 @@ fn so_should_one_that_is_given_a_route_before_the_news_of_the_vouching() {
 }
 
 #[test]
-fn a_router_that_is_cut_off_from_the_catalog_hears_of_the_vouching_from_a_groups_copy() {
+fn a_router_that_is_cut_off_from_the_catalog_lets_nothing_run_again() {
     let mut cluster = with_a_loss_counted_in_place_of_another(|it| it.drop_link(2, GroupId::CATALOG));
     let repeat = cluster.start(2, async |it| it.retryable(with_home(2, 1)).write(add_without_key()).await);
     cluster.pass(3000);
     cluster.mend_link(2, GroupId::CATALOG);
     let repeat = cluster.finish(repeat).map(drop).map_err(|it| it.cause.code);
     assert_eq!((repeat, cluster.counts()), (Err(Code::OutcomeUnknown), vec![0]));
+}
+
+#[test]
+fn a_route_that_counts_a_loss_needs_no_catalog_once_the_groups_have_been_listed() {
+    let mut cluster = Cluster::new(3);
+    cluster.form_again(G2);
+    accept_loss_of(&mut cluster, G2);
+    let mut cluster = cluster.split_by_site();
+    restock(&mut cluster);
+    cluster.run(2, async |it| it.write(add(0, 1)).await).unwrap();
+    cluster.pass(3000);
+    cluster.lose_primary(GroupId::CATALOG);
+    let write = cluster.start(2, async |it| it.retryable(id(1)).write(add(0, 1)).await);
+    cluster.pass(3000);
+    assert!(write.is_done(), "it waits for the catalog");
+    assert_eq!(cluster.finish(write).unwrap().modified, 1);
 }
