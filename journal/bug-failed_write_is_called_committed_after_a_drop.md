@@ -1,12 +1,27 @@
-# A failed write is called committed after a drop (open)
+# A failed write was called committed after a drop
 
-**How it shows.** A retryable update fails, and changes nothing. Its collection is dropped, and a retry gets the same error. `transactionStatus` then says `committed`, where it would have said `aborted`.
-The replies and the data are right, and the status never changes. [The script](../tests/bugs/failed_write_is_called_committed_after_a_drop.py) is the test, and is expected to fail.
+**How it showed.** A retryable update failed, and changed nothing. Its collection was dropped, and a retry got the same error. `transactionStatus` then said `committed`, where it would have said `aborted`.
+[The script](../tests/bugs/failed_write_is_called_committed_after_a_drop.py) shows it. A paused copy that had found no collection did the same, after another copy had failed in a new one.
 
-**Cause.** The retry leaves a miss in every group. The error outranks those, but each group has already counted its miss as a statement that was applied.
+**Cause.** A write to a missing collection leaves a miss in every group. An error in one of them outranks those, but each had already counted its miss as a statement that was applied.
 
-**What was considered.** No fix has been written.
+**Fix.** A retryable miss takes two rounds (`leave_receipts`, in `router/src/write/missing.rs`).
 
-- A miss could first ask the name's old groups for a receipt, as a refusal does. That mends the script's case, but not a paused miss that is stored after another copy has failed in a new collection.
-- A miss could count for nothing. Then a write that succeeded and matched nothing would be `aborted`, and asking would refuse its retry.
-- A miss could count only once a second request confirms it, after the ranks are known. That would close it, but a copy that finds the miss in a real collection would have to confirm it too.
+1. The first leaves the receipt `Forestalled`. It stops every copy from running, as a miss does. But it is no commit, it lifts no refusal, and no client is told of it.
+2. The second is the old round, unchanged. It is sent only for statements that no group gave an error for, and in an ordered batch only for those before the first error.
+
+A copy that meets `Forestalled` in a real collection turns it into a miss there and then, since that group has been given the name's other receipts (`run_alone` in the shard, and `confirm_miss` for a write that is searched for).
+So whoever is told "no match" has committed the number first. If the status is asked between the rounds it is `aborted`, and the second round is refused.
+
+Two other ways were considered. Asking the name's old groups first would not mend the paused copy. Counting no miss would make a write that had succeeded `aborted`.
+
+**Tests.** In `router/receipts.rs`. These three fail without the fix:
+
+- `a_write_that_failed_is_no_commit_though_it_is_sent_again_after_a_drop`
+- `a_batch_that_failed_at_once_is_a_commit_after_a_drop_only_if_it_went_on`
+- `a_paused_miss_is_no_commit_once_another_copy_has_failed_in_a_new_collection`
+
+`a_miss_whose_router_died_at_any_step_has_the_status_that_its_next_copy_is_told` guards the gap between the rounds.
+
+**Cost.** A retryable update or delete in a missing collection takes a second replicated write in every group, and two more reads of the catalog, for every 256 statements. While a group is silent it waits
+up to half a second longer. Not measured. Refusals and writes to a collection that exists are unchanged. `Change::Miss`, `Change::Forestall` and `StatementResult::Forestalled` change the sent and stored formats.

@@ -20,7 +20,7 @@ Under load, 16 clients sent 23,438 ordered `bulkWrite`s three times each, two co
 **Cost.** A retryable write to a view or a missing collection takes one more replicated write, before the others, for every 256 statements. Not measured. It gets `OutOfDiskSpace` while the catalog's group is full, as it did while any other is.
 That group keeps its receipts while the session is live, and a small row for the session after that. `Refused` changes a stored format. Writes to a collection that exists are unchanged.
 
-**Limit.** If the catalog's group is vouched for between two copies, it may have lost the choice. A miss that a real error has outranked [still makes the status `committed`](bug-failed_write_is_called_committed_after_a_drop.md).
+**Limit.** If the catalog's group is vouched for between two copies, it may have lost the choice. A miss that a real error has outranked [made the status `committed`, until a later fix](bug-failed_write_is_called_committed_after_a_drop.md).
 
 ## Independent check
 

@@ -1,7 +1,7 @@
 """A retryable update fails, and changes nothing. Its collection is dropped, and a retry gets the same error. Its status is then `committed`.
 
-Cause: the retry leaves a miss in every group. The error outranks those, but each has already counted its miss as a statement
-that was applied (`is_applied` in crates/shard/src/sessions.rs)."""
+Cause: the retry left a miss in every group. The error outranked those, but each had already counted its miss as a statement
+that was applied (see `leave_receipts` in crates/router/src/write/missing.rs)."""
 from _by_hand import Session, is_applied
 from _cluster import Cluster, run
 

@@ -116,6 +116,10 @@ pub enum Change {
     /// `{_id}`, which the transaction is about to insert in another group. It waits, conflicts or finds a duplicate as that
     /// insert would here, and keeps the lock, but stores nothing.
     Reserve(#[serde(deserialize_with = "crate::well_formed")] Document),
+    /// Matches nothing, unless an earlier copy has left a receipt. It is not sent in transactions.
+    Miss,
+    /// As `Miss`, but its answer is `Forestalled`. It is only for `CollectionId::NOTHING`.
+    Forestall,
 }
 
 impl Change {
@@ -215,6 +219,9 @@ pub enum StatementResult {
     Missed,
     /// `Failed`, in `CollectionId::NOTHING`.
     Refused(Error),
+    /// No copy will run here, but one may have run or failed elsewhere. So it is no answer for a client, and no commit. It
+    /// becomes `Missed` at a `Change::Miss`, or at any copy for a real collection, whose group would know of such a copy.
+    Forestalled,
 }
 
 /// The whole answer to a read, with every document in it locked.
@@ -251,12 +258,13 @@ impl StatementResult {
     /// A full group has stored nothing, so while it says so no miss or error is final.
     pub fn outranks(&self, other: &Self) -> bool {
         let rank = |result: &Self| match result {
-            Self::Missed => 0,
-            Self::Refused(_) => 1,
-            Self::Failed(error) if error.code != Code::OutOfDiskSpace => 2,
-            Self::Failed(_) => 3,
-            _ if *result == Self::NO_MATCH => 4,
-            _ => 5,
+            Self::Forestalled => 0,
+            Self::Missed => 1,
+            Self::Refused(_) => 2,
+            Self::Failed(error) if error.code != Code::OutOfDiskSpace => 3,
+            Self::Failed(_) => 4,
+            _ if *result == Self::NO_MATCH => 5,
+            _ => 6,
         };
         rank(self) > rank(other)
     }

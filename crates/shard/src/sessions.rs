@@ -375,7 +375,7 @@ impl Session {
         latest.map(|(_, result)| result).or_else(|| self.earlier_receipts.get(&statement))
     }
 
-    /// A retryable write whose statements have all failed keeps their receipts, and has no fate yet.
+    /// A retryable write whose statements have all failed, or been forestalled, keeps their receipts, and has no fate yet.
     pub(crate) fn commit(
         &mut self,
         store: &dyn Store,
@@ -738,7 +738,7 @@ fn any_applied(receipts: &Receipts) -> bool {
 }
 
 fn is_applied(result: &StatementResult) -> bool {
-    !result.is_error()
+    !result.is_error() && *result != StatementResult::Forestalled
 }
 
 fn results(receipts: &Receipts) -> impl Iterator<Item = &StatementResult> {

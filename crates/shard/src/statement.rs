@@ -137,6 +137,9 @@ impl Shard {
             Change::Lock { .. } => return Err(fail(Code::BadValue, "only a transaction can lock a document")),
             Change::Reserve(id) => return self.reserve(context, id),
             Change::Fail(error) => return Err(error.clone().into()),
+            Change::Miss | Change::Forestall => {
+                return Ok(Executed { result: StatementResult::NO_MATCH, edit: None, unchanged: None });
+            }
         };
         meter.check()?;
         let (search, located) = self.locate(context, target)?;

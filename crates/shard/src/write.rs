@@ -123,8 +123,13 @@ impl Shard {
             if self.overlay.bytes() >= self.config.overlay_bytes_max {
                 return Err(Wait::Until(self.now.instant + REPLICATION_PAUSE).into());
             }
-            if let Some(result) = session.receipt(id.number, statement.number).filter(|_| Rule::ReplayReceipts.holds())
-            {
+            let receipt = session.receipt(id.number, statement.number).filter(|_| Rule::ReplayReceipts.holds());
+            let is_real = collection.id() != CollectionId::NOTHING;
+            // This copy's client will be told "no match", so the number must be committed first.
+            let confirms =
+                receipt == Some(&StatementResult::Forestalled) && (is_real || matches!(statement.change, Change::Miss));
+            let change = if confirms { &Change::Miss } else { &statement.change };
+            if let Some(result) = receipt.filter(|_| !confirms) {
                 self.counters.replayed_statements += 1;
                 progress.results.push(result.clone());
                 if write.ordered && result.is_error() {
@@ -133,7 +138,7 @@ impl Shard {
                 continue;
             }
             let context = Context { explains: receipt_bytes.has_room_for_errors(), ..context };
-            let executed = self.execute_alone(context, &statement.change, &mut progress.first_blocked);
+            let executed = self.execute_alone(context, change, &mut progress.first_blocked);
             let Executed { result, edit, .. } = executed.or_else(as_result)?;
             if context.explains
                 && matches!(&result, StatementResult::Failed(error) if error.code == Code::DocumentValidationFailure)
@@ -157,11 +162,11 @@ impl Shard {
                 self.overlay.count_operation();
                 self.counters.statements += 1;
             }
-            let result = if collection.id() == CollectionId::NOTHING { unplaced(result) } else { result };
+            let result = if is_real && !confirms { result } else { unplaced(change, result) };
             // A failure has a receipt too, or a late copy could succeed after its client was told of a duplicate key.
             // Only a full disk is spared, whose reserve is for decisions.
             let (logged, stops) = match &result {
-                StatementResult::Done { .. } | StatementResult::Missed => (true, false),
+                StatementResult::Done { .. } | StatementResult::Missed | StatementResult::Forestalled => (true, false),
                 StatementResult::Failed(error) => (error.code != Code::OutOfDiskSpace, write.ordered),
                 StatementResult::Refused(_) => (true, write.ordered),
                 StatementResult::SearchTooLong
@@ -423,9 +428,10 @@ fn as_result(halt: Halt) -> Result<Executed> {
 }
 
 /// Marks a result that no real collection gave, so that it yields to one that did.
-fn unplaced(result: StatementResult) -> StatementResult {
+fn unplaced(change: &Change, result: StatementResult) -> StatementResult {
     match result {
         StatementResult::Failed(error) if error.code != Code::OutOfDiskSpace => StatementResult::Refused(error),
+        StatementResult::Done { .. } if matches!(change, Change::Forestall) => StatementResult::Forestalled,
         result if result == StatementResult::NO_MATCH => StatementResult::Missed,
         result => result,
     }

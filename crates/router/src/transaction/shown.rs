@@ -118,13 +118,22 @@ impl Shown {
             StatementResult::Departed { result, .. } => return self.note_result(route, group, change, result),
             // These are not shown as they are: the statement is run again, or its documents become a scan's page.
             StatementResult::SearchTooLong | StatementResult::Next | StatementResult::Locked(_) => return,
-            StatementResult::Failed(_) | StatementResult::Refused(_) | StatementResult::Missed => {
+            StatementResult::Failed(_)
+            | StatementResult::Refused(_)
+            | StatementResult::Missed
+            | StatementResult::Forestalled => {
                 return self.fix_snapshot();
             }
         };
         let target = match change {
             Change::Update { target, .. } | Change::Delete { target, .. } => target,
-            Change::Insert(_) | Change::InsertTwin(_) | Change::Lock { .. } | Change::Fail(_) | Change::Reserve(_) => {
+            Change::Insert(_)
+            | Change::InsertTwin(_)
+            | Change::Lock { .. }
+            | Change::Fail(_)
+            | Change::Reserve(_)
+            | Change::Miss
+            | Change::Forestall => {
                 return;
             }
         };
@@ -164,7 +173,7 @@ impl Reading {
 pub(crate) fn rests_on_its_lock(route: &Route, change: &Change) -> bool {
     match change {
         Change::Insert(_) | Change::InsertTwin(_) | Change::Reserve(_) => true,
-        Change::Fail(_) => false,
+        Change::Fail(_) | Change::Miss | Change::Forestall => false,
         Change::Update { target, .. } | Change::Delete { target, .. } | Change::Lock { target, .. } => {
             target.only.is_some() || route.names_one_document(trusted(&target.query.filter))
         }

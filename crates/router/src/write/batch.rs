@@ -177,7 +177,7 @@ impl Operation {
             }
         }
         let number = batch.first_number + first as u32;
-        batch.take_run(first, self.settle_unplaced(namespace, id, number, verdicts).await?)
+        batch.take_run(first, self.settle_unplaced(namespace, id, number, verdicts, batch.strict).await?)
     }
 
     /// Takes the next run of writes that have receipts, starting at `first`, or else does as `recall_or_create` says.
@@ -190,7 +190,8 @@ impl Operation {
         creates: bool,
     ) -> Result<(), Cause> {
         let (number, count) = (batch.first_number + first as u32, batch.run_from(first) as u32);
-        batch.take_run(first, self.recall_or_create(namespace, id, number..number + count, creates).await?)
+        batch
+            .take_run(first, self.recall_or_create(namespace, id, number..number + count, creates, batch.strict).await?)
     }
 
     /// A transaction that sent a write statement needs a record of its commit, or its status would be "aborted".

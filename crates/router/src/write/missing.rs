@@ -4,6 +4,9 @@
 //! made, in any group, so every group is given its receipt first: the write is run there against a collection that is always
 //! empty. If a copy has run already, its group answers from that receipt instead; see `StatementResult::outranks`.
 //!
+//! A miss makes the write's status `committed`, and no group can tell by itself that the miss will not yield to an error. So a
+//! retryable one is only *forestalled* at first. It is stored as a miss, in the same way, once no group has given an error.
+//!
 //! Copies can disagree on whether it misses or is refused, and need not reach the same groups. So the catalog's group, which every
 //! copy needs anyway, keeps the first verdict that it is offered, and no other is ever given to a group.
 //!
@@ -19,11 +22,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, GroupEntry, Route, Stage, Standing, SystemCollection, check_namespace};
-use waybill_protocol::{
-    Change, GroupId, Query, Reply, Request, SessionId, Statement, StatementResult, Target, TransactionId,
-};
+use waybill_protocol::{Change, GroupId, Reply, Request, SessionId, Statement, StatementResult, TransactionId};
 
 use super::batch::is_unsettled;
 use super::send::Round;
@@ -54,6 +54,7 @@ impl Operation {
         id: TransactionId,
         first: u32,
         mut verdicts: Vec<Result<(), Cause>>,
+        ordered: bool,
     ) -> Result<Vec<StatementResult>, Cause> {
         if verdicts.iter().any(Result::is_err) && check_namespace(namespace).is_ok() {
             match self.recall_by_name(namespace, id, first..first + verdicts.len() as u32).await? {
@@ -62,7 +63,7 @@ impl Operation {
                 Recalled::Nothing(_) => {}
             }
         }
-        self.leave_receipts(namespace, id, first, verdicts).await
+        self.leave_receipts(namespace, id, first, verdicts, ordered).await
     }
 
     /// The receipts of these statements, from the first on, for as long as each has one. If the first has none, they are
@@ -73,6 +74,7 @@ impl Operation {
         id: TransactionId,
         numbers: Range<u32>,
         creates: bool,
+        ordered: bool,
     ) -> Result<Vec<StatementResult>, Cause> {
         check_namespace(namespace)?;
         let worker = self.worker.clone();
@@ -81,7 +83,7 @@ impl Operation {
             Recalled::Receipts(results) => return Ok(results),
             Recalled::Unspread(verdicts) => {
                 drop(loading);
-                return self.leave_receipts(namespace, id, numbers.start, verdicts).await;
+                return self.leave_receipts(namespace, id, numbers.start, verdicts, ordered).await;
             }
             Recalled::Nothing(_) if self.old_number().await?.is_some() => return Ok(Vec::new()),
             Recalled::Nothing(found) => found,
@@ -94,7 +96,7 @@ impl Operation {
         drop(loading);
         match tried {
             Err(cause) if self.retryable_id().is_some() && !is_unsettled(cause.code) => {
-                self.leave_receipts(namespace, id, numbers.start, vec![Err(cause); numbers.len()]).await
+                self.leave_receipts(namespace, id, numbers.start, vec![Err(cause); numbers.len()], ordered).await
             }
             tried => tried.map(|()| Vec::new()),
         }
@@ -105,16 +107,41 @@ impl Operation {
         namespace: &str,
         id: TransactionId,
         first: u32,
-        mut verdicts: Vec<Result<(), Cause>>,
+        verdicts: Vec<Result<(), Cause>>,
+        ordered: bool,
     ) -> Result<Vec<StatementResult>, Cause> {
-        if self.retryable_id().is_some() {
-            let chosen = self.worker.choose_verdicts(id, first, verdicts.clone()).await?;
-            verdicts = up_to_surprise(&verdicts, chosen);
+        // Nobody can ask the status of a lent ID.
+        if self.retryable_id().is_none() {
+            return self.spread(namespace, id, &statements_of(first, verdicts, &Change::Miss)).await;
         }
-        let mut statements = Vec::with_capacity(verdicts.len());
-        for (number, verdict) in (first..).zip(verdicts) {
-            statements.push(Statement { number, change: verdict.map_or_else(Change::Fail, |()| miss()) });
+        let chosen = self.worker.choose_verdicts(id, first, verdicts.clone()).await?;
+        let forestalling = statements_of(first, up_to_surprise(&verdicts, chosen), &Change::Forestall);
+        let mut results = self.spread(namespace, id, &forestalling).await?;
+        if let Some(place) = results.iter().position(|result| ordered && result.is_error()) {
+            results.truncate(place + 1);
         }
+        // Also those that another copy has applied. A group with no such record would refuse a repeat, once asked the status.
+        let succeeded = (first..).zip(&results).filter(|(_, result)| !result.is_error());
+        let misses = Vec::from_iter(succeeded.map(|(number, _)| Statement { number, change: Change::Miss }));
+        if misses.is_empty() {
+            return Ok(results);
+        }
+        let confirmed = self.spread(namespace, id, &misses).await?;
+        if confirmed.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut kept = BTreeMap::from_iter((first..).zip(results));
+        keep_best(&mut kept, misses.iter().map(|miss| miss.number).zip(confirmed));
+        Ok(kept.into_values().collect())
+    }
+
+    /// Leaves a receipt wherever a copy could still run. Returns each statement's best, or none if the name may have been used.
+    async fn spread(
+        &mut self,
+        namespace: &str,
+        id: TransactionId,
+        statements: &[Statement],
+    ) -> Result<Vec<StatementResult>, Cause> {
         let worker = self.worker.clone();
         let listed = worker.load_groups().await?;
         // The others would refuse a number that was reported aborted, but one receipt makes it committed.
@@ -122,12 +149,12 @@ impl Operation {
             worker.check_fence(id).await?;
         }
         let groups = open_among(&listed);
-        if let Some(results) = worker.unless_silent(&groups, self.miss_in_all(&listed, id, &statements)).await {
+        if let Some(results) = worker.unless_silent(&groups, self.miss_in_all(&listed, id, statements)).await {
             return results;
         }
         // Such a name can have no entry.
         if check_namespace(namespace).is_err() {
-            return self.miss_in_all(&listed, id, &statements).await;
+            return self.miss_in_all(&listed, id, statements).await;
         }
         let found = worker.load_or_vacancy(namespace, IfProvisional::Use).await?;
         if found.entry().stage != Stage::Dropped {
@@ -138,10 +165,10 @@ impl Operation {
         if holders.is_empty() {
             holders.push(worker.first_to_answer(&worker.active_groups().await?).await);
         } else if !holders.iter().all(|holder| groups.contains(holder)) {
-            return self.miss_in_all(&listed, id, &statements).await;
+            return self.miss_in_all(&listed, id, statements).await;
         }
         self.check_receipts_reach(&found)?;
-        let results = self.miss_in(&holders, id, &statements).await?;
+        let results = self.miss_in(&holders, id, statements).await?;
         Ok(if worker.list_as_holders(found.entry(), &holders).await? { results } else { Vec::new() })
     }
 
@@ -223,9 +250,8 @@ impl Worker {
         offered: Vec<Result<(), Cause>>,
     ) -> Result<Vec<Result<(), Cause>>, Cause> {
         let (mut round, count) = (Round::default(), offered.len());
-        for (number, verdict) in (first..).zip(offered) {
-            let change = verdict.map_or_else(Change::Fail, |()| miss());
-            round.push(GroupId::CATALOG, Statement { number, change }, 0);
+        for statement in statements_of(first, offered, &Change::Miss) {
+            round.push(GroupId::CATALOG, statement, 0);
         }
         let nothing = self.process().routes.system(SystemCollection::Nothing);
         let id = TransactionId { session: shadow_of(id.session), ..id };
@@ -285,16 +311,15 @@ fn shadow_of(session: SessionId) -> SessionId {
     session.kept_for(GroupId::CATALOG).with_tag(session.tag())
 }
 
-/// It matches nothing in the collection that is always empty.
-fn miss() -> Change {
-    let query = Query { filter: rawdoc! { "_id": 0 }.into_bytes().into(), sort: None, hint: None };
-    Change::Delete { target: Target { query, only: None }, image: false }
+fn statements_of(first: u32, verdicts: Vec<Result<(), Cause>>, miss: &Change) -> Vec<Statement> {
+    let changes = verdicts.into_iter().map(|verdict| verdict.map_or_else(Change::Fail, |()| miss.clone()));
+    (first..).zip(changes).map(|(number, change)| Statement { number, change }).collect()
 }
 
 /// If the receipt is of a kind that `leave_receipts` leaves.
 fn verdict_in(receipt: &StatementResult) -> Option<Result<(), Cause>> {
     match receipt {
-        StatementResult::Missed => Some(Ok(())),
+        StatementResult::Missed | StatementResult::Forestalled => Some(Ok(())),
         StatementResult::Refused(cause) => Some(Err(cause.clone())),
         _ => None,
     }

@@ -253,6 +253,7 @@ impl Applied {
             StatementResult::SearchTooLong
             | StatementResult::Departed { .. }
             | StatementResult::Locked(_)
+            | StatementResult::Forestalled
             | StatementResult::Next => Err(unexpected_reply()),
         }
     }

@@ -356,7 +356,8 @@ impl Operation {
         Ok(None)
     }
 
-    async fn recall(&self, Home { group, id, statement, route }: Home<'_>) -> Result<Option<StatementResult>, Fault> {
+    async fn recall(&self, home: Home<'_>) -> Result<Option<StatementResult>, Fault> {
+        let Home { group, id, statement, route } = home;
         let call = self.worker.call(group, Request::Recall { id, statement, collection: route.reference(group) }, None);
         let answer = self.worker.await_unless_overtaken(call, route, group, WayOut::Write).await;
         // The home refuses a receipt that was planned by an old route.
@@ -365,9 +366,18 @@ impl Operation {
             return Err(Fault::Moved);
         }
         match answer.reply()? {
+            Reply::Receipt(Some(StatementResult::Forestalled)) => Box::pin(self.confirm_miss(home)).await.map(Some),
             Reply::Receipt(result) => Ok(result),
             _ => Err(unexpected_reply().into()),
         }
+    }
+
+    /// It goes by the route, since only the statement's present home knows that no other copy has run or failed.
+    async fn confirm_miss(&self, Home { group, id, statement, route }: Home<'_>) -> Result<StatementResult, Fault> {
+        let mut round = Round::default();
+        round.push(group, Statement { number: statement, change: Change::Miss }, 0);
+        let run = self.worker.operation(Scope::Plain).send_round(route, round, Some(id), true).await?.pop();
+        Ok(run.and_then(|run| run.results).ok_or(Fault::Moved)?.pop().ok_or_else(unexpected_reply)?)
     }
 }
 

@@ -1206,3 +1206,106 @@ fn a_paused_refusal_agrees_with_a_miss_across_a_vouching_for_a_current_disk() {
         }
     }
 }
+
+/// It fails wherever it finds its document.
+fn add_to_text(site: i32) -> WriteOp {
+    update(rawdoc! { "site": site }, rawdoc! { "$inc": { "label": 1 } }, false, false)
+}
+
+fn stock_text(cluster: &mut Cluster) {
+    let document = insert(rawdoc! { "_id": "text", "site": 1, "count": 1, "label": "many" });
+    cluster.run(0, async |client| client.write(document).await).unwrap();
+}
+
+#[test]
+fn a_write_that_failed_is_no_commit_though_it_is_sent_again_after_a_drop() {
+    for silent in [None, Some(G2)] {
+        let mut cluster = Cluster::new(3);
+        create_in(&mut cluster, G1);
+        stock_text(&mut cluster);
+        let sent = Sent::new(&cluster, id(1), add_to_text(1));
+        let error = sent.deliver(&mut cluster).unwrap_err();
+        drop_stock(&mut cluster);
+        silent.into_iter().for_each(|group| cluster.lose_primary(group));
+        assert_eq!(sent.deliver_late(&mut cluster).unwrap_err(), error);
+        silent.into_iter().for_each(|group| cluster.elect(group));
+        assert_eq!(cluster.status(1, id(1)), Status::Aborted);
+    }
+}
+
+/// An ordered batch never reached its second statement. One that is not ordered matched nothing there.
+#[test]
+fn a_batch_that_failed_at_once_is_a_commit_after_a_drop_only_if_it_went_on() {
+    for (ordered, status) in [(true, Status::Aborted), (false, Status::Committed)] {
+        let mut cluster = Cluster::new(3);
+        stock_text(&mut cluster);
+        let send = async move |client: Client| {
+            let outcomes = client.retryable(id(1)).write_all(vec![add_to_text(1), add(2, 1)], ordered).await;
+            Vec::from_iter(outcomes.unwrap().into_iter().map(|it| it.result))
+        };
+        let answer = cluster.run(0, send);
+        assert!(answer[0].is_err());
+        drop_stock(&mut cluster);
+        assert_eq!(cluster.run(1, send), answer);
+        assert_eq!(cluster.status(1, id(1)), status);
+    }
+}
+
+#[test]
+fn a_paused_miss_is_no_commit_once_another_copy_has_failed_in_a_new_collection() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    for (owner, steps) in [G0, G1, G2].into_iter().flat_map(|it| (0..24).map(move |steps| (it, steps))) {
+        let mut cluster = Cluster::new(3);
+        let sent = Sent::new(&cluster, id(1), add_to_text(1));
+        let paused = cluster.start(2, async |client| client.retryable(id(1)).write(add_to_text(1)).await);
+        cluster.pass(steps);
+        cluster.paused = Some(2);
+        create_in(&mut cluster, owner);
+        stock_text(&mut cluster);
+        let answer = sent.deliver(&mut cluster);
+        cluster.paused = None;
+        let story = format!("in {owner} after {steps} steps");
+        assert_eq!(cluster.finish(paused), answer, "{story}");
+        for to in ["g0", "g1", "g2"] {
+            cluster
+                .run(0, async move |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, to).await)
+                .unwrap();
+            assert_eq!(sent.deliver_late(&mut cluster), answer, "{story}");
+        }
+        assert_eq!(cluster.status(1, id(1)) == Status::Committed, answer.is_ok(), "{story}");
+        outcomes.insert(answer.is_ok());
+    }
+    assert_eq!(outcomes.len(), 2);
+}
+
+/// Whoever is next told "no match" must make it a commit, by any path. Or else its status stops it for good.
+#[test]
+fn a_miss_whose_router_died_at_any_step_has_the_status_that_its_next_copy_is_told() {
+    let keyless = update(rawdoc! { "count": 1 }, rawdoc! { "$inc": { "count": 1 } }, false, false);
+    let stories = [(false, add(1, 1)), (true, add(1, 1)), (true, keyless)];
+    for ((is_made, write), asks_first) in stories.iter().flat_map(|it| [(it, false), (it, true)]) {
+        for steps in 0..24 {
+            let mut cluster = Cluster::with_sites();
+            drop_stock(&mut cluster);
+            let (sent, first) = (Sent::new(&cluster, id(1), write.clone()), write.clone());
+            let _dying = cluster.start(2, async move |client| client.retryable(id(1)).write(first).await);
+            cluster.pass(steps);
+            cluster.restart_router(2);
+            cluster.pass(10);
+            let early = asks_first.then(|| cluster.status(1, id(1)));
+            if *is_made {
+                cluster = cluster.split_by_site();
+                cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
+            }
+            let answer = sent.deliver(&mut cluster).map_err(|it| it.cause.code);
+            let (status, story) = (cluster.status(1, id(1)), format!("{write:?}, {early:?} after {steps} steps"));
+            assert_eq!(early.unwrap_or(status), status, "{story}");
+            match status {
+                Status::Committed => assert!(answer.is_ok(), "{story}: {answer:?}"),
+                _ => assert_eq!((early, &answer), (Some(Status::Aborted), &Err(Code::TransactionTooOld)), "{story}"),
+            }
+            let modified = answer.map_or(0, |it| it.modified as i32);
+            assert_eq!(cluster.counts(), Vec::from_iter(is_made.then_some(1 + modified)), "{story}");
+        }
+    }
+}
