@@ -388,7 +388,10 @@ impl Shard {
             return Err(Wait::ToRead(lock).into());
         }
         match self.look_up_receipt(store, id, statement)?? {
-            None if self.is_stale(collection) => Err(Failure::StaleRouting.into()),
+            // A miss or a refusal may yield to a receipt in a group that the old route does not lead to.
+            None | Some(StatementResult::Missed | StatementResult::Refused(_)) if self.is_stale(collection) => {
+                Err(Failure::StaleRouting.into())
+            }
             receipt => Ok(receipt),
         }
     }

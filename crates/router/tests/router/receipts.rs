@@ -1309,3 +1309,27 @@ fn a_miss_whose_router_died_at_any_step_has_the_status_that_its_next_copy_is_tol
         }
     }
 }
+
+/// The paused copy has the route of the name's first collection. The write runs in its second, which is dropped too.
+#[test]
+fn a_copy_with_an_old_route_does_not_take_a_miss_for_its_answer() {
+    let keyless = || update(rawdoc! { "count": 0 }, rawdoc! { "$inc": { "count": 1 } }, false, false);
+    for (home, steps) in (0..3).flat_map(|it| (0..6).map(move |steps| (it, steps))) {
+        let mut cluster = Cluster::with_stock();
+        let (id, elsewhere) = (with_home(home, 1), ["g1", "g2", "g0"][home as usize]);
+        let sent = Sent::new(&cluster, id, keyless());
+        let paused = cluster.start(2, async move |client| client.retryable(id).write(keyless()).await);
+        cluster.pass(steps);
+        cluster.paused = Some(2);
+        drop_stock(&mut cluster);
+        cluster.run(0, async |client| client.write(insert(rawdoc! { "count": 0 })).await).unwrap();
+        let moved =
+            async move |it: Client| it.begin().await?.move_range(STOCK, RangeChoice::Everything, elsewhere).await;
+        cluster.run(0, moved).unwrap();
+        let answer = sent.deliver(&mut cluster);
+        drop_stock(&mut cluster);
+        assert_eq!(sent.deliver(&mut cluster), answer);
+        cluster.paused = None;
+        assert_eq!(cluster.finish(paused), answer, "at home in {home} after {steps} steps");
+    }
+}
