@@ -23,6 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use waybill_catalog::{CollectionEntry, GroupEntry, Route, Stage, Standing, SystemCollection, check_namespace};
+use waybill_document::Code;
 use waybill_protocol::{Change, GroupId, Reply, Request, SessionId, Statement, StatementResult, TransactionId};
 
 use super::batch::is_unsettled;
@@ -56,14 +57,24 @@ impl Operation {
         mut verdicts: Vec<Result<(), Cause>>,
         ordered: bool,
     ) -> Result<Vec<StatementResult>, Cause> {
-        if verdicts.iter().any(Result::is_err) && check_namespace(namespace).is_ok() {
-            match self.recall_by_name(namespace, id, first..first + verdicts.len() as u32).await? {
+        let (numbers, is_name) = (first..first + verdicts.len() as u32, check_namespace(namespace).is_ok());
+        if verdicts.iter().any(Result::is_err) && is_name {
+            match self.recall_by_name(namespace, id, numbers.clone()).await? {
                 Recalled::Receipts(results) => return Ok(results),
                 Recalled::Unspread(earlier) => verdicts = earlier,
                 Recalled::Nothing(_) => {}
             }
         }
-        self.leave_receipts(namespace, id, first, verdicts, ordered).await
+        match self.leave_receipts(namespace, id, first, verdicts, ordered).await {
+            // A status query makes every group that has no record refuse the number, even if another has applied the write.
+            Err(cause) if cause.code == Code::TransactionTooOld && is_name => {
+                match self.recall_by_name(namespace, id, numbers).await? {
+                    Recalled::Receipts(results) if !results.is_empty() => Ok(results),
+                    _ => Err(cause),
+                }
+            }
+            left => left,
+        }
     }
 
     /// The receipts of these statements, from the first on, for as long as each has one. If the first has none, they are
@@ -342,8 +353,6 @@ pub(super) fn keep_best(
 
 #[cfg(test)]
 mod tests {
-    use waybill_document::Code;
-
     use super::*;
 
     #[test]

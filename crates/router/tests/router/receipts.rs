@@ -1333,3 +1333,15 @@ fn a_copy_with_an_old_route_does_not_take_a_miss_for_its_answer() {
         assert_eq!(cluster.finish(paused), answer, "at home in {home} after {steps} steps");
     }
 }
+
+#[test]
+fn a_write_whose_status_was_asked_for_is_still_answered_after_a_drop() {
+    let mut cluster = Cluster::with_stock();
+    let sent = Sent::new(&cluster, id(1), add(1, 1));
+    let answer = sent.deliver(&mut cluster).unwrap();
+    assert_eq!((answer.modified, cluster.status(1, id(1))), (1, Status::Committed));
+    cluster.pass(50);
+    drop_stock(&mut cluster);
+    assert_eq!(sent.deliver_late(&mut cluster), Ok(answer));
+    assert_eq!(cluster.status(2, id(1)), Status::Committed);
+}
