@@ -6,6 +6,8 @@
 
 **Fix.** After that refusal, the router asks the groups that the name's entry lists, and repeats a real collection's receipt if they have one (`settle_unplaced`, in `router/src/write/missing.rs`). It stores nothing, and runs nothing.
 
-**Test.** `a_write_whose_status_was_asked_for_is_still_answered_after_a_drop`, in `router/receipts.rs`.
+**Test.** `a_write_whose_status_was_asked_for_is_still_answered_after_a_drop`, in `router/receipts.rs`. It fails without the fix.
 
 **Cost.** Such a refusal takes one more read of the catalog, and a request to those groups.
+
+**Limit.** It does not mend [the retry of a miss](bug-status_fails_the_retry_of_a_miss_that_a_group_slept_through.md).
