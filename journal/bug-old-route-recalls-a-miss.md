@@ -10,3 +10,8 @@ That collection was dropped too, and a third copy left a miss in every group. Th
 **Test.** `a_copy_with_an_old_route_does_not_take_a_miss_for_its_answer`, in `router/receipts.rs`. It fails without the fix.
 
 **Cost.** Such a copy loads the route, and asks again.
+
+## Independent check
+
+**It holds.** Its test fails with the fix taken out. The copy goes the way of one that finds no receipt, so it waits for nothing that such a copy does not. `Forestalled` is still given by an old route, but is confirmed only by
+a current one. Writes without the shard key were in [the stories of the two rounds](bug-failed_write_is_called_committed_after_a_drop.md#independent-check). A refusal by an old route was only read, not staged.

@@ -11,3 +11,8 @@
 **Cost.** Such a refusal takes one more read of the catalog, and a request to those groups.
 
 **Limit.** It does not mend [the retry of a miss](bug-status_fails_the_retry_of_a_miss_that_a_group_slept_through.md).
+
+## Independent check
+
+**It holds.** Its test fails with the fix taken out. It repeats only what a real collection gave, so it cannot make a commit or undo a refusal. It met a status query at every step of a paused copy, in
+[the stories of the two rounds](bug-failed_write_is_called_committed_after_a_drop.md#independent-check). By reading, a copy still gets `TransactionTooOld` if the collection is made again at that very moment, and the next gets the receipt.

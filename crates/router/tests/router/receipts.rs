@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::{Code, Error as Cause, UpdateContext, Variables};
@@ -1344,4 +1345,143 @@ fn a_write_whose_status_was_asked_for_is_still_answered_after_a_drop() {
     drop_stock(&mut cluster);
     assert_eq!(sent.deliver_late(&mut cluster), Ok(answer));
     assert_eq!(cluster.status(2, id(1)), Status::Committed);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Upset {
+    Status,
+    Full,
+    Silent,
+    Join,
+    Removal,
+    Loss,
+    Vouching,
+    Expiry,
+    Rename,
+}
+
+fn upset(cluster: &mut Cluster, upset: Upset, group: GroupId) {
+    let name = ["g0", "g1", "g2"][group.0 as usize];
+    match upset {
+        Upset::Status => {}
+        Upset::Full => cluster.set_disk_full(group, true),
+        Upset::Silent => cluster.lose_primary(group),
+        Upset::Join => cluster.add_group(3),
+        Upset::Removal => {
+            let remove = async move |it: Client| it.begin().await?.remove_group(name).await;
+            let is_removed = |_: &_| {
+                cluster.pass(100);
+                cluster.run(1, remove).unwrap().state == RemovalState::Completed
+            };
+            assert!((0..1000).find(is_removed).is_some(), "{name} is still there");
+        }
+        Upset::Loss => {
+            cluster.form_again(group);
+            cluster.run(1, async move |it| it.begin().await?.add_group_again(name, vec![name.into()]).await).unwrap();
+        }
+        Upset::Vouching => cluster.vouch_for(group, cluster.store_of(group)),
+        Upset::Expiry => timeouts(cluster, 3),
+        Upset::Rename => {
+            stock_text(cluster);
+            rename_stock(cluster);
+        }
+    }
+}
+
+/// A copy is paused at each step of its two rounds. The first, if there was one, ran in g1 before a drop.
+fn check_paused_miss(what: Upset) {
+    let keyless = update(rawdoc! { "count": 1 }, rawdoc! { "$inc": { "count": 1 } }, false, false);
+    let stories = [(add(1, 1), true), (add_to_text(1), true), (add_to_text(1), false), (keyless, false)];
+    let variants = [(G0, false), (G0, true), (G1, false), (G1, true)];
+    for ((write, ran), (group, is_made)) in stories.iter().flat_map(|it| variants.map(|variant| (it, variant))) {
+        for steps in 0..24 {
+            let story = format!("{write:?}, {ran}, {what:?} of {group}, {is_made}, after {steps} steps");
+            let mut cluster = Cluster::with_balancer(3, (what == Upset::Removal).then_some(Duration::from_secs(1)));
+            let (sent, copy) = (Sent::new(&cluster, id(1), write.clone()), write.clone());
+            let (mut answers, mut statuses) = (Vec::new(), Vec::new());
+            if *ran {
+                create_in(&mut cluster, G1);
+                stock_text(&mut cluster);
+                answers.push(sent.deliver(&mut cluster));
+                drop_stock(&mut cluster);
+            }
+            let paused = cluster.start(2, async move |client| client.retryable(id(1)).write(copy).await);
+            cluster.pass(steps);
+            assert!(steps < 23 || paused.is_done(), "{story}");
+            cluster.paused = Some(2);
+            let status = async |it: Client| it.worker.transaction_status(id(1), None).await.ok();
+            if what == Upset::Status {
+                statuses.extend(cluster.run(1, status));
+            }
+            upset(&mut cluster, what, group);
+            if is_made && !matches!(what, Upset::Full | Upset::Silent) {
+                cluster = if what == Upset::Removal { cluster } else { cluster.split_by_site() };
+                stock_text(&mut cluster);
+                answers.push(sent.deliver(&mut cluster));
+            }
+            cluster.paused = None;
+            cluster.pass(if matches!(what, Upset::Full | Upset::Silent) { 2000 } else { 0 });
+            match what {
+                Upset::Full => cluster.set_disk_full(group, false),
+                Upset::Silent => cluster.elect(group),
+                _ => {}
+            }
+            answers.push(cluster.finish(paused));
+            if is_made && matches!(what, Upset::Full | Upset::Silent) {
+                stock_text(&mut cluster);
+            }
+            answers.push(sent.deliver_late(&mut cluster));
+            let counts = cluster.counts();
+            statuses.extend(cluster.run(1, status));
+            drop_stock(&mut cluster);
+            answers.push(sent.deliver(&mut cluster));
+            statuses.extend(cluster.run(0, status));
+
+            let unsettled =
+                [Code::TransactionTooOld, Code::OutOfDiskSpace, Code::OutcomeUnknown, Code::HostUnreachable];
+            let is_final =
+                |it: &&Result<Applied>| it.as_ref().err().is_none_or(|it| !unsettled.contains(&it.cause.code));
+            let finals = Vec::from_iter(answers.iter().filter(is_final));
+            let story = format!("{story}: {answers:?}, {statuses:?}, {counts:?}");
+            assert!(finals.windows(2).all(|pair| pair[0] == pair[1]), "{story}");
+            assert!(statuses.windows(2).all(|pair| pair[0] == pair[1]), "{story}");
+            if let (Some(answer), Some(status)) = (finals.first(), statuses.first()) {
+                assert_eq!(answer.is_ok(), *status == Status::Committed, "{story}");
+            }
+            assert!(!finals.is_empty() || matches!(what, Upset::Status | Upset::Loss | Upset::Expiry), "{story}");
+            let modified = finals.iter().any(|it| it.as_ref().is_ok_and(|it| it.modified == 1));
+            assert!(counts.iter().all(|&count| count == 1 + i32::from(modified && !ran)), "{story}");
+        }
+    }
+}
+
+#[test]
+fn a_paused_miss_agrees_with_a_status_query() {
+    check_paused_miss(Upset::Status);
+}
+
+#[test]
+fn a_paused_miss_agrees_across_a_full_disk_or_a_silence() {
+    [Upset::Full, Upset::Silent].into_iter().for_each(check_paused_miss);
+}
+
+#[test]
+fn a_paused_miss_agrees_across_a_joining_or_a_vouching() {
+    [Upset::Join, Upset::Vouching].into_iter().for_each(check_paused_miss);
+}
+
+#[test]
+#[should_panic(expected = "does not fit the request")]
+fn a_paused_miss_agrees_across_a_removal() {
+    check_paused_miss(Upset::Removal);
+}
+
+#[test]
+fn a_paused_miss_agrees_across_a_loss() {
+    check_paused_miss(Upset::Loss);
+}
+
+#[test]
+fn a_paused_miss_agrees_across_an_expiry_or_a_rename() {
+    [Upset::Expiry, Upset::Rename].into_iter().for_each(check_paused_miss);
 }
