@@ -33,7 +33,7 @@ up to half a second longer. Not measured. Refusals and writes to a collection th
 
 **It holds.** The three tests fail with the first round taken out. So do the `a_paused_miss_agrees_*` tests, which this check added. They pause a copy at every step of both rounds, and then ask the status, fill a disk,
 silence, add, remove, lose or vouch for a group, let the receipts expire, or rename a collection away. The write had run, had failed, or was new, with the shard key and without, and half of the stories make the collection again.
-All final answers agreed with each other and with the status, no status changed, and nothing applied twice. A removal showed an older bug.
+All final answers agreed with each other and with the status, no status changed, and nothing applied twice. A removal showed [an older bug](bug-removal-fails-a-miss.md).
 
 By reading, every reader of receipts either confirms `Forestalled` or passes over it, a move carries it at the lowest rank, and a backup has only the ledger's commits.
 Not tried: real processes under load, batches in these stories, vouching for an old disk between the rounds, or a restore.

@@ -180,7 +180,8 @@ impl Operation {
         }
         self.check_receipts_reach(&found)?;
         let results = self.miss_in(&holders, id, statements).await?;
-        Ok(if worker.list_as_holders(found.entry(), &holders).await? { results } else { Vec::new() })
+        let holds = !results.is_empty() && worker.list_as_holders(found.entry(), &holders).await?;
+        Ok(if holds { results } else { Vec::new() })
     }
 
     /// It gives no results if a group has been listed since. That one may have joined without these receipts, and have run a copy.
@@ -196,6 +197,7 @@ impl Operation {
         Ok(if self.worker.load_groups().await?.iter().all(was_listed) { results } else { Vec::new() })
     }
 
+    /// It gives no results if one of them has been removed since it was listed.
     async fn miss_in(
         &mut self,
         groups: &[GroupId],
@@ -209,7 +211,8 @@ impl Operation {
         let nothing = self.worker.process().routes.system(SystemCollection::Nothing);
         let mut kept = BTreeMap::new();
         for run in self.send_round(&nothing, round, Some(id), false).await? {
-            keep_best(&mut kept, run.numbers.into_iter().zip(run.results.ok_or_else(unexpected_reply)?));
+            let Some(results) = run.results else { return Ok(Vec::new()) };
+            keep_best(&mut kept, run.numbers.into_iter().zip(results));
         }
         // The cluster may have no group.
         let result_of = |Statement { number, change }: &Statement| match (kept.remove(number), change) {

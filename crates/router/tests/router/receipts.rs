@@ -1471,7 +1471,6 @@ fn a_paused_miss_agrees_across_a_joining_or_a_vouching() {
 }
 
 #[test]
-#[should_panic(expected = "does not fit the request")]
 fn a_paused_miss_agrees_across_a_removal() {
     check_paused_miss(Upset::Removal);
 }
