@@ -16,3 +16,7 @@
 
 **It holds.** Its test fails with the fix taken out. It repeats only what a real collection gave, so it cannot make a commit or undo a refusal. It met a status query at every step of a paused copy, in
 [the stories of the two rounds](bug-failed_write_is_called_committed_after_a_drop.md#independent-check). By reading, a copy still gets `TransactionTooOld` if the collection is made again at that very moment, and the next gets the receipt.
+
+**Still open.** A router may have the route of an earlier collection of that name. Its group refuses the number before it notices that the route is stale (`run_alone` and `recall`, in the shard), so the retry
+gets `TransactionTooOld`. `a_write_whose_status_was_asked_for_is_answered_by_the_route_of_an_earlier_collection` shows it, and is expected to fail. Checking the route first should mend it, but has not been tried.
+Under load, with about 7 drops a second, 31 of 266 applied updates whose status was asked before a retry had a copy refused. Which of the two causes each met is not known.

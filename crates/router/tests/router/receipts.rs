@@ -1347,6 +1347,24 @@ fn a_write_whose_status_was_asked_for_is_still_answered_after_a_drop() {
     assert_eq!(cluster.status(2, id(1)), Status::Committed);
 }
 
+/// Open: see the limit in journal/bug-status_then_a_drop_fails_an_applied_retry.md.
+#[test]
+#[should_panic(expected = "the retry was refused")]
+fn a_write_whose_status_was_asked_for_is_answered_by_the_route_of_an_earlier_collection() {
+    let mut cluster = Cluster::new(3);
+    cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g2").await).unwrap();
+    cluster.run(1, async |client| client.find(find(rawdoc! {})).await).unwrap();
+    drop_stock(&mut cluster);
+    cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
+    cluster.run(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g0").await).unwrap();
+    let sent = Sent::new(&cluster, id(1), add(1, 1));
+    sent.deliver(&mut cluster).unwrap();
+    assert_eq!(cluster.status(0, id(1)), Status::Committed);
+    cluster.pass(50);
+    sent.deliver_late(&mut cluster).expect("the retry was refused");
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Upset {
     Status,
