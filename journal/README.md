@@ -423,7 +423,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [A copy with an old route was told "no match" though the write had run](bug-old-route-recalls-a-miss.md)
 - [After a status query and a drop, an applied write's retry failed](bug-status_then_a_drop_fails_an_applied_retry.md)
 - [A group's removal failed a write to a missing collection](bug-removal-fails-a-miss.md)
-- [A status query fails the retry of a miss that a group slept through (open)](bug-status_fails_the_retry_of_a_miss_that_a_group_slept_through.md)
+- [A status query failed the retry of a miss that a group slept through](bug-status_fails_the_retry_of_a_miss_that_a_group_slept_through.md)
 - [A batch that had stopped went on in a late copy](bug-stopped_batch_goes_on_in_a_late_copy.md)
 - [A write was told "no match" though a copy had run in a new group](bug-miss-overlooks-a-new-group.md)
 - [A refusal was called final though a group had not stored it](bug-refusal-that-a-group-never-stored.md)

@@ -1,12 +1,17 @@
-# A status query fails the retry of a miss that a group slept through (open)
+# A status query failed the retry of a miss that a group slept through
 
-**How it shows.** A retryable update in a missing collection matches nothing while one group elects. After the election its status is `committed`, and a retry then gets `TransactionTooOld`.
-Nothing is written, and the status never changes. [The script](../tests/bugs/status_fails_the_retry_of_a_miss_that_a_group_slept_through.py) is the test, and is expected to fail. By reading, the same follows if the first copy's router dies while it stores the miss.
+**How it showed.** A retryable update in a missing collection matched nothing while one group elected. After the election its status was `committed`, and a retry then got `TransactionTooOld`.
+Nothing was written, and the status never changed. [The script](../tests/bugs/status_fails_the_retry_of_a_miss_that_a_group_slept_through.py) shows it.
 
-**Cause.** That group has no record of the miss, so the query makes it refuse the number. A write to a missing collection needs every group that answers.
+**Cause.** That group has no record of the miss, so the query makes it refuse the number. A write to a missing collection needed every group that answers.
 
-**What was considered.** No fix has been written.
+**Fix.** If a group refuses, and one that the name's entry lists has stored the miss, the router goes on as it does when a group is silent (`spread`, in `router/src/write/missing.rs`).
+That way is safe whatever the other groups would have said, and a listed group's refusal still stops it. The stored miss shows that the number is committed already, so a copy that was only forestalled is refused as before.
 
-- The router could repeat a miss that the name's listed groups have, [as it does a real collection's receipt](bug-status_then_a_drop_fails_an_applied_retry.md). But a miss may be outranked in a collection that was made and dropped
-  after the entry was read, so the entry would have to be read again.
-- It could go round a group that refuses, as it does round a silent one. But a group also refuses a number that its session has passed, and such a copy should not be answered.
+**Tests.** In `router/receipts.rs`, `a_miss_that_a_group_slept_through_is_repeated_after_a_status_query` fails without the fix. `a_miss_that_is_no_commit_does_not_go_round_a_group_that_refuses_it` guards its bounds.
+
+**Cost.** Such a refusal takes one more read of the catalog, and a request to the listed groups. The retry then revises the entry in each round, which takes 0.2 seconds each time.
+
+**Limit (open).** If the first copy's router dies in its second round, the entry may list no group that has the miss. The status is then `committed`, and the retry is still refused. No client has had another answer.
+`a_miss_whose_router_died_in_its_second_round_is_repeated_after_a_status_query` shows it, and is expected to fail. Asking every group would not do: the one that the entry lists may be the one that refuses, and
+only receipts that are passed on lift a refusal.

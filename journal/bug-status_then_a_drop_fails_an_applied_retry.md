@@ -10,7 +10,7 @@
 
 **Cost.** Such a refusal takes one more read of the catalog, and a request to those groups.
 
-**Limit.** It does not mend [the retry of a miss](bug-status_fails_the_retry_of_a_miss_that_a_group_slept_through.md).
+**Limit.** The retry of a miss has [a fix of its own](bug-status_fails_the_retry_of_a_miss_that_a_group_slept_through.md).
 
 ## Independent check
 

@@ -1,7 +1,7 @@
 """A retryable update in a missing collection matches nothing while one group elects. After the election its status is `committed`,
 and a retry then gets `TransactionTooOld`.
 
-Cause: that group has no record of the miss, so the question makes it refuse the number. A write to a missing collection needs
+Cause: that group has no record of the miss, so the question makes it refuse the number. A write to a missing collection needed
 every group that answers (`spread` in crates/router/src/write/missing.rs)."""
 import time
 

@@ -161,7 +161,11 @@ impl Operation {
         }
         let groups = open_among(&listed);
         if let Some(results) = worker.unless_silent(&groups, self.miss_in_all(&listed, id, statements)).await {
-            return results;
+            // A status query makes a group that slept through a miss refuse it. That group is gone round as if it slept still.
+            let is_refused = matches!(&results, Err(cause) if cause.code == Code::TransactionTooOld);
+            if !(is_refused && self.has_missed(namespace, id, statements).await?) {
+                return results;
+            }
         }
         // Such a name can have no entry.
         if check_namespace(namespace).is_err() {
@@ -221,6 +225,29 @@ impl Operation {
             (None, _) => StatementResult::Missed,
         };
         Ok(statements.iter().map(result_of).collect())
+    }
+
+    /// Whether a group that the unused name's entry lists has stored a miss for one of them, so that the number is committed.
+    async fn has_missed(&self, namespace: &str, id: TransactionId, statements: &[Statement]) -> Result<bool, Cause> {
+        let (Some(first), Some(last), Ok(())) = (statements.first(), statements.last(), check_namespace(namespace))
+        else {
+            return Ok(false);
+        };
+        let found = self.worker.load_or_vacancy(namespace, IfProvisional::Use).await?;
+        if found.entry().stage != Stage::Dropped {
+            return Ok(false);
+        }
+        let mut holders = found.entry().layout.receipt_holders();
+        holders.retain(|&group| group != GroupId::CATALOG);
+        let request = Request::ListReceipts { id, first: first.number, end: last.number + 1 };
+        let mut calls = self.worker.call_each(&holders, |_| request.clone());
+        while let Some((_, answer)) = calls.next().await {
+            let Reply::Receipts { receipts, .. } = answer.reply()? else { return Err(unexpected_reply()) };
+            if receipts.iter().any(|(_, receipt)| *receipt == StatementResult::Missed) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     async fn recall_by_name(&self, namespace: &str, id: TransactionId, numbers: Range<u32>) -> Result<Recalled, Cause> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::{Code, Error as Cause, UpdateContext, Variables};
-use waybill_protocol::{CollectionId, GroupId, Request, Timestamp, TransactionId, Transfer, Write, WriteScope};
+use waybill_protocol::{Change, CollectionId, GroupId, Request, Timestamp, TransactionId, Transfer, Write, WriteScope};
 use waybill_router::*;
 
 use crate::client::*;
@@ -1501,4 +1501,62 @@ fn a_paused_miss_agrees_across_a_loss() {
 #[test]
 fn a_paused_miss_agrees_across_an_expiry_or_a_rename() {
     [Upset::Expiry, Upset::Rename].into_iter().for_each(check_paused_miss);
+}
+
+#[test]
+fn a_miss_that_a_group_slept_through_is_repeated_after_a_status_query() {
+    for (silent, is_view) in [G0, G1, G2].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut cluster = Cluster::new(3);
+        let sent = Sent::new(&cluster, id(1), add(1, 1));
+        cluster.lose_primary(silent);
+        let answer = sent.deliver(&mut cluster).unwrap();
+        cluster.elect(silent);
+        assert_eq!((answer.matched, cluster.status(1, id(1))), (0, Status::Committed));
+        cluster.pass(50);
+        if is_view {
+            define_view(&mut cluster);
+        }
+        assert_eq!(sent.deliver_late(&mut cluster), Ok(answer.clone()));
+        free_the_name(&mut cluster);
+        cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
+        for to in ["g0", "g1", "g2"] {
+            let moved = async move |it: Client| it.begin().await?.move_range(STOCK, RangeChoice::Everything, to).await;
+            cluster.run(0, moved).unwrap();
+            assert_eq!(sent.deliver(&mut cluster), Ok(answer.clone()));
+        }
+        assert_eq!((cluster.counts(), cluster.status(2, id(1))), (vec![1], Status::Committed));
+    }
+}
+
+/// Its name lists g0, and only g1 refuses its number.
+#[test]
+fn a_miss_that_is_no_commit_does_not_go_round_a_group_that_refuses_it() {
+    let mut cluster = Cluster::new(3);
+    create_in(&mut cluster, G0);
+    drop_stock(&mut cluster);
+    cluster.deliver_again(G1, Request::Poll { id: id(1), attempt: None });
+    let sent = Sent::new(&cluster, id(1), add(1, 1));
+    for _ in 0..2 {
+        assert_eq!(sent.deliver(&mut cluster).unwrap_err().cause.code, Code::TransactionTooOld);
+    }
+    assert_eq!(cluster.status(1, id(1)), Status::Aborted);
+}
+
+/// Open: see the limit in journal/bug-status_fails_the_retry_of_a_miss_that_a_group_slept_through.md.
+#[test]
+#[should_panic(expected = "the retry was refused")]
+fn a_miss_whose_router_died_in_its_second_round_is_repeated_after_a_status_query() {
+    let mut cluster = Cluster::new(3);
+    let sent = Sent::new(&cluster, id(1), add(1, 1));
+    cluster.lose(|to, request| match request {
+        Request::Write(write) if to == G0 && matches!(write.statements[0].change, Change::Miss) => Lose::Request,
+        _ => Lose::Nothing,
+    });
+    let _dying = cluster.start(2, async |client| client.retryable(id(1)).write(add(1, 1)).await);
+    cluster.pass(50);
+    cluster.restart_router(2);
+    cluster.heal();
+    assert_eq!(cluster.status(1, id(1)), Status::Committed);
+    cluster.pass(50);
+    sent.deliver(&mut cluster).expect("the retry was refused");
 }
