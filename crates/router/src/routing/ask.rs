@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use waybill_catalog::{CollectionEntry, Route};
 use waybill_document::Code;
-use waybill_protocol::{Failure, GroupId, Page, Post, Read, ReadTime, Reply, Request, Write, Written};
+use waybill_protocol::{Failure, GroupId, Page, Post, Read, ReadTime, Reply, Request, Timestamp, Write, Written};
 
 use super::overtaken::WayOut;
 use crate::Operation;
@@ -15,9 +15,14 @@ use crate::transaction::RECEIPT_MAY_BE_LOST;
 impl Operation {
     pub(crate) async fn ask_read(&self, route: &Arc<Route>, group: GroupId, read: Read) -> Result<Page, Fault> {
         match self.ask(route, group, Request::Read(read)).await? {
-            (_, Reply::Page(page)) => {
+            (_, Reply::Page(mut page)) => {
                 if self.worker.may_be_successor_since(group, route.entry().id, page.time) {
                     Box::pin(self.worker.check_listed_at(group, page.time)).await?;
+                }
+                // A successor has seen none of the changes from before its time, and only the page's own has been checked.
+                if self.worker.may_be_successor_since(group, route.entry().id, page.unchanged_since) {
+                    let listed_by = Timestamp(self.worker.process().foundings.successors_listed_by());
+                    page.unchanged_since = page.time.min(listed_by);
                 }
                 Ok(page)
             }

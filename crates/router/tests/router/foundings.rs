@@ -360,6 +360,27 @@ fn a_successor_does_not_answer_for_a_time_before_its_predecessor_gave_a_range_aw
     assert_eq!(read(&mut cluster, 2, later), [Ok(10); 2]);
 }
 
+/// The other groups have answered before the document came to one of them, so the successor's page must not be joined to theirs.
+#[test]
+fn a_scan_that_waited_for_a_lost_group_misses_no_document_that_left_it_meanwhile() {
+    for writes in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        cluster.drop_link(2, G2);
+        let scanning = cluster.start(2, async move |it| match writes {
+            true => {
+                it.write(update(rawdoc! {}, rawdoc! { "$inc": { "count": 1 } }, false, true)).await.map(|it| it.matched)
+            }
+            false => it.find(find(rawdoc! {})).await.map(|found| found.len() as u64),
+        });
+        cluster.pass(50);
+        assert!(!scanning.is_done());
+        let rekey = update(rawdoc! { "site": 2, "_id": 2 }, rawdoc! { "$set": { "site": 0 } }, false, false);
+        cluster.run(0, async |it| it.write(rekey).await).unwrap();
+        replace_with_successor(&mut cluster, G2);
+        assert_eq!((cluster.finish(scanning), cluster.counts()), (Ok(3), vec![i32::from(writes); 3]));
+    }
+}
+
 /// It serves its ranges from the moment that it is listed, and is told only later which IDs were reported aborted.
 #[test]
 fn a_transaction_that_was_reported_aborted_does_not_commit_in_a_successor_that_is_joining() {
