@@ -24,6 +24,7 @@ use super::flights::Flights;
 use super::group::{Group, Introduction};
 use super::removed::{StandIn, stand_in};
 use crate::error::Cause;
+use crate::transaction::RECEIPT_MAY_BE_LOST;
 
 const SWEEP_GAP: Duration = Duration::from_millis(5);
 /// With thousands in flight the gap widens, or sweeping a backlog would take the time that is needed to drain it.
@@ -133,6 +134,8 @@ pub(super) struct Flight {
     queued: Stall,
     /// Its group has lacked a primary, and its waiter has been woken to hear of that.
     has_met_outage: bool,
+    /// Some copy has left this router.
+    was_sent: bool,
 }
 
 enum Waiter {
@@ -315,6 +318,7 @@ impl Links {
             reported_at: now,
             queued: Stall::Running,
             has_met_outage: false,
+            was_sent: false,
         };
         self.sweep_by(flight.due());
         self.flights.insert(id, flight);
@@ -392,11 +396,16 @@ impl Links {
             return;
         }
         for id in self.flights.unanswered_by(group) {
-            let Some(Flight { message: RouterMessage::Request { request, .. }, .. }) = self.flights.get(id) else {
+            let Some(Flight { message: RouterMessage::Request { request, .. }, was_sent, .. }) = self.flights.get(id)
+            else {
                 continue;
             };
             let cause = match request {
                 Request::Install(install) if !install.collection.dropped => replaced_meanwhile(),
+                // Its document may have gone to another group since, under a new shard key and without its receipt.
+                Request::Write(Write { scope: WriteScope::Alone { .. }, .. }) if *was_sent => {
+                    Cause::new(Code::OutcomeUnknown, RECEIPT_MAY_BE_LOST)
+                }
                 Request::Write(_) | Request::WriteOff { .. } => replaced_meanwhile(),
                 // This is no outage, so the group is polled in its place.
                 Request::Seal(_) => Cause::new(Code::NoSuchTransaction, replaced_meanwhile().message),
@@ -686,10 +695,13 @@ impl Links {
                 group.take_riders().for_each(|rider| send(&rider));
             }
             send(message);
-            if let Some((id, bytes)) = request.filter(|&(_, bytes)| was_holding_back || bytes >> 20 > 0)
+            if let Some((id, bytes)) = request
                 && let Some(flight) = self.flights.get_mut(id)
             {
-                flight.resend_due = now + flight.resend_after + RESEND_AFTER_PER_MIB * (bytes >> 20) as u32;
+                flight.was_sent = true;
+                if was_holding_back || bytes >> 20 > 0 {
+                    flight.resend_due = now + flight.resend_after + RESEND_AFTER_PER_MIB * (bytes >> 20) as u32;
+                }
             }
         }
     }

@@ -10,6 +10,7 @@ use waybill_document::Code;
 use waybill_protocol::{Ballot, Decision, GroupId, NameHash, Receipt, Request, Rule, Seal, Vote};
 
 use super::settle::{Tally, vote_of};
+use super::status::lost_outcome;
 use super::{HoldPoint, Transaction};
 use crate::Worker;
 use crate::error::Cause;
@@ -103,6 +104,11 @@ impl Commit {
             Ok(tally) => tally,
             Err(cause) => return report(Outcome::Unknown(ballot(), cause)),
         };
+        // A router's own transaction has no seats, and its number does not follow a document that changes its shard key.
+        let is_replaced = |&group: &GroupId| worker.process().foundings.has_successor_since(group, sealed_after);
+        if tally.refusal.is_some() && self.groups.iter().all(is_replaced) {
+            return report(Outcome::Unknown(ballot(), lost_outcome()));
+        }
         if tally.refusal.is_some()
             && let Err(cause) = worker.check_refusal(self.transaction.id, &self.groups, sealed_after).await
         {

@@ -1380,3 +1380,35 @@ fn a_route_that_counts_a_loss_needs_no_catalog_once_the_groups_have_been_listed(
     assert!(write.is_done(), "it waits for the catalog");
     assert_eq!(cluster.finish(write).unwrap().modified, 1);
 }
+
+/// Its group has applied it, but the answer is lost. The document then leaves by a change of its shard key, which takes no receipt along.
+#[test]
+fn a_plain_write_that_a_lost_group_may_have_applied_is_not_sent_again() {
+    let add_to = |filter, upsert, multi| update(filter, rawdoc! { "$inc": { "count": 1 } }, upsert, multi);
+    let writes = [
+        ("many", add_to(rawdoc! { "_id": { "$gte": 2 } }, false, true)),
+        ("search", add_to(rawdoc! { "_id": { "$gte": 2 } }, false, false)),
+        ("upsert", add_to(rawdoc! { "site": 2, "_id": 2 }, true, false)),
+        ("direct", add(2, 1)),
+    ];
+    for (kind, write) in writes {
+        let mut cluster = Cluster::with_stock();
+        cluster.lose(move |to, it| match it {
+            Request::Seal(_) | Request::Poll { .. } if to == G2 => Lose::Reply,
+            Request::Write(_) if to == G2 && kind != "search" => Lose::Reply,
+            _ => Lose::Nothing,
+        });
+        let writing = cluster.start(2, async |it| it.write(write).await);
+        cluster.pass(50);
+        cluster.paused = Some(2);
+        cluster.heal();
+        let rekey = update(rawdoc! { "site": 2, "_id": 2 }, rawdoc! { "$set": { "site": 0 } }, false, false);
+        cluster.run(0, async |it| it.write(rekey).await).unwrap();
+        cluster.form_again(G2);
+        accept_loss_of(&mut cluster, G2);
+        cluster.paused = None;
+        let outcome = cluster.finish(writing).map(|it| it.matched).map_err(|it| it.cause.code);
+        assert_eq!(cluster.counts(), [0, 0, 1], "{kind}");
+        assert!(matches!(outcome, Ok(1) | Err(Code::OutcomeUnknown | Code::HostUnreachable)), "{kind}: {outcome:?}");
+    }
+}
