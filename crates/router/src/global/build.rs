@@ -10,7 +10,7 @@ use bson::{RawDocumentBuf, cstr, rawdoc};
 use waybill_catalog::{Circumstances, CollectionEntry, GlobalRoute, Phase, Route};
 use waybill_document::{Code, KeyPattern, KeyRange, field, trusted};
 use waybill_protocol::{
-    Document, GlobalIndex, GroupId, IndexId, Lookup, Query, ReadTime, Reply, Request, Rule, Timestamp, Yield,
+    Document, GlobalIndex, GroupId, IndexId, Lookup, Query, ReadTime, Request, Rule, Timestamp, Yield,
 };
 
 use crate::Worker;
@@ -177,10 +177,10 @@ impl Builder<'_> {
                     time: ReadTime::Fresh { floor: self.worker.floor() },
                     spares: 0,
                 };
-                let page = match Fault::unless_moved(operation.ask(&route, keeper, Request::LookUp(lookup)).await)? {
-                    Some((_, Reply::Entries(Some(page)))) => page,
-                    // Only the documents say which keepers an irregular one concerns.
-                    Some(_) => return Ok(None),
+                let page = match Fault::unless_moved(operation.ask_keeper(&route, keeper, lookup).await)? {
+                    Some(Some(page)) => page,
+                    // Only the documents say which keepers an irregular one concerns, or what a lost keeper had.
+                    Some(None) => return Ok(None),
                     None => continue,
                 };
                 let rest = page.next.and(page.entries.last()).map(|last| KeyRange {

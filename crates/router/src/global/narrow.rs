@@ -16,9 +16,7 @@ use futures::future::try_join_all;
 use rustc_hash::FxBuildHasher;
 use waybill_catalog::{Groups, Phase, Route};
 use waybill_document::{Candidate, Filter, KeyRange, Sort, field, plan, trusted};
-use waybill_protocol::{
-    Document, Entries, GroupId, IndexId, Keepers, Lookup, Query, ReadTime, Reply, Request, Rule, Timestamp,
-};
+use waybill_protocol::{Document, Entries, GroupId, IndexId, Keepers, Lookup, Query, ReadTime, Rule, Timestamp};
 
 use super::misses::QueryKind;
 use crate::error::{Fault, unexpected_reply};
@@ -216,14 +214,7 @@ impl Narrowing {
                 time,
                 spares: self.spares.take(),
             };
-            // A successor has none of its predecessor's entries, and is sure to know that only once it has joined.
-            let foundings = &operation.worker.process().foundings;
-            let (successors, is_joining) = (foundings.successors_listed_by(), foundings.is_joining_successor(keeper));
-            match operation.ask(route, keeper, Request::LookUp(lookup)).await? {
-                (_, Reply::Entries(_)) if is_joining || foundings.successors_listed_by() != successors => Ok(None),
-                (_, Reply::Entries(entries)) => Ok(entries),
-                _ => Err(Fault::from(unexpected_reply())),
-            }
+            operation.ask_keeper(route, keeper, lookup).await
         });
         Ok(try_join_all(asks).await?.into_iter().collect())
     }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use waybill_catalog::{CollectionEntry, Route};
 use waybill_document::Code;
-use waybill_protocol::{Failure, GroupId, Page, Post, Read, ReadTime, Reply, Request, Timestamp, Write, Written};
+use waybill_protocol::{
+    Entries, Failure, GroupId, Lookup, Page, Post, Read, ReadTime, Reply, Request, Timestamp, Write, Written,
+};
 
 use super::overtaken::WayOut;
 use crate::Operation;
@@ -39,6 +41,23 @@ impl Operation {
     ) -> Result<(Write, Written), Fault> {
         match self.ask(route, group, Request::Write(write)).await? {
             (Request::Write(write), Reply::Written(written)) => Ok((write, written)),
+            _ => Err(unexpected_reply().into()),
+        }
+    }
+
+    /// `None` if the keeper cannot say.
+    pub(crate) async fn ask_keeper(
+        &self,
+        route: &Arc<Route>,
+        keeper: GroupId,
+        lookup: Lookup,
+    ) -> Result<Option<Entries>, Fault> {
+        // A successor has none of its predecessor's entries, and is sure to know that only once it has joined.
+        let foundings = &self.worker.process().foundings;
+        let (successors, is_joining) = (foundings.successors_listed_by(), foundings.is_joining_successor(keeper));
+        match self.ask(route, keeper, Request::LookUp(lookup)).await? {
+            (_, Reply::Entries(_)) if is_joining || foundings.successors_listed_by() != successors => Ok(None),
+            (_, Reply::Entries(entries)) => Ok(entries),
             _ => Err(unexpected_reply().into()),
         }
     }

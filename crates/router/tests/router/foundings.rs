@@ -7,7 +7,7 @@ use std::time::Duration;
 use bson::rawdoc;
 use waybill_catalog::{SystemCollection, View};
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Request};
+use waybill_protocol::{GroupId, Request, Transfer};
 use waybill_router::{HoldPoint, Mode, RangeChoice, RemovalState, Result, Status, ViewChange, WriteOp};
 use waybill_storage::Table;
 
@@ -719,4 +719,44 @@ fn a_write_that_was_reported_aborted_misses_no_collection_in_a_group_that_is_joi
     cluster.heal();
     cluster.finish(adding).unwrap();
     assert_eq!(cluster.status(1, id(1)), Status::Aborted);
+}
+
+/// A move that has the turn keeps the old generation from being retired until the successor is listed.
+#[test]
+fn a_global_index_is_not_copied_from_a_successor_that_is_joining() {
+    let mut cluster = Cluster::with_stock();
+    for number in 3..40 {
+        let document = rawdoc! { "_id": number, "site": number % 2, "count": number };
+        cluster.run(0, async |it| it.write(insert(document)).await).unwrap();
+    }
+    let index = async |it: Client| {
+        let global = bytes(rawdoc! { "key": { "count": 1 }, "name": "count", "global": true });
+        it.begin().await?.create_indexes(STOCK, vec![global]).await
+    };
+    let move_last = |to| {
+        async move |it: Client| {
+            it.begin().await?.move_range(STOCK, RangeChoice::Holding(bytes(rawdoc! { "site": 2 })), to).await
+        }
+    };
+    cluster.run(0, index).unwrap();
+    cluster.run(0, move_last("g0")).unwrap();
+    cluster.lose(|_, it| match it {
+        Request::Transfer(step) if matches!(**step, Transfer::HandOver { .. }) => Lose::Request,
+        Request::Enrol(_) => Lose::Request,
+        _ => Lose::Nothing,
+    });
+    cluster.start(1, move_last("g1"));
+    cluster.pass(200);
+    cluster.kill_router(1);
+    cluster.form_again(G2);
+    let accepting = cluster.start(0, async |it| it.begin().await?.add_group_again("g2", vec!["g2".into()]).await);
+    cluster.pass(200);
+    assert!(!accepting.is_done());
+    cluster.run(0, index).unwrap();
+    cluster.heal();
+    cluster.finish(accepting).unwrap();
+    for number in 3..40 {
+        let found = cluster.run(2, async move |it| it.find(find(rawdoc! { "count": number })).await).unwrap();
+        assert_eq!(numbers(&found, "_id"), [number]);
+    }
 }
