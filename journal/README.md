@@ -383,6 +383,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [`dbStats` counted half of a transaction](bug-db_stats_counts_half_of_a_transaction.md)
 - [A join too large to hold back waited for a group that it did not read](bug-large_join_waits_for_unrelated_group.md)
 - [A lost group's commits were called aborted](bug-lost_group_calls_its_commits_aborted.md)
+- [A read that spanned a loss saw half of a transaction](bug-read-sees-half-across-a-loss.md)
 - [A global index lost a keeper's entries for good](bug-global-index-copied-from-a-successor.md)
 - [A write that was not retryable applied twice, once its group was lost](bug-plain-write-applies-twice-after-a-loss.md)
 - [A scan that waited for a lost group missed a document that had left it](bug-scan-joins-a-successor-to-older-pages.md)

@@ -12,8 +12,8 @@ A trace of each commit would take a third round of replication. Refusals are rar
   still prepared in all the groups that are left has not been called aborted, and it commits there (`transaction/bereft.rs`).
 - Before a successor is listed, every other group *writes off* the lost one (`shard/src/losses.rs`). It aborts its open transactions, and logs that the prepared ones which name
   that group are *bereft*. Those take no ordinary decision any more, since a paused router may hold the lost vote, and would reach only some groups in time.
-- The commit time is the latest of the prepare times that are left, so it is no later than the one that was acknowledged. But a group that has elected since
-  gives the start of its term: an earlier primary may have heard the true time, and let reads pass beneath it. That may be later than the acknowledgement,
+- The commit time is the latest of the times at which the groups that are left learnt of the loss, unless they had heard the true one. An earlier primary may have heard that, and let reads pass beneath it,
+  and the lost group may have [answered reads before it voted](bug-read-sees-half-across-a-loss.md). That may be later than the acknowledgement,
   so a read of those collections at a time between the prepare and the chosen time fails with `SnapshotUnavailable`.
 - A commit that is repeated on another router waits for all the groups in its recovery token. That lacks a group whose statement was never answered. Then one of the token's
   groups votes before the others are sealed. And if the token names only successors, every group is asked.

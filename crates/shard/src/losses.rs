@@ -18,8 +18,6 @@ use crate::shard::{Progress, Shard};
 
 pub(crate) struct Losses {
     row: LossesRow,
-    /// Where this primary's clock began.
-    term_began: Timestamp,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -38,8 +36,8 @@ struct Bereavement {
 }
 
 impl Losses {
-    pub(crate) fn load(store: &dyn Store, term_began: Timestamp) -> Result<Self, StoreError> {
-        Ok(Self { row: Overlay::default().view(store).record(keys::LOSSES)?.unwrap_or_default(), term_began })
+    pub(crate) fn load(store: &dyn Store) -> Result<Self, StoreError> {
+        Ok(Self { row: Overlay::default().view(store).record(keys::LOSSES)?.unwrap_or_default() })
     }
 
     /// Whether a read at that time could miss a transaction that had been acknowledged by then.
@@ -121,7 +119,8 @@ impl Shard {
         let Some(sealed) = self.sealed.get(attempt).filter(|sealed| sealed.is_undecided()) else { return false };
         // A primary that hears the commit time lets earlier reads and increments pass, before it has logged that.
         let heard = sealed.shares.first().and_then(|key| self.escrow.commit_time(key, attempt));
-        let time = heard.unwrap_or(sealed.prepared_at.max(self.losses.term_began));
+        // Otherwise the lost vote may be later than any read so far, and that group may have answered one without the writes.
+        let time = heard.unwrap_or_else(|| self.tick());
         let known = self.losses.row.bereft.entry(attempt).or_insert(Bereavement { lost: BTreeSet::new(), time });
         let is_news = !known.lost.is_superset(lost);
         known.lost.extend(lost);

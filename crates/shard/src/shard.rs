@@ -210,7 +210,7 @@ impl Shard {
             documents: Documents::new(config.cache_bytes / 32 * 25),
             filters: ParsedFilters::default(),
             kept_pages: KeptPages::new(config.cache_bytes / 32, timeline.clock()),
-            losses: Losses::load(store, timeline.clock())?,
+            losses: Losses::load(store)?,
             timeline,
             sessions: Sessions::new(config.cache_bytes / 8),
             seats: Seats::load(store, group)?,

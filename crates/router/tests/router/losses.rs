@@ -1412,3 +1412,27 @@ fn a_plain_write_that_a_lost_group_may_have_applied_is_not_sent_again() {
         assert!(matches!(outcome, Ok(1) | Err(Code::OutcomeUnknown | Code::HostUnreachable)), "{kind}: {outcome:?}");
     }
 }
+
+/// The lost group answered the read before it had prepared, so the true commit time is later than the read's.
+#[test]
+fn a_read_that_a_lost_group_has_answered_sees_no_half_of_a_transaction() {
+    for mode in [Mode::Plain, Mode::Snapshot { at: None }] {
+        let (mut cluster, _) = with_open_transaction();
+        let is_held_up = |it: &Request| matches!(it, Request::Seal(_) | Request::Poll { .. });
+        cluster.lose(move |to, it| if to == G2 && is_held_up(it) { Lose::Request } else { Lose::Nothing });
+        cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+        cluster.pass(20);
+        let reading = cluster.start(2, async move |it| it.in_mode(id(2).session, mode).find(find(rawdoc! {})).await);
+        cluster.pass(20);
+        assert!(!reading.is_done());
+        cluster.kill_router(0);
+        cluster.form_again(G2);
+        cluster.heal();
+        accept_loss_of(&mut cluster, G2);
+        match cluster.finish(reading).map(|found| numbers(&found, "count")) {
+            Ok(counts) => assert!(counts == [0, 0, 0] || counts == [1, 1], "{counts:?}"),
+            Err(error) => assert_eq!(error.cause.code, Code::SnapshotUnavailable),
+        }
+        assert_eq!(cluster.counts(), [1, 1]);
+    }
+}
