@@ -92,6 +92,11 @@ impl Jitter {
         None
     }
 
+    /// The group's nodes are gone, and all that was on their links.
+    pub(crate) fn cut(&mut self, group: GroupId) {
+        self.held.retain(|(_, Held::Request { to: end, .. } | Held::Reply { from: end, .. })| *end != group);
+    }
+
     pub(crate) fn take_due(&mut self, now: Instant) -> Vec<Held> {
         self.held.extract_if(.., |(due, _)| *due <= now).map(|(_, held)| held).collect()
     }

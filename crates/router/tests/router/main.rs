@@ -37,4 +37,5 @@ mod sponsors;
 mod transactions;
 mod users;
 mod wide;
+mod wrecks;
 mod writes;
