@@ -13,4 +13,7 @@ But a new generation with other keepers was filled by copying the old one's entr
 
 ## Independent check
 
-None yet.
+It held. Its test fails without it. The scripts about losses in `tests/bugs` give the same verdicts as before on real processes.
+
+**Read:** queries ask exactly as before. With no successor, so does a fill. One that gives up copying goes on from the documents, so it does not wait for the successor to join.
+**Not staged:** a loss in the middle of a copy of several pages.

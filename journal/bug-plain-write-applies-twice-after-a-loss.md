@@ -12,8 +12,11 @@ And a coordinator reports no abort if all of its groups have been replaced since
 
 **Cost.** Such a write may get the error though it never ran. Each request that is sent is looked up once more in the router's table. Not measured.
 
-**Limit, by reading.** A write that its group had turned away for a stale route after applying an earlier copy, and that was between two sendings when its router heard of the loss, is still sent to the successor.
+**Still open.** A write that had been applied, and was then turned away because its range had moved, runs again if the range's new group is lost. `a_plain_write_that_was_turned_away_is_not_sent_again_after_a_loss` shows it, and is expected to fail.
 
 ## Independent check
 
-None yet.
+It held for what it covers. Each of its test's four writes fails without it. The scripts about losses in `tests/bugs` give the same verdicts as before on real processes.
+
+**Read:** a commit with no groups returns before the new check, and a removed group is no successor. Requests are sent again at the same times as before.
+**Found:** the write that was turned away. It takes no close timing, only a router that pauses with the write unanswered.

@@ -13,4 +13,7 @@ The scan went on to the successor, and found the document nowhere, though it was
 
 ## Independent check
 
-None yet.
+It held. Its test fails without it. The scripts about losses in `tests/bugs` give the same verdicts as before on real processes.
+
+**Read:** it does nothing until a router has heard of a successor. A read at a given time keeps that time. A fresh scan is read again once at most for it, and later scans and transactions begin above the time that it gives.
+**Not staged:** a router whose clock is behind that of the change of shard key when it hears of the successor. By reading, that is the same kind of limit as [a snapshot's that is far ahead](bug-read-sees-half-across-a-loss.md).

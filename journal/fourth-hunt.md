@@ -30,6 +30,8 @@ Up to two groups are lost. What is left must agree with every answer, status and
 
 No retryable write applied twice, no transaction had two fates, and no range that was outside the lost groups lost a document. With no group lost, no answer was wrong.
 
+An independent check found the test deterministic: its code and the crates under it use no real clock, thread or random hasher, and six runs at once of its 24 seeds logged the same events. 600 other seeds passed.
+
 **Seen, and not pursued.**
 
 - With two groups lost, accepting one can wait or fail until the other is accepted too. One acceptance failed because a third group was removed meanwhile.

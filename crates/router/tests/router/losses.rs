@@ -1436,3 +1436,63 @@ fn a_read_that_a_lost_group_has_answered_sees_no_half_of_a_transaction() {
         assert_eq!(cluster.counts(), [1, 1]);
     }
 }
+
+/// Its number goes with its range to the group that is lost, which it is never sent to.
+#[test]
+#[should_panic(expected = "left == right")]
+fn a_plain_write_that_was_turned_away_is_not_sent_again_after_a_loss() {
+    let move_last = |cluster: &mut Cluster, to: &'static str| {
+        let last = RangeChoice::Holding(bytes(rawdoc! { "site": 2 }));
+        cluster.run(0, async move |it| it.begin().await?.move_range(STOCK, last, to).await).unwrap();
+    };
+    let upsert = update(rawdoc! { "site": 2, "_id": 2 }, rawdoc! { "$inc": { "count": 1 } }, true, false);
+    for (write, moves_on) in [(upsert.clone(), false), (upsert, true), (add(2, 1), false)] {
+        let mut cluster = Cluster::with_stock();
+        cluster.lose(|to, it| if to == G2 && matches!(it, Request::Write(_)) { Lose::Reply } else { Lose::Nothing });
+        let writing = cluster.start(2, async |it| it.write(write).await);
+        cluster.pass(50);
+        cluster.paused = Some(2);
+        cluster.heal();
+        move_last(&mut cluster, "g1");
+        let rekey = update(rawdoc! { "site": 2, "_id": 2 }, rawdoc! { "$set": { "site": 0 } }, false, false);
+        cluster.run(0, async |it| it.write(rekey).await).unwrap();
+        cluster.form_again(G1);
+        accept_loss_of(&mut cluster, G1);
+        if moves_on {
+            move_last(&mut cluster, "g0");
+        }
+        cluster.paused = None;
+        let outcome = cluster.finish(writing).map(|it| it.matched).map_err(|it| it.cause.code);
+        assert_eq!(cluster.counts(), [0, 1]);
+        assert!(matches!(outcome, Ok(1) | Err(Code::OutcomeUnknown)), "{outcome:?}");
+    }
+}
+
+/// An open bug, so it is expected to fail. No group that is left has reached the snapshot's time when the loss is accepted.
+#[test]
+#[should_panic(expected = "half of a transaction")]
+fn a_snapshot_that_is_far_ahead_of_the_groups_that_are_left_sees_no_half_of_a_transaction() {
+    let (mut cluster, _) = with_open_transaction();
+    let is_held_up = |it: &Request| matches!(it, Request::Seal(_) | Request::Poll { .. });
+    cluster.lose(move |to, it| if to == G2 && is_held_up(it) { Lose::Request } else { Lose::Nothing });
+    cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+    cluster.pass(20);
+    cluster.kill_router(0);
+    cluster.set_clock_ahead(G2, Duration::from_secs(60));
+    let count_at = |cluster: &mut Cluster, site: i32, start| {
+        let mode = Mode::Transaction { number: id(2).number, start, at: None };
+        let read = async move |it: Client| it.in_mode(id(2).session, mode).find(find(rawdoc! { "site": site })).await;
+        cluster.run(2, read).map(|found| numbers(&found, "count"))
+    };
+    // This brings the router's clock up to that group's.
+    cluster.run(2, async |it| it.write(insert(rawdoc! { "_id": 3, "site": 3 })).await).unwrap();
+    let in_lost_group = count_at(&mut cluster, 2, true).unwrap();
+    cluster.paused = Some(2);
+    cluster.form_again(G2);
+    cluster.heal();
+    accept_loss_of(&mut cluster, G2);
+    cluster.paused = None;
+    if let Ok(in_another) = count_at(&mut cluster, 0, false) {
+        assert_eq!(in_another, in_lost_group, "it saw half of a transaction");
+    }
+}
