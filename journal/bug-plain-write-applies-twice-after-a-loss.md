@@ -12,11 +12,13 @@ And a coordinator reports no abort if all of its groups have been replaced since
 
 **Cost.** Such a write may get the error though it never ran. Each request that is sent is looked up once more in the router's table. Not measured.
 
-**Still open.** A write that had been applied, and was then turned away because its range had moved, runs again if the range's new group is lost. `a_plain_write_that_was_turned_away_is_not_sent_again_after_a_loss` shows it, and is expected to fail.
+**A write that was turned away.** One that had been applied, and was then turned away because its range had moved, ran again if the range's new group was lost. Now a command that has had a plain write turned away
+fails with `OutcomeUnknown` if its router has heard of a loss since it sent that write (`call_by` in `router/src/routing/ask.rs`). That too may be a write that never ran.
+`a_plain_write_that_was_turned_away_is_not_sent_again_after_a_loss` showed a second document, a duplicate key and a match of nothing before.
 
 ## Independent check
 
 It held for what it covers. Each of its test's four writes fails without it. The scripts about losses in `tests/bugs` give the same verdicts as before on real processes.
 
 **Read:** a commit with no groups returns before the new check, and a removed group is no successor. Requests are sent again at the same times as before.
-**Found:** the write that was turned away. It takes no close timing, only a router that pauses with the write unanswered.
+**Found:** the write that was turned away. It takes no close timing, only a router that pauses with the write unanswered. Its fix has had no independent check yet.

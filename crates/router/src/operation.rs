@@ -1,6 +1,6 @@
 //! One client command in progress: whose it is, how long it may take, and what its failure means.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,6 +37,8 @@ pub struct Operation {
     pub(crate) is_noted: bool,
     /// For a write that may be repeated: a time from before any copy of it ran.
     pub(crate) sent_after: Option<Timestamp>,
+    /// What `successors_listed_by` was when it first sent a plain write that was turned away, perhaps after a copy had run.
+    pub(crate) turned_away_under: Cell<Option<u64>>,
     /// What it does rests on the collection's definition, so any change to that counts as `Fault::Moved`.
     pub(crate) needs_same_definition: bool,
     /// `bypassDocumentValidation`: its writes are not checked by their collections' validators.
@@ -187,6 +189,7 @@ impl Worker {
             read_only: true,
             is_noted: false,
             sent_after: None,
+            turned_away_under: Cell::new(None),
             needs_same_definition: false,
             unvalidated: false,
             fills_timestamps: false,

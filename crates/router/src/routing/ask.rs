@@ -5,7 +5,8 @@ use std::sync::Arc;
 use waybill_catalog::{CollectionEntry, Route};
 use waybill_document::Code;
 use waybill_protocol::{
-    Entries, Failure, GroupId, Lookup, Page, Post, Read, ReadTime, Reply, Request, Timestamp, Write, Written,
+    Entries, Failure, GroupId, Lookup, Page, Post, Read, ReadTime, Reply, Request, Timestamp, Write, WriteScope,
+    Written,
 };
 
 use super::overtaken::WayOut;
@@ -69,7 +70,7 @@ impl Operation {
         request: Request,
     ) -> Result<(Request, Reply), Fault> {
         match self.call_by(route, group, request).await? {
-            Answer { request, result: Ok(reply) } => Ok((request, reply)),
+            Answer { request, result: Ok(reply), .. } => Ok((request, reply)),
             answer => Box::pin(self.ask_again(route.clone(), group, answer)).await,
         }
     }
@@ -81,7 +82,7 @@ impl Operation {
         mut answer: Answer,
     ) -> Result<(Request, Reply), Fault> {
         loop {
-            let Answer { mut request, mut result } = answer;
+            let Answer { mut request, mut result, .. } = answer;
             if self.has_left(group, &request, &result) && route.entry().involves(group) {
                 let (worker, stale) = (&self.worker, route.entry());
                 let is_out_already =
@@ -128,11 +129,24 @@ impl Operation {
     async fn call_by(&self, route: &Arc<Route>, group: GroupId, mut request: Request) -> Result<Answer, Cause> {
         let (foundings, entry) = (&self.worker.process().foundings, route.entry());
         let (is_write, way_out) = (matches!(request, Request::Write(_)), WayOut::of(&request));
+        let is_plain_write = self.retryable_id().is_none()
+            && matches!(request, Request::Write(Write { scope: WriteScope::Alone { .. }, .. }));
+        if self.turned_away_under.get().is_some() {
+            self.worker.hear_of_losses(route).await?;
+        }
         let mut answer = loop {
             if foundings.has_successors() && !Box::pin(self.check_for_successor(entry, group, is_write)).await? {
-                return Ok(Answer { request, result: Err(Failure::StaleRouting) });
+                return Ok(Answer { request, result: Err(Failure::StaleRouting), was_sent: false });
+            }
+            // A plain write's number follows its range, but may have been lost there, and no seat knows of it.
+            let sent_under = foundings.successors_listed_by();
+            if self.turned_away_under.get().is_some_and(|first| first != sent_under) {
+                return Err(Cause::new(Code::OutcomeUnknown, RECEIPT_MAY_BE_LOST));
             }
             let answer = self.worker.await_unless_overtaken(self.call(group, request), route, group, way_out).await;
+            if is_plain_write && answer.was_sent && matches!(answer.result, Err(Failure::StaleRouting)) {
+                self.turned_away_under.update(|first| first.or(Some(sent_under)));
+            }
             match &answer.result {
                 Err(Failure::Error(cause)) if *cause == replaced_meanwhile() => request = answer.request,
                 _ => break answer,

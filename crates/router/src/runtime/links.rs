@@ -84,6 +84,8 @@ pub enum Effect<'a> {
 pub(crate) struct Answer {
     pub(crate) request: Request,
     pub(crate) result: Result<Reply, Failure>,
+    /// Some copy has left this router.
+    pub(crate) was_sent: bool,
 }
 
 /// The groups to tell if a request is slow, because its transaction holds locks in them.
@@ -338,8 +340,11 @@ impl Links {
         }
         match self.flights.remove(id) {
             Some(Flight {
-                waiter: Waiter::Answered(result), message: RouterMessage::Request { request, .. }, ..
-            }) => Poll::Ready(Answer { request, result }),
+                waiter: Waiter::Answered(result),
+                message: RouterMessage::Request { request, .. },
+                was_sent,
+                ..
+            }) => Poll::Ready(Answer { request, result, was_sent }),
             _ => unreachable!("request {id} was polled after it ended"),
         }
     }

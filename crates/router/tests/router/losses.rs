@@ -1439,7 +1439,6 @@ fn a_read_that_a_lost_group_has_answered_sees_no_half_of_a_transaction() {
 
 /// Its number goes with its range to the group that is lost, which it is never sent to.
 #[test]
-#[should_panic(expected = "left == right")]
 fn a_plain_write_that_was_turned_away_is_not_sent_again_after_a_loss() {
     let move_last = |cluster: &mut Cluster, to: &'static str| {
         let last = RangeChoice::Holding(bytes(rawdoc! { "site": 2 }));
