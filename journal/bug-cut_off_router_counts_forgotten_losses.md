@@ -18,6 +18,8 @@ If the route came from a group's copy while the catalog is down, such writes wai
 
 ## Independent check
 
+The present fix has had none yet.
+
 **Of the earlier fix, which took a copy's term as news, by reading: sound while the clocks keep vouchings in order.** Every term in a copy was heard from a primary of this catalog: a catalog that is formed again is foreign to the old groups,
 and a group's old disk has only lower terms. The router's term never falls, so it empties its cache, and repeats a listing, once for each era. In a cluster that was never vouched for, it only hears of an election sooner.
 

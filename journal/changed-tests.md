@@ -398,3 +398,6 @@ Two literals in the router's tests have the new fields, with the values that kee
 
 **Independent verdict: as strict.** That number is used by one write and nothing else, so `Written` is the one right vote, and a ledger that had forgotten it would say `Refused`. The load and the bound are the same.
 That `Written` is a status of `committed` once the session has retired is checked in the router's `numbers.rs`. The two literals keep their meaning. By reading the diff, and a run.
+## `so_does_one_that_is_given_a_route_before_the_news_of_the_vouching`
+
+It was `so_should_one_…`, and expected to fail. [Its bug](bug-cut_off_router_counts_forgotten_losses.md) is fixed, so it now has to pass. The test after it was renamed too. The body of neither has changed.
