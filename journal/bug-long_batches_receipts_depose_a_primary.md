@@ -1,6 +1,19 @@
-# Long batches' receipts depose a primary (open)
+# Long batches' receipts deposed a primary
 
 **How it showed.** A user with `readWrite` on one database sent 24 retryable batches of 100,000 deletes to a missing collection, and then repeated their first statements on 240 connections.
 In 15 s the catalog had 7 elections and the data group 9. [The script](../tests/bugs/long_batches_receipts_depose_a_primary.py) shows it. The catalog is in reach since it [keeps such writes' verdicts](bug-paused_refusal_disagrees_with_a_miss.md).
 
 **Cause.** A primary caches 64 MiB of large sessions. One that has been pushed out is read again with all its receipts, by any request that names it, and that was not counted as effort. So the primary served dozens between two breaks.
+
+**Fix.** Reading a session counts, by its receipts and its bytes (`Sessions::load`), towards the request that caused it. Retiring idle sessions, and adopting or barring a list of them, give way once they have read a turn's worth.
+An ordinary session comes to no effort.
+
+**Runs,** all with a load of 60 to 115 on the machine. A first version saw no election twice, and once **two in the catalog**, whose logs were not kept. That version did not count a reading that stopped
+at a row on disk. It is counted now, though that has no test and was not shown to be the cause. Three runs since saw no election, and another user's write waited 1.6 to 4 s at most.
+
+**Tests.** `repeats_whose_sessions_have_many_receipts_to_read_are_served_one_at_a_time` and the two after it, in `shard/effort.rs`. Each fails without the fix.
+
+**Cost.** Such requests wait in the backlog, as costly queries do. No format changes.
+
+**What is left.** The reading itself is as costly as it was, so more than about ten such batches at once in one group go very slowly. And by reading, two steps still take their sessions in one turn:
+a move's parcel at its recipient, and a page of a closed group's ledger. Each would need dozens of such sessions there at that moment. Neither was staged.

@@ -88,14 +88,12 @@ impl Shard {
         Ok(SessionPage { sessions, next, complete_from: self.marks.sessions_complete_from })
     }
 
-    pub(crate) fn adopt_sessions(&mut self, store: &dyn Store, others: &[LiveSession]) -> Result<(), StoreError> {
-        for other in others {
-            let mut session = self.sessions.take(self.overlay.view(store), other.id)?;
-            if session.adopt(store, &mut self.overlay, other)? {
-                self.note_adoption(other.id);
-            }
-            self.sessions.put_back(session);
+    pub(crate) fn adopt_session(&mut self, store: &dyn Store, other: &LiveSession) -> Result<(), StoreError> {
+        let mut session = self.sessions.take(self.overlay.view(store), other.id)?;
+        if session.adopt(store, &mut self.overlay, other)? {
+            self.note_adoption(other.id);
         }
+        self.sessions.put_back(session);
         Ok(())
     }
 
@@ -117,14 +115,41 @@ impl Shard {
         Ok(Reply::Expired { ids, next: None })
     }
 
-    pub(crate) fn bar_expired(&mut self, store: &dyn Store, ids: &[TransactionId]) -> Result<()> {
+    pub(crate) fn bar_expired(
+        &mut self,
+        store: &dyn Store,
+        ids: &[TransactionId],
+        progress: &mut Progress,
+    ) -> Result<()> {
         if self.disk_full {
             return Err(disk_full());
         }
-        for id in ids {
-            self.sessions.take(self.overlay.view(store), id.session)?.bar(store, &mut self.overlay, id.number)?;
+        self.for_each_session(ids, progress, |shard, id| {
+            shard.sessions.take(shard.overlay.view(store), id.session)?.bar(store, &mut shard.overlay, id.number)
+        })
+    }
+
+    /// Goes on from where the request's last turn ended.
+    pub(crate) fn for_each_session<T>(
+        &mut self,
+        items: &[T],
+        progress: &mut Progress,
+        mut work: impl FnMut(&mut Self, &T) -> Result<(), StoreError>,
+    ) -> Result<()> {
+        let effort_before = self.effort;
+        for item in &items[progress.sessions_done..] {
+            work(self, item)?;
+            progress.sessions_done += 1;
+            if progress.sessions_done < items.len() && self.sessions_fill_turn(effort_before) {
+                return Err(Wait::Until(self.now.instant).into());
+            }
         }
         Ok(())
+    }
+
+    fn sessions_fill_turn(&mut self, effort_before: usize) -> bool {
+        self.effort += self.sessions.take_effort();
+        self.has_had_turn(effort_before)
     }
 
     pub(crate) fn note_published(&mut self, store: &dyn Store, ids: &[TransactionId]) -> Result<(), StoreError> {
@@ -156,8 +181,13 @@ impl Shard {
             }
         }
         let Some((from, idle_since)) = self.retirement.sweep.filter(|_| !self.disk_full) else { return Ok(()) };
-        let (places, next) = self.sessions_from(store, from, |_, usage| usage.used_at < idle_since)?;
-        for place in places {
+        let (places, mut next) = self.sessions_from(store, from, |_, usage| usage.used_at < idle_since)?;
+        let effort_before = self.effort;
+        for (done, place) in places.into_iter().enumerate() {
+            if done > 0 && self.sessions_fill_turn(effort_before) {
+                next = Some(place);
+                break;
+            }
             // The catalog's group runs no client's writes.
             let publishes = self.group != GroupId::CATALOG;
             self.sessions.take(self.overlay.view(store), place.session)?.retire(&mut self.overlay, publishes);

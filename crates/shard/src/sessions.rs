@@ -18,6 +18,7 @@ use waybill_protocol::{
 use waybill_storage::{Scan, Store, StoreError, Table};
 
 use crate::cache::Cache;
+use crate::effort::{KEYS_PER_ROW, rows_in};
 use crate::halt::{damaged, decode_row};
 use crate::keys;
 use crate::overlay::{Overlay, View};
@@ -148,6 +149,8 @@ pub(crate) struct Sessions {
     large: Cache<SessionId, Session>,
     /// Counts changes to any session's `anyones`, so that the others need not look for that row at every write.
     common_changes: u64,
+    /// The effort of reading sessions that were not cached. Only long batches' receipts and large documents come to any.
+    uncounted_rows: usize,
     pub(crate) passed_on: PassedOn,
 }
 
@@ -157,17 +160,23 @@ impl Sessions {
             cache: Cache::new(cache_bytes),
             large: Cache::new(LARGE_SESSIONS_BYTES_MAX),
             common_changes: 0,
+            uncounted_rows: 0,
             passed_on: PassedOn::default(),
         }
     }
 
     pub(crate) fn take(&mut self, view: View<'_>, id: SessionId) -> Result<Session, StoreError> {
         let cached = self.cache.take(&id).or_else(|| self.large.take(&id));
-        let mut session = cached.map_or_else(|| Session::load(view, id), Ok)?;
+        let mut session = cached.map_or_else(|| Session::load(view, id, &mut self.uncounted_rows), Ok)?;
         if session.has_common_row.is_none_or(|(_, changes)| changes != self.common_changes) {
             session.has_common_row = Some((stored_head(view, id.anyones())?.is_some(), self.common_changes));
         }
         Ok(session)
+    }
+
+    /// Since the last call. The smallest request can have a session's 100,000 receipts read.
+    pub(crate) fn take_effort(&mut self) -> usize {
+        std::mem::take(&mut self.uncounted_rows)
     }
 
     pub(crate) fn put_back(&mut self, mut session: Session) {
@@ -288,7 +297,8 @@ impl Sessions {
 }
 
 impl Session {
-    fn load(view: View<'_>, id: SessionId) -> Result<Self, StoreError> {
+    /// Adds to `effort` also if it fails, as it does at a row that must come from the disk.
+    fn load(view: View<'_>, id: SessionId, effort: &mut usize) -> Result<Self, StoreError> {
         let mut session = Self {
             id,
             head: stored_head(view, id)?.unwrap_or_default(),
@@ -297,11 +307,12 @@ impl Session {
             is_changed: false,
             has_common_row: None,
         };
-        for row in 0..session.head.earlier_receipt_rows {
-            session
-                .keep_earlier(view.record(&keys::receipts(id, row))?.ok_or_else(|| damaged("a session's receipts"))?);
-        }
-        Ok(session)
+        let read = (0..session.head.earlier_receipt_rows).try_for_each(|row| {
+            let receipts = view.record(&keys::receipts(id, row))?.ok_or_else(|| damaged("a session's receipts"));
+            receipts.map(|receipts| session.keep_earlier(receipts))
+        });
+        *effort += session.earlier_receipts.len() / KEYS_PER_ROW + rows_in(session.bytes());
+        read.map(|()| session)
     }
 
     pub(crate) fn fate(&self, view: View<'_>, number: u64) -> Result<Fate, StoreError> {
@@ -319,7 +330,7 @@ impl Session {
 
     fn is_refused_to_all(&self, view: View<'_>, number: u64) -> Result<bool, StoreError> {
         let Some((true, _)) = self.has_common_row else { return Ok(false) };
-        Ok(Self::load(view, self.id.anyones())?.block(view, number)?.refused.contains(number))
+        Ok(Self::load(view, self.id.anyones(), &mut 0)?.block(view, number)?.refused.contains(number))
     }
 
     fn block(&self, view: View<'_>, number: u64) -> Result<Cow<'_, Block>, StoreError> {

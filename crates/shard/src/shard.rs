@@ -157,6 +157,8 @@ pub(crate) struct Progress {
     pub(crate) read_time: Option<Timestamp>,
     pub(crate) results: Vec<StatementResult>,
     pub(crate) last_statement_logged: bool,
+    /// Of a request that lists sessions to adopt or to bar.
+    pub(crate) sessions_done: usize,
     /// When a write outside a transaction first met a lock, or a decision began to wait for its turn.
     pub(crate) first_blocked: Option<Instant>,
     pub(crate) round: Option<Round>,
@@ -506,6 +508,7 @@ impl Shard {
         if let Err(Halt::Wait(_)) = outcome {
             self.effort = self.effort.max(effort_before + ROWS_PER_STATEMENT);
         }
+        self.effort += self.sessions.take_effort();
         self.config.activity.end();
         self.overlay.mark_boundary();
         self.finish(task, outcome)?;
@@ -647,14 +650,14 @@ impl Shard {
                 (Reply::Sessions(page), self.confirmed_if(true, self.gate_on_all()))
             }
             Request::AdoptSessions(sessions) => {
-                self.adopt_sessions(store, sessions)?;
+                self.for_each_session(sessions, progress, |shard, session| shard.adopt_session(store, session))?;
                 (Reply::Done, self.gate_on_all())
             }
             Request::ListExpired { from, only_unpublished } => {
                 (self.list_expired(store, *from, *only_unpublished)?, self.confirmed_if(true, self.gate_on_all()))
             }
             Request::BarExpired(ids) => {
-                self.bar_expired(store, ids)?;
+                self.bar_expired(store, ids, progress)?;
                 (Reply::Done, self.gate_on_all())
             }
             Request::NotePublished(ids) => {

@@ -110,7 +110,7 @@ impl Shard {
             self.import_document(store, key_of(held, body)?, &shard_key, Some(body), &meter)?;
         }
         parcel.musters.iter().try_for_each(|muster| self.keep_muster(store, muster))?;
-        Ok(self.adopt_sessions(store, &parcel.sessions)?)
+        Ok(parcel.sessions.iter().try_for_each(|session| self.adopt_session(store, session))?)
     }
 
     /// Safe to repeat, as it is when a later document of the parcel has had to wait.

@@ -1,9 +1,13 @@
 //! No request, however large its documents or its query, gets a long hold on the node's thread or its memory.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use bson::{RawArrayBuf, rawdoc};
 use waybill_document::Code;
 use waybill_protocol::*;
 use waybill_shard::ShardConfig;
+use waybill_storage::{Scan, Store, Table};
 
 use crate::primary::*;
 
@@ -204,4 +208,80 @@ fn a_batch_that_passes_one_unique_key_along_takes_turns_by_the_documents_that_ha
     turns_for(200..2000);
     let late = turns_for(2000..2200);
     assert!(late > 3 * early, "{early} turns at first, and {late} later");
+}
+
+const LONG_BATCHES: usize = 6;
+
+/// Each session has the receipts of a long batch, which take a turn to read, and which a new primary has not cached.
+fn after_long_batches(config: ShardConfig) -> (Primary, Vec<TransactionId>) {
+    let mut primary = Primary::new(ShardConfig { rows_per_turn: 100, ..config });
+    let ids: Vec<_> = (0..LONG_BATCHES).map(|_| primary.fresh_id()).collect();
+    let batches: Vec<_> = ids.iter().map(|&id| primary.send(misses(&primary, id, 2000))).collect();
+    batches.into_iter().for_each(|batch| drop(primary.await_answer(batch).unwrap()));
+    primary.fail_over();
+    primary.pass(1);
+    (primary, ids)
+}
+
+fn misses(primary: &Primary, id: TransactionId, count: u32) -> Request {
+    let change = delete(rawdoc! { "_id": 0 });
+    let scope = WriteScope::Alone { id, floor: Timestamp::ZERO };
+    let Request::Write(write) = primary.write_request(scope, change.clone()) else { unreachable!() };
+    let statements = (0..count).map(|number| Statement { number, change: change.clone() }).collect();
+    Request::Write(Write { statements, ..write })
+}
+
+fn sessions_with_receipts(primary: &Primary) -> usize {
+    let scan = Scan { table: Table::Records, start: b"r", end: b"s", reverse: false, one_document: false };
+    let (mut rows, mut sessions) = (primary.store.scan(scan), BTreeSet::new());
+    while rows.advance().unwrap() {
+        sessions.insert(rows.key()[..17].to_vec());
+    }
+    sessions.len()
+}
+
+#[test]
+fn repeats_whose_sessions_have_many_receipts_to_read_are_served_one_at_a_time() {
+    let (mut primary, ids) = after_long_batches(ShardConfig::default());
+    let repeats: Vec<_> = ids.iter().map(|&id| primary.send(misses(&primary, id, 1))).collect();
+    assert_eq!(primary.shard.status().counters.replayed_statements, 1);
+    repeats.into_iter().for_each(|repeat| assert_eq!(result(primary.await_answer(repeat)), StatementResult::NO_MATCH));
+    assert_eq!(primary.shard.status().counters.replayed_statements, LONG_BATCHES as u64);
+}
+
+#[test]
+fn such_sessions_are_not_all_barred_or_replaced_in_one_turn() {
+    for adopts in [false, true] {
+        let (mut primary, ids) = after_long_batches(ShardConfig::default());
+        let later = |id: &TransactionId| LiveSession {
+            id: id.session,
+            highest: id.number + 1,
+            used_at: Timestamp::ZERO,
+            names: NameFilter::ALL,
+            receipts: Vec::new(),
+            is_spent: true,
+            has_expired: false,
+            refused: Vec::new(),
+        };
+        let request =
+            if adopts { Request::AdoptSessions(ids.iter().map(later).collect()) } else { Request::BarExpired(ids) };
+        let request = primary.send(request);
+        primary.replicate();
+        assert!(primary.answer(request).is_none());
+        primary.await_answer(request).unwrap();
+        assert_eq!(sessions_with_receipts(&primary), 0);
+    }
+}
+
+#[test]
+fn and_they_are_retired_one_to_a_turn() {
+    let session_timeout = Duration::from_secs(5);
+    let (mut primary, _) = after_long_batches(ShardConfig { session_timeout, ..ShardConfig::default() });
+    let mut left = vec![];
+    for _ in 0..4 * session_timeout.as_millis() / 50 {
+        left.push(sessions_with_receipts(&primary));
+        primary.pass(50);
+    }
+    left.dedup();
+    assert_eq!(left, Vec::from_iter((0..=LONG_BATCHES).rev()));
 }
