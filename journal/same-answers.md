@@ -58,7 +58,7 @@ that an earlier run left unexplained cannot be had again. Seeds 7001 to 7016 and
 | 71005 | A sorted find by `_id` and another field succeeds, where MongoDB refuses for parallel arrays | The reverse: Waybill does not sort the one match. It returns the right document, so this was left | No |
 | 71014 | `$bottomN` after `$unionWith` keeps another document | The two have one `_id`, and so tie | No |
 | 7007, 71005 | Code 51108 for 51110 | A NUL in a regular expression's options, which both refuse | Yes |
-| 71006 | Code 5787903 for 31109 | `$lastN` of infinitely many, which both refuse | No |
+| 71006 | Code 5787903 for 31109 | `$lastN` of infinitely many, which both refuse | Fixed |
 | 71007, 71016 | Other codes from `$dateTrunc` and `$dayOfWeek` | Two faults each. Either alone gets MongoDB's code | No |
 
 Those that are not excused still fail their seeds. `$log(Infinity, 0.1)`, from an earlier run, [has its excuse](changed-tests.md#testsdifferentialknownpy): MongoDB's sign is wrong for a decimal.
@@ -67,4 +67,4 @@ Those that are not excused still fail their seeds. `$log(Infinity, 0.1)`, from a
 takes its lock and a `findAndModify` would each have to tell those filters apart, and make a key only to throw it away. That is more than a few lines on the busiest path, and would turn the one right document into an error. It is [an open bug](bug-sort_of_one_match_differs_from_mongodb.md), and the seed still fails.
 
 **The other four, against P39.** They were run again on c43cd52, with the same results. A tie in `$bottomN` (71014) and two faults in one statement (71007, 71016) were listed differences when that promise was written.
-They fail only because `known.py` cannot prove it of these cases, and it was not made looser. 71006 has one fault, which both refuse, and only the code differs.
+They fail only because `known.py` cannot prove it of these cases, and it was not made looser. 71006 has one fault, which both refuse, and only the code differed. It is now MongoDB's, for any double that no long can hold, and `cases/found.jsonl` has the test.

@@ -47,7 +47,13 @@ fn summarize(call: &Call) -> Result<ValueBuf> {
 
 /// The `n` of `$firstN` and its kin.
 pub(crate) fn positive_count(count: Value) -> Result<usize> {
-    ensure!(count.number().is_some(), 5787902, "Value for 'n' must be of integral type, but found {count}");
+    let number =
+        count.number().ok_or_else(|| error!(5787902, "Value for 'n' must be of integral type, but found {count}"))?;
+    ensure!(
+        number.is_decimal() || number.truncated().is_some(),
+        31109,
+        "Can't coerce out of range value {count} to long"
+    );
     let count =
         count.integer().ok_or_else(|| error!(5787903, "Value for 'n' must be of integral type, but found {count}"))?;
     usize::try_from(count)
