@@ -375,6 +375,11 @@ It adds reads through the spare router, which can ask only the cut-off primary. 
 
 It no longer requires that a router which reaches the successor sends it nothing of a burst that timed out, which nothing promises. On a fleet it takes the same steps as before; that was read, and not run.
 
+**Independent verdict: as strict.** By reading; the drill was not run. Every `require` is still there with its limit, and the burst is still sought through a router that reaches the successor: at once, all through the cut, after it, and when the
+old primary leads again. The spare router has no way round the cut, since only the group's backups relay. The probe swallows only the driver's errors, so an answer that is not empty fails the drill. It may get no answer at all, and then adds nothing.
+If the burst never reached the primary, the count of operations rolled back fails. With `--hosts` the client, the cut and the order of the steps are as before, and `spare_routers` is unused.
+The other drills get `MainJob` only from `run_drill`, with no spare, so the same routers. Its address no longer has the options for TLS, which `connect` never had.
+
 ## Scripts for three rules in `switching_off_any_rule_is_caught`
 
 A rule that one seed in 800 catches is missed by all 3,000 about once in 40 changes to the server. These three now have scripts.
@@ -401,3 +406,6 @@ That `Written` is a status of `committed` once the session has retired is checke
 ## `so_does_one_that_is_given_a_route_before_the_news_of_the_vouching`
 
 It was `so_should_one_…`, and expected to fail. [Its bug](bug-cut_off_router_counts_forgotten_losses.md) is fixed, so it now has to pass. The test after it was renamed too. The body of neither has changed.
+**Independent verdict: as strict, after one change.** The three were run with each rule on and off, and gave the record and the answers above. `lost_parcel` loses documents, and `wounded_leaseholder` shows half of a transaction.
+But the answer in `read_before_failover` broke no promise: the transaction had not read the invoice, so a snapshot that moved forward would have explained it. It now reads the invoice before the failover too, and without the rule gets two values for it.
+What is lost is the evidence that the seeds' checks notice these three rules, as for every rule that has a script. The other rules' seeds and limit are unchanged.
