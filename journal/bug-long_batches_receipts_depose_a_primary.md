@@ -17,3 +17,16 @@ at a row on disk. It is counted now, though that has no test and was not shown t
 
 **What is left.** The reading itself is as costly as it was, so more than about ten such batches at once in one group go very slowly. And by reading, two steps still take their sessions in one turn:
 a move's parcel at its recipient, and a page of a closed group's ledger. Each would need dozens of such sessions there at that moment. Neither was staged.
+
+## Independent check
+
+**Verdict: the fix is safe, and holds for what it covers.** Its three tests fail when reading a session counts for nothing.
+
+- **A list that is half done.** Each session is done whole in one turn, adopting and barring can be repeated, and the one reply waits for every entry. Half a list is no more than a shorter page.
+  `a_list_that_is_half_done_is_finished_by_its_repeats_and_answered_only_when_durable` stages a second copy and a failover, for both requests.
+- **Starving,** by reading. Every turn does at least one session. A batch's own turn is measured from after its session is read, so it always runs statements. A sweep that falls behind is hurried.
+- **Sixteen batches of 100,000 at once** are no livelock, and the slowness is not new. None had ended after 75 s on either build, but the count of statements rose in every 8 s: to 1,481,498 of 1,600,000 on c43cd52,
+  and to 1,245,176 with the fix. There was no election, and another user's write took 0.5 s and 1.1 s at most. Those are single runs of differently optimised builds, on a crowded machine, and neither was followed to its end.
+- **Status queries and transactions,** by reading only, read one session each, and `Shard::run` counts that.
+- **Ways round it.** Large documents in receipts found two, which deposed a primary with the fix in: a listing of sessions, and a move's parcel.
+- The two elections under the first version remain unexplained.

@@ -249,20 +249,24 @@ fn repeats_whose_sessions_have_many_receipts_to_read_are_served_one_at_a_time() 
     assert_eq!(primary.shard.status().counters.replayed_statements, LONG_BATCHES as u64);
 }
 
+fn later(id: &TransactionId) -> LiveSession {
+    LiveSession {
+        id: id.session,
+        highest: id.number + 1,
+        used_at: Timestamp::ZERO,
+        names: NameFilter::ALL,
+        receipts: Vec::new(),
+        is_spent: true,
+        is_transaction: false,
+        has_expired: false,
+        refused: Vec::new(),
+    }
+}
+
 #[test]
 fn such_sessions_are_not_all_barred_or_replaced_in_one_turn() {
     for adopts in [false, true] {
         let (mut primary, ids) = after_long_batches(ShardConfig::default());
-        let later = |id: &TransactionId| LiveSession {
-            id: id.session,
-            highest: id.number + 1,
-            used_at: Timestamp::ZERO,
-            names: NameFilter::ALL,
-            receipts: Vec::new(),
-            is_spent: true,
-            has_expired: false,
-            refused: Vec::new(),
-        };
         let request =
             if adopts { Request::AdoptSessions(ids.iter().map(later).collect()) } else { Request::BarExpired(ids) };
         let request = primary.send(request);
@@ -270,6 +274,37 @@ fn such_sessions_are_not_all_barred_or_replaced_in_one_turn() {
         assert!(primary.answer(request).is_none());
         primary.await_answer(request).unwrap();
         assert_eq!(sessions_with_receipts(&primary), 0);
+    }
+}
+
+#[test]
+fn a_list_that_is_half_done_is_finished_by_its_repeats_and_answered_only_when_durable() {
+    for (adopts, fails_over) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut primary, ids) = after_long_batches(ShardConfig::default());
+        let request = match adopts {
+            true => Request::AdoptSessions(ids.iter().map(later).collect()),
+            false => Request::BarExpired(ids.clone()),
+        };
+        primary.send(request.clone());
+        // Its answer waits for the log, so what has been done so far is stored.
+        primary.send(Request::HasVetoed(ids[0]));
+        primary.replicate();
+        assert!((1..LONG_BATCHES).contains(&sessions_with_receipts(&primary)));
+        if fails_over {
+            primary.fail_over();
+        }
+        let repeat = primary.send(request);
+        for _ in 0..4 * LONG_BATCHES {
+            primary.shard.handle_timeout(&primary.store, primary.now).unwrap();
+        }
+        assert!(primary.answer(repeat).is_none());
+        primary.replicate();
+        primary.answer(repeat).expect("it has had its turns").unwrap();
+        primary.fail_over();
+        for id in ids {
+            let late = primary.call(misses(&primary, id, 1));
+            assert!(matches!(&late, Err(Failure::Error(error)) if error.code == Code::TransactionTooOld), "{late:?}");
+        }
     }
 }
 
