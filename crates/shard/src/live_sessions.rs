@@ -16,6 +16,7 @@ use waybill_protocol::{
 };
 use waybill_storage::{Scan, Store, StoreError, Table};
 
+use crate::effort::rows_in;
 use crate::halt::{Result, damaged, disk_full};
 use crate::keys;
 use crate::sessions::{Usage, stored_usage, usage};
@@ -201,7 +202,7 @@ impl Shard {
 
     /// A turn's worth of the live sessions that are `wanted`, or of the unpublished ones, and where to go on from.
     fn sessions_from(
-        &self,
+        &mut self,
         store: &dyn Store,
         from: SessionCursor,
         wanted: impl Fn(SessionId, Usage) -> bool,
@@ -215,10 +216,13 @@ impl Shard {
         while rows.advance()? {
             let id = keys::session_of(rows.key()).ok_or_else(|| damaged("a session's key"))?;
             let place = SessionCursor { is_idle: from.is_idle, ..SessionCursor::start_of(id) };
-            if places.len() == SESSIONS_PER_TURN || examined == ROWS_PER_TURN {
+            if places.len() == SESSIONS_PER_TURN || examined >= ROWS_PER_TURN {
                 return Ok((places, Some(place)));
             }
-            examined += 1;
+            // The row has the session's last receipt, and so any document that `findAndModify` returned.
+            let bulk = rows_in(rows.value().len());
+            examined += 1 + bulk;
+            self.effort += bulk;
             places.extend(wanted(id, usage(rows.value())?).then_some(place));
         }
         Ok((places, None))

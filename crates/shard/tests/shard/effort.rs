@@ -320,3 +320,22 @@ fn and_they_are_retired_one_to_a_turn() {
     left.dedup();
     assert_eq!(left, Vec::from_iter((0..=LONG_BATCHES).rev()));
 }
+
+#[test]
+fn sessions_that_hold_large_documents_are_passed_over_a_few_to_a_page() {
+    let mut primary = Primary::new(ShardConfig::default());
+    primary.write(Change::Insert(bytes(rawdoc! { "_id": 0, "text": "x".repeat(6 << 20) })));
+    for _ in 0..7 {
+        let mut change = update(rawdoc! { "_id": 0 }, rawdoc! { "$unset": { "absent": 1 } });
+        let Change::Update { image, .. } = &mut change else { unreachable!() };
+        *image = Some(Image::Before);
+        primary.write(change);
+    }
+    let (mut next, mut pages, name) = (Some(SessionCursor::FIRST), 0, Some(NameHash::of("another.name")));
+    while let Some(from) = next {
+        let Ok(Reply::Sessions(page)) = primary.call(Request::ListSessions { from, name }) else { panic!("no page") };
+        assert!(page.sessions.is_empty());
+        (next, pages) = (page.next, pages + 1);
+    }
+    assert_eq!(pages, 3);
+}
