@@ -436,6 +436,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [A rename waited for a group that failed late](bug-rename_waits_for_a_group_that_fails_late.md)
 - [Long batches' receipts deposed a primary](bug-long_batches_receipts_depose_a_primary.md)
 - [Large receipts deposed a primary](bug-large_receipts_depose_a_primary.md)
+- [A parcel of sessions deposed a primary](bug-parcel_of_sessions_deposes_a_primary.md)
 - [A full catalog stops reads of a collection that is being renamed (open)](bug-full_catalog_stops_reads_of_a_renamed_collection.md)
 - [A move waits for a pin in another range (open)](bug-move_waits_for_a_pin_in_another_range.md)
 - [The sort of one match differs from MongoDB's (open)](bug-sort_of_one_match_differs_from_mongodb.md)

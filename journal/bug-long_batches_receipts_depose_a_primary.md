@@ -15,8 +15,7 @@ at a row on disk. It is counted now, though that has no test and was not shown t
 
 **Cost.** Such requests wait in the backlog, as costly queries do. No format changes.
 
-**What is left.** The reading itself is as costly as it was, so more than about ten such batches at once in one group go very slowly. And by reading, two steps still take their sessions in one turn:
-a move's parcel at its recipient, and a page of a closed group's ledger. Each would need dozens of such sessions there at that moment. Neither was staged.
+**What is left.** The reading itself is as costly as it was, so more than about ten such batches at once in one group go very slowly. And by reading, a page of a closed group's ledger still takes its sessions in one turn.
 
 ## Independent check
 
@@ -28,5 +27,5 @@ a move's parcel at its recipient, and a page of a closed group's ledger. Each wo
 - **Sixteen batches of 100,000 at once** are no livelock, and the slowness is not new. None had ended after 75 s on either build, but the count of statements rose in every 8 s: to 1,481,498 of 1,600,000 on c43cd52,
   and to 1,245,176 with the fix. There was no election, and another user's write took 0.5 s and 1.1 s at most. Those are single runs of differently optimised builds, on a crowded machine, and neither was followed to its end.
 - **Status queries and transactions,** by reading only, read one session each, and `Shard::run` counts that.
-- **Ways round it.** Large documents in receipts found two, which deposed a primary with the fix in: [a listing of sessions](bug-large_receipts_depose_a_primary.md), and a move's parcel.
+- **Ways round it.** Large documents in receipts found two, which deposed a primary with the fix in: [a listing of sessions](bug-large_receipts_depose_a_primary.md), and [a move's parcel](bug-parcel_of_sessions_deposes_a_primary.md).
 - The two elections under the first version remain unexplained.

@@ -21,7 +21,7 @@ use crate::halt::{Result, fail};
 use crate::keys::DocumentKey;
 use crate::locks::LockKey;
 use crate::overlay::Secrecy;
-use crate::shard::Shard;
+use crate::shard::{Progress, Shard};
 use crate::statement::key_of;
 use crate::twins::{Places, is_listed};
 use crate::waiting::Wait;
@@ -61,6 +61,7 @@ impl Shard {
         leg: Leg,
         sequence: u64,
         parcel: &Parcel,
+        progress: &mut Progress,
     ) -> Result<Transferred> {
         let held = self.moving(leg)?;
         let is_due = |it: &&Inbound| it.id == leg.of && it.leg == leg.number && sequence <= it.parcels;
@@ -76,7 +77,7 @@ impl Shard {
                 return Err(Wait::Until(self.now.instant + RETRY_PAUSE).into());
             }
             let bytes_before = size(self).bytes;
-            let stored = self.store_parcel(store, &held, &inbound.keys, parcel);
+            let stored = self.store_parcel(store, &held, &inbound.keys, parcel, progress);
             self.change_inbound(leg, |inbound| inbound.parcels = sequence + u64::from(stored.is_ok()));
             self.moves.received.note(self.now.instant, size(self).bytes.saturating_sub(bytes_before) as usize);
             stored?;
@@ -96,6 +97,7 @@ impl Shard {
         held: &CollectionState,
         keys: &KeySpan,
         parcel: &Parcel,
+        progress: &mut Progress,
     ) -> Result<()> {
         let meter = WorkMeter::start();
         let misnamed = || fail(Code::BadValue, "a parcel has a document from outside its range");
@@ -110,7 +112,7 @@ impl Shard {
             self.import_document(store, key_of(held, body)?, &shard_key, Some(body), &meter)?;
         }
         parcel.musters.iter().try_for_each(|muster| self.keep_muster(store, muster))?;
-        Ok(parcel.sessions.iter().try_for_each(|session| self.adopt_session(store, session))?)
+        self.for_each_session(&parcel.sessions, progress, |shard, session| shard.adopt_session(store, session))
     }
 
     /// Safe to repeat, as it is when a later document of the parcel has had to wait.

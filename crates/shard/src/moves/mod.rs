@@ -153,7 +153,7 @@ impl Shard {
             Transfer::Export { step, gentle, last_took } => {
                 self.export(store, *step, self.rows_per_step(*gentle, *last_took))?
             }
-            Transfer::Import { leg, sequence, parcel } => self.import(store, *leg, *sequence, parcel)?,
+            Transfer::Import { leg, sequence, parcel } => self.import(store, *leg, *sequence, parcel, progress)?,
             Transfer::Pause { step, lease, evict } => {
                 let drained = self.pause(store, *step, *lease, *evict)?;
                 return Ok((Reply::Transferred(Transferred::Ready(drained)), Gate::default()));

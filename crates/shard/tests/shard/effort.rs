@@ -339,3 +339,24 @@ fn sessions_that_hold_large_documents_are_passed_over_a_few_to_a_page() {
     }
     assert_eq!(pages, 3);
 }
+
+#[test]
+fn a_parcel_that_replaces_long_batches_receipts_takes_several_turns() {
+    let (mut primary, ids) = after_long_batches(ShardConfig::default());
+    primary.collection.id = CollectionId(8);
+    primary.collection.shard_key = Some(bytes(rawdoc! { "site": 1 }));
+    primary.collection.ownership = Ownership { starts: vec![(Default::default(), GroupId(9))], ..Ownership::default() };
+    primary.install();
+    let leg = Leg { collection: primary.collection.id, of: MoveId(1), number: 0 };
+    primary.call(Request::Transfer(Transfer::Receive { leg, keys: KeySpan::default() }.into())).unwrap();
+    let documents = vec![bytes(rawdoc! { "_id": 0, "site": 0 })];
+    let parcel = Parcel { documents, sessions: ids.iter().map(later).collect(), ..Parcel::default() };
+    let import = |sequence, parcel| Request::Transfer(Transfer::Import { leg, sequence, parcel }.into());
+    let importing = primary.send(import(0, parcel));
+    primary.replicate();
+    assert!(primary.answer(importing).is_none());
+    primary.await_answer(importing).unwrap();
+    assert_eq!(sessions_with_receipts(&primary), 0);
+    let next = primary.call(import(1, Parcel::default()));
+    assert!(matches!(next, Ok(Reply::Transferred(Transferred::Imported { size: Tally { documents: 1, .. }, .. }))));
+}
