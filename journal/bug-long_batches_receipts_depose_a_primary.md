@@ -15,7 +15,7 @@ at a row on disk. It is counted now, though that has no test and was not shown t
 
 **Cost.** Such requests wait in the backlog, as costly queries do. No format changes.
 
-**What is left.** The reading itself is as costly as it was, so more than about ten such batches at once in one group go very slowly. And by reading, a page of a closed group's ledger still takes its sessions in one turn.
+**What is left.** The reading itself is as costly as it was, so more than about ten such batches at once in one group go very slowly.
 
 ## Independent check
 
@@ -28,4 +28,5 @@ at a row on disk. It is counted now, though that has no test and was not shown t
   and to 1,245,176 with the fix. There was no election, and another user's write took 0.5 s and 1.1 s at most. Those are single runs of differently optimised builds, on a crowded machine, and neither was followed to its end.
 - **Status queries and transactions,** by reading only, read one session each, and `Shard::run` counts that.
 - **Ways round it.** Large documents in receipts found two, which deposed a primary with the fix in: [a listing of sessions](bug-large_receipts_depose_a_primary.md), and [a move's parcel](bug-parcel_of_sessions_deposes_a_primary.md).
+- **A closed group's ledger** read up to 500 such sessions for one page. A page now ends after a turn's worth. `a_closed_groups_ledger_has_one_such_session_to_a_page` fails without that. It was not staged on a cluster, and nobody else has tried to break it.
 - The two elections under the first version remain unexplained.

@@ -59,9 +59,10 @@ impl Shard {
         let mut scan =
             view.scan(Scan { table: Table::Records, start: resume, end: &end, reverse: false, one_document: false });
         let (mut rows, mut resume) = (Vec::new(), LEDGER_KINDS.get(place + 1).map(|&kind| Bytes::from(vec![kind])));
+        let mut effort = 0;
         while scan.advance()? {
             let key = Bytes::copy_from_slice(scan.key());
-            if rows.len() == ROWS_PER_PAGE {
+            if rows.len() == ROWS_PER_PAGE || effort >= self.config.rows_per_turn as usize {
                 resume = Some(key);
                 break;
             }
@@ -69,8 +70,9 @@ impl Shard {
                 Some(id) => (keys::idle_session(id).into(), self.sessions.take(view, id)?.into_idle_row().into()),
                 None => (key, Bytes::copy_from_slice(scan.value())),
             });
+            effort += self.sessions.take_effort();
         }
-        self.effort += rows.len();
+        self.effort += effort + rows.len();
         Ok(Transferred::Ledger { rows, resume })
     }
 

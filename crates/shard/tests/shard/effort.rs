@@ -360,3 +360,23 @@ fn a_parcel_that_replaces_long_batches_receipts_takes_several_turns() {
     let next = primary.call(import(1, Parcel::default()));
     assert!(matches!(next, Ok(Reply::Transferred(Transferred::Imported { size: Tally { documents: 1, .. }, .. }))));
 }
+
+#[test]
+fn a_closed_groups_ledger_has_one_such_session_to_a_page() {
+    let (mut primary, _) = after_long_batches(ShardConfig::default());
+    let dropped = Collection { version: 9, dropped: true, ..primary.collection.clone() };
+    primary.call(Request::Install(Install::of(dropped))).unwrap();
+    primary.pass(1000);
+    primary.call(Request::Transfer(Transfer::Close { await_readers: false }.into())).unwrap();
+    let (mut resume, mut pages) = (None, Vec::new());
+    loop {
+        let page = primary.call(Request::Transfer(Transfer::ListLedger { resume }.into()));
+        let Ok(Reply::Transferred(Transferred::Ledger { rows, resume: next })) = page else { panic!("{page:?}") };
+        pages.extend(Some(rows.len()).filter(|&rows| rows > 0));
+        resume = next;
+        if resume.is_none() {
+            break;
+        }
+    }
+    assert_eq!(pages, [1; LONG_BATCHES]);
+}
