@@ -388,7 +388,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [A write that was not retryable applied twice, once its group was lost](bug-plain-write-applies-twice-after-a-loss.md)
 - [A scan that waited for a lost group missed a document that had left it](bug-scan-joins-a-successor-to-older-pages.md)
 - [Half of a transaction committed, once the group that had dropped it was lost](bug-lost_refusal_commits_half_of_a_transaction.md)
-- [A change of shard key that a lost group had refused leaves a second copy of its document (open)](bug-lost_refusal_copies_a_document.md)
+- [A change of shard key that a lost group had refused left a second copy of its document](bug-lost_refusal_copies_a_document.md)
 - [A cluster restored with many sessions needed the catalog for good](bug-many-restored-sessions-wait-for-the-catalog.md)
 - [A write that was not retryable could apply twice, or deny that it had applied](bug-plain-write-applies-twice-across-sharding.md)
 - [A range moved from under a shard key that a transaction had used and left](bug-range_leaves_a_key_that_was_passed_through.md)

@@ -3,7 +3,7 @@ Another write then takes the document to a third group, and is acknowledged. Bef
 group loses all its disks. Once that loss is accepted the transaction commits, so the document is in two groups that lost nothing.
 
 Cause: the groups that are left cannot tell a lost refusal from a lost prepare, and commit in case it was acknowledged
-(`decision_of` in crates/router/src/transaction/bereft.rs). Only a move tells them otherwise."""
+(`decision_of` in crates/router/src/transaction/bereft.rs). Only a move told them otherwise."""
 import contextlib
 import shutil
 from concurrent.futures import ThreadPoolExecutor

@@ -3,6 +3,7 @@
 //! Invariant: an attempt is committed exactly when every group on its list has a majority-committed prepare record,
 //! and its time is then the highest of theirs. Each group votes once, by a prepare or a refusal, whichever its log
 //! has first. So anyone who collects the votes reaches the same decision, and no coordinator keeps a record.
+//! One that `needs_ratifying` takes a second round, which changes its outcome only if a group is lost.
 
 use std::collections::BTreeSet;
 
@@ -40,6 +41,8 @@ pub struct Seal {
     pub footholds: Vec<Foothold>,
     /// As in `Ballot`.
     pub aborts_last: Option<GroupId>,
+    /// As in `Ballot`.
+    pub needs_ratifying: bool,
 }
 
 /// A retryable statement that a router ran as a transaction of its own, because it spans groups.
@@ -89,6 +92,8 @@ pub struct Bereft {
     pub time: Timestamp,
     /// It has more than pins and a receipt here.
     pub has_writes: bool,
+    /// It `needs_ratifying`, and has not been ratified here.
+    pub is_unratified: bool,
 }
 
 impl Vote {
@@ -110,6 +115,9 @@ pub struct Ballot {
     pub groups: Vec<GroupId>,
     /// A recovery token names this group and lacks some other, so its refusal will be taken for everyone's.
     pub aborts_last: Option<GroupId>,
+    /// It changes a shard key, so a part of it could outlive a lost group's refusal as a second or an outdated copy. It
+    /// commits nowhere until every group has logged that all had prepared it; see `Request::Ratify`.
+    pub needs_ratifying: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -171,6 +171,8 @@ pub enum Request {
     HasVetoed(TransactionId),
     /// The session's rows in every seat that has ever been here. Answered with `Claims`.
     FetchClaims(SessionId),
+    /// As `Poll`, but the group first logs that every group had prepared the attempt, if it is `Bereft` of exactly these.
+    Ratify { id: TransactionId, attempt: Attempt, lost: BTreeSet<GroupId> },
 }
 
 impl Request {

@@ -95,8 +95,14 @@ impl Shard {
             self.end_committed(store, Ending { id, attempt, collections, receipt, locks }, time)?;
             return Ok(Vote::Committed { time: Some(time) });
         }
-        let (ballot, now) =
-            (Ballot { id, attempt, groups: seal.groups.clone(), aborts_last: seal.aborts_last }, self.now.instant);
+        let (Seal { aborts_last, needs_ratifying, .. }, now) = (seal, self.now.instant);
+        let ballot = Ballot {
+            id,
+            attempt,
+            groups: seal.groups.clone(),
+            aborts_last: *aborts_last,
+            needs_ratifying: *needs_ratifying,
+        };
         let documents = locks.iter().filter(|lock| matches!(lock, LockKey::Document(_)));
         documents.for_each(|lock| self.locks.note_prepared(lock));
         let sealed = Sealed::new(ballot.clone(), time, now, now + self.config.decision_overdue);

@@ -463,6 +463,7 @@ impl Shard {
             Request::Seal(_)
             | Request::Poll { .. }
             | Request::PollWithout { .. }
+            | Request::Ratify { .. }
             | Request::Decide { .. }
             | Request::DecideWithout { .. }
             | Request::Release { .. }
@@ -611,6 +612,10 @@ impl Shard {
             ),
             Request::PollWithout { id, attempt, lost } => {
                 self.bereave(*attempt, lost);
+                (Reply::Vote(self.poll(store, *id, Some(*attempt))?), self.gate_on_all())
+            }
+            Request::Ratify { id, attempt, lost } => {
+                self.ratify(*attempt, lost);
                 (Reply::Vote(self.poll(store, *id, Some(*attempt))?), self.gate_on_all())
             }
             Request::Decide { attempt, .. } if let Some(vote) = self.bereft_vote(*attempt) => {

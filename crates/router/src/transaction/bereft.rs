@@ -2,7 +2,9 @@
 //!
 //! Invariant: nobody is told of an abort while any listed group might still hold a prepare. So if all the groups that are
 //! left hold one, the transaction may have been acknowledged, and cannot have been called aborted: it commits.
-//! The exception is one that the lost group's last `Muster` misses, so that no key which has moved lacks its write.
+//! One exception is one that the lost group's last `Muster` misses, so that no key which has moved lacks its write.
+//! Another is one that `needs_ratifying`, and that none of them has ratified: it has committed nowhere, and aborts. If any has,
+//! no group can have refused it, and the rest ratify it before it commits, in case that one is lost next.
 //! And if none of them has a write of it, nothing shows what became of it: they abstain, and its outcome is unknown for good.
 //!
 //! Those groups are told of the loss before its successor is listed. From then on they take no decision but one that is
@@ -74,6 +76,11 @@ impl Worker {
             if note_further_losses(&mut lost, &votes) {
                 continue;
             }
+            if is_partly_ratified(&votes) {
+                let ratify = |_| Request::Ratify { id: ballot.id, attempt: ballot.attempt, lost: lost.clone() };
+                self.call_each(&left, ratify).all().await?;
+                continue;
+            }
             let decision = decision_of(&votes)?;
             if let Some(Decision::Commit(time)) = decision {
                 self.call_each(&left, |_| Request::Foretell(time)).all().await?;
@@ -114,15 +121,25 @@ fn note_further_losses(lost: &mut BTreeSet<GroupId>, votes: &[Vote]) -> bool {
     lost.len() > before
 }
 
+fn is_partly_ratified(votes: &[Vote]) -> bool {
+    let any =
+        |is_unratified| votes.iter().any(|it| matches!(it, Vote::Bereft(it) if it.is_unratified == is_unratified));
+    any(true) && any(false)
+}
+
 /// `None` if they must abstain.
 fn decision_of(votes: &[Vote]) -> Result<Option<Decision>, Cause> {
     let (mut latest, mut has_writes, mut is_refused, mut is_superseded) = (Timestamp::ZERO, false, false, false);
+    let mut is_unratified = false;
     for vote in votes {
         match vote {
             Vote::Committed { time: Some(time) } => return Ok(Some(Decision::Commit(*time))),
             Vote::Committed { time: None } => is_superseded = true,
             Vote::Refused { .. } | Vote::Written => is_refused = true,
-            Vote::Bereft(bereft) => (latest, has_writes) = (latest.max(bereft.time), has_writes || bereft.has_writes),
+            Vote::Bereft(bereft) => {
+                (latest, has_writes) = (latest.max(bereft.time), has_writes || bereft.has_writes);
+                is_unratified |= bereft.is_unratified;
+            }
             // Then none of the others has a write either.
             Vote::Abstained => {}
             Vote::Prepared { .. } => return Err(unexpected_reply()),
@@ -131,6 +148,7 @@ fn decision_of(votes: &[Vote]) -> Result<Option<Decision>, Cause> {
     Ok(match (is_refused, is_superseded, has_writes) {
         (true, ..) => Some(Decision::Abort),
         (false, true, _) => Some(Decision::Superseded),
+        (false, false, _) if is_unratified => Some(Decision::Abort),
         (false, false, true) => Some(Decision::Commit(latest)),
         // A recovery token names only the groups that were written to, so their refusals may have been reported.
         (false, false, false) => None,

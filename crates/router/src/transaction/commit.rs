@@ -98,6 +98,7 @@ impl Commit {
             attempt,
             groups: self.groups.to_vec(),
             aborts_last: self.aborts_last(),
+            needs_ratifying: self.needs_ratifying(),
         };
         let sealed_after = worker.process().foundings.successors_listed_by();
         let tally = match self.vote().await {
@@ -227,6 +228,10 @@ impl Commit {
         self.transaction.votes_first.filter(|_| self.groups.len() > 2 && self.receipt.is_none())
     }
 
+    fn needs_ratifying(&self) -> bool {
+        self.transaction.has_changed_key && self.groups.len() > 1
+    }
+
     fn seal(&self, group: GroupId) -> Request {
         let pins = self.transaction.shown.pins_in(group).filter(|_| self.transaction.shared);
         let elsewhere = self.receipt.as_ref().filter(|(home, _)| *home != group);
@@ -237,6 +242,7 @@ impl Commit {
             contended: self.transaction.is_contended(),
             deferred: self.transaction.copies.deferred(group),
             aborts_last: self.aborts_last(),
+            needs_ratifying: self.needs_ratifying(),
             footholds: self.transaction.footholds_outside(group),
             snapshot: self.transaction.snapshot,
             posted_at: self.transaction.posted_at,

@@ -3,7 +3,9 @@
 //!
 //! Invariant: outcomes are forgotten only after every listed group has stored its own. And nobody learns of a
 //! commit until every listed group knows its time, which a `roll_call` relies on. Nor of an abort until every one has refused,
-//! which `bereft` relies on.
+//! which `bereft` relies on, as it does on a ballot that `needs_ratifying` committing nowhere until every group has ratified it.
+
+use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
 use waybill_catalog::{GroupEntry, Groups};
@@ -116,7 +118,7 @@ impl Worker {
         Ok(self.tally(ballot.id, ballot.attempt, polls).await?.decision)
     }
 
-    /// `votes` are the `Seal`s or the `Poll`s of every listed group. One refusal, or one commit record, decides.
+    /// `votes` are the `Seal`s, the `Poll`s or the `Ratify`s of every listed group. One refusal, or one commit record, decides.
     pub(super) async fn tally<'w>(
         &'w self,
         id: TransactionId,
@@ -124,12 +126,16 @@ impl Worker {
         mut votes: Calls<'w>,
     ) -> Result<Tally, Cause> {
         let mut prepared = SmallVec::<[(GroupId, Timestamp); 5]>::new();
-        let (mut superseded, mut missing) = (false, None);
+        let (mut superseded, mut is_unratified, mut missing) = (false, false, None);
         while let Some((group, answer)) = votes.next().await {
             let sealing = matches!(answer.request, Request::Seal(_));
+            let ratifying = matches!(answer.request, Request::Ratify { .. });
             let is_prepared = !prepared.is_empty();
             match vote_of(answer) {
-                Ok(Vote::Prepared { time, .. }) => prepared.push((group, time)),
+                Ok(Vote::Prepared { time, ballot }) => {
+                    is_unratified |= ballot.needs_ratifying && !ratifying;
+                    prepared.push((group, time));
+                }
                 Ok(Vote::Committed { time: Some(time) }) => {
                     return Ok(Tally { decision: Decision::Commit(time), refusal: None, is_prepared });
                 }
@@ -154,6 +160,10 @@ impl Worker {
         missing.map_or(Ok(()), Err)?;
         let decision = if superseded {
             Decision::Superseded
+        } else if is_unratified {
+            let groups: Groups = prepared.iter().map(|&(group, _)| group).collect();
+            let votes = self.call_each(&groups, |_| Request::Ratify { id, attempt, lost: BTreeSet::new() });
+            return Box::pin(self.tally(id, attempt, votes)).await;
         } else {
             let latest = prepared.iter().map(|&(_, time)| time).max().unwrap_or_default();
             let earlier: Groups =

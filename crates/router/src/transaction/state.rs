@@ -41,6 +41,8 @@ pub(crate) struct Transaction {
     pub(super) votes_first: Option<GroupId>,
     /// False while it has only read, even if it took locks to do so. It then needs no votes and leaves no record.
     pub(crate) has_written: bool,
+    /// A document has left its place for another shard key.
+    pub(crate) has_changed_key: bool,
     /// False if sharing has lately done its session no good.
     pub(super) may_share: bool,
     /// Some group has let it increment a document along with other transactions.
@@ -105,6 +107,7 @@ impl Transaction {
             witnesses: Groups::new(),
             votes_first: None,
             has_written: false,
+            has_changed_key: false,
             may_share: false,
             shared: false,
             has_queued: false,

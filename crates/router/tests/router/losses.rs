@@ -385,6 +385,131 @@ fn an_acknowledged_transaction_commits_whenever_its_lost_group_gave_a_range_away
     }
 }
 
+fn send_to_site(id: i32, site: i32) -> waybill_router::WriteOp {
+    update(rawdoc! { "_id": id }, rawdoc! { "$set": { "site": site } }, false, false)
+}
+
+fn sites_of(cluster: &mut Cluster, id: i32) -> Vec<i32> {
+    let batch = cluster.run(1, async move |it| {
+        it.begin().await?.find(STOCK, find(rawdoc! { "_id": id }), waybill_router::Batching::default()).await
+    });
+    numbers(&batch.unwrap().documents, "site")
+}
+
+#[test]
+fn a_change_of_shard_key_that_its_lost_group_had_refused_commits_nowhere() {
+    for (later_site, is_left) in [(1, &[1][..]), (2, &[])] {
+        let mut cluster = Cluster::with_stock();
+        cluster.write_in(0, id(1), vec![send_to_site(2, 0)]).unwrap();
+        cluster.deliver_again(G2, Request::Poll { id: id(1), attempt: None });
+        lose_decisions(&mut cluster);
+        cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+        cluster.pass(50);
+        cluster.kill_router(0);
+        let change = rawdoc! { "$set": { "site": later_site }, "$inc": { "count": 1 } };
+        let later = update(rawdoc! { "_id": 2, "site": 2 }, change, false, false);
+        assert_eq!(cluster.run(1, async move |it| it.write(later).await).unwrap().modified, 1);
+        cluster.form_again(G2);
+        accept_loss_of(&mut cluster, G2);
+        cluster.heal();
+        assert_eq!(sites_of(&mut cluster, 2), is_left);
+    }
+}
+
+#[test]
+fn an_acknowledged_change_of_shard_key_outlives_the_group_that_it_left() {
+    for fails_over in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        cluster.write_in(0, id(1), vec![send_to_site(2, 0)]).unwrap();
+        lose_decisions(&mut cluster);
+        cluster.commit(0, id(1), None).unwrap();
+        cluster.kill_router(0);
+        cluster.form_again(G2);
+        fails_over.then(|| cluster.elect(G0));
+        accept_loss_of(&mut cluster, G2);
+        cluster.heal();
+        assert_eq!(sites_of(&mut cluster, 2), [0]);
+    }
+}
+
+/// G0 alone has ratified it when G2 is lost. G0 commits, which a status reports, and is lost before G1 has heard.
+#[test]
+fn a_change_of_shard_key_is_ratified_in_all_that_are_left_before_it_commits_in_any() {
+    let mut cluster = Cluster::with_stock();
+    cluster.write_in(0, id(1), vec![add(0, 1), send_to_site(2, 1)]).unwrap();
+    cluster.lose(|to, it| match it {
+        Request::Ratify { lost, .. } if lost.is_empty() && to != G0 => Lose::Request,
+        Request::DecideWithout { lost, .. } if lost.len() == 1 && to == G1 => Lose::Request,
+        _ => Lose::Nothing,
+    });
+    let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+    cluster.pass(50);
+    assert!(!committing.is_done());
+    cluster.kill_router(0);
+    cluster.form_again(G2);
+    accept_loss_of(&mut cluster, G2);
+    cluster.pass_until(|it| it.requests.iter().any(|(_, it)| matches!(it, Request::DecideWithout { .. })));
+    cluster.pass(50);
+    assert_eq!(cluster.status(2, id(1)), Status::Committed);
+    cluster.form_again(G0);
+    accept_loss_of(&mut cluster, G0);
+    cluster.heal();
+    assert_eq!(sites_of(&mut cluster, 2), [1]);
+}
+
+/// G1 aborts it and is lost, so G0 has only its own vote to go by.
+#[test]
+fn a_late_request_to_ratify_does_not_undo_an_abort() {
+    let mut cluster = Cluster::with_stock();
+    cluster.write_in(0, id(1), vec![add(2, 1), send_to_site(1, 0)]).unwrap();
+    cluster.lose(|to, it| match it {
+        Request::Ratify { .. } => Lose::Request,
+        Request::DecideWithout { lost, .. } if lost.len() == 1 && to == G0 => Lose::Request,
+        _ => Lose::Nothing,
+    });
+    cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+    cluster.pass(50);
+    let late = cluster.requests.iter().rev().find_map(|(_, it)| match it {
+        Request::Seal(seal) => {
+            Some(Request::Ratify { id: id(1), attempt: seal.participation.attempt, lost: [].into() })
+        }
+        _ => None,
+    });
+    cluster.kill_router(0);
+    cluster.form_again(G2);
+    accept_loss_of(&mut cluster, G2);
+    cluster.pass_until(|it| it.requests.iter().any(|(_, it)| matches!(it, Request::DecideWithout { .. })));
+    cluster.pass(50);
+    assert_eq!(cluster.run(1, async |it| it.write(add(1, 1)).await).unwrap().modified, 1);
+    cluster.deliver_again(G0, late.unwrap());
+    cluster.form_again(G1);
+    accept_loss_of(&mut cluster, G1);
+    cluster.heal();
+    assert!(sites_of(&mut cluster, 1).is_empty());
+}
+
+#[test]
+fn a_paused_change_of_shard_key_has_one_fate_wherever_it_loses_a_group() {
+    for (steps, settles_first) in (0..12).flat_map(|steps| [(steps, false), (steps, true)]) {
+        let mut cluster = Cluster::with_stock();
+        cluster.write_in(0, id(1), vec![send_to_site(2, 0), send_to_site(1, 0)]).unwrap();
+        let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+        cluster.pass(steps);
+        cluster.paused = Some(0);
+        cluster.form_again(G2);
+        accept_loss_of(&mut cluster, G2);
+        settles_first.then(|| cluster.pass_until(Cluster::is_quiet));
+        cluster.paused = None;
+        let expected = match cluster.finish(committing).map_err(|it| it.advice) {
+            Ok(()) => [vec![0], vec![0]],
+            Err(Advice::RerunTransaction) => [vec![1], vec![]],
+            Err(advice) => panic!("{advice:?}"),
+        };
+        assert_eq!([1, 2].map(|id| sites_of(&mut cluster, id)), expected, "after {steps} steps");
+        cluster.pass_until(Cluster::is_quiet);
+    }
+}
+
 /// A write without the shard key keeps its receipt at this site.
 pub(crate) fn with_home(site: u8, number: u64) -> TransactionId {
     TransactionId { session: SessionId(u128::from(30 + site).to_be_bytes()), number }

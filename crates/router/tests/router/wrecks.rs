@@ -2,7 +2,6 @@
 //! Each write adds to a field of its own, so the documents that are left show how often it was applied.
 //!
 //! `WAYBILL_WRECK_SEEDS=1000..2000` runs other seeds. A run that fails prints all that it did.
-//! About one in some thousands meets the open bug `lost_refusal_copies_a_document`.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};

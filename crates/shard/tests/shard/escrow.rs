@@ -199,6 +199,7 @@ fn sharing_a_counter_does_not_let_write_skew_through() {
     let Transaction { participation, snapshot, .. } = reader;
     let seal = Seal {
         aborts_last: None,
+        needs_ratifying: false,
         footholds: Vec::new(),
         receipt_elsewhere: None,
         participation,

@@ -279,6 +279,7 @@ impl Primary {
         let Transaction { participation, snapshot, .. } = *transaction;
         Request::Seal(Seal {
             aborts_last: None,
+            needs_ratifying: false,
             footholds: Vec::new(),
             receipt_elsewhere: None,
             contended: false,
