@@ -1,8 +1,8 @@
 # A vouched catalog forgets a refusal
 
-**Open.** [The script](../tests/bugs/vouching_forgets_a_refusal.py) shows it.
+**Open, and partly fixed.** [The script](../tests/bugs/vouching_forgets_a_refusal.py) shows what is left.
 
-**How it shows.** A copy of an ordered, retryable batch finds that its first name is a view's. The catalog [chooses that refusal](bug-paused_refusal_disagrees_with_a_miss.md), and the router is held up.
+**How it first showed.** A copy of an ordered, retryable batch finds that its first name is a view's. The catalog [chooses that refusal](bug-paused_refusal_disagrees_with_a_miss.md), and the router is held up.
 The catalog is vouched for on disks from before the choice, and the view is dropped. While one group is down, another copy misses and goes on with the batch. The first then gives the view's error, and says that nothing after it ran.
 
 **Why it counts.** The guarantees say that vouching for an old disk loses acknowledged writes, and that no promise covers *them*. No client had been told of this choice. Both answers come after the vouching, and one is false of the data, against P34.
@@ -10,5 +10,15 @@ X6 is no allowance either: it concerns P1 and P7, and that table lists places wh
 
 **Cause.** Only the catalog's group keeps the choice. The group that was down has no receipt of the miss, so it stores the late refusal, which outranks the others' misses.
 
-**Two fixes were thought through, and neither was built.** A router could check the catalog's era before it tells the groups, but it can be held up just after that. It could offer its verdict again afterwards, and answer by that.
-But the refusal would stay in the one group, which would give it to a late copy once the name had a collection there. A whole fix has to take a stored receipt back.
+**The part that is fixed.** A router that finds a statement refused in one group and stored as a miss in another answers `OutcomeUnknown`, if the catalog has ever been vouched for (`check_chosen_once`, in `router/src/write/missing.rs`).
+It goes by the receipts, and not by the era of its own choice, since a retry chooses in the new era and would still meet the stored refusal. So the held-up copy is not told a falsehood, and nor are retries while the name is unused.
+In `router/receipts.rs`, `a_refusal_that_the_catalog_forgot_is_not_reported_against_a_miss` fails without it.
+
+**Cost.** Such a copy learns no outcome, and reads the catalog once more. No format changes, and no answer in a cluster whose catalog was never vouched for.
+
+**What is left.**
+
+- The refusal stays in the one group, which gives it to a late copy once the name has a collection there. The script shows that, and so does `nor_is_it_once_the_name_has_a_collection_in_the_group_that_stored_it`, which is expected to fail.
+  A whole fix has to take a stored receipt back. That was not built.
+- By reading alone: the refusal is still reported if the other copy has only forestalled the write so far, and stores its miss afterwards without the group that has the refusal. Or if the two copies reach no group in common.
+  A forestalling is not counted as a miss, since a refusal that *was* reported would then not be repeated.

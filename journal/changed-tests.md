@@ -409,3 +409,7 @@ It was `so_should_one_…`, and expected to fail. [Its bug](bug-cut_off_router_c
 **Independent verdict: as strict, after one change.** The three were run with each rule on and off, and gave the record and the answers above. `lost_parcel` loses documents, and `wounded_leaseholder` shows half of a transaction.
 But the answer in `read_before_failover` broke no promise: the transaction had not read the invoice, so a snapshot that moved forward would have explained it. It now reads the invoice before the failover too, and without the rule gets two values for it.
 What is lost is the evidence that the seeds' checks notice these three rules, as for every rule that has a script. The other rules' seeds and limit are unchanged.
+## `vouching_forgets_a_refusal.py`
+
+The held-up copy is [now told `OutcomeUnknown`](bug-vouching_forgets_a_refusal.md), which the script accepts, as it does no other error of the whole command. It still fails on a false answer to that copy.
+It then goes on to make a collection of that name and send a late copy, which shows the part that is open.

@@ -4,7 +4,9 @@ It is paused_refusal_disagrees_with_a_miss.py with one more fault: while the fir
 disks from before that copy. Both answers are given after the vouching.
 
 Cause: the catalog's group alone keeps the choice between a refusal and a miss (`choose_verdicts` in crates/router/src/write/missing.rs).
-It has forgotten the refusal, so it chooses again for the other copy, and the first router goes on with the choice that it had."""
+It has forgotten the refusal, so it chooses again for the other copy, and the first router goes on with the choice that it had.
+That router now sees the other's miss, and says that the outcome is unknown. But its refusal stays in the group that was down, which gives
+it to a late copy once the name has a collection there."""
 import contextlib
 
 from _by_hand import Session
@@ -24,6 +26,13 @@ class GateAfterRefusal(Gate):
         super().let_pass(data)
         if b"is a view" in data and not self.has_shut.is_set():
             self.shut_at(b"")
+
+
+def is_false(reply, stored):
+    if not reply["ok"]:
+        assert reply["codeName"] == "OutcomeUnknown", reply
+        return False
+    return reply["nInserted"] != stored
 
 
 def finding():
@@ -62,9 +71,14 @@ def finding():
             client.freight.probe.find_one()
         slow.gate.open()
         first = waiting.outcome()
-        assert first["ok"] and other["ok"], (first, other)
+        assert other["ok"], other
         stored = db.crates.count_documents({"_id": 1})
-        return first["nInserted"] != stored, f"a copy was told {first['cursor']['firstBatch']}, and {stored} of its 1 later inserts is stored"
+        if is_false(first, stored):
+            return True, f"the first copy was told {first['cursor']['firstBatch']}, and {stored} of its 1 later inserts is stored"
+        db.create_collection("pallets")
+        db.client.admin.command("moveCollection", "freight.pallets", toShard="g0")
+        late = session.numbered(0, "admin", command)
+        return is_false(late, stored), f"a late copy was told {late.get('cursor', late)}, and {stored} of its 1 later inserts is stored"
 
 
 run(finding)

@@ -9,6 +9,7 @@
 //!
 //! Copies can disagree on whether it misses or is refused, and need not reach the same groups. So the catalog's group, which every
 //! copy needs anyway, keeps the first verdict that it is offered, and no other is ever given to a group.
+//! If it is vouched for on old disks it may choose again. A refusal is then not reported against a miss that a group has stored.
 //!
 //! While some group is silent, only the groups that the name's entry lists are given the receipt, or any one if it lists none.
 //! The entry is then revised to list them. Whoever uses the name next must replace that revision, and passes their receipts on.
@@ -17,14 +18,14 @@
 //! for its receipt first, and the new entry is stored only over the one that named those groups. They are asked too before
 //! any write is refused, as for a view's name, since one that has been answered must get that answer again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use waybill_catalog::{CollectionEntry, GroupEntry, Route, Stage, Standing, SystemCollection, check_namespace};
 use waybill_document::Code;
-use waybill_protocol::{Change, GroupId, Reply, Request, SessionId, Statement, StatementResult, TransactionId};
+use waybill_protocol::{Change, GroupId, Reply, Request, SessionId, Statement, StatementResult, Term, TransactionId};
 
 use super::batch::is_unsettled;
 use super::send::Round;
@@ -213,10 +214,16 @@ impl Operation {
             statements.iter().for_each(|statement| round.push(group, statement.clone(), 0));
         }
         let nothing = self.worker.process().routes.system(SystemCollection::Nothing);
-        let mut kept = BTreeMap::new();
+        let (mut kept, mut missed) = (BTreeMap::new(), BTreeSet::new());
         for run in self.send_round(&nothing, round, Some(id), false).await? {
             let Some(results) = run.results else { return Ok(Vec::new()) };
-            keep_best(&mut kept, run.numbers.into_iter().zip(results));
+            let receipts = Vec::from_iter(run.numbers.into_iter().zip(results));
+            missed.extend(receipts.iter().filter(|(_, it)| *it == StatementResult::Missed).map(|&(number, _)| number));
+            keep_best(&mut kept, receipts);
+        }
+        let is_refused = |number| matches!(kept.get(number), Some(StatementResult::Refused(_)));
+        if self.retryable_id().is_some() && missed.iter().any(is_refused) {
+            self.worker.check_chosen_once().await?;
         }
         // The cluster may have no group.
         let result_of = |Statement { number, change }: &Statement| match (kept.remove(number), change) {
@@ -304,6 +311,17 @@ impl Worker {
             receipt => verdict_in(receipt).ok_or_else(unexpected_reply),
         };
         receipts.iter().map(chosen).collect()
+    }
+
+    /// For a statement that one group has as refused and another as a miss. Either may have been reported.
+    async fn check_chosen_once(&self) -> Result<(), Cause> {
+        // This router may not have heard from the catalog since.
+        self.load_groups().await?;
+        if self.process().routes.catalog_term().was_vouched_since(Term(0)) {
+            let message = "copies of this write disagree on whether it was refused, since the catalog was vouched for";
+            return Err(Cause::new(Code::OutcomeUnknown, message));
+        }
+        Ok(())
     }
 
     /// Whether the name has stayed unused since it was `found` so, and its next user will pass on all that `holders` have now.

@@ -1208,6 +1208,57 @@ fn a_paused_refusal_agrees_with_a_miss_across_a_vouching_for_a_current_disk() {
     }
 }
 
+/// The catalog forgets whatever a paused copy has had it choose for a view's name, and another copy goes round a silent group.
+/// Returns that copy's answer, and then the paused one's.
+fn copies_across_a_vouching(silent: GroupId, steps: u64) -> (Cluster, Sent, [Result<Applied>; 2]) {
+    let mut cluster = with_view(3);
+    let (sent, old) = (Sent::new(&cluster, id(1), add(1, 1)), cluster.store_of(GroupId::CATALOG));
+    let paused = cluster.start(2, async |client| client.retryable(id(1)).write(add(1, 1)).await);
+    cluster.pass(steps);
+    cluster.paused = Some(2);
+    cluster.vouch_for(GroupId::CATALOG, old);
+    free_the_name(&mut cluster);
+    cluster.lose_primary(silent);
+    let answer = sent.deliver(&mut cluster);
+    cluster.elect(silent);
+    cluster.paused = None;
+    let first = cluster.finish(paused);
+    (cluster, sent, [answer, first])
+}
+
+fn is_unknown(answer: &Result<Applied>) -> bool {
+    answer.as_ref().is_err_and(|it| it.cause.code == Code::OutcomeUnknown)
+}
+
+#[test]
+fn a_refusal_that_the_catalog_forgot_is_not_reported_against_a_miss() {
+    let mut disputes = 0;
+    for silent in [G1, G2] {
+        for steps in 0..40 {
+            let (mut cluster, sent, [answer, first]) = copies_across_a_vouching(silent, steps);
+            for later in [first, sent.deliver_late(&mut cluster)] {
+                let story = format!("without {silent}, after {steps} steps: {answer:?} and then {later:?}");
+                assert!(later == answer || is_unknown(&later) && answer.is_ok(), "{story}");
+                disputes += usize::from(is_unknown(&later));
+            }
+        }
+    }
+    assert!(disputes > 0);
+}
+
+/// An open bug: `vouching_forgets_a_refusal`.
+#[test]
+#[should_panic(expected = "a late copy disagrees")]
+fn nor_is_it_once_the_name_has_a_collection_in_the_group_that_stored_it() {
+    for steps in 0..40 {
+        let (mut cluster, sent, [answer, _]) = copies_across_a_vouching(G1, steps);
+        cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
+        cluster.run(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await).unwrap();
+        let late = sent.deliver_late(&mut cluster);
+        assert!(late == answer || is_unknown(&late), "a late copy disagrees: {answer:?} and then {late:?}");
+    }
+}
+
 /// It fails wherever it finds its document.
 fn add_to_text(site: i32) -> WriteOp {
     update(rawdoc! { "site": site }, rawdoc! { "$inc": { "label": 1 } }, false, false)
