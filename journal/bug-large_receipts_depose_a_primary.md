@@ -11,4 +11,4 @@ The group had 9 elections. [The script](../tests/bugs/large_receipts_depose_a_pr
 
 **Cost.** Such sessions take more pages. Rows under 8 KiB count as before. No format changes.
 
-Nobody else has tried to break this fix.
+The script saw no election in its one run with the fix. Nobody else has tried to break this fix.

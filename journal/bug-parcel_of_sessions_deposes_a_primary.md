@@ -11,4 +11,4 @@
 
 **Cost.** Such a parcel's documents are compared again at each turn. Ordinary sessions come to no effort, and take one turn as before. No format changes.
 
-Nobody else has tried to break this fix.
+The script saw no election in its one run with the fix. Nobody else has tried to break this fix.

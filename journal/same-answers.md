@@ -67,4 +67,4 @@ Those that are not excused still fail their seeds. `$log(Infinity, 0.1)`, from a
 takes its lock and a `findAndModify` would each have to tell those filters apart, and make a key only to throw it away. That is more than a few lines on the busiest path, and would turn the one right document into an error. It is [an open bug](bug-sort_of_one_match_differs_from_mongodb.md), and the seed still fails.
 
 **The other four, against P39.** They were run again on c43cd52, with the same results. A tie in `$bottomN` (71014) and two faults in one statement (71007, 71016) were listed differences when that promise was written.
-They fail only because `known.py` cannot prove it of these cases, and it was not made looser. 71006 has one fault, which both refuse, and only the code differed. It is now MongoDB's, for any double that no long can hold, and `cases/found.jsonl` has the test.
+They fail only because `known.py` cannot prove it of these cases, and it was not made looser. 71006 has one fault, which both refuse, and only the code differed. It is now MongoDB's, for any double that no long can hold, and `cases/found.jsonl` has the test. An independent check saw that test fail on c43cd52 and pass now, and read that only numbers which were refused already are affected.
