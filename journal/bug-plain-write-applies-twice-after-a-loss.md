@@ -21,4 +21,14 @@ fails with `OutcomeUnknown` if its router has heard of a loss since it sent that
 It held for what it covers. Each of its test's four writes fails without it. The scripts about losses in `tests/bugs` give the same verdicts as before on real processes.
 
 **Read:** a commit with no groups returns before the new check, and a removed group is no successor. Requests are sent again at the same times as before.
-**Found:** the write that was turned away. It takes no close timing, only a router that pauses with the write unanswered. Its fix has had no independent check yet.
+**Found:** the write that was turned away. It takes no close timing, only a router that pauses with the write unanswered.
+
+**A second check, of the fix for that write.** It held. Its test fails without it, with a second document.
+
+- **Staged, and kept** as `a_plain_write_that_was_turned_away_goes_on_if_no_group_has_been_lost_since`: with no loss, or one a minute old, such a write succeeds and applies once, even as a new router's first command.
+  A router lists the groups before it can call any, so an old loss is never news to it in the middle of a write.
+- **Staged once:** an update, an `updateMany` and an insert, with and without a change of shard key, losing each of three groups. None applied twice. A retryable update or insert still succeeds unless its range's new group is the lost one.
+- **Read:** a transaction's writes, and those of a retryable command, never set the mark. Each write to the catalog is an operation of its own, by a route that does not go stale.
+- **Cost:** the loss of any group gives the error, even one that never held the range. The mark lasts to the end of the command, so a long batch can fail well after the write that was turned away has been answered.
+  A router that has been cut off since before a loss can give the error to the commands that it is running when it hears.
+- **Not tried:** real processes, and a loss that is heard of only while such a write is being run again as a transaction, which does not carry the mark.

@@ -6,7 +6,7 @@ use bson::rawdoc;
 use waybill_catalog::SystemCollection;
 use waybill_document::Code;
 use waybill_protocol::{Decision, GroupId, Request, SessionId, TransactionId, Vote};
-use waybill_router::{Advice, Inquiry, Mode, RangeChoice, RecoveryToken, Sought, Status};
+use waybill_router::{Advice, Inquiry, Mode, RangeChoice, RecoveryToken, Sought, Status, WriteOp};
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose, SESSION_TIMEOUT};
@@ -1589,6 +1589,40 @@ fn a_plain_write_that_was_turned_away_is_not_sent_again_after_a_loss() {
         let outcome = cluster.finish(writing).map(|it| it.matched).map_err(|it| it.cause.code);
         assert_eq!(cluster.counts(), [0, 1]);
         assert!(matches!(outcome, Ok(1) | Err(Code::OutcomeUnknown)), "{outcome:?}");
+    }
+}
+
+/// Through router 2. G2 applies it and its answer is lost, and then the last range moves to G0.
+fn write_that_is_turned_away(cluster: &mut Cluster, write: WriteOp) -> Result<u64, Code> {
+    cluster.lose(|to, it| if to == G2 && matches!(it, Request::Write(_)) { Lose::Reply } else { Lose::Nothing });
+    let writing = cluster.start(2, async |it| it.write(write).await);
+    cluster.pass(50);
+    assert!(!writing.is_done());
+    cluster.paused = Some(2);
+    cluster.heal();
+    let last = RangeChoice::Holding(bytes(rawdoc! { "site": 2 }));
+    cluster.run(0, async move |it| it.begin().await?.move_range(STOCK, last, "g0").await).unwrap();
+    cluster.paused = None;
+    cluster.finish(writing).map(|it| it.matched).map_err(|it| it.cause.code)
+}
+
+#[test]
+fn a_plain_write_that_was_turned_away_goes_on_if_no_group_has_been_lost_since() {
+    let many = update(rawdoc! { "_id": { "$gte": 2 } }, rawdoc! { "$inc": { "count": 1 } }, false, true);
+    for (has_lost, is_router_new) in [(false, false), (false, true), (true, false), (true, true)] {
+        for write in [add(2, 1), many.clone()] {
+            let mut cluster = Cluster::with_stock();
+            if has_lost {
+                cluster.form_again(G1);
+                accept_loss_of(&mut cluster, G1);
+                cluster.pass(60_000);
+            }
+            if is_router_new {
+                cluster.restart_router(2);
+            }
+            assert_eq!(write_that_is_turned_away(&mut cluster, write), Ok(1), "{has_lost} {is_router_new}");
+            assert_eq!(cluster.counts().last(), Some(&1));
+        }
     }
 }
 
