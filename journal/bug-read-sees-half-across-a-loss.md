@@ -14,7 +14,16 @@ Reads at times between the prepare and that one fail with `SnapshotUnavailable`,
 
 **Still open.** A read that the lost group answered, at a time which no group that is left has reached when the loss is accepted, sees half all the same. Some clock must be ahead by more than the whole repair takes.
 `a_snapshot_that_is_far_ahead_of_the_groups_that_are_left_sees_no_half_of_a_transaction`, in the same file, shows it and is expected to fail. Only the lost group and the reader knew that time, so no commit time can be chosen above it.
-A fix would have every snapshot say which foundings it has read from, and that includes those which clients name by a time alone. It has not been tried.
+
+**Tried, and undone.** The groups that are left committed ten minutes above their clocks, which widens the times that fail as well. The test, whose clock is a minute ahead, then passed. With twenty minutes it saw half again,
+and `the_groups_that_are_left_commit_at_one_time` failed. No margin is enough, since the cluster has no bound on clock error.
+
+**Why nothing that is done after the loss can fix it.** Two stories were staged. In both, the group that will be lost is ahead, at time T. In the first, a client reads there at T, without the transaction's writes. In the second, nobody does.
+The group and that router are then lost. Once the other clocks have passed T, a client reads a group that is left at `atClusterTime` T, through another router. Nothing that is left can tell the stories apart, and both reads had the writes.
+That is wrong in the first story. T can be any time, so to be safe those groups would have to refuse, or hide the transaction from, every later read that names its time, for good.
+
+**What could.** A group could store a bound on its read times in another group before it answers, but then it could not serve reads alone. Or every snapshot could carry the foundings that it has read from.
+That changes the protocol, and covers transactions and cursors, but not a snapshot that a client names by a time alone. Neither was built.
 
 ## Independent check
 
