@@ -13,15 +13,19 @@ That listing is from the route's era or a later one, so no term is needed. The r
 
 **Tests.** The one above, `a_router_that_is_cut_off_from_the_catalog_lets_nothing_run_again` and the script each fail if counts are compared. `a_route_that_counts_a_loss_needs_no_catalog_once_the_groups_have_been_listed` bounds the cost.
 
-**Cost.** None in a cluster that has accepted no loss. In any other, it falls on a collection that has since been made, renamed or moved. For up to a second after a router gets a new route for it, each retryable write lists the groups.
-If the route came from a group's copy while the catalog is down, such writes wait for the catalog. Not measured. No format changes.
+**Cost.** None in a cluster that has accepted no loss. In any other, it falls on a collection that has since been made, renamed or moved. Once a router has a new route for it, each retryable write lists the groups until one listing has ended.
+If the catalog is out of reach by then, those writes wait for it: the route came from a group's copy, or in the second before the outage. That stays so however old the loss is, and [promise 5](../docs/guarantees.md#5-an-election-takes-under-10-seconds-and-other-groups-keep-serving) says so. Not measured. No format changes.
 
 ## Independent check
 
-The present fix has had none yet.
+**It held.** With counts compared again, four tests in `router/losses.rs` apply a write twice. If every such write lists the groups, the test of the cost fails.
 
-**Of the earlier fix, which took a copy's term as news, by reading: sound while the clocks keep vouchings in order.** Every term in a copy was heard from a primary of this catalog: a catalog that is formed again is foreign to the old groups,
-and a group's old disk has only lower terms. The router's term never falls, so it empties its cache, and repeats a listing, once for each era. In a cluster that was never vouched for, it only hears of an election sooner.
+**Safety, by reading.** A route counts only losses that the catalog had listed before the route was made, so a listing that begins later shows them, unless a vouching has forgotten them. Then no listing would.
+A route that is not the cached one always leads to a listing. One that counts no loss never does, as before, so a cluster that has lost no group is unchanged.
 
-**One thing is worse.** If a second vouching, on older disks, has a clock behind the first, copies carry a term above the catalog's. A router that started later then adopts it, and does not notice a third vouching below it.
-Before, only routers that had heard that term themselves were blind, and a restart cured them. This was not staged.
+**Cost.** `one_from_a_groups_copy_holds_up_only_retryable_writes_and_only_until_the_catalog_is_back` was added. It shows the new wait, which comparing counts did not have, and that there is none without a loss.
+By reading, no router lists for good. A write's own listing counts, so the regular one is not needed. Reading the same entry again keeps the cached route, and even the largest is cached. One that is let go costs a listing each time it is fetched again.
+
+**Not tested:** that the listing must *begin* after the route arrives. The code is right, but the tests of losses also pass if one that only ends after it counts.
+
+**The earlier fix, which took a copy's term as news,** was sound only while clocks kept vouchings in order. That doubt has gone with it.

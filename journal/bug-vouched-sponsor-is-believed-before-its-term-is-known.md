@@ -11,7 +11,7 @@ until the next ping. The catalog was electing. A read gave the old view's answer
 
 **Cost.** `Reply::Occupancy` has one more field, which changes the format.
 
-**Limit.** A router learns that the *catalog* has been vouched for in the old way, so by the same story it can be one ping late. That has since been [staged, and is a bug](bug-cut_off_router_counts_forgotten_losses.md).
+**Limit.** A router learns that the *catalog* has been vouched for in the old way, so by the same story it can be one ping late. That has since been staged for the count of losses, which [no longer depends on it](bug-cut_off_router_counts_forgotten_losses.md).
 
 ## Independent check
 

@@ -413,3 +413,5 @@ What is lost is the evidence that the seeds' checks notice these three rules, as
 
 The held-up copy is [now told `OutcomeUnknown`](bug-vouching_forgets_a_refusal.md), which the script accepts, as it does no other error of the whole command. It still fails on a false answer to that copy.
 It then goes on to make a collection of that name and send a late copy, which shows the part that is open.
+
+**Independent verdict: stricter.** The diff takes away `should_panic` and changes two names, and nothing else in either test. Both pass, and both fail if counts are compared.

@@ -1654,3 +1654,25 @@ fn a_snapshot_that_is_far_ahead_of_the_groups_that_are_left_sees_no_half_of_a_tr
         assert_eq!(in_another, in_lost_group, "it saw half of a transaction");
     }
 }
+
+#[test]
+fn one_from_a_groups_copy_holds_up_only_retryable_writes_and_only_until_the_catalog_is_back() {
+    for has_lost_a_group in [false, true] {
+        let mut cluster = Cluster::new(3);
+        if has_lost_a_group {
+            cluster.form_again(G2);
+            accept_loss_of(&mut cluster, G2);
+        }
+        let mut cluster = cluster.split_by_site();
+        restock(&mut cluster);
+        cluster.pass(3000);
+        cluster.drop_link(2, GroupId::CATALOG);
+        let plain = cluster.start(2, async |it| it.write(add(0, 1)).await);
+        let retryable = cluster.start(2, async |it| it.retryable(id(1)).write(add(0, 1)).await);
+        cluster.pass(3000);
+        assert_eq!((plain.is_done(), retryable.is_done()), (true, !has_lost_a_group));
+        cluster.mend_link(2, GroupId::CATALOG);
+        assert_eq!(cluster.finish(plain).unwrap().modified, 1);
+        assert_eq!(cluster.finish(retryable).unwrap().modified, 1);
+    }
+}
