@@ -37,7 +37,7 @@ If a transaction did commit, and all its groups are lost, its repeated commit ma
 
 **What broke.** A group that had [abstained](bug-commit_that_only_pins_outlive_is_called_aborted.md), and had been passed a write's receipt under the same number while it was prepared, voted `Written`. That passed for a refusal,
 so a transaction that had committed in a lost group was called aborted when its commit was repeated. It takes a number that is used twice. An abstention now comes first (`vote_cast`).
-`a_write_does_not_turn_an_abstention_into_a_refusal` fails without that. Nobody else has checked this mend.
+`a_write_does_not_turn_an_abstention_into_a_refusal` fails without that. A further check read this mend, and staged nothing: it only turns a refusal into an unknown outcome, in a group that has abstained.
 
 **Why drivers are safe.** Only a receipt sets the bit, and only under its own ID. A router's own transactions each take a fresh ID from `lend_id`, and their receipts are under another.
 To test that, a build was made to panic if a ballot or a commit ever met `Written`, or a write and a transaction committed under one number. Of the router's tests only the 13 that misuse a number tripped it.

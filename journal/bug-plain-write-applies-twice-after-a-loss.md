@@ -11,6 +11,7 @@ And a coordinator reports no abort if all of its groups have been replaced since
 **Test.** `a_plain_write_that_a_lost_group_may_have_applied_is_not_sent_again` in `crates/router/tests/router/losses.rs` showed all three before.
 
 **Cost.** Such a write may get the error though it never ran. Each request that is sent is looked up once more in the router's table. Not measured.
+One that has been turned away, and whose new route counts a loss, [waits for a listing of the groups](bug-cut_off_router_counts_forgotten_losses.md), as a retryable one does.
 
 **A write that was turned away.** One that had been applied, and was then turned away because its range had moved, ran again if the range's new group was lost. Now a command that has had a plain write turned away
 fails with `OutcomeUnknown` if its router has heard of a loss since it sent that write (`call_by` in `router/src/routing/ask.rs`). That too may be a write that never ran.

@@ -403,12 +403,15 @@ Two literals in the router's tests have the new fields, with the values that kee
 
 **Independent verdict: as strict.** That number is used by one write and nothing else, so `Written` is the one right vote, and a ledger that had forgotten it would say `Refused`. The load and the bound are the same.
 That `Written` is a status of `committed` once the session has retired is checked in the router's `numbers.rs`. The two literals keep their meaning. By reading the diff, and a run.
+
 ## `so_does_one_that_is_given_a_route_before_the_news_of_the_vouching`
 
 It was `so_should_one_…`, and expected to fail. [Its bug](bug-cut_off_router_counts_forgotten_losses.md) is fixed, so it now has to pass. The test after it was renamed too. The body of neither has changed.
 **Independent verdict: as strict, after one change.** The three were run with each rule on and off, and gave the record and the answers above. `lost_parcel` loses documents, and `wounded_leaseholder` shows half of a transaction.
 But the answer in `read_before_failover` broke no promise: the transaction had not read the invoice, so a snapshot that moved forward would have explained it. It now reads the invoice before the failover too, and without the rule gets two values for it.
+A further check read that edit: it adds one read and its answer, and removes nothing, so it is stricter.
 What is lost is the evidence that the seeds' checks notice these three rules, as for every rule that has a script. The other rules' seeds and limit are unchanged.
+
 ## `vouching_forgets_a_refusal.py`
 
 The held-up copy is [now told `OutcomeUnknown`](bug-vouching_forgets_a_refusal.md), which the script accepts, as it does no other error of the whole command. It still fails on a false answer to that copy.

@@ -353,7 +353,7 @@ These figures are from a summary made at the time. The raw results were not kept
 | `bugs`: 81 of the 169 fixed scripts. Which is not recorded, but for the relay's and the hot counter's | all 81 are gone |
 | `coordinator-loss` | passes: 10,000 settled in 1.35 s |
 | `prepared-failover` | passes: 3,003 prepared, and a write after 338 ms |
-| `long-partition` | **fails**: "1040 writes that no majority stored are visible" |
+| `long-partition` | **fails**: "1040 writes that no majority stored are visible". [The drill was wrong](long-partition-burst.md) |
 | The full CI | passes |
 
 ### The second check

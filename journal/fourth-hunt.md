@@ -22,10 +22,10 @@ Up to two groups are lost. What is left must agree with every answer, status and
 
 | Found | How |
 |---|---|
-| A read that spanned a loss saw half of a transaction | a random run |
-| A global index was copied from a successor, and lacked entries for good | three random runs |
-| A scan that waited for the lost group missed a document that had left it | a random run |
-| A write that was not retryable applied twice | by reading, and then staged |
+| [A read that spanned a loss saw half of a transaction](bug-read-sees-half-across-a-loss.md) | a random run |
+| [A global index was copied from a successor, and lacked entries for good](bug-global-index-copied-from-a-successor.md) | three random runs |
+| [A scan that waited for the lost group missed a document that had left it](bug-scan-joins-a-successor-to-older-pages.md) | a random run |
+| [A write that was not retryable applied twice](bug-plain-write-applies-twice-after-a-loss.md) | by reading, and then staged |
 | [A change of shard key that the lost group had refused left a second copy](bug-lost_refusal_copies_a_document.md) | two random runs |
 
 No retryable write applied twice, no transaction had two fates, and no range that was outside the lost groups lost a document. With no group lost, no answer was wrong.
