@@ -9,3 +9,10 @@
 **Test.** `a_paused_miss_agrees_across_a_removal`, in `router/receipts.rs`. It fails without the fix.
 
 **Cost.** None.
+
+## Independent check
+
+**It holds.** Its test fails with the fix taken out. The rest is by reading. The round's collection has no later route, so only a group's removal leaves a part unsent, and the next list lacks that group: the write starts again at most
+once for each removal. Every caller takes an empty result to mean "start again". It records no outcome, confirms no miss and revises no entry, and the receipts that other groups took are those that a dead router would leave.
+
+Not staged: if the router has also seen the removed group's nodes silent for three seconds, `ask_again` gives `SnapshotUnavailable` before this fix is reached. Nothing is written then either. Not tried: real processes under load.

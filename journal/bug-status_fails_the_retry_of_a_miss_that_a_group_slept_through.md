@@ -14,4 +14,14 @@ That way is safe whatever the other groups would have said, and a listed group's
 
 **Limit (open).** If the first copy's router dies in its second round, the entry may list no group that has the miss. The status is then `committed`, and the retry is still refused. No client has had another answer.
 `a_miss_whose_router_died_in_its_second_round_is_repeated_after_a_status_query` shows it, and is expected to fail. Asking every group would not do: the one that the entry lists may be the one that refuses, and
-only receipts that are passed on lift a refusal.
+only receipts that are passed on lift a refusal. So a fix would have to ask every group for the miss, and pass that session's receipts on to the listed groups, as a move does, before it went on.
+That is a new way for receipts to travel, which would have to be checked against moves, expiry and lost groups. It has not been tried.
+
+## Independent check
+
+**It holds.** Its test fails with the fix taken out. By reading, it cannot undo `aborted`: it needs a stored miss, whose group answers a status query with `committed`, and a group that has refused the number stores none.
+It runs nothing, and does only what a copy could already do while the refusing group was silent.
+
+The router cannot tell a status query's refusal from that of a later write. So a copy may now be told "no match" again though a higher number has reached a group that the entry does not list. That is the answer that it had,
+and a listed group still refuses it. `a_miss_that_a_later_write_has_passed_never_runs`, which this check added, then makes the collection in each group: the copy never applies, and stays `committed`.
+Not tried: batches, a lost group, the script, or real processes under load.

@@ -1611,3 +1611,34 @@ fn a_miss_whose_router_died_in_its_second_round_is_repeated_after_a_status_query
     cluster.pass(50);
     sent.deliver(&mut cluster).expect("the retry was refused");
 }
+
+/// The later write reaches only the group that slept, which the name's entry does not list.
+#[test]
+fn a_miss_that_a_later_write_has_passed_never_runs() {
+    for (silent, to) in [G0, G1, G2].into_iter().flat_map(|it| ["g0", "g1", "g2"].map(|to| (it, to))) {
+        let mut cluster = Cluster::new(3);
+        let sent = Sent::new(&cluster, id(1), add(1, 1));
+        cluster.lose_primary(silent);
+        let answer = sent.deliver(&mut cluster).unwrap();
+        cluster.elect(silent);
+        let later = Sent::new(&cluster, id(2), add(1, 1));
+        cluster.lose(move |to, request| match request {
+            Request::Write(_) if to != silent && to != GroupId::CATALOG => Lose::Request,
+            _ => Lose::Nothing,
+        });
+        let _dying = cluster.start(2, async move |client| client.retryable(later.id).write(later.write).await);
+        cluster.pass(50);
+        cluster.restart_router(2);
+        cluster.heal();
+        let check = |cluster: &mut Cluster| match sent.deliver_late(cluster) {
+            Ok(again) => assert_eq!(again, answer),
+            Err(error) => assert_eq!(error.cause.code, Code::TransactionTooOld),
+        };
+        check(&mut cluster);
+        cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
+        let moved = async move |it: Client| it.begin().await?.move_range(STOCK, RangeChoice::Everything, to).await;
+        cluster.run(0, moved).unwrap();
+        check(&mut cluster);
+        assert_eq!((cluster.counts(), cluster.status(2, id(1))), (vec![1], Status::Committed));
+    }
+}
