@@ -17,6 +17,16 @@
 **It holds.** Its test fails with the fix taken out. It repeats only what a real collection gave, so it cannot make a commit or undo a refusal. It met a status query at every step of a paused copy, in
 [the stories of the two rounds](bug-failed_write_is_called_committed_after_a_drop.md#independent-check). By reading, a copy still gets `TransactionTooOld` if the collection is made again at that very moment, and the next gets the receipt.
 
-**Still open.** A router may have the route of an earlier collection of that name. Its group refuses the number before it notices that the route is stale (`run_alone` and `recall`, in the shard), so the retry
-gets `TransactionTooOld`. `a_write_whose_status_was_asked_for_is_answered_by_the_route_of_an_earlier_collection` shows it, and is expected to fail. Checking the route first should mend it, but has not been tried.
-Under load, with about 7 drops a second, 31 of 266 applied updates whose status was asked before a retry had a copy refused. Which of the two causes each met is not known.
+Under load, with about 7 drops a second, 31 of 266 applied updates whose status was asked before a retry had a copy refused. Whether each met that moment or the old route below is not known, and that load has not been run since.
+
+## By an old route
+
+**How it showed.** The check found that a router may have the route of an earlier collection of that name. Its group refused the number before it noticed that the route was stale, so the retry got `TransactionTooOld`.
+
+**Fix.** A group that has refused a number says first that the route is stale (`barred`, in `shard/src/commit.rs`, for `run_alone` and `recall`). The copy then goes the way of one whose router had the present route.
+A number that a later one has passed, or whose receipts have expired, is still refused by any route. A first try checked the route before those refusals too, and failed `a_forgotten_collection_takes_no_late_copy_no_stale_route_and_no_old_read`.
+
+**Tests.** In `router/receipts.rs`, `a_write_whose_status_was_asked_for_is_answered_by_the_route_of_an_earlier_collection` and `a_searched_write_whose_status_was_asked_for_is_answered_by_an_old_route` fail without the fix.
+`an_old_route_does_not_take_a_write_round_a_refusal` guards its bounds.
+
+**Cost.** Such a copy loads the route and asks again, even if it is then refused.

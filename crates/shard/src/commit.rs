@@ -17,7 +17,7 @@ use waybill_storage::{Store, StoreError};
 use crate::burden::rows_to_stage;
 use crate::edit::SealedEdit;
 use crate::effort::{LOCKS_PER_ROW, ROWS_PER_STATEMENT, TRANSACTION_BYTES_PER_ROW};
-use crate::halt::{Result, disk_full};
+use crate::halt::{Halt, Result, disk_full};
 use crate::keys::DocumentKey;
 use crate::locks::{LockKey, Mode};
 use crate::open::LOST_WITH_PRIMARY;
@@ -25,7 +25,7 @@ use crate::overlay::Secrecy;
 use crate::read_locks::DEFERRED_TOO_LATE;
 use crate::sealed::{Ending, PreparedWrite, Sealed, collections_of};
 use crate::seats::claiming_namesakes;
-use crate::sessions::{Fate, committed_namesakes};
+use crate::sessions::{Fate, Session, committed_namesakes};
 use crate::shard::{Progress, Shard};
 use crate::waiting::Wait;
 
@@ -142,7 +142,8 @@ impl Shard {
             return Ok(Some("a range of its collection is being handed over"));
         }
         let claimed = !self.locks.holders(&LockKey::Receipt(receipt.id, receipt.statement)).is_empty();
-        let unused = matches!(self.look_up_receipt(store, receipt.id, receipt.statement)?, Ok(None));
+        let unused =
+            matches!(self.look_up_receipt(store, receipt.id, receipt.statement, receipt.collection)?, Ok(None));
         Ok((claimed || !unused).then_some("another copy of the same retryable write came first"))
     }
 
@@ -393,7 +394,7 @@ impl Shard {
         if !self.locks.holders(&lock).is_empty() {
             return Err(Wait::ToRead(lock).into());
         }
-        match self.look_up_receipt(store, id, statement)?? {
+        match self.look_up_receipt(store, id, statement, collection)?? {
             // A miss or a refusal may yield to a receipt in a group that the old route does not lead to.
             None | Some(StatementResult::Missed | StatementResult::Refused(_)) if self.is_stale(collection) => {
                 Err(Failure::StaleRouting.into())
@@ -419,6 +420,15 @@ impl Shard {
         Ok(Reply::Receipts { receipts, refusal })
     }
 
+    /// For a number that the session bars. A status query makes this group refuse even a write that has run where the
+    /// present route leads. A number that has been passed is refused by any route, as its receipts may be gone everywhere.
+    pub(crate) fn barred(&self, session: &Session, id: TransactionId, collection: CollectionRef) -> Halt {
+        if !session.has_passed(id.number) && self.is_stale(collection) {
+            return Failure::StaleRouting.into();
+        }
+        too_old(id).into()
+    }
+
     fn is_stale(&self, collection: CollectionRef) -> bool {
         matches!(self.collections.routed(&self.overlay, collection), Err(Failure::StaleRouting))
     }
@@ -428,13 +438,14 @@ impl Shard {
         store: &dyn Store,
         id: TransactionId,
         statement: u32,
+        collection: CollectionRef,
     ) -> Result<Result<Option<StatementResult>>, StoreError> {
         let view = self.overlay.view(store);
         let session = self.sessions.take(view, id.session)?;
-        let usable = !session.bars(view, id.number)?;
+        let refusal = session.bars(view, id.number)?.then(|| self.barred(&session, id, collection));
         let receipt = session.receipt(id.number, statement).cloned();
         self.sessions.put_back(session);
-        Ok(if usable { Ok(receipt) } else { Err(too_old(id).into()) })
+        Ok(refusal.map_or(Ok(receipt), Err))
     }
 }
 

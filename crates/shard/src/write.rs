@@ -91,11 +91,11 @@ impl Shard {
         if let Some(lock) = self.sealed.receipt_lock(id) {
             return Err(Wait::ToRead(lock).into());
         }
-        if session.bars(self.overlay.view(store), id.number)?
-            || session.is_spent(id.number)
-            || self.sealed.attempt_of(id).is_some()
-        {
+        if session.is_spent(id.number) || self.sealed.attempt_of(id).is_some() {
             return Err(too_old(id).into());
+        }
+        if session.bars(self.overlay.view(store), id.number)? {
+            return Err(self.barred(session, id, write.collection));
         }
         let collection = self.collections.routed(&self.overlay, write.collection)?;
         self.check_not_closed()?;

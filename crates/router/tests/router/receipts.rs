@@ -1398,9 +1398,7 @@ fn a_write_whose_status_was_asked_for_is_still_answered_after_a_drop() {
     assert_eq!(cluster.status(2, id(1)), Status::Committed);
 }
 
-/// Open: see the limit in journal/bug-status_then_a_drop_fails_an_applied_retry.md.
 #[test]
-#[should_panic(expected = "the retry was refused")]
 fn a_write_whose_status_was_asked_for_is_answered_by_the_route_of_an_earlier_collection() {
     let mut cluster = Cluster::new(3);
     cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
@@ -1414,6 +1412,56 @@ fn a_write_whose_status_was_asked_for_is_answered_by_the_route_of_an_earlier_col
     assert_eq!(cluster.status(0, id(1)), Status::Committed);
     cluster.pass(50);
     sent.deliver_late(&mut cluster).expect("the retry was refused");
+}
+
+/// Router 1 has the route of an earlier collection, in g2. The present one is in g0.
+fn with_old_route() -> Cluster {
+    let mut cluster = Cluster::new(3);
+    for to in ["g2", "g0"] {
+        drop_stock(&mut cluster);
+        cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
+        let moved = async move |it: Client| it.begin().await?.move_range(STOCK, RangeChoice::Everything, to).await;
+        cluster.run(0, moved).unwrap();
+        if to == "g2" {
+            cluster.run(1, async |client| client.find(find(rawdoc! {})).await).unwrap();
+        }
+    }
+    cluster
+}
+
+#[test]
+fn an_old_route_does_not_take_a_write_round_a_refusal() {
+    for is_passed in [false, true] {
+        let mut cluster = with_old_route();
+        let sent = Sent::new(&cluster, id(1), add(1, 1));
+        if is_passed {
+            Sent::new(&cluster, id(2), add(1, 0)).deliver(&mut cluster).unwrap();
+        }
+        assert_eq!(cluster.status(0, id(1)), Status::Aborted);
+        cluster.pass(50);
+        assert_eq!(sent.deliver_late(&mut cluster).unwrap_err().cause.code, Code::TransactionTooOld);
+        assert_eq!((cluster.counts(), cluster.status(2, id(1))), (vec![1], Status::Aborted));
+    }
+}
+
+#[test]
+fn a_searched_write_whose_status_was_asked_for_is_answered_by_an_old_route() {
+    for home in 0..3 {
+        let mut cluster = Cluster::with_stock();
+        cluster.run(1, async |client| client.find(find(rawdoc! {})).await).unwrap();
+        drop_stock(&mut cluster);
+        cluster.run(0, async |client| client.write(insert(rawdoc! { "count": 0 })).await).unwrap();
+        let (id, to) = (with_home(home, 1), ["g1", "g2", "g0"][home as usize]);
+        let moved = async move |it: Client| it.begin().await?.move_range(STOCK, RangeChoice::Everything, to).await;
+        cluster.run(0, moved).unwrap();
+        let keyless = update(rawdoc! { "count": 0 }, rawdoc! { "$inc": { "count": 1 } }, false, false);
+        let sent = Sent::new(&cluster, id, keyless);
+        let answer = sent.deliver(&mut cluster).unwrap();
+        assert_eq!(cluster.status(0, id), Status::Committed);
+        cluster.pass(50);
+        assert_eq!(sent.deliver_late(&mut cluster), Ok(answer), "at home in {home}");
+        assert_eq!(cluster.counts(), [1]);
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
