@@ -24,4 +24,4 @@ It runs nothing, and does only what a copy could already do while the refusing g
 
 The router cannot tell a status query's refusal from that of a later write. So a copy may now be told "no match" again though a higher number has reached a group that the entry does not list. That is the answer that it had,
 and a listed group still refuses it. `a_miss_that_a_later_write_has_passed_never_runs`, which this check added, then makes the collection in each group: the copy never applies, and stays `committed`.
-Not tried: batches, a lost group, the script, or real processes under load.
+The script passes. Not tried: batches, a lost group, or real processes under load.
