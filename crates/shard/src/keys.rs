@@ -25,6 +25,7 @@
 //!            o, collection                            the documents held here but not owned; see `moves`
 //!            p, prepare time                          a prepared transaction, then its outcome
 //!            q, prepare time                          how far its commit has got, if that takes several turns
+//!            q, prepare time, 0                       it has been ratified, and is still prepared
 //!            r, session, n                            receipts beyond those in the `s` row
 //!            s, session                               its highest number, with that block and those receipts
 //!            t                                        the ceiling
@@ -268,6 +269,10 @@ pub(crate) fn sealed(prepare_time: Timestamp) -> Vec<u8> {
 
 pub(crate) fn staged(prepare_time: Timestamp) -> Vec<u8> {
     [b"q".as_slice(), &prepare_time.0.to_be_bytes()].concat()
+}
+
+pub(crate) fn ratified(prepare_time: Timestamp) -> Vec<u8> {
+    [staged(prepare_time).as_slice(), &[0]].concat()
 }
 
 pub(crate) fn session(session: SessionId) -> Vec<u8> {

@@ -27,8 +27,6 @@ struct LossesRow {
     bereft: BTreeMap<Attempt, Bereavement>,
     /// The times at which some transaction may truly have committed, though its versions are later.
     uncertain: BTreeMap<CollectionId, Range<Timestamp>>,
-    /// Every group on their ballots had prepared these. Some may have been decided since.
-    ratified: BTreeSet<Attempt>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -95,12 +93,8 @@ impl Shard {
     /// Does nothing unless the attempt is prepared here, and bereft of exactly these groups. A router that knows of a further
     /// loss may be aborting it, because none of the groups that are left had ratified it.
     pub(crate) fn ratify(&mut self, attempt: Attempt, lost: &BTreeSet<GroupId>) {
-        let is_undecided = |attempt: &Attempt| self.sealed.get(*attempt).is_some_and(|sealed| sealed.is_undecided());
-        let row = &mut self.losses.row;
-        let is_current = row.bereft.get(&attempt).map_or(lost.is_empty(), |known| known.lost == *lost);
-        if is_undecided(&attempt) && is_current && row.ratified.insert(attempt) {
-            row.ratified.retain(|&it| self.sealed.get(it).is_some_and(|sealed| sealed.committed_at.is_none()));
-            self.overlay.log_record(keys::LOSSES, row);
+        if self.losses.row.bereft.get(&attempt).map_or(lost.is_empty(), |known| known.lost == *lost) {
+            self.sealed.ratify(&mut self.overlay, attempt);
         }
     }
 
@@ -145,7 +139,7 @@ impl Shard {
         let Bereavement { lost, time } = self.losses.row.bereft.get(&attempt)?;
         let sealed = self.sealed.get(attempt).filter(|sealed| sealed.is_undecided())?;
         let (ballot, has_writes) = (sealed.ballot.clone(), !sealed.collections.is_empty());
-        let is_unratified = ballot.needs_ratifying && !self.losses.row.ratified.contains(&attempt);
+        let is_unratified = ballot.needs_ratifying && !sealed.is_ratified;
         Some(Vote::Bereft(Box::new(Bereft { ballot, lost: lost.clone(), time: *time, has_writes, is_unratified })))
     }
 }

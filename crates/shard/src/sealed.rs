@@ -135,6 +135,8 @@ pub(crate) struct Sealed {
     /// Those in which it may have a pin. The read behind a pin may be of any range, whatever is in its place.
     pub(crate) pinned_in: CollectionIds,
     pub(crate) staged: Option<Staged>,
+    /// It has logged that every group on its ballot had prepared it.
+    pub(crate) is_ratified: bool,
     pub(crate) locks: Vec<LockKey>,
     pub(crate) receipt: Option<Receipt>,
     pub(crate) footholds: Vec<Foothold>,
@@ -168,6 +170,7 @@ impl Sealed {
             collections: CollectionIds::new(),
             pinned_in: CollectionIds::new(),
             staged: None,
+            is_ratified: false,
             locks: Vec::new(),
             receipt: None,
             footholds: Vec::new(),
@@ -373,6 +376,13 @@ impl SealedTransactions {
         sealed.shares.splice(..0, shares);
     }
 
+    pub(crate) fn ratify(&mut self, overlay: &mut Overlay, attempt: Attempt) {
+        if let Some(sealed) = self.by_attempt.get_mut(&attempt).filter(|it| it.is_undecided() && !it.is_ratified) {
+            sealed.is_ratified = true;
+            overlay.log_record(&keys::ratified(sealed.prepared_at), &true);
+        }
+    }
+
     /// Ends one turn of a commit, unless it has nothing left to write. Returns whether it did.
     pub(crate) fn pause(
         &mut self,
@@ -424,6 +434,9 @@ impl SealedTransactions {
         }
         if sealed.staged.take().is_some() {
             overlay.log(Mutation::Delete { table: Table::Records, key: &keys::staged(sealed.prepared_at) });
+        }
+        if std::mem::take(&mut sealed.is_ratified) {
+            overlay.log(Mutation::Delete { table: Table::Records, key: &keys::ratified(sealed.prepared_at) });
         }
         self.prepared -= 1;
         self.burden.remove(sealed.rows);

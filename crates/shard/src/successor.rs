@@ -17,7 +17,7 @@ use crate::documents::Version;
 use crate::edit::StoredEdit;
 use crate::halt::{damaged, decode_row};
 use crate::increment::Increment;
-use crate::keys::DocumentKey;
+use crate::keys::{self, DocumentKey};
 use crate::locks::{LockKey, Mode};
 use crate::prefetch::{Prefetch, PrefetchId};
 use crate::sealed::{Prepare, Reach, Record, Sealed, Stage, Staged, collections_of, first_key, rows_from};
@@ -140,8 +140,11 @@ impl Heir {
             match stage {
                 Stage::Committed(time) => self.shard.sealed.insert(Sealed { committed_at: Some(time), ..sealed }),
                 Stage::Prepared(prepare) => {
-                    let staged = Staged::load(self.shard.overlay.view(store), prepared_at)?;
-                    self.list(Sealed { staged, ..sealed }, prepare);
+                    let view = self.shard.overlay.view(store);
+                    let staged = Staged::load(view, prepared_at)?;
+                    let is_ratified =
+                        sealed.ballot.needs_ratifying && view.record(&keys::ratified(prepared_at))? == Some(true);
+                    self.list(Sealed { staged, is_ratified, ..sealed }, prepare);
                 }
             }
         }

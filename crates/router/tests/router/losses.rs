@@ -510,6 +510,60 @@ fn a_paused_change_of_shard_key_has_one_fate_wherever_it_loses_a_group() {
     }
 }
 
+/// No group is lost. The status is asked for while the router is paused, and settles it if no group's doubt has.
+#[test]
+fn a_change_of_shard_key_has_one_fate_wherever_its_router_and_its_primaries_fail() {
+    let elections: [&[GroupId]; 4] = [&[], &[G0], &[G2], &[G0, G2]];
+    for (steps, electing) in (0..12).flat_map(|steps| elections.map(|electing| (steps, electing))) {
+        for (dies, settles_first) in [(false, false), (false, true), (true, false), (true, true)] {
+            let mut cluster = Cluster::with_stock();
+            cluster.write_in(0, id(1), vec![send_to_site(2, 0)]).unwrap();
+            let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+            cluster.pass(steps);
+            let was_prepared = cluster.requests.iter().any(|(_, it)| matches!(it, Request::Ratify { .. }));
+            cluster.paused = Some(0);
+            dies.then(|| cluster.kill_router(0));
+            electing.iter().for_each(|&group| cluster.elect(group));
+            settles_first.then(|| cluster.pass(3000));
+            let has_committed = cluster.status(2, id(1)) == Status::Committed;
+            assert!(has_committed || !was_prepared, "after {steps} steps");
+            for group in [G0, G2].into_iter().filter(|_| has_committed) {
+                assert!(cluster.requests.iter().any(|(to, it)| *to == group && matches!(it, Request::Ratify { .. })));
+            }
+            cluster.paused = None;
+            if !dies {
+                let expected = if has_committed { Ok(()) } else { Err(Advice::RerunTransaction) };
+                assert_eq!(cluster.finish(committing).map_err(|it| it.advice), expected, "after {steps} steps");
+            }
+            assert_eq!(sites_of(&mut cluster, 2), [if has_committed { 0 } else { 2 }], "after {steps} steps");
+            cluster.pass_until(Cluster::is_quiet);
+        }
+    }
+}
+
+/// G0 goes back to a disk that has the prepare and no more. It ratifies again, for the votes or for G1's ratification.
+#[test]
+fn an_acknowledged_change_of_shard_key_outlives_a_ratification_that_vouching_gave_up() {
+    for loses_group in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        cluster.write_in(0, id(1), vec![add(1, 1), send_to_site(2, 0)]).unwrap();
+        cluster.lose(|_, it| if matches!(it, Request::Ratify { .. }) { Lose::Request } else { Lose::Nothing });
+        cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+        cluster.pass(50);
+        let unratified = cluster.store_of(G0);
+        cluster.kill_router(0);
+        lose_decisions(&mut cluster);
+        assert_eq!(cluster.status(1, id(1)), Status::Committed);
+        cluster.vouch_for(G0, unratified);
+        if loses_group {
+            cluster.form_again(G2);
+            accept_loss_of(&mut cluster, G2);
+        }
+        cluster.heal();
+        assert_eq!(sites_of(&mut cluster, 2), [0]);
+    }
+}
+
 /// A write without the shard key keeps its receipt at this site.
 pub(crate) fn with_home(site: u8, number: u64) -> TransactionId {
     TransactionId { session: SessionId(u128::from(30 + site).to_be_bytes()), number }

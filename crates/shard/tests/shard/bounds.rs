@@ -219,3 +219,43 @@ fn a_status_goes_through_only_so_many_users_of_one_session() {
     assert!(matches!(add_users(0..1000), Ok(Reply::Namesakes(_))));
     assert!(matches!(add_users(1000..1001), Err(Failure::Error(error)) if error.code == Code::Unauthorized));
 }
+
+fn prepare_change_of_key(primary: &mut Primary, id: i32) -> Participation {
+    let mut transaction = primary.begin();
+    primary.write_in(&mut transaction, Change::Insert(bytes(rawdoc! { "_id": id })));
+    let seal = primary.seal_request(&transaction, &[GROUP, GroupId(1)], Vec::new());
+    let Request::Seal(seal) = seal else { unreachable!() };
+    primary.call(Request::Seal(Seal { needs_ratifying: true, ..seal })).unwrap();
+    transaction.participation
+}
+
+#[test]
+fn what_is_logged_to_ratify_does_not_grow_with_the_others_that_await_a_decision() {
+    let logged_for_each = |count: i32| {
+        let mut primary = Primary::new(ShardConfig::default());
+        let prepared: Vec<_> = (0..count).map(|id| prepare_change_of_key(&mut primary, id)).collect();
+        for Participation { id, attempt, .. } in prepared {
+            primary.send(Request::Ratify { id, attempt, lost: [].into() });
+        }
+        let entries = std::iter::from_fn(|| primary.shard.take_entry(primary.now));
+        entries.map(|(_, entry)| entry.len()).sum::<usize>() / count as usize
+    };
+    let (among_few, among_many) = (logged_for_each(10), logged_for_each(2000));
+    assert!(among_many <= 2 * among_few, "{among_few} bytes each among few, and {among_many} among many");
+}
+
+#[test]
+fn a_ratification_outlasts_its_primary_and_goes_with_the_decision() {
+    for (is_ratified, commits) in [(false, false), (true, false), (true, true)] {
+        let mut primary = Primary::new(ShardConfig::default());
+        let Participation { id, attempt, .. } = prepare_change_of_key(&mut primary, 1);
+        is_ratified.then(|| primary.call(Request::Ratify { id, attempt, lost: [].into() }).unwrap());
+        primary.fail_over();
+        let polled = vote(primary.call(Request::PollWithout { id, attempt, lost: [GroupId(1)].into() }));
+        let Vote::Bereft(bereft) = polled else { panic!("{polled:?}") };
+        assert_eq!((bereft.is_unratified, records(&primary, b'q')), (!is_ratified, usize::from(is_ratified)));
+        let decision = Some(if commits { Decision::Commit(bereft.time) } else { Decision::Abort });
+        primary.call(Request::DecideWithout { attempt, decision, lost: bereft.lost }).unwrap();
+        assert_eq!(records(&primary, b'q'), 0);
+    }
+}
