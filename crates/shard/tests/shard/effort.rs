@@ -380,3 +380,76 @@ fn a_closed_groups_ledger_has_one_such_session_to_a_page() {
     }
     assert_eq!(pages, [1; LONG_BATCHES]);
 }
+
+#[test]
+fn a_parcel_that_is_half_adopted_is_counted_once_and_never_stored_over_a_later_one() {
+    for upset in ["a second copy", "a failover", "a new leg"] {
+        let (mut primary, ids) = after_long_batches(ShardConfig::default());
+        primary.collection.id = CollectionId(8);
+        primary.collection.shard_key = Some(bytes(rawdoc! { "site": 1 }));
+        primary.collection.ownership =
+            Ownership { starts: vec![(Default::default(), GroupId(9))], ..Ownership::default() };
+        primary.install();
+        let mut leg = Leg { collection: primary.collection.id, of: MoveId(1), number: 0 };
+        let receive = |leg| Request::Transfer(Transfer::Receive { leg, keys: KeySpan::default() }.into());
+        let import = |leg, sequence, parcel| Request::Transfer(Transfer::Import { leg, sequence, parcel }.into());
+        let parcel = |text: &str, ids: &[TransactionId]| Parcel {
+            documents: vec![bytes(rawdoc! { "_id": 0, "site": 0, "text": text })],
+            sessions: ids.iter().map(later).collect(),
+            ..Parcel::default()
+        };
+        let size = |answer| match answer {
+            Ok(Reply::Transferred(Transferred::Imported { size, .. })) => size,
+            other => panic!("{upset}: {other:?}"),
+        };
+        primary.call(receive(leg)).unwrap();
+        let first = primary.send(import(leg, 0, parcel("old", &ids)));
+        // The parcel is not counted yet.
+        let early = primary.send(import(leg, 1, parcel("early", &[])));
+        primary.send(Request::HasVetoed(ids[0]));
+        primary.replicate();
+        assert!(primary.answer(early).expect("it is refused at once").is_err());
+        assert!((1..LONG_BATCHES).contains(&sessions_with_receipts(&primary)));
+        match upset {
+            "a failover" => primary.fail_over(),
+            "a new leg" => {
+                leg.number += 1;
+                primary.send(receive(leg));
+            }
+            _ => {}
+        }
+        // Each copy keeps its own place in the list.
+        let reversed = Vec::from_iter(ids.iter().rev().copied());
+        let copies = [&reversed, &ids].map(|ids| primary.send(import(leg, 0, parcel("old", ids))));
+        let is_answered = |primary: &mut Primary| (primary.pass(1), copies.iter().find_map(|&it| primary.answer(it))).1;
+        let old = size((0..100).find_map(|_| is_answered(&mut primary)).expect("one has had its turns"));
+        assert_eq!((old.documents, sessions_with_receipts(&primary)), (1, 0), "{upset}");
+        let newer = size(primary.call(import(leg, 1, parcel("newer", &[]))));
+        assert_eq!((newer.documents, newer.bytes), (1, old.bytes + 2), "{upset}");
+        primary.pass(20);
+        let was_acknowledged = primary.answer(first).is_some_and(|answer| answer.is_ok());
+        assert_eq!(was_acknowledged, upset == "a second copy");
+        primary.fail_over();
+        assert_eq!(size(primary.call(import(leg, 0, parcel("old", &ids)))), newer, "{upset}");
+        assert_eq!(size(primary.call(import(leg, 2, Parcel::default()))), newer, "{upset}");
+    }
+}
+
+#[test]
+fn short_pages_of_sessions_leave_none_out() {
+    let mut primary = Primary::new(ShardConfig::default());
+    primary.write(Change::Insert(bytes(rawdoc! { "_id": 0, "text": "x".repeat(6 << 20) })));
+    for image in [Some(Image::Before), None].repeat(7) {
+        let mut change = update(rawdoc! { "_id": 0 }, rawdoc! { "$unset": { "absent": 1 } });
+        let Change::Update { image: wanted, .. } = &mut change else { unreachable!() };
+        *wanted = image;
+        primary.write(change);
+    }
+    let (mut next, mut listed) = (Some(SessionCursor::FIRST), BTreeSet::new());
+    while let Some(from) = next {
+        let Ok(Reply::Sessions(page)) = primary.call(Request::ListSessions { from, name: None }) else { panic!() };
+        listed.extend(page.sessions.iter().map(|session| session.id));
+        next = page.next;
+    }
+    assert_eq!(listed.len(), 15);
+}
