@@ -6,7 +6,7 @@ use waybill_document::{Code, Error};
 /// Raised whenever a message or a stored record changes shape. Links, the log and the store all carry it: entries and
 /// whole stores pass over links, so the three cannot change apart. `waybill-formats` has the test that notices a change, and
 /// the program that raises this.
-pub const FORMAT_VERSION: u32 = 28;
+pub const FORMAT_VERSION: u32 = 29;
 
 /// What to tell an operator about a file that another version wrote.
 pub fn unknown_format(what: impl std::fmt::Display, found: impl std::fmt::Display, known: u32) -> String {
