@@ -11,4 +11,9 @@ The group had 9 elections. [The script](../tests/bugs/large_receipts_depose_a_pr
 
 **Cost.** Such sessions take more pages. Rows under 8 KiB count as before. No format changes.
 
-The script saw no election in its one run with the fix. Nobody else has tried to break this fix.
+The script saw no election in its one run with the fix.
+
+## Independent check
+
+**Verdict: safe.** Its test fails without it. By reading, a page always passes its first row and ends at one that it has not looked at, and a rename, a move and the sweep all go on after an empty page.
+`short_pages_of_sessions_leave_none_out` lists large and small sessions together. With three rows to a page, the simulator passed 1,000 seeds. The script was not run again.

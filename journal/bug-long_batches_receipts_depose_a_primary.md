@@ -28,5 +28,7 @@ at a row on disk. It is counted now, though that has no test and was not shown t
   and to 1,245,176 with the fix. There was no election, and another user's write took 0.5 s and 1.1 s at most. Those are single runs of differently optimised builds, on a crowded machine, and neither was followed to its end.
 - **Status queries and transactions,** by reading only, read one session each, and `Shard::run` counts that.
 - **Ways round it.** Large documents in receipts found two, which deposed a primary with the fix in: [a listing of sessions](bug-large_receipts_depose_a_primary.md), and [a move's parcel](bug-parcel_of_sessions_deposes_a_primary.md).
-- **A closed group's ledger** read up to 500 such sessions for one page. A page now ends after a turn's worth. `a_closed_groups_ledger_has_one_such_session_to_a_page` fails without that. It was not staged on a cluster, and nobody else has tried to break it.
+- **A closed group's ledger** read up to 500 such sessions for one page. A page now ends after a turn's worth. `a_closed_groups_ledger_has_one_such_session_to_a_page` fails without that. It was not staged on a cluster.
+  A second independent check found it safe, and saw that test fail without it. By reading, a page always takes its first row and ends at one that it has not taken, and the router goes on after an empty page.
+  A session that retires between pages moves to a row that is listed later. The router's tests of removals pass with one row to a page.
 - The two elections under the first version remain unexplained.

@@ -11,4 +11,15 @@
 
 **Cost.** Such a parcel's documents are compared again at each turn. Ordinary sessions come to no effort, and take one turn as before. No format changes.
 
-The script saw no election in its one run with the fix. Nobody else has tried to break this fix.
+The script saw no election in its one run with the fix.
+
+## Independent check
+
+**Verdict: safe.** Its test fails without it, and the script saw no election with it.
+
+- **A parcel that is half adopted.** `a_parcel_that_is_half_adopted_is_counted_once_and_never_stored_over_a_later_one` stages the next parcel too early, second copies, a failover, a new leg and a repeat after a later parcel.
+- **By reading.** Every turn checks the leg and the count again, so nothing is stored over a later parcel. A document or muster that is there already is left alone. The place in the list belongs to one request, and is not stored.
+  The router asks for no handover until the parcel is answered.
+- **Forced to give way after every session,** since ordinary ones never do, the simulator passed 1,000 seeds and the router's tests passed but for one. `and_though_they_change_all_of_it_between_any_two_pauses`
+  has 300 sessions and a recipient that runs 2 ms in 400, and its move did not end in time. So a move does pay for each turn, though only for sessions that are large and not cached. That test passes on the real code.
+- Not tried: such sessions in a move under load on a cluster.

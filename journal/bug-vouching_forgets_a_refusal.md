@@ -22,3 +22,11 @@ In `router/receipts.rs`, `a_refusal_that_the_catalog_forgot_is_not_reported_agai
   A whole fix has to take a stored receipt back. That was not built.
 - By reading alone: the refusal is still reported if the other copy has only forestalled the write so far, and stores its miss afterwards without the group that has the refusal. Or if the two copies reach no group in common.
   A forestalling is not counted as a miss, since a refusal that *was* reported would then not be repeated.
+
+## Independent check
+
+**Verdict: the part that is fixed is safe.** Its test fails without it. On a cluster the script gets past the first copy, and shows the late one's false answer. `paused_refusal_disagrees_with_a_miss.py` still passes.
+
+- **Without a vouching** it changes no answer. Only a vouching, or 100,000 elections of the catalog, gives a term that high. No router test so much as reads the catalog for this without one, which was checked with a panic there.
+- **With one,** it can only turn an answer into `OutcomeUnknown`, which is never stored as a refusal. By reading, the cost is a little more than is said above: a refusal that *was* reported is then not repeated, if another copy has stored a miss since.
+- Not tried: the two cases that are left by reading alone.

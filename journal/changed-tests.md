@@ -418,3 +418,5 @@ The held-up copy is [now told `OutcomeUnknown`](bug-vouching_forgets_a_refusal.m
 It then goes on to make a collection of that name and send a late copy, which shows the part that is open.
 
 **Independent verdict: stricter.** The diff takes away `should_panic` and changes two names, and nothing else in either test. Both pass, and both fail if counts are compared.
+**Independent verdict: as strict.** Every answer that it called the bug is still called so, and the faults and their order are the same. `OutcomeUnknown` says nothing false, and used to end the script with no verdict.
+While the bug is open, its exit code does not tell the fixed part from the rest, so `a_refusal_that_the_catalog_forgot_is_not_reported_against_a_miss` guards that part. By reading the diff, and a run, which showed the late copy's answer.
