@@ -20,8 +20,24 @@ A muster would not close the second story, in which nothing leaves the lost grou
 `a_change_of_shard_key_is_ratified_in_all_that_are_left_before_it_commits_in_any` loses two groups, and fails if the rest do not ratify. Two more check that an acknowledged one is kept, and that a paused router agrees. And the script.
 `a_late_request_to_ratify_does_not_undo_an_abort` fails without the last rule. The model `loss` does not have this round.
 
-**Cost.** Such a commit takes one more round of replication, in its own groups, and holds its locks for that long. Each group logs its row of losses again, with about 12 bytes for each such commit in flight. Not measured.
-Other commits send one more byte. `Seal`, `Ballot`, `Bereft` and the row of losses have a new field, and `Ratify` is new, which changes the format.
+**Cost.** Such a commit takes one more round of replication, in its own groups, and holds its locks for that long. Each group logs one small row, and deletes it with the decision. The latency was not measured with care.
+Other commits send one more byte. `Seal`, `Ballot` and `Bereft` have a new field, and `Ratify` and that row are new, which changes the format.
 One that every group had prepared, and none that is left had ratified, used to commit after a loss, and now aborts. Nobody had been told that it committed.
 
 **Limit.** A transaction that itself deletes a document in one group and inserts one in another is an ordinary one. If the first group is lost with its refusal, the insert commits.
+
+**Independent check.** The protocol held. The first form of its storage did not, and was replaced.
+
+- **It took a group down with no fault.** Ratifications were a set in the row of losses, which was logged whole for each. With 8,000 changes of key committed at once, six nodes wrote 1,502 MiB.
+  With 18,000, one group went through 17 terms in a minute and still had no primary, with 15,861 prepared. Each now has its own row: 33 MiB, and 66 MiB in 1.6 s with no election.
+  Tests, in `crates/shard/tests/shard/bounds.rs`: `what_is_logged_to_ratify_does_not_grow_with_the_others_that_await_a_decision`, which failed before, and `a_ratification_outlasts_its_primary_and_goes_with_the_decision`.
+- **No loss.** `a_change_of_shard_key_has_one_fate_wherever_its_router_and_its_primaries_fail` pauses or kills the router at each step, with elections in either group or both, and asks the status.
+  By reading: a status, a token, a repeated commit and an overdue decision all reach a prepare through `tally`; readers and receipts wait for its locks; and `Ratify` on a decided or forgotten attempt is a `Poll`.
+- **Vouching.** `an_acknowledged_change_of_shard_key_outlives_a_ratification_that_vouching_gave_up`. By reading, one case is worse than before: if a group is lost, and every other on the ballot is also
+  put back to a disk from between its two rounds, an acknowledged change aborts in all of them. Vouching for an old disk warns that it gives up acknowledged writes.
+- **Two losses.** By reading, the loop in `settle_bereft` ends, and two routers cannot disagree. `wrecks` passed seeds 1000 to 3999, and the simulator seeds 0 to 299.
+- **Real processes.** The `promises` drill with lookup, unique, many, twins, status and bank, under kills, pauses, cuts and full disks. Seed 7, on the first form, held: 18 faults, 165,932 operations.
+  Seed 8, on the second, added moves, backups, and old and empty disks: 17 faults, 240,513 operations. It **failed** on `backup/failed` alone: eight backups were refused with error 14031 while the catalog's disks were full.
+  The cause is not established. A move was stranded by the full catalog just then, and `settled_time` must store the end of a turn that its donor has chosen, which has nothing to do with ratifying. That seed held on c43cd52, in one run.
+- **The promise.** The sentence in `docs/guarantees.md` narrows "voted for", but only for a change that nobody was told had committed. No answer to a client is taken back.
+- Not tried: removing a group during the round, on real processes; a loss under load on real processes; a model of the round.
