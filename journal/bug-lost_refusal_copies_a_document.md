@@ -41,3 +41,11 @@ One that every group had prepared, and none that is left had ratified, used to c
   The cause is not established. A move was stranded by the full catalog just then, and `settled_time` must store the end of a turn that its donor has chosen, which has nothing to do with ratifying. That seed held on c43cd52, in one run.
 - **The promise.** The sentence in `docs/guarantees.md` narrows "voted for", but only for a change that nobody was told had committed. No answer to a client is taken back.
 - Not tried: removing a group during the round, on real processes; a loss under load on real processes; a model of the round.
+
+## Independent check of the row
+
+**It holds.** A ratification's key, `q, prepare time, 0`, shares a prefix with staged commits. By reading, both are only ever fetched by their whole key. The scans of prepares end before `q`, and those of ledgers and outcomes take `l`, `s` and `x`.
+Every prepare ends in `SealedTransactions::decide`, which deletes the row. A successor loads it only for a ballot that `needs_ratifying`, and routers ask to ratify no other.
+
+`a_ratification_is_answered_once_replicated_and_leaves_no_row_however_it_ends`, in `shard/bounds.rs`, shows that neither `Ratify` nor its repeat is answered before replication, and that a successor logs a row that was lost.
+No row is left after a commit, an abort, a supersession or an abstention, with a failover or without, or after a late `Ratify`. This check ran no real processes and no simulator seeds, and only read the case of a commit that takes several turns.

@@ -30,3 +30,7 @@ A number that a later one has passed, or whose receipts have expired, is still r
 `an_old_route_does_not_take_a_write_round_a_refusal` guards its bounds.
 
 **Cost.** Such a copy loads the route and asks again, even if it is then refused.
+
+**Independent check: it holds.** By reading, and a run of the router's and the shard's tests. A barred request still runs nothing and stores nothing; only its error differs. By the new route it is a copy that any router could have sent,
+and meets the same refusals, so a write that was called `aborted` gains no way to run. `StaleRouting` is given only where `routed` gives it to a number that is not barred, so the router waits for a later route as it would then, and there is no new loop.
+A seal only asks whether the look-up failed, so it refuses as before. This check ran no real processes, no load and no simulator seeds.

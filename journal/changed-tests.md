@@ -420,3 +420,9 @@ It then goes on to make a collection of that name and send a late copy, which sh
 **Independent verdict: stricter.** The diff takes away `should_panic` and changes two names, and nothing else in either test. Both pass, and both fail if counts are compared.
 **Independent verdict: as strict.** Every answer that it called the bug is still called so, and the faults and their order are the same. `OutcomeUnknown` says nothing false, and used to end the script with no verdict.
 While the bug is open, its exit code does not tell the fixed part from the rest, so `a_refusal_that_the_catalog_forgot_is_not_reported_against_a_miss` guards that part. By reading the diff, and a run, which showed the late copy's answer.
+
+## `a_write_whose_status_was_asked_for_is_answered_by_the_route_of_an_earlier_collection`
+
+It was expected to fail. [Its bug](bug-status_then_a_drop_fails_an_applied_retry.md#by-an-old-route) is fixed, so it now has to pass.
+
+**Independent verdict: stricter.** The diff takes away `should_panic` and its comment, and leaves the body alone. It passes.

@@ -259,3 +259,28 @@ fn a_ratification_outlasts_its_primary_and_goes_with_the_decision() {
         assert_eq!(records(&primary, b'q'), 0);
     }
 }
+
+#[test]
+fn a_ratification_is_answered_once_replicated_and_leaves_no_row_however_it_ends() {
+    for (ending, fails_over) in (0..4).flat_map(|ending| [(ending, false), (ending, true)]) {
+        let mut primary = Primary::new(ShardConfig::default());
+        let Participation { id, attempt, .. } = prepare_change_of_key(&mut primary, 1);
+        let ratify = || Request::Ratify { id, attempt, lost: [].into() };
+        for copy in [primary.send(ratify()), primary.send(ratify())] {
+            assert!(primary.answer(copy).is_none());
+        }
+        // The row is lost with its primary, so the next must log it again.
+        primary.fail_over();
+        let Vote::Prepared { time, .. } = vote(primary.call(ratify())) else { panic!("it is not prepared") };
+        assert_eq!(records(&primary, b'q'), 1);
+        fails_over.then(|| primary.fail_over());
+        let decision = [Decision::Commit(time), Decision::Abort, Decision::Superseded].get(ending).copied();
+        let request = decision.map(|decision| Request::Decide { attempt, decision }).unwrap_or_else(|| {
+            primary.call(Request::PollWithout { id, attempt, lost: [GroupId(1)].into() }).unwrap();
+            Request::DecideWithout { attempt, decision: None, lost: [GroupId(1)].into() }
+        });
+        primary.call(request).unwrap();
+        primary.call(ratify()).unwrap();
+        assert_eq!(records(&primary, b'q'), 0, "after {decision:?}");
+    }
+}
