@@ -38,7 +38,7 @@ One that every group had prepared, and none that is left had ratified, used to c
 - **Two losses.** By reading, the loop in `settle_bereft` ends, and two routers cannot disagree. `wrecks` passed seeds 1000 to 3999, and the simulator seeds 0 to 299.
 - **Real processes.** The `promises` drill with lookup, unique, many, twins, status and bank, under kills, pauses, cuts and full disks. Seed 7, on the first form, held: 18 faults, 165,932 operations.
   Seed 8, on the second, added moves, backups, and old and empty disks: 17 faults, 240,513 operations. It **failed** on `backup/failed` alone: eight backups were refused with error 14031 while the catalog's disks were full.
-  The cause is not established. A move was stranded by the full catalog just then, and `settled_time` must store the end of a turn that its donor has chosen, which has nothing to do with ratifying. That seed held on c43cd52, in one run.
+  That is [an older bug](bug-full_catalog_strands_a_move.md), which has nothing to do with ratifying: its script shows it on c43cd52 too.
 - **The promise.** The sentence in `docs/guarantees.md` narrows "voted for", but only for a change that nobody was told had committed. No answer to a client is taken back.
 - Not tried: removing a group during the round, on real processes; a loss under load on real processes; a model of the round.
 
