@@ -23,12 +23,13 @@ A status counts that as committed, as before. A seal, a ballot's poll, and a com
 
 **Tests.** `crates/router/tests/router/numbers.rs` has the three stories; moved and expired receipts, removed groups and restores; and the other direction, where the transaction did commit.
 `test_a_commit_is_not_acknowledged_for_a_restored_write` has a real backup.
-Seven of the eleven in `numbers.rs` fail on c43cd52, the three stories among them. The other four, which guard the other direction and restores, each fail with one rule of the fix taken out.
+Seven of the first eleven in `numbers.rs` fail on c43cd52, the three stories among them. The other four, which guard the other direction and restores, each fail with one rule of the fix taken out.
 The script passed 3 of 3 runs, 1,500 simulator seeds passed, and so did a chaos run with reshaping and backups (seed 9131, 26 faults, 53,643 operations). A backup made by c43cd52 restored.
 
 **Cost.** The format changes. A session that makes retryable writes takes up to 65 more bytes in its row, and so in each write's log entry, and two bits for each number in place of one, in backups too. No round is added. Not measured.
 
 **Limits.** A backup by an earlier release does not say which numbers were writes', so after its restore a commit under one of those is still acknowledged, as [backups.md](../docs/backups.md#backing-up) says.
+That is open: [`so_does_one_by_an_earlier_release`](../crates/router/tests/router/numbers.rs) restores outcomes without the field, and is expected to fail. A restore could call all such commits unknown, but then those of real transactions would be too.
 If a transaction did commit, and all its groups are lost, its repeated commit may be unknown where the write used to answer for it.
 
 ## Independent check

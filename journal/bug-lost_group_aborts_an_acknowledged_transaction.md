@@ -28,7 +28,8 @@ Three requests, a reply, a vote and a row are new, which changes the format.
 **Limits.** What the lost group knew stays lost.
 
 - A transaction that it had refused, unknown to anyone else, commits in the others. Its client has been told nothing, or that the outcome is unknown. That looks like a commit whose
-  other part went with the disks, unless the keys of that part had moved to another group in the meantime. [Then it aborts](bug-lost_refusal_commits_half_of_a_transaction.md).
+  other part went with the disks, unless the keys of that part had moved to another group in the meantime. [Then it aborts](bug-lost_refusal_commits_half_of_a_transaction.md), as does a change of shard key.
+  If a later transaction wrote the same document there, and wrote elsewhere too, a client can tell. That is [an open bug](bug-lost_refusal_copies_a_document.md).
 - A client that repeats its commit must bring the recovery token that it brought at first, or a later one, or none. Drivers do.
 
 ## Independent check
@@ -53,7 +54,7 @@ and acknowledged a transaction that had aborted. Its coordinator now does so onl
 A repeat on another router still speaks of the ID, as in any cluster.
 An independent check saw that test fail without the fix, and broke it: the loss of any group during the commit counted, though the transaction had never touched it. Now only a loss of one on the ballot does
 (`Foundings::has_successor_since`). `nor_is_it_because_some_other_group_is_lost_during_the_commit` failed before. A further check read that change for a commit that it could call aborted, and found none:
-a successor that was known before the seals was sent them itself. But another use of the number [was still taken for a commit](bug-commit_is_acknowledged_for_a_write_that_took_its_number.md) in other ways, with a loss or without.
+a successor that was known before the seals was sent them itself. But another use of the number [was still taken for a commit](bug-commit_is_acknowledged_for_a_write_that_took_its_number.md) in other ways, with a loss or without, until a later fix.
 
 **The refusal of uncertain reads** was read by another check, against moves and renames after the commit, a guessed time on either side of the true one, and kept pages. It found nothing: every page goes through `read_at`, and an earlier time goes to the donor.
 

@@ -24,7 +24,10 @@ A muster would not close the second story, in which nothing leaves the lost grou
 Other commits send one more byte. `Seal`, `Ballot` and `Bereft` have a new field, and `Ratify` and that row are new, which changes the format.
 One that every group had prepared, and none that is left had ratified, used to commit after a loss, and now aborts. Nobody had been told that it committed.
 
-**Limit.** A transaction that itself deletes a document in one group and inserts one in another is an ordinary one. If the first group is lost with its refusal, the insert commits.
+**Limit (open).** A transaction that itself deletes a document in one group and inserts one in another is an ordinary one. If the first group is lost with its refusal, the insert commits.
+A client can tell that from a commit whose other part went with the disks. A second transaction deletes the same document after the refusal, inserts it in a third group, and is acknowledged. After the loss both have committed,
+which no order of the two explains, and groups that lost nothing have two copies. [`a_delete_and_an_insert_that_a_lost_group_had_refused_commit_nowhere`](../crates/router/tests/router/losses.rs) shows it, and is expected to fail.
+By reading, any transaction that spans groups can conflict with a later one in that way. To ratify them all would end it, for a third round of replication in every such commit. That was not built.
 
 **Independent check.** The protocol held. The first form of its storage did not, and was replaced.
 

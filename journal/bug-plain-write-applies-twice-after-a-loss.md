@@ -32,4 +32,8 @@ It held for what it covers. Each of its test's four writes fails without it. The
 - **Read:** a transaction's writes, and those of a retryable command, never set the mark. Each write to the catalog is an operation of its own, by a route that does not go stale.
 - **Cost:** the loss of any group gives the error, even one that never held the range. The mark lasts to the end of the command, so a long batch can fail well after the write that was turned away has been answered.
   A router that has been cut off since before a loss can give the error to the commands that it is running when it hears.
-- **Not tried:** real processes, and a loss that is heard of only while such a write is being run again as a transaction, which does not carry the mark.
+- **Not tried:** real processes.
+
+**A loss while it is run again as a transaction,** which does not carry the mark, was staged later, and **did not show a bug**. The write was applied, its collection was sharded, and its second try was held up while the home of its receipt was lost.
+That try went on at every step of the acceptance. It never committed: the write was answered from its receipt, or got `OutcomeUnknown`. `a_plain_write_that_is_being_run_again_as_a_transaction_applies_once_across_a_loss` keeps every ninth step.
+Upserts and two losses were not staged so.

@@ -10,9 +10,12 @@
 
 **Cost.** None.
 
+**Limit (open).** If the router has also seen the removed group's nodes silent for three seconds, `ask_again` gives `SnapshotUnavailable` before this fix is reached. Nothing is written then either, and a repeat gets the right answer.
+[`a_paused_miss_outlasts_a_removed_group_whose_nodes_have_stopped`](../crates/router/tests/router/receipts.rs) shows it, and is expected to fail. That error is meant for a read of an earlier time, and a write should start again. No fix has been tried.
+
 ## Independent check
 
 **It holds.** Its test fails with the fix taken out. The rest is by reading. The round's collection has no later route, so only a group's removal leaves a part unsent, and the next list lacks that group: the write starts again at most
 once for each removal. Every caller takes an empty result to mean "start again". It records no outcome, confirms no miss and revises no entry, and the receipts that other groups took are those that a dead router would leave.
 
-Not staged: if the router has also seen the removed group's nodes silent for three seconds, `ask_again` gives `SnapshotUnavailable` before this fix is reached. Nothing is written then either. Not tried: real processes under load.
+It found the limit above, which was staged later. Not tried: real processes under load.

@@ -16,4 +16,7 @@ The scan went on to the successor, and found the document nowhere, though it was
 It held. Its test fails without it. The scripts about losses in `tests/bugs` give the same verdicts as before on real processes.
 
 **Read:** it does nothing until a router has heard of a successor. A read at a given time keeps that time. A fresh scan is read again once at most for it, and later scans and transactions begin above the time that it gives.
-**Not staged:** a router whose clock is behind that of the change of shard key when it hears of the successor. By reading, that is the same kind of limit as [a snapshot's that is far ahead](bug-read-sees-half-across-a-loss.md).
+
+**A router whose clock is behind** that of the change of shard key was thought to be a limit. It was staged later, and **did not show a bug**: with either group a minute ahead, 32 reads and writes each found every document.
+Every reply carries its group's clock, and whoever accepts a loss has heard from every group that is left. So the listing that tells a router of the successor also brings its clock past the change.
+`nor_does_one_whose_routers_clock_is_behind_the_change_of_shard_key`, in the same file, keeps two of those stories.

@@ -13,7 +13,7 @@ gives it the definition of a collection up to that id, it checks its route with 
 **Tests.** `a_successor_does_not_serve_a_route_that_its_predecessor_knew_to_be_stale` and the next, in `crates/router/tests/router/foundings.rs`. Both fail without the fix.
 
 **Cost.** A new field in a group's entry, which changes the format. Such a group needs the catalog whenever it lacks the current version of one of
-those collections. The views that it sponsored need the catalog until they are renewed, within half an hour.
+those collections. The views that it sponsored need the catalog until they are renewed, within half an hour. That the first never ends is [an open bug](waits-that-remain.md#after-lost-disks).
 
 **Independent check.** By reading, for other ways in which a successor could be given a stale definition. It found one: a handover that is worked out from a donor's copy
 while the catalog is silent. That donor must have missed every `Install` since, through a later move and the recipient's loss. It was not staged.

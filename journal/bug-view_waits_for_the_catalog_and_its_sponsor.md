@@ -23,7 +23,7 @@ While the catalog is silent or slow, a read of a view asks every sponsor. Each k
 ## Independent check
 
 **Mended: a sponsor that had been vouched for confirmed an old definition**, if its disk was from before the change. That used to take the one sponsor. Now any owner would do, for reads in the others too.
-Such a group's word no longer counts (`confirmed_view`). `nor_does_one_that_has_been_vouched_for` failed before. The cost is that a view with no other sponsor waits for the catalog's elections, until its collection reaches another group.
+Such a group's word no longer counts (`confirmed_view`). `nor_does_one_that_has_been_vouched_for` failed before. The cost is that a view with no other sponsor waits for the catalog's elections, until its collection reaches another group. That is [an open bug](waits-that-remain.md#after-lost-disks).
 
 Nothing else was found.
 

@@ -22,7 +22,7 @@ a second replication round. The brief does not ask that of documents, so it is n
 | [A change to a view, for the groups of its collection](#a-view-without-the-catalog-or-its-sponsor) | Unavoidable, if reads in each are to go on without the others. That they did not is [fixed](bug-view_waits_for_the_catalog_and_its_sponsor.md) |
 | [Listing a collection that a transaction has just made](#a-collection-that-a-transaction-has-just-made) | Needed |
 | [A retryable write under a dropped name](#receipts), or with a filter that leaves several groups open | Needed |
-| [After a group was lost, or the catalog vouched for](#after-lost-disks) | Outside the fault model |
+| [After a group was lost, or the catalog vouched for](#after-lost-disks) | Outside the fault model. Two of them, a successor's need of the catalog and a vouched group's silence on views, are **avoidable, and open** |
 | [In a restored cluster](#a-restored-cluster) | Needed while a router starts. That it lasted for good past two million sessions is [fixed](bug-many-restored-sessions-wait-for-the-catalog.md) |
 | A retryable write's half second for its seats; a slow primary's five seconds more; a join for a slow group; a rename for a drain; a move, a drop or a tally for a prepared transaction | [Each is the cost of a fix](exceptions-added.md#waits) |
 | A join too large to hold back, for a group that it does not read | [Fixed](bug-large_join_waits_for_unrelated_group.md) |
@@ -122,15 +122,17 @@ to take a write in the second loses that write, against promise 1. Only the cata
 
 A retryable write arrives, for any group. In one story it ran before the loss, and its receipt is gone. In the other it is new. Only [the old numbers](bug-retry_applies_twice_once_its_receipt_is_lost.md) tell, and the catalog owns them, so it is that ID's arbiter.
 A router reads them once: as it starts, when it needs the catalog anyway, or within about a second of the operator's command.
-A route whose receipts have been passed on since a loss may follow one that the router has not heard of. So a retryable write by it waits until the router has [listed the groups since it got that route](bug-cut_off_router_counts_forgotten_losses.md).
+A route whose receipts have been passed on since a loss may follow one that the router has not heard of. So a retryable write by it, or a plain one that has been turned away, waits until the router has [listed the groups since it got that route](bug-cut_off_router_counts_forgotten_losses.md).
 
 A catalog that was vouched for may have forgotten a collection. A group's copy of that collection's entry looks like any other, and a write that follows it goes where no other router will look. So a router's
 first use of a name asks the catalog, until the copies have been [renewed](bug-forgotten-collection-comes-back.md).
 
-The first need not last for good either: a pass that told the successor what the catalog knows, and fenced off the changes that were under way, could end it. That was not built.
+The first, a successor's need of the catalog, need not last for good: a pass that told it what the catalog knows, and fenced off the changes that were under way, could end it. That was not built, so it is open.
+[`long_after_a_loss_a_routers_first_write_to_the_successor_needs_no_catalog`](../crates/router/tests/router/losses.rs) shows it, and is expected to fail.
 
 A data group that was vouched for may have forgotten that it dropped a view's token, so it [never again speaks for a view](bug-view_waits_for_the_catalog_and_its_sponsor.md#independent-check). A read there needs the catalog or another sponsor.
-That need not last for good either, if the catalog noted which tokens were drawn since.
+That need not last for good either, if the catalog noted which tokens were drawn since. It is open too, and
+[`a_group_that_was_vouched_for_speaks_for_a_view_that_is_changed_later`](../crates/router/tests/router/copies.rs) is expected to fail.
 
 ## A restored cluster
 
@@ -140,6 +142,7 @@ A router loads them as it starts, when it needs the catalog anyway, or as the re
 ## Avoidable, and open
 
 No two stories excuse these. Each one's fix changes a protocol that guards against a wrong answer. The first was [built, and left out](bug-dropped_name_waits_for_its_old_group.md), since a retry could then apply twice after a loss.
+Two more [follow lost disks](#after-lost-disks), and have tests in place of scripts.
 
 | Script | What would end the wait |
 |---|---|

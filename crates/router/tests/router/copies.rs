@@ -456,6 +456,18 @@ fn even_to_a_router_that_has_not_heard_of_that() {
     }
 }
 
+/// Open: see "After lost disks" in journal/waits-that-remain.md. It had lost nothing, and the view has been changed since.
+#[test]
+#[should_panic(expected = "site 2")]
+fn a_group_that_was_vouched_for_speaks_for_a_view_that_is_changed_later() {
+    let mut cluster = with_views();
+    cluster.vouch_for(G2, cluster.store_of(G2));
+    change(&mut cluster, async |it| define(it, NEAR, "stock", 1, ViewChange::Replace).await);
+    change(&mut cluster, async |it| define(it, OUTER, "near", 9, ViewChange::Replace).await);
+    cluster.pass(35_000);
+    assert_eq!([0, 2].map(|site| count_in_lone_group(&mut cluster, 2, site)), [1, 0]);
+}
+
 #[test]
 fn a_change_waits_only_for_the_groups_of_the_views_collection_and_holds_up_no_read() {
     let mut cluster = with_views();

@@ -381,6 +381,25 @@ fn a_scan_that_waited_for_a_lost_group_misses_no_document_that_left_it_meanwhile
     }
 }
 
+/// Whoever accepts the loss hears the clock of every group that is left, and the listing passes that on.
+#[test]
+fn nor_does_one_whose_routers_clock_is_behind_the_change_of_shard_key() {
+    for ahead in [G0, G2] {
+        let mut cluster = Cluster::with_stock();
+        cluster.drop_link(2, G2);
+        let scanning = cluster.start(2, async |it| it.find(find(rawdoc! {})).await.map(|found| found.len()));
+        cluster.pass(50);
+        cluster.paused = Some(2);
+        cluster.set_clock_ahead(ahead, Duration::from_secs(60));
+        let rekey = update(rawdoc! { "site": 2, "_id": 2 }, rawdoc! { "$set": { "site": 0 } }, false, false);
+        cluster.run(1, async |it| it.write(rekey).await).unwrap();
+        cluster.kill_router(1);
+        replace_with_successor(&mut cluster, G2);
+        cluster.paused = None;
+        assert_eq!(cluster.finish(scanning), Ok(3), "{ahead} is ahead");
+    }
+}
+
 /// It serves its ranges from the moment that it is listed, and is told only later which IDs were reported aborted.
 #[test]
 fn a_transaction_that_was_reported_aborted_does_not_commit_in_a_successor_that_is_joining() {

@@ -1,11 +1,13 @@
 //! Transactions that are committing when one of their groups is lost.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_catalog::SystemCollection;
 use waybill_document::Code;
-use waybill_protocol::{Decision, GroupId, Request, SessionId, TransactionId, Vote};
+use waybill_protocol::{Decision, Document, GroupId, Request, SessionId, TransactionId, Vote, WriteScope};
 use waybill_router::{Advice, Inquiry, Mode, RangeChoice, RecoveryToken, Sought, Status, WriteOp};
 
 use crate::client::*;
@@ -1197,8 +1199,8 @@ fn if_no_group_is_left_the_first_to_be_accepted_waits_for_the_other() {
     assert!(listed.iter().all(|group| !group.joining));
 }
 
-pub(crate) fn restored_from(cluster: &mut Cluster) -> Cluster {
-    let outcomes = cluster.run(1, async |client| {
+pub(crate) fn outcomes_of(cluster: &mut Cluster) -> Vec<Document> {
+    cluster.run(1, async |client| {
         let at = Some(client.begin().await.unwrap().hold_snapshot().await.unwrap());
         let mut documents = Vec::new();
         for client in [client.clone(), client.in_mode(id(9).session, Mode::Snapshot { at })] {
@@ -1210,7 +1212,11 @@ pub(crate) fn restored_from(cluster: &mut Cluster) -> Cluster {
             }
         }
         documents
-    });
+    })
+}
+
+pub(crate) fn restored_from(cluster: &mut Cluster) -> Cluster {
+    let outcomes = outcomes_of(cluster);
     let mut restored = Cluster::new(1);
     restored.run(0, async |it| it.begin().await?.restore_outcomes(outcomes).await).unwrap();
     restored
@@ -1729,4 +1735,98 @@ fn one_from_a_groups_copy_holds_up_only_retryable_writes_and_only_until_the_cata
         assert_eq!(cluster.finish(plain).unwrap().modified, 1);
         assert_eq!(cluster.finish(retryable).unwrap().modified, 1);
     }
+}
+
+/// Open: see the limit in journal/bug-lost_refusal_copies_a_document.md.
+#[test]
+#[should_panic(expected = "both transactions took the one document")]
+fn a_delete_and_an_insert_that_a_lost_group_had_refused_commit_nowhere() {
+    let mut cluster = Cluster::with_stock();
+    let take_to = |cluster: &mut Cluster, router, id, site: i32| {
+        let delete = WriteOp::Delete { query: query(rawdoc! { "site": 2, "_id": 2 }), multi: false, image: false };
+        let writes = vec![delete, insert(rawdoc! { "_id": 2, "site": site })];
+        let outcomes = cluster.run(router, async move |it| it.in_transaction(id).write_all(writes, true).await);
+        assert_eq!(outcomes.unwrap().remove(0).result.unwrap().matched, 1);
+    };
+    take_to(&mut cluster, 0, id(1), 0);
+    cluster.deliver_again(G2, Request::Poll { id: id(1), attempt: None });
+    lose_decisions(&mut cluster);
+    cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+    cluster.pass(50);
+    cluster.kill_router(0);
+    take_to(&mut cluster, 1, id(2), 1);
+    cluster.commit(1, id(2), None).unwrap();
+    cluster.form_again(G2);
+    accept_loss_of(&mut cluster, G2);
+    cluster.heal();
+    let sites = sites_of(&mut cluster, 2);
+    assert!(sites.contains(&1));
+    assert_eq!(sites, [1], "both transactions took the one document");
+}
+
+/// It was applied before its collection was sharded, so it is searched for when it is sent again. That goes on at any
+/// step of accepting the loss of G0, which is the home of its receipt.
+#[test]
+fn a_plain_write_that_is_being_run_again_as_a_transaction_applies_once_across_a_loss() {
+    for steps in (0..100).step_by(9) {
+        let mut cluster = Cluster::new(3);
+        cluster.run(2, async |it| it.write(insert(rawdoc! { "_id": 0, "site": 1, "count": 0 })).await).unwrap();
+        cluster.lose(|_, it| if matches!(it, Request::Write(_)) { Lose::Reply } else { Lose::Nothing });
+        let writing = cluster.start(2, async |it| it.write(add_without_key()).await);
+        cluster.pass(50);
+        cluster.paused = Some(2);
+        cluster.heal();
+        let mut cluster = cluster.split_by_site();
+        let is_held_up = Rc::new(Cell::new(false));
+        let noting = is_held_up.clone();
+        cluster.lose(move |to, it| match it {
+            Request::Write(write) if to == G1 && !matches!(write.scope, WriteScope::Alone { .. }) => {
+                noting.set(true);
+                Lose::Request
+            }
+            _ => Lose::Nothing,
+        });
+        cluster.paused = None;
+        cluster.pass_until(|_| is_held_up.get());
+        cluster.form_again(G0);
+        cluster.pass(300);
+        let accepting = cluster.start(1, async |it| it.begin().await?.add_group_again("g0", vec!["g0".into()]).await);
+        cluster.pass(steps);
+        cluster.paused = Some(1);
+        cluster.pass(1500);
+        cluster.heal();
+        cluster.pass(2000);
+        cluster.paused = None;
+        cluster.finish(accepting).unwrap();
+        let outcome = cluster.finish(writing).map(|it| it.matched).map_err(|it| it.cause.code);
+        assert!(matches!(outcome, Ok(1) | Err(Code::OutcomeUnknown)), "after {steps} steps: {outcome:?}");
+        assert_eq!(cluster.counts(), [1], "after {steps} steps");
+    }
+}
+
+/// Open: see "After lost disks" in journal/waits-that-remain.md.
+#[test]
+#[should_panic(expected = "the successor waits for the catalog")]
+fn long_after_a_loss_a_routers_first_write_to_the_successor_needs_no_catalog() {
+    let waits = |has_loss: bool| {
+        let mut cluster = Cluster::with_stock();
+        if has_loss {
+            cluster.form_again(G2);
+            accept_loss_of(&mut cluster, G2);
+        }
+        cluster.run(1, async |it| it.write(insert(rawdoc! { "site": 2 })).await).unwrap();
+        cluster.pass(2 * SESSION_TIMEOUT.as_millis() as u64);
+        cluster.restart_router(2);
+        cluster.pass(3000);
+        cluster.run(2, async |it| it.write(add(0, 1)).await).unwrap();
+        cluster.lose_primary(GroupId::CATALOG);
+        let write = cluster.start(2, async |it| it.write(insert(rawdoc! { "site": 2 })).await);
+        cluster.pass(3000);
+        let has_waited = !write.is_done();
+        cluster.elect(GroupId::CATALOG);
+        cluster.finish(write).unwrap();
+        has_waited
+    };
+    assert!(!waits(false));
+    assert!(!waits(true), "the successor waits for the catalog");
 }

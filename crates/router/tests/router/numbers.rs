@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use bson::rawdoc;
-use waybill_document::Code;
-use waybill_protocol::{GroupId, Request, TransactionId};
+use bson::{RawDocumentBuf, rawdoc};
+use waybill_document::{Code, trusted};
+use waybill_protocol::{Document, GroupId, Request, TransactionId};
 use waybill_router::{Advice, Inquiry, RecoveryToken, RemovalState, Sought, Status, WriteOp};
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose, SESSION_TIMEOUT};
-use crate::losses::{accept_loss_of, move_site, restored_from, status_or_code};
+use crate::losses::{accept_loss_of, move_site, outcomes_of, restored_from, status_or_code};
 
 const REFUSED: Result<(), Advice> = Err(Advice::RerunTransaction);
 /// The count of every document that the transaction inserts.
@@ -220,6 +220,27 @@ fn a_restored_backup_tells_them_apart() {
         });
         assert_eq!(found, [if has_committed { Status::Committed } else { Status::Aborted }, Status::Committed]);
     }
+}
+
+/// Open: see the limits in journal/bug-commit_is_acknowledged_for_a_write_that_took_its_number.md.
+#[test]
+#[should_panic(expected = "the write was taken for a transaction")]
+fn so_does_one_by_an_earlier_release() {
+    let (mut cluster, _) = with_number_taken(&[0]);
+    let as_it_was = |outcome: &Document| {
+        let mut outcome = bson::Document::try_from(trusted(outcome)).unwrap();
+        for block in outcome.get_array_mut("blocks").into_iter().flatten() {
+            block.as_document_mut().unwrap().remove("written");
+        }
+        bytes(RawDocumentBuf::try_from(&outcome).unwrap())
+    };
+    let outcomes = outcomes_of(&mut cluster).iter().map(as_it_was).collect();
+    let mut restored = Cluster::new(1);
+    restored.run(0, async |it| it.begin().await?.restore_outcomes(outcomes).await).unwrap();
+    let inquiry =
+        Inquiry { given: id(1), sought: Sought::Transaction, user: None, may_ask_of_others: true, ran_here: false };
+    let found = restored.run(1, async move |it| it.worker.restored_status(&inquiry).await);
+    assert_ne!(found, Ok(Status::Committed), "the write was taken for a transaction");
 }
 
 /// What may happen to a ledger, or to the receipts that pass between ledgers.

@@ -1690,3 +1690,25 @@ fn a_miss_that_a_later_write_has_passed_never_runs() {
         assert_eq!((cluster.counts(), cluster.status(2, id(1))), (vec![1], Status::Committed));
     }
 }
+
+/// Open: see the limit in journal/bug-removal-fails-a-miss.md. It is paused at each step.
+#[test]
+#[should_panic(expected = "the miss failed for a removed group")]
+fn a_paused_miss_outlasts_a_removed_group_whose_nodes_have_stopped() {
+    for steps in 0..16 {
+        let mut cluster = Cluster::with_balancer(3, Some(Duration::from_secs(1)));
+        let send = async |client: Client| client.retryable(id(1)).write(add(1, 1)).await.map(|it| it.matched);
+        let paused = cluster.start(2, send);
+        cluster.pass(steps);
+        cluster.paused = Some(2);
+        upset(&mut cluster, Upset::Removal, G0);
+        cluster.lose_primary(G0);
+        cluster.drop_link(2, G0);
+        cluster.pass(4000);
+        cluster.paused = None;
+        let first = cluster.finish(paused).map_err(|it| it.cause.code);
+        assert_eq!(cluster.run(2, send), Ok(0));
+        assert_ne!(first, Err(Code::SnapshotUnavailable), "the miss failed for a removed group");
+        assert_eq!(first, Ok(0));
+    }
+}
