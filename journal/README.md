@@ -225,7 +225,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [`collStats` counted none or a part of an acknowledged commit](bug-coll_stats_counts_part_of_a_commit.md)
 - [A `create`, or the `drop` of a view, could run twice](bug-create-and-drop-of-a-view-ran-twice.md)
 - [A cursor on one `_id` could repeat its document after a failover](bug-cursor_repeats_a_document_after_an_unreplicated_twin.md)
-- [One object kept a backup of 59a52e3 from being restored](bug-first-release-backup-refused-whole.md)
+- [A backup of 59a52e3 did not always come back whole](bug-first-release-backup-refused-whole.md)
 - [`$graphLookup` returned one of two documents that share an `_id`](bug-graph-lookup-drops-twins.md)
 - [An import left a collection without the TTL on its shard key](bug-import_loses_the_ttl_of_a_shard_key.md)
 - [A late write brought a dropped user back](bug-late_create_user_brings_a_user_back.md)

@@ -11,5 +11,5 @@ It was refused, but its status was `committed` from then on. No disk was lost.
 
 **Cost.** Two more reads of the catalog for such a write, while a group joins. It needed the catalog already.
 
-**Independent check.** By reading; nothing was found. The fence is now read in `leave_receipts`, which refusals pass too. The list that decides whether to read it is the one that the receipts go to,
+**Independent check.** By reading; nothing was found. The fence is now read in `spread`, which refusals pass too. The list that decides whether to read it is the one that the receipts go to,
 and a group that is listed later [makes the write start again](bug-miss-overlooks-a-new-group.md). A status that is asked after the fence was read reaches the joining group itself.

@@ -7,7 +7,7 @@ sought it by `_id` alone, and gave up on finding two.
 
 **Fix.** The router asks the donor, as of just before the handover, which of those documents were still unchanged
 (`Yield::IdsUnchangedSince`). Their statements are sent again, and ask that they be unchanged since the handover. This is repeated for
-each move (`follow_moves` in `router/src/write/many.rs`).
+each move (`cross_moves` in `router/src/write/many.rs`).
 
 **Test.** `an_update_of_many_tells_twins_apart_however_often_their_ranges_move_under_it` in `router/crossings.rs`.
 

@@ -31,7 +31,7 @@ Staged, in `router/receipts.rs`:
 - **Expiry.** Verdicts fall idle with their sessions, and none is published to a group. A late copy is then refused, the status stays, and the next number runs (`verdicts_fall_idle_and_are_published_to_no_group`).
 - **A vouched catalog.** A write that was answered gets that answer again, and never runs (`an_answer_is_repeated_though_the_catalog_has_lost_its_verdict`). The limit above is for copies that race, and is real: if the disk is from before the choice,
   the paused copy gives the view's error, the other matches nothing, and the status is `committed`. Neither ever runs, and on a current disk they agree (`a_paused_refusal_agrees_with_a_miss_across_a_vouching_for_a_current_disk`).
-  The choice is one of the acknowledged writes that [such a vouching gives up](unavoidable.md#two-of-a-groups-three-disks-are-lost-while-the-third-lags), and any other group that kept it could lose it likewise. No fix was tried. A later check disagreed, and counts it as [an open bug](bug-vouching_forgets_a_refusal.md).
+  The choice is one of the acknowledged writes that [such a vouching gives up](unavoidable.md#two-of-a-groups-three-disks-are-lost-while-the-third-lags), and any other group that kept it could lose it likewise. A later check disagreed, and counts it as [a bug, which is partly fixed and still open](bug-vouching_forgets_a_refusal.md).
 - **A full catalog** costs more than a full group. The retry of an update that *was applied*, in a collection that has been dropped since, gets `OutOfDiskSpace` until there is room, and then its receipt. With a full group it gets the receipt at once.
 
 By reading alone:

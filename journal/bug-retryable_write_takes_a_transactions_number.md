@@ -60,6 +60,6 @@ granted it to a transaction, or to a rival, never lowers its mark, so no write g
 - *From four groups on it can*, but only by holding up every driver's writes to a healthy group while three others are out. The `others-serve` and `untouched-stalled` checks both forbid that,
   whatever the number of outages, so they would have to be loosened. It would trade a broken promise that no driver meets for one that all do.
 - *No reply is false.* The transaction and the write are each acknowledged and applied once, and the status is `committed` for good. What fails is a refusal of a client's own misuse.
-  (That held only if the transaction committed. One that aborted [could be acknowledged](bug-commit_is_acknowledged_for_a_write_that_took_its_number.md).)
+  (That held only if the transaction committed. One that aborted [could be acknowledged](bug-commit_is_acknowledged_for_a_write_that_took_its_number.md), until a later fix.)
   A transaction that was called `aborted` is fenced in every group, so its number is refused even without seats. One that was only told `TransientTransactionError` is not.
 - *Waiting only on suspicion* has nothing to go on. The group that missed the transaction sees the session's next number, as it does for every ordinary write.

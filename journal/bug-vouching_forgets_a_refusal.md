@@ -1,4 +1,4 @@
-# A vouched catalog forgets a refusal
+# A vouched catalog forgets a refusal (open)
 
 **Open, and partly fixed.** [The script](../tests/bugs/vouching_forgets_a_refusal.py) shows what is left.
 

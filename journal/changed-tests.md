@@ -396,6 +396,11 @@ its record every time with the rule, and its wrong answer every time without. Th
 The other rules were all caught within 200 seeds. The 17 that took longest were counted on other seeds. The rarest were `ProlongOnlyUnchanged` (8 in 4,180), `HideOverlay` (5 in 1,177), `KeptPagesHeedStaged` (2 in 443) and `CheckHolder` (8 in 1,211).
 They have no scripts. At those rates the first is missed about once in 300 changes, and the others far more rarely.
 
+**Independent verdict: as strict, after one change.** The three were run with each rule on and off, and gave the record and the answers above. `lost_parcel` loses documents, and `wounded_leaseholder` shows half of a transaction.
+But the answer in `read_before_failover` broke no promise: the transaction had not read the invoice, so a snapshot that moved forward would have explained it. It now reads the invoice before the failover too, and without the rule gets two values for it.
+A further check read that edit: it adds one read and its answer, and removes nothing, so it is stricter.
+What is lost is the evidence that the seeds' checks notice these three rules, as for every rule that has a script. The other rules' seeds and limit are unchanged.
+
 ## `retirement_keeps_up_with_sessions_that_are_used_once_and_leaves_their_status`
 
 It polls the number of a retryable write, and expected `Committed` with no time. That vote is [now `Written`](bug-commit_is_acknowledged_for_a_write_that_took_its_number.md), which says more, and it expects exactly that.
@@ -407,17 +412,14 @@ That `Written` is a status of `committed` once the session has retired is checke
 ## `so_does_one_that_is_given_a_route_before_the_news_of_the_vouching`
 
 It was `so_should_one_…`, and expected to fail. [Its bug](bug-cut_off_router_counts_forgotten_losses.md) is fixed, so it now has to pass. The test after it was renamed too. The body of neither has changed.
-**Independent verdict: as strict, after one change.** The three were run with each rule on and off, and gave the record and the answers above. `lost_parcel` loses documents, and `wounded_leaseholder` shows half of a transaction.
-But the answer in `read_before_failover` broke no promise: the transaction had not read the invoice, so a snapshot that moved forward would have explained it. It now reads the invoice before the failover too, and without the rule gets two values for it.
-A further check read that edit: it adds one read and its answer, and removes nothing, so it is stricter.
-What is lost is the evidence that the seeds' checks notice these three rules, as for every rule that has a script. The other rules' seeds and limit are unchanged.
+
+**Independent verdict: stricter.** The diff takes away `should_panic` and changes two names, and nothing else in either test. Both pass, and both fail if counts are compared.
 
 ## `vouching_forgets_a_refusal.py`
 
 The held-up copy is [now told `OutcomeUnknown`](bug-vouching_forgets_a_refusal.md), which the script accepts, as it does no other error of the whole command. It still fails on a false answer to that copy.
 It then goes on to make a collection of that name and send a late copy, which shows the part that is open.
 
-**Independent verdict: stricter.** The diff takes away `should_panic` and changes two names, and nothing else in either test. Both pass, and both fail if counts are compared.
 **Independent verdict: as strict.** Every answer that it called the bug is still called so, and the faults and their order are the same. `OutcomeUnknown` says nothing false, and used to end the script with no verdict.
 While the bug is open, its exit code does not tell the fixed part from the rest, so `a_refusal_that_the_catalog_forgot_is_not_reported_against_a_miss` guards that part. By reading the diff, and a run, which showed the late copy's answer.
 
@@ -426,3 +428,7 @@ While the bug is open, its exit code does not tell the fixed part from the rest,
 It was expected to fail. [Its bug](bug-status_then_a_drop_fails_an_applied_retry.md#by-an-old-route) is fixed, so it now has to pass.
 
 **Independent verdict: stricter.** The diff takes away `should_panic` and its comment, and leaves the body alone. It passes.
+
+## `restored_from`, in `router/losses.rs`
+
+Its first half is now `outcomes_of`, so that a new test can change the outcomes before it restores them. The old tests take the same steps. No independent check has read this.
