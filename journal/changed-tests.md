@@ -431,4 +431,6 @@ It was expected to fail. [Its bug](bug-status_then_a_drop_fails_an_applied_retry
 
 ## `restored_from`, in `router/losses.rs`
 
-Its first half is now `outcomes_of`, so that a new test can change the outcomes before it restores them. The old tests take the same steps. No independent check has read this.
+Its first half is now `outcomes_of`, so that a new test can change the outcomes before it restores them. The old tests take the same steps.
+
+**Independent verdict: as strict,** by reading the diff. The lines were only moved.
