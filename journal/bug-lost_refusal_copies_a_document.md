@@ -27,7 +27,9 @@ One that every group had prepared, and none that is left had ratified, used to c
 **Limit (open).** A transaction that itself deletes a document in one group and inserts one in another is an ordinary one. If the first group is lost with its refusal, the insert commits.
 A client can tell that from a commit whose other part went with the disks. A second transaction deletes the same document after the refusal, inserts it in a third group, and is acknowledged. After the loss both have committed,
 which no order of the two explains, and groups that lost nothing have two copies. [`a_delete_and_an_insert_that_a_lost_group_had_refused_commit_nowhere`](../crates/router/tests/router/losses.rs) shows it, and is expected to fail.
-By reading, any transaction that spans groups can conflict with a later one in that way. To ratify them all would end it, for a third round of replication in every such commit. That was not built.
+By reading, any transaction that spans groups can conflict with a later one in that way. To ratify them all would end it, for a third round of replication in every such commit.
+That was tried, by taking `has_changed_key` out of `needs_ratifying`. This test's story then stopped showing, and so did that of [the snapshot that is far ahead](bug-read-sees-half-across-a-loss.md), perhaps only because its transaction aborts.
+Three other tests of the router's 562 failed: the one that counts a commit's rounds, and two about losses, which were not looked into. **It is a fix that is left to try.** It changes every commit across groups, and came too late to be attacked or run under load.
 
 **Independent check.** The protocol held. The first form of its storage did not, and was replaced.
 
