@@ -440,6 +440,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [A full catalog stops reads of a collection that is being renamed (open)](bug-full_catalog_stops_reads_of_a_renamed_collection.md)
 - [A full catalog strands a move, which stops backups and its collection (open)](bug-full_catalog_strands_a_move.md)
 - [Many sessions keep a drain from ending (open)](bug-many_sessions_keep_a_drain_from_ending.md)
+- [A wide listing of receipts held a primary](bug-wide-listing-of-receipts-holds-a-primary.md)
 - [A move waits for a pin in another range (open)](bug-move_waits_for_a_pin_in_another_range.md)
 - [The sort of one match differs from MongoDB's (open)](bug-sort_of_one_match_differs_from_mongodb.md)
 - [A large join waited for a stranded write](bug-large_join_waits_for_a_stranded_write.md)

@@ -415,7 +415,7 @@ impl Shard {
         let view = self.overlay.view(store);
         let session = self.sessions.take(view, id.session)?;
         let refusal = (session.bars(view, id.number)? || session.is_spent(id.number)).then(|| too_old(id));
-        let receipts = statements.filter_map(|it| Some((it, session.receipt(id.number, it)?.clone()))).collect();
+        let receipts = session.receipts_among(id.number, statements);
         self.sessions.put_back(session);
         Ok(Reply::Receipts { receipts, refusal })
     }

@@ -10,6 +10,7 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{
@@ -384,6 +385,17 @@ impl Session {
         }
         let latest = self.head.receipts.iter().find(|(numbered, _)| *numbered == statement);
         latest.map(|(_, result)| result).or_else(|| self.earlier_receipts.get(&statement))
+    }
+
+    /// In order. It goes through the receipts that there are, since the range may be of any width.
+    pub(crate) fn receipts_among(&self, number: u64, statements: Range<u32>) -> Receipts {
+        if statements.is_empty() {
+            return Receipts::new();
+        }
+        let latest = self.head.receipts.iter().map(|&(it, _)| it).filter(|it| statements.contains(it));
+        let earlier = self.earlier_receipts.range(statements.clone()).map(|(&it, _)| it);
+        let held = BTreeSet::from_iter(latest.chain(earlier));
+        held.into_iter().filter_map(|it| Some((it, self.receipt(number, it)?.clone()))).collect()
     }
 
     /// A retryable write whose statements have all failed, or been forestalled, keeps their receipts, and has no fate yet.

@@ -453,3 +453,19 @@ fn short_pages_of_sessions_leave_none_out() {
     }
     assert_eq!(listed.len(), 15);
 }
+
+/// To look for each number in turn would take hours.
+#[test]
+fn a_listing_of_receipts_goes_through_those_that_there_are_however_wide_its_range() {
+    let (mut primary, ids) = after_long_batches(ShardConfig::default());
+    let mut list = |id, first, end| match primary.call(Request::ListReceipts { id, first, end }) {
+        Ok(Reply::Receipts { receipts, .. }) => Vec::from_iter(receipts.into_iter().map(|(number, _)| number)),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(list(ids[0], 5, 8), [5, 6, 7]);
+    assert!(list(ids[0], 8, 5).is_empty());
+    assert!(list(TransactionId { number: ids[0].number + 1, ..ids[0] }, 0, 2000).is_empty());
+    for first in 1900..2100 {
+        assert_eq!(list(ids[0], first, u32::MAX), Vec::from_iter(first..2000));
+    }
+}
