@@ -3,6 +3,7 @@
 **How it showed.** The [last check](checks-of-the-last-round.md#repeated-on-49cd659) was to be one unbroken hour, seed 70100. Eleven minutes in, `swap-group-kills` began to remove a group, while it killed a primary or a router every 1 to 5 s.
 The group was still there after the five minutes that the check allows, against P60. One move left it in all that time, while moves between other groups went on. When the kills and the load had stopped,
 each of some 60 moves took about 66 s, even those of empty ranges, and the removal ended. No answer was wrong, and nothing was lost.
+Seed 70113 failed the same check after 30 minutes, with at most two moves done in five minutes. Its three earlier removals had taken 31, 65 and 123 s. Its cause was not traced apart.
 
 **Cause.** A move sends its donor's live sessions before it hands over (`pack_sessions` in `shard/src/moves/export.rs`).
 

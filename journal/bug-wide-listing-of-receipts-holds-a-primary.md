@@ -9,3 +9,6 @@
 **Test.** `a_listing_of_receipts_goes_through_those_that_there_are_however_wide_its_range`, in `shard/effort.rs`. Without the fix it had not ended after 20 s, when it was stopped.
 
 **Cost.** None.
+
+**Independent check.** It holds. By reading, the answer and its order are the same, a reversed range cannot panic, and an honest router asks for about 16,000 statements at most. A search found no other request that loops over
+a number of the sender's. The fuzzer's input now takes 32 ms. It also ran [some of the check again](checks-of-the-last-round.md#after-the-last-fix).

@@ -1,7 +1,7 @@
 # The independent check of the round of fixes
 
 Someone who wrote none of the server ran [the promises](../docs/promises.md) against the fixes as they arrived, with every node as its own process.
-These are all of those runs, failures included. [One section](#repeated-after-the-last-fix) repeats the check on what was then the final server, [the next](#repeated-on-the-fixes-since-8d0580a) on later fixes, and the rest on [2798367](#repeated-on-2798367) and later commits, down to [c43cd52](#repeated-on-c43cd52). Until then the machine had 32 cores and a load of 50 to 225 for all but the last two drills, so other timings here mean little.
+These are all of those runs, failures included. [One section](#repeated-after-the-last-fix) repeats the check on what was then the final server, [the next](#repeated-on-the-fixes-since-8d0580a) on later fixes, and the rest on [2798367](#repeated-on-2798367) and later commits, down to [49cd659](#repeated-on-49cd659), which lacks one small fix of the final server. Until then the machine had 32 cores and a load of 50 to 225 for all but the last two drills, so other timings here mean little.
 A commit marked * was built with the optimised `dev` profile, and the others for release. **None before those sections is a final server.**
 
 ## What it found
@@ -381,3 +381,52 @@ In the `promises` drill no process died unprompted, and the longest that a group
 
 **Not run, for want of time:** the workload backup, cut-90s, `--logins`, `--weak` and `--shard-late`; `chaos` without options, or with `--backups` or `--global-indexes`;
 and 9201, 9206, 9239 and 60007. Nor did the second check run the three drills or the scripts of open bugs. No random load here loses a group for good.
+
+## Repeated on 49cd659
+
+This is the release build of the final server, but for [one fix](bug-wide-listing-of-receipts-holds-a-primary.md) that came of this check. Someone who wrote none of the code chose the runs and their seeds beforehand, all but 70113.
+Three clusters at a time, the simulator and a full CI shared 23 cores, at a load of 20 to 80. Each run was made once, and no check or limit was changed.
+
+**The hour of faults failed, as did a second run, so there has been no unbroken hour.** In each, a group's removal did not end within five minutes of kills, which is [an open bug](bug-many_sessions_keep_a_drain_from_ending.md). No run lost a write or gave a wrong answer.
+
+| Seed | Workloads and flags | Kinds of fault | Faults | Acknowledged | Result |
+|---|---|---|--:|--:|---|
+| 70100 | all, escrow, skew, lookup, NEW but for queue, cursors, twins, rerun, split, move, build; 3 routers; clocks; meant to last an hour | every kind | 33 | 3,320,986 | **fails** after 17 minutes: `recovery/stuck` |
+| 70113 | The same, for the 38 minutes that were left | every kind | 67 | 6,703,999 | **fails** after 30 minutes, in the same way. Three earlier removals took 31, 65 and 123 s |
+| 9201 | As before | none | 0 | 53,973 | holds |
+| 9206 | As before | as before | 11 | 104,438 | holds |
+| 9239 | As before | as before | 9 | 81,634 | holds |
+| 60007 | all, escrow, lookup, NEW, move; `--shard-late` | storm-cuts, cut-90s | 2 | 509,686 | holds |
+| 70103 | names, births, rerun, split, bulky, move; 4 groups, 3 routers; 150 s | late-router, both storms, swap-group-kills, pause-primary | 7 | 113,081 | holds |
+| 70105 | expiry, restore, cursors, births; clocks; 280 s | late-router, slow-clock, fast-clock, storm | 16 | 126,031 | holds |
+| 70106 | all, NEW, cursors, names, births, twins, move, build; `--ranged`; clocks | nasty-old-mark, storm, both swaps, rolling-restart, each replace-\* | 8 | 1,033,437 | holds |
+| 70109 | bank, escrow, pages, order, split, backup, move; 2 groups; `--weak` | storm, swap-group, pause-router, nasty-empty | 4 | 149,153 | holds |
+| 70111 | all, escrow, skew, lookup, NEW, cursors, births, twins, bulky, move; `--logins` | all | 24 | 897,109 | holds |
+
+| Run | Result |
+|---|---|
+| `chaos --reshape`, seed 70104 | holds: 39 faults, 228,865 operations |
+| `chaos --pipelines --restores 2`, seed 70107, 120 s | holds: 34 faults, 91,741 operations |
+| `chaos --grey`, seed 70108, 120 s | holds: 29 faults, 108,346 operations |
+| `chaos --backups --global-indexes`, seed 70110, 120 s | holds: 21 faults, 105,297 operations |
+| `chaos`, seed 70112 | holds: 56 faults, 156,022 operations |
+| `power-cut` on ext4 and xfs, seeds 70101 and 70102 | 20,033 and 27,483 acknowledged writes survived six rounds |
+| Simulator: 300 seeds from 41,010,001 into each of 18 families | 5,400 pass |
+| `bugs`: all 178 fixed scripts | all are gone. But see the hot counter, below |
+| `bugs`: the nine scripts that were then open | all show |
+| `long-partition`, with only the fuzzers beside it | passes: 8,643 operations rolled back; then 2.36 GB resynced in 37 s with 99% of the rate kept. The main job saw no error, and its longest gap was 1.0 s |
+| `prepared-failover`, likewise | passes: 3,001 prepared, and a write after 499 ms |
+| `coordinator-loss`, likewise | passes: 10,000 settled in 1.35 s |
+| An hour of each fuzz target | [one finding](fuzzing.md#an-hour-on-49cd659), since fixed |
+| `make test` and `make demo`, in a fresh clone | pass. RocksDB came from this machine's cache |
+
+**The hot counter's script ran twice, as planned, and the run on the quieter machine was inconclusive.** Capacity was 10,185 moves a second before it and 5,369 after. Of 5,092 offered, 5,014 committed late in the run, and it ended 4 s behind.
+With capacity unchanged that would have been the bug. Among the other scripts it passed, at 1,488 offered. Capacity has halved in earlier runs too, so two more runs looked for a lasting cost of that load, with no pause.
+They found none: a move took 1.1 to 1.3 ms of processor time before and after, while capacity varied by up to two thirds, and the host took up to three cores. But they offered only 1,700 and 2,500 a second, so the halving is not explained.
+
+**On the way to this commit,** a run with seed 8 failed on its backups, which is [another open bug](bug-full_catalog_strands_a_move.md). No random load on real processes loses a group for good; [a test of the router's](fourth-hunt.md) does.
+
+### After the last fix
+
+There was time for little on **b91317c**, the final server. `promises` seed 70120 holds: names, births, rerun, split, many, bank and move, with 4 groups and 3 routers, for 120 s; 7 faults and 154,350 acknowledged.
+The 21 fixed scripts that were run, those about retries, misses and losses, are gone. Nothing else above was repeated.

@@ -123,6 +123,24 @@ ABBiAAIAAAACZnJvbQANAAAAdG1wLmFnZ19vdXQuAAA8AAAAA2ZpbHRlcgAWAAAABGMABQAAAAACYgAC
 AABUAAAAEF9pZAD///9/BGMAFAAAAAMwAAUAAAAAEDEAAwAAAAAEYgAhAAAAAzAAGQAAABJiAP////////9/AmMAAgAAAGIAAAACYQAEAAAAYWIKAAA=
 ```
 
+## An hour on 49cd659
+
+Each target had one core, and went on from 25 minutes' corpus on `c43cd52`. That shorter run had one finding, of time taken in `inflated` at a load of 70, which passed when it was replayed.
+
+| Target | Executions | Edges | Findings |
+|---|--:|--:|--:|
+| `wire` | 17,537,318 | 13,136 | 0 |
+| `commands` | 181,108 | 58,507 | 0 |
+| `bson` | 5,421,186 | 16,957 | 0 |
+| `query` | 8,440,580 | 16,778 | 0 |
+| `inflated` | 65,439 | 15,749 | 0 |
+| `regex` | 99,426 | 2,484 | 0 |
+| `messages` | 132,314 | 81,211 | 1 |
+| `log` | 12,116,304 | 1,867 | 0 |
+| `restart` | 37,545 | 47,158 | 0 |
+
+The finding came after 55 minutes: a forged request [held a primary](bug-wide-listing-of-receipts-holds-a-primary.md) for 15 s. It is fixed, and an ordinary test stands for it. The hour was not repeated.
+
 ## What is left
 
 - A lie from a process that holds a member's key is still believed if it is well formed. It can give wrong answers, and it
