@@ -4,7 +4,7 @@ CARGO := scripts/cargo
 PROFILE := $(CURDIR)/target/branches.profdata
 export WAYBILL := $(CURDIR)/target/release/waybill
 
-.PHONY: build demo test lint test-rust test-drivers test-pymongo-suite test-open-bugs fuzz differential drill bench build-tools test-tools bench-tools
+.PHONY: build quick demo test lint test-rust test-drivers test-pymongo-suite test-open-bugs fuzz differential drill bench build-tools test-tools bench-tools
 .NOTPARALLEL:
 .DELETE_ON_ERROR:
 
@@ -12,6 +12,10 @@ export WAYBILL := $(CURDIR)/target/release/waybill
 build: build-tools $(PROFILE)
 	RUSTFLAGS="$$RUSTFLAGS -Cprofile-use=$(PROFILE) -Cllvm-args=-no-pgo-warn-mismatch" \
 	    $(CARGO) build --locked --release --package waybill
+
+# For everyday work. Name the result to pytest or a drill as WAYBILL=target/quick/waybill.
+quick: build-tools
+	$(CARGO) build --locked --profile quick --package waybill
 
 # The compiler optimises for the branches that are common under load. scripts/record-profile finds them.
 $(PROFILE): crates/waybill/branches.profdata.gz
