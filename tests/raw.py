@@ -9,6 +9,7 @@ import bson
 
 OP_REPLY, OP_QUERY, OP_COMPRESSED, OP_MSG = 1, 2004, 2012, 2013
 CHECKSUM_PRESENT, MORE_TO_COME, EXHAUST_ALLOWED = 1, 1 << 1, 1 << 16
+IP_BIND_ADDRESS_NO_PORT = 24  # Python names it only from 3.12.
 ANY_DATE = bson.CodecOptions(datetime_conversion=bson.DatetimeConversion.DATETIME_AUTO)
 
 
@@ -32,7 +33,16 @@ def new_session():
 
 class Connection(contextlib.AbstractContextManager):
     def __init__(self, port, source="127.0.0.1"):
-        self.socket = socket.create_connection(("127.0.0.1", port), timeout=60, source_address=(source, 0))
+        self.socket = socket.socket()
+        self.socket.settimeout(60)
+        # Otherwise `bind` takes a port that no other socket may have, whatever its peer, and a crowd runs out of them.
+        self.socket.setsockopt(socket.IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1)
+        try:
+            self.socket.bind((source, 0))
+            self.socket.connect(("127.0.0.1", port))
+        except OSError:
+            self.socket.close()
+            raise
         self.stream = self.socket.makefile("rb")
 
     def __exit__(self, *_):
