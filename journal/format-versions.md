@@ -22,3 +22,14 @@ rest: such branches always conflict, and the second takes the first's file and a
 **What is left.** Renaming a field raises the version though no byte changes; names are what show two fields of one type being
 swapped. A change of meaning under the same shape goes unnoticed, as does a new type for a field of a tuple or of a catalog document. A
 new encoding by hand needs a sample, unless it comes with a new prefix.
+
+## One file for each area, and one version for each release
+
+The checksum made any two changes of format conflict, and each raised the version: it went from 2 to 29 in two releases, and no
+build opened another's data. Now `golden/` has a file for each crate and each module of the protocol, so changes merge.
+`released.txt` has the version and checksum of the last release, and only a difference from that raises the version. Builds between
+two releases share a number and may misread each other; they are not for deployment.
+
+A stored type no longer changes shape. `STORED_FORMATS` lists the formats that open in place, and `tests/test_format_29.py` opens a
+cluster that the release of that format wrote. Rewriting every row at the first start was rejected by arithmetic: 50 GB a member does not
+fit in a minute.

@@ -1,64 +1,103 @@
-//! Holds every message and stored row to `golden.txt`, so that none can change under the same `FORMAT_VERSION`.
+//! Holds every message and stored row to the files in `golden/`, so that none changes unnoticed, or under the
+//! `FORMAT_VERSION` of a release.
 //!
-//! The test here compares. The program accepts a change: it raises the version and rewrites the file.
-//!
-//! The file's first line has the version and a checksum of the rest. So it cannot be edited by hand, and two changes
-//! that each raised the version always conflict, where they would otherwise merge into a third format with that number.
+//! The tests here compare. The program accepts a change: it rewrites the files, and raises the version if that has been
+//! released. With `--release` it records the present format as released. Each area has a file, so that changes can merge.
 
 mod samples;
 mod schema;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use waybill_protocol::FORMAT_VERSION;
 
-const GOLDEN: &str = "crates/formats/golden.txt";
+const GOLDEN: &str = "crates/formats/golden";
+const RELEASED: &str = "crates/formats/released.txt";
 const CODEC: &str = "crates/protocol/src/codec.rs";
 const DECLARATION: &str = "pub const FORMAT_VERSION: u32 = ";
 
 fn main() -> Result<()> {
-    let (golden, present) = (Golden::read()?, describe()?);
-    let version = golden.version + u32::from(golden.description != present);
-    print!("{}", differences(&golden.description, &present));
-    fs::write(root().join(GOLDEN), first_line(version, &present) + &present)?;
-    if version != waybill_protocol::FORMAT_VERSION {
+    let present = Description::of_the_source()?;
+    print!("{}", Description::golden()?.differences(&present));
+    present.write()?;
+    let version = Release::last()?.version_for(&present).max(FORMAT_VERSION);
+    if version != FORMAT_VERSION {
         let source = fs::read_to_string(root().join(CODEC))?;
         let (before, rest) = source.split_once(DECLARATION).context("FORMAT_VERSION has moved")?;
         let after = rest.trim_start_matches(|c: char| c.is_ascii_digit());
         fs::write(root().join(CODEC), format!("{before}{DECLARATION}{version}{after}"))?;
     }
-    println!("FORMAT_VERSION is {version}. Commit {GOLDEN} and {CODEC}.");
+    if std::env::args().any(|argument| argument == "--release") {
+        Release { version, checksum: present.checksum() }.write()?;
+    }
+    println!("FORMAT_VERSION is {version}. Commit crates/formats and {CODEC}.");
     Ok(())
 }
 
-struct Golden {
-    version: u32,
-    description: String,
-}
+/// The text of each area's file.
+#[derive(PartialEq)]
+struct Description(BTreeMap<String, String>);
 
-impl Golden {
-    fn read() -> Result<Self> {
-        let text = fs::read_to_string(root().join(GOLDEN))?;
-        let parse = || {
-            let (version, description) = (text.split(' ').nth(1)?.parse().ok()?, text.split_once('\n')?.1);
-            text.starts_with(&first_line(version, description))
-                .then(|| Self { version, description: description.to_owned() })
-        };
-        parse().with_context(|| format!("{GOLDEN} was edited or merged by hand. {}", remedy_for_a_conflict()))
+impl Description {
+    fn of_the_source() -> Result<Self> {
+        let mut files = BTreeMap::from([("samples.txt".to_owned(), samples::describe()?)]);
+        for (shape, area) in schema::describe(&root().join("crates"))? {
+            files.entry(format!("{area}.txt")).or_default().extend([&shape, "\n"]);
+        }
+        Ok(Self(files))
+    }
+
+    fn golden() -> Result<Self> {
+        let read =
+            |entry: fs::DirEntry| Ok((entry.file_name().display().to_string(), fs::read_to_string(entry.path())?));
+        Ok(Self(fs::read_dir(root().join(GOLDEN))?.map(|entry| read(entry?)).collect::<Result<_>>()?))
+    }
+
+    fn write(&self) -> Result<()> {
+        let directory = root().join(GOLDEN);
+        fs::remove_dir_all(&directory)?;
+        fs::create_dir(&directory)?;
+        self.0.iter().try_for_each(|(name, text)| Ok(fs::write(directory.join(name), text)?))
+    }
+
+    fn text(&self) -> String {
+        self.0.iter().map(|(name, text)| format!("== {name}\n{text}")).collect()
+    }
+
+    fn checksum(&self) -> u32 {
+        crc32c::crc32c(self.text().as_bytes())
+    }
+
+    fn differences(&self, new: &Self) -> String {
+        similar::TextDiff::from_lines(&self.text(), &new.text()).unified_diff().context_radius(2).to_string()
     }
 }
 
-fn first_line(version: u32, description: &str) -> String {
-    format!("version {version} checksum {:08x}\n", crc32c::crc32c(description.as_bytes()))
+struct Release {
+    version: u32,
+    checksum: u32,
 }
 
-const ACCEPT: &str = "scripts/cargo run -p waybill-formats";
+impl Release {
+    fn last() -> Result<Self> {
+        let text = fs::read_to_string(root().join(RELEASED))?;
+        let ["version", version, "checksum", checksum] = text.split_whitespace().collect::<Vec<_>>()[..] else {
+            anyhow::bail!("{RELEASED} was edited by hand");
+        };
+        Ok(Self { version: version.parse()?, checksum: u32::from_str_radix(checksum, 16)? })
+    }
 
-fn remedy_for_a_conflict() -> String {
-    format!(
-        "After a merge conflict, take main's side (in {CODEC}, either number will do) and accept again:\n\n    git checkout main -- {GOLDEN} && {ACCEPT}\n"
-    )
+    fn write(&self) -> Result<()> {
+        Ok(fs::write(root().join(RELEASED), format!("version {} checksum {:08x}\n", self.version, self.checksum))?)
+    }
+
+    /// The lowest that a build of this description may have.
+    fn version_for(&self, description: &Description) -> u32 {
+        self.version + u32::from(self.checksum != description.checksum())
+    }
 }
 
 fn root() -> PathBuf {
@@ -67,23 +106,25 @@ fn root() -> PathBuf {
     Path::new(&package).join("../..")
 }
 
-fn describe() -> Result<String> {
-    Ok(samples::describe()? + &schema::describe(&root().join("crates"))?)
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-fn differences(old: &str, new: &str) -> String {
-    similar::TextDiff::from_lines(old, new).unified_diff().context_radius(2).to_string()
-}
+    const ACCEPT: &str = "scripts/cargo run -p waybill-formats";
 
-#[test]
-fn no_format_changes_without_a_new_version() {
-    let (golden, present) = (Golden::read().unwrap_or_else(|error| panic!("{error}")), describe().unwrap());
-    assert!(
-        golden.description == present && golden.version == waybill_protocol::FORMAT_VERSION,
-        "\n{}\nMessages or stored rows differ from those of format version {}. If that is meant, run this, which raises \
-         the version and rewrites the golden file:\n\n    {ACCEPT}\n\n{}",
-        differences(&golden.description, &present),
-        golden.version,
-        remedy_for_a_conflict(),
-    );
+    #[test]
+    fn no_format_changes_unnoticed() {
+        let (golden, present) = (Description::golden().unwrap(), Description::of_the_source().unwrap());
+        assert!(
+            golden == present,
+            "\n{}\nMessages or stored rows have changed. What a release stored must still decode. If it does, run:\n\n    {ACCEPT}\n",
+            golden.differences(&present),
+        );
+    }
+
+    #[test]
+    fn a_released_format_never_changes() {
+        let lowest = Release::last().unwrap().version_for(&Description::of_the_source().unwrap());
+        assert!(FORMAT_VERSION >= lowest, "format {FORMAT_VERSION} has been released, so run:\n\n    {ACCEPT}\n");
+    }
 }

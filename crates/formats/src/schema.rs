@@ -1,7 +1,7 @@
 //! The shape of every type that serde encodes, read from the source.
 //!
 //! Postcard's bytes follow from that shape alone. Reading the source needs no list of types, which a new one could be
-//! left out of, and reaches private ones. Comments, visibility, and the file that a type is in make no difference.
+//! left out of, and reaches private ones. Comments and visibility make no difference.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -42,7 +42,8 @@ const KEYS: [&str; 4] =
 /// A tuple that is given to one of these is a format with no declaration.
 const ENCODERS: [&str; 4] = ["encode", "encode_into", "log_record", "put_record"];
 
-pub(crate) fn describe(crates: &Path) -> Result<String> {
+/// Each shape, with the area whose golden file lists it: its crate, or in the protocol its top module.
+pub(crate) fn describe(crates: &Path) -> Result<BTreeMap<String, String>> {
     let mut schema = Schema::default();
     let mut paths: Vec<_> = SOURCES.map(|source| crates.join(source)).into();
     while let Some(path) = paths.pop() {
@@ -51,6 +52,10 @@ pub(crate) fn describe(crates: &Path) -> Result<String> {
             paths.extend(fs::read_dir(&path)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?);
         } else if name.ends_with(".rs") && !name.ends_with("/tests.rs") && !REPORTS.contains(&&*name) {
             let owner = name.split('/').next().unwrap_or_default();
+            schema.area = match name.strip_prefix("protocol/src/").and_then(|path| path.split(['/', '.']).next()) {
+                Some(module) => format!("protocol-{module}"),
+                None => owner.to_owned(),
+            };
             schema.is_in_keys = KEYS.contains(&&*name);
             schema.read(owner, &fs::read_to_string(&path)?).with_context(|| name.clone())?;
         }
@@ -62,13 +67,19 @@ pub(crate) fn describe(crates: &Path) -> Result<String> {
 struct Schema {
     /// The crate that is being read.
     owner: String,
+    area: String,
     /// In these files, each byte string names a kind of row.
     is_in_keys: bool,
-    shapes: BTreeSet<String>,
+    shapes: BTreeMap<String, String>,
     /// Type aliases and constants, by crate and name. They count only if a shape mentions them.
-    aliases: BTreeMap<(String, String), String>,
+    aliases: BTreeMap<(String, String), Alias>,
     /// Macros that declare such types. Each is defined before it is used.
     macros: BTreeSet<String>,
+}
+
+struct Alias {
+    text: String,
+    area: String,
 }
 
 impl Schema {
@@ -78,27 +89,32 @@ impl Schema {
         Ok(())
     }
 
-    fn finish(mut self) -> String {
+    fn finish(mut self) -> BTreeMap<String, String> {
         loop {
             let mentions = |shape: &String, name: &str| {
                 shape.split(|c: char| !c.is_alphanumeric() && c != '_').any(|it| it == name)
             };
             // Other crates use the protocol's aliases, and the greeting's answer is nothing but an alias.
-            let is_used = |(owner, name): &(String, String), _: &mut String| {
+            let is_used = |(owner, name): &(String, String), _: &mut Alias| {
                 let may_use = |shape: &&String| owner == "protocol" || shape.starts_with(&format!("{owner}: "));
                 (owner == "server" && name == "Answer")
-                    || self.shapes.iter().filter(may_use).any(|it| mentions(it, name))
+                    || self.shapes.keys().filter(may_use).any(|it| mentions(it, name))
             };
             let used: Vec<_> = self.aliases.extract_if(.., is_used).collect();
             if used.is_empty() {
-                return self.shapes.into_iter().map(|shape| shape + "\n").collect();
+                return self.shapes;
             }
-            self.shapes.extend(used.into_iter().map(|((owner, _), alias)| format!("{owner}: {alias}")));
+            self.shapes
+                .extend(used.into_iter().map(|((owner, _), Alias { text, area })| (format!("{owner}: {text}"), area)));
         }
     }
 
     fn add(&mut self, shape: String) {
-        self.shapes.insert(format!("{}: {shape}", self.owner));
+        self.shapes.insert(format!("{}: {shape}", self.owner), self.area.clone());
+    }
+
+    fn add_alias(&mut self, name: &syn::Ident, text: String) {
+        self.aliases.insert((self.owner.clone(), name.to_string()), Alias { text, area: self.area.clone() });
     }
 
     fn add_tuples<'a>(&mut self, function: &syn::Ident, arguments: impl IntoIterator<Item = &'a Expr>) {
@@ -134,12 +150,10 @@ impl Visit<'_> for Schema {
             }
             Item::Impl(it) if it.trait_.as_ref().is_some_and(|(_, name, _)| names_serde(name)) => self.add(text(it)),
             Item::Type(it) => {
-                let alias = format!("type {} = {}", it.ident, text(&it.ty));
-                self.aliases.insert((self.owner.clone(), it.ident.to_string()), alias);
+                self.add_alias(&it.ident, format!("type {} = {}", it.ident, text(&it.ty)));
             }
             Item::Const(it) if it.ident != "FORMAT_VERSION" => {
-                let alias = format!("const {} = {}", it.ident, text(&it.expr));
-                self.aliases.insert((self.owner.clone(), it.ident.to_string()), alias);
+                self.add_alias(&it.ident, format!("const {} = {}", it.ident, text(&it.expr)));
             }
             Item::Macro(it) => match &it.ident {
                 Some(name) if names_serde(&it.mac) => _ = self.macros.insert(name.to_string()),

@@ -1,17 +1,31 @@
 //! The one binary encoding of internal messages and stored records.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use waybill_document::{Code, Error};
 
-/// Raised whenever a message or a stored record changes shape. Links, the log and the store all carry it: entries and
-/// whole stores pass over links, so the three cannot change apart. `waybill-formats` has the test that notices a change, and
-/// the program that raises this.
-pub const FORMAT_VERSION: u32 = 29;
+/// Raised for each release in which a message or a stored record changes shape. Links, the log and the store all carry it:
+/// entries and whole stores pass over links, so the three cannot change apart. `waybill-formats` has the test that notices
+/// a change, and the program that raises this.
+pub const FORMAT_VERSION: u32 = 30;
+
+/// The formats whose logs and stores open in place. Whatever they stored decodes unchanged, so a stored type never changes
+/// shape: a new shape takes a new prefix or a new last variant.
+pub const STORED_FORMATS: RangeInclusive<u32> = 29..=FORMAT_VERSION;
 
 /// What to tell an operator about a file that another version wrote.
-pub fn unknown_format(what: impl std::fmt::Display, found: impl std::fmt::Display, known: u32) -> String {
+pub fn unknown_format(
+    what: impl std::fmt::Display,
+    found: impl std::fmt::Display,
+    known: RangeInclusive<u32>,
+) -> String {
+    let known = match known.into_inner() {
+        (oldest, newest) if oldest == newest => format!("version {newest}"),
+        (oldest, newest) => format!("versions {oldest} to {newest}"),
+    };
     format!(
-        "{what} has format version {found}, and this build of Waybill knows only version {known}; \
+        "{what} has format version {found}, and this build of Waybill knows only {known}; \
          nothing was changed, so run the build that wrote it"
     )
 }

@@ -30,8 +30,8 @@ pub use checked::{COUNT_MAX, Documents, countable, well_formed};
 pub use claim::{Bucket, Claim, ClaimRow, ClaimRows, Ruling, SEATS_PER_BUCKET, Seat};
 pub use clock::{Clock, Coasting, Instant, Now, Timestamp};
 pub use codec::{
-    DecodeError, FORMAT_VERSION, LARGE_MESSAGE_BYTES, MESSAGE_BYTES_MAX, check_size, decode, encode, encode_into,
-    encoded_size, unknown_format,
+    DecodeError, FORMAT_VERSION, LARGE_MESSAGE_BYTES, MESSAGE_BYTES_MAX, STORED_FORMATS, check_size, decode, encode,
+    encode_into, encoded_size, unknown_format,
 };
 pub use collection::{
     Collection, CollectionRef, EntryCopy, Footprint, Index, Install, Occupancy, Placement, Probe, Survivors, Tally,

@@ -15,7 +15,7 @@ use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::{Component, Path, PathBuf};
 
-use waybill_protocol::{FORMAT_VERSION, unknown_format};
+use waybill_protocol::{FORMAT_VERSION, STORED_FORMATS, unknown_format};
 use waybill_storage::CheckpointFile;
 
 /// Unsynced bytes would otherwise pile up, for `install` or the log's next sync to wait on.
@@ -40,15 +40,18 @@ impl Directories {
     }
 
     /// Before anything is touched: a store that RocksDB cannot open is taken for a damaged one, and replaced.
+    ///
+    /// An older store is marked with this format before it gains a row, so that the build that wrote it will refuse it.
     fn check_format(&self) -> io::Result<()> {
         fs::create_dir_all(&self.root)?;
-        let known = FORMAT_VERSION.to_string();
         for CheckpointFile { name, .. } in list(&self.root)? {
-            if let Some(found) = name.strip_prefix("format.").filter(|found| *found != known) {
-                return Err(io::Error::other(unknown_format("the store", found, FORMAT_VERSION)));
+            if let Some(found) = name.strip_prefix("format.")
+                && !found.parse().is_ok_and(|version| STORED_FORMATS.contains(&version))
+            {
+                return Err(io::Error::other(unknown_format("the store", found, STORED_FORMATS)));
             }
         }
-        File::create(self.root.join(format!("format.{known}"))).map(drop)
+        File::create(self.root.join(format!("format.{FORMAT_VERSION}"))).map(drop)
     }
 
     pub(crate) fn root(&self) -> &Path {

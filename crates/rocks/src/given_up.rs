@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use rust_rocksdb::ReadTier;
 use rust_rocksdb::checkpoint::Checkpoint;
-use waybill_protocol::{FORMAT_VERSION, LogIndex, decode, encode, unknown_format};
+use waybill_protocol::{FORMAT_VERSION, LogIndex, STORED_FORMATS, decode, encode, unknown_format};
 use waybill_storage::{
     FileNumber, Found, GivenUp, Log, LogConfig, LogFiles, MemoryStore, Rows, Scan, Store, StoreError, Table,
 };
@@ -55,8 +55,8 @@ impl SetAside {
         let mut file = Bytes::from(fs::read(path.join("entries")).map_err(io_error)?);
         let header = take_record(&mut file).unwrap_or_default();
         let version: u32 = decode(&header).map_err(damaged)?;
-        if version != FORMAT_VERSION {
-            return Err(StoreError::Failed(unknown_format(path.display(), version, FORMAT_VERSION)));
+        if !STORED_FORMATS.contains(&version) {
+            return Err(StoreError::Failed(unknown_format(path.display(), version, STORED_FORMATS)));
         }
         let (_, given_up): (u32, GivenUp) = decode(&header).map_err(damaged)?;
         let mut entries = Vec::new();

@@ -51,7 +51,11 @@ impl TmpfsMark {
         let intact = bytes.split_last_chunk().filter(|(rest, sum)| crc32c::crc32c(rest) == u32::from_le_bytes(**sum));
         let version = intact.and_then(|(rest, _)| rest.first_chunk()).map(|version| u32::from_le_bytes(*version));
         if let Some(version) = version.filter(|version| *version != MARK_FORMAT) {
-            return Err(io::Error::other(waybill_protocol::unknown_format(path.display(), version, MARK_FORMAT)));
+            return Err(io::Error::other(waybill_protocol::unknown_format(
+                path.display(),
+                version,
+                MARK_FORMAT..=MARK_FORMAT,
+            )));
         }
         if decode_mark(&bytes, Seal::of(&file)?).is_none() {
             if version.is_some() {

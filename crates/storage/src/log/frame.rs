@@ -12,7 +12,7 @@
 
 use crc32c::{crc32c, crc32c_append};
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{COUNT_MAX, FORMAT_VERSION, LogIndex, Roster, Term, encode_into};
+use waybill_protocol::{COUNT_MAX, FORMAT_VERSION, LogIndex, Roster, STORED_FORMATS, Term, encode_into};
 
 use crate::{Admissions, LogPosition, Standing};
 
@@ -138,8 +138,10 @@ impl<'a> Record<'a> {
                 Self::Entry(LogPosition { term, index }, payload)
             }
             [STATE] => match waybill_protocol::decode(payload) {
-                Ok((FORMAT_VERSION, state)) => Self::State(state),
-                _ => Self::OtherFormat(waybill_protocol::decode(payload).ok().filter(|it| *it != FORMAT_VERSION)),
+                Ok((version, state)) if STORED_FORMATS.contains(&version) => Self::State(state),
+                _ => {
+                    Self::OtherFormat(waybill_protocol::decode(payload).ok().filter(|it| !STORED_FORMATS.contains(it)))
+                }
             },
             _ => Self::OtherFormat(None),
         })

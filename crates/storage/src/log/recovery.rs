@@ -13,7 +13,7 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io;
 
-use waybill_protocol::{FORMAT_VERSION, LogIndex, unknown_format};
+use waybill_protocol::{LogIndex, STORED_FORMATS, unknown_format};
 
 use super::frame::{FRAME_HEADER_BYTES, FrameHeader, Record, State};
 use super::index::Index;
@@ -237,5 +237,5 @@ fn has_frame_after(bytes: &[u8], salt: u64, sync: u64) -> bool {
 
 fn other_format(file: FileNumber, version: Option<u32>) -> LogError {
     let version = version.map_or("unknown".to_owned(), |version| version.to_string());
-    LogError::Failed(unknown_format(format_args!("file {}", file.0), version, FORMAT_VERSION))
+    LogError::Failed(unknown_format(format_args!("file {}", file.0), version, STORED_FORMATS))
 }

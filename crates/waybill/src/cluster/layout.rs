@@ -93,7 +93,7 @@ impl Layout {
         let table = read().with_context(unreadable)?;
         // The first format did not name itself.
         let format = table.get("format").cloned().unwrap_or(1.into());
-        ensure!(format == FORMAT.into(), unknown_format(path.display(), format, FORMAT));
+        ensure!(format == FORMAT.into(), unknown_format(path.display(), format, FORMAT..=FORMAT));
         let layout: Self = table.try_into().with_context(unreadable)?;
         layout.check()?;
         Ok(Self { dir: std::path::absolute(dir)?, ..layout })
