@@ -30,6 +30,8 @@ lint: test-tools
 	cargo fmt --all --check
 	$(CARGO) clippy --locked --workspace --all-targets -- -D warnings
 	@! cargo tree --locked --package waybill --edges normal --format '{p} {f}' | grep sabotage
+	scripts/lint-python
+	for module in benchmarks/stock-driver drills/promises; do go vet -C $$module . && test -z "$$(gofmt -l $$module)" || exit; done
 
 test-rust: build-tools
 	$(CARGO) test --locked --workspace

@@ -95,7 +95,7 @@ def in_background(call, *arguments, **options):
     def run():
         try:
             call(*arguments, **options)
-        except Exception as error:  # noqa: BLE001
+        except Exception as error:
             print(f"cut short, as intended: {type(error).__name__}")
 
     threading.Thread(target=run, daemon=True).start()

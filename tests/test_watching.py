@@ -58,6 +58,19 @@ def test_the_alerts_and_the_runbook_name_only_real_metrics(watched):
     assert re.findall(r"^### (Waybill\w+)", RUNBOOK, re.MULTILINE) == [rule["alert"] for rule in RULES]
 
 
+def test_every_released_metric_keeps_its_name(watched):
+    """Many are named after the fields of counters, which a rename would change."""
+    with watched.router(0) as client:
+        client.test.things.insert_one({})
+    released = set((ROOT / "tests/released_metrics.txt").read_text().splitlines())
+
+    def served():
+        return {f"{process['kind']} {family.name}" for process in watched.processes() for family in families(process)}
+
+    eventually(lambda: "router waybill_command_seconds" in served(), "commands are timed")
+    assert released - served() == set()
+
+
 def test_commands_are_counted_and_timed(watched):
     router = watched.process("router-1")
     with watched.router(1) as client:
