@@ -94,6 +94,53 @@ def test_a_number_that_a_backup_had_reached_does_not_run_again(tmp_path):
         assert client.shop.invoices.find_one()["cents"] == 400
 
 
+def test_a_restore_in_place_leaves_what_it_erases_unknown_here_and_in_later_backups(tmp_path):
+    def write(cluster, identity):
+        fields = {"lsid": identity["sessionId"], "txnNumber": identity["transactionNumber"]}
+        with Connection(cluster.ports[0]) as connection:
+            return connection.command("shop", {"insert": "invoices", "documents": [{"_id": "written"}], **fields})
+
+    def check(cluster, client):
+        for identity in erased, written:
+            with fails(OUTCOME_UNKNOWN, mentioning="erased by the restore of backup"):
+                status(client, identity)
+        replies = [send(cluster, erased, "admin", {ending: 1}) for ending in ("commitTransaction", "abortTransaction")]
+        assert [reply.get("code") for reply in (*replies, write(cluster, written))] == [OUTCOME_UNKNOWN] * 3
+        assert [status(client, it) for it in (kept, later, aborted)] == ["committed", "committed", "aborted"]
+        assert {name.split("-")[0] for name in ids(client.shop.invoices.find())} == {"kept", "later"}
+
+    with running(groups=2) as (own, client):
+        client.shop.create_collection("invoices")
+        client.admin.command("moveCollection", "shop.invoices", toShard="g1")
+        kept, written = bill(own, new_id(), "kept"), new_id()
+        waybill("backup", "--uri", own.uri, "--out", tmp_path / "before")
+        erased = bill(own, new_id(2, kept["sessionId"]), "erased")
+        aborted = bill(own, new_id(), "aborted", "abortTransaction")
+        assert write(own, written)["n"] == 1
+        eventually(lambda: client.admin.command("removeShard", "g1")["state"] == "completed", "g1 is removed")
+        waybill("restore", "--uri", own.uri, "--from", tmp_path / "before", "--drop")
+        later = bill(own, new_id(), "later")
+        check(own, client)
+        waybill("backup", "--uri", own.uri, "--out", tmp_path / "after")
+    with running() as (new, client):
+        waybill("restore", "--uri", new.uri, "--from", tmp_path / "after")
+        check(new, client)
+
+
+def test_another_clusters_backup_erases_commits_only_if_it_replaces_a_collection():
+    restore = ["restore", "--from", Path(__file__).parent / "backup_59a52e3", "--drop"]
+    with running() as (own, client):
+        client.notes.create_collection("own")
+        identity = new_id()
+        assert send(own, identity, "notes", {"insert": "own", "documents": [{}], "startTransaction": True})["n"] == 1
+        assert send(own, identity, "admin", {"commitTransaction": 1})["ok"]
+        waybill(*restore, "--uri", own.uri)
+        assert status(client, identity) == "committed"
+        waybill(*restore, "--uri", own.uri)
+        with fails(OUTCOME_UNKNOWN, mentioning="erased"):
+            status(client, identity)
+
+
 def test_a_commit_is_not_acknowledged_for_a_restored_write(tmp_path):
     written = new_id()
     with running() as (old, client), Connection(old.ports[0]) as connection:

@@ -9,6 +9,7 @@
 //! The catalog keeps the documents of those listings as they are. Each `_id` says what it is, and ends in a digest:
 //!
 //! - `s.STEM`: some blocks of one session's numbers. If it is `lost`, they stand for all lower numbers too.
+//!   One that is `erasedBy` a backup is not from that backup, but what its restore replaced; see `replays::erasure`.
 //! - `o`: how that cluster named sessions, by the key for its stems and the groups that it had removed.
 //! - `u.NAME`: a user's tag there.
 //! - `unknown`, with no digest: the backup had no outcomes.
@@ -33,12 +34,12 @@ use crate::error::{Cause, unexpected_reply};
 use crate::operation::perform;
 use crate::{Operation, RecoveryToken, Result, SnapshotPage, Sought, Status, Worker};
 
-const OUTCOMES: SystemCollection = SystemCollection::Outcomes;
+pub(crate) const OUTCOMES: SystemCollection = SystemCollection::Outcomes;
 const UNKNOWN: &str = "unknown";
-const INHERITED_PER_PAGE: u64 = 100;
-const INSERTS_IN_FLIGHT_MAX: usize = 32;
+pub(crate) const INHERITED_PER_PAGE: u64 = 100;
+pub(crate) const WRITES_IN_FLIGHT_MAX: usize = 32;
 
-/// A question about an ID that this cluster has not committed.
+/// A question about an ID, of which a restore may know more than this cluster's groups.
 pub struct Inquiry {
     /// As its client gave it.
     pub given: TransactionId,
@@ -57,7 +58,7 @@ pub(crate) struct Naming {
 
 /// Where a listing goes on.
 #[derive(Serialize, Deserialize)]
-enum Place {
+pub(crate) enum Place {
     /// The catalog's group comes last, since it takes over the ledger of any that is removed meanwhile.
     Group(GroupId, Option<Bytes>),
     /// Among the old numbers of lost groups.
@@ -67,12 +68,34 @@ enum Place {
 }
 
 /// What the listings say of one number of one session.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Finding {
     #[default]
     Absent,
     Possible,
     Certain,
+    /// It had committed, and then the backup of this name was restored over it.
+    Erased(String),
+}
+
+impl Place {
+    pub(crate) fn from_resume(resume: Option<Bytes>) -> Result<Self, Cause> {
+        resume.map_or(Ok(Self::Group(GroupId(0), None)), |bytes| decode(&bytes).map_err(|_| Self::refusal()))
+    }
+
+    pub(crate) fn refusal() -> Cause {
+        Cause::new(Code::BadValue, "'resume' must be as an earlier reply gave it")
+    }
+}
+
+impl Finding {
+    fn of(listing: &RawDocument) -> Result<Self, Cause> {
+        Ok(match listing.get_str("erasedBy") {
+            Ok(backup) => Self::Erased(backup.to_owned()),
+            Err(_) if listing.get_bool("certain")? => Self::Certain,
+            Err(_) => Self::Possible,
+        })
+    }
 }
 
 impl Operation {
@@ -80,10 +103,7 @@ impl Operation {
     pub async fn list_outcomes(&mut self, resume: Option<Bytes>) -> Result<SnapshotPage> {
         perform!(self, async {
             let (time, worker) = (self.snapshot_time().ok(), &self.worker);
-            let place = resume.map(|bytes| decode(&bytes)).transpose();
-            let place =
-                place.map_err(|_| Cause::new(Code::BadValue, "'resume' must be as an earlier reply gave it"))?;
-            let (documents, next) = match place.unwrap_or(Place::Group(GroupId(0), None)) {
+            let (documents, next) = match Place::from_resume(resume)? {
                 Place::Group(group, resume) => self.list_in_group(group, resume, time).await?,
                 Place::Lost(after) => match worker.list_old_numbers(after).await? {
                     Some((highest, last)) => (describe_lost(highest), Some(Place::Lost(Some(last)))),
@@ -106,9 +126,12 @@ impl Operation {
     pub async fn restore_outcomes(&mut self, documents: Vec<Document>) -> Result<()> {
         self.read_only = false;
         perform!(self, async {
-            let keep = |document: &Document| self.worker.insert_in_catalog(OUTCOMES, trusted(document).to_owned());
-            let inserts = stream::iter(&documents).map(keep).buffer_unordered(INSERTS_IN_FLIGHT_MAX);
-            inserts.try_for_each(async |_| Ok(())).await?;
+            // One that is there already must come to name this backup.
+            let keep = async |document: &Document| {
+                let filter = rawdoc! { "_id": trusted(document).get_str("_id")? };
+                self.worker.upsert_in_catalog(OUTCOMES, filter, trusted(document).to_owned()).await
+            };
+            stream::iter(&documents).map(keep).buffer_unordered(WRITES_IN_FLIGHT_MAX).try_collect::<()>().await?;
             self.worker.count_restored_batch().await
         })
     }
@@ -126,7 +149,7 @@ impl Operation {
     }
 
     /// From the first group that is left, of `from` and those after it.
-    async fn list_in_group(
+    pub(crate) async fn list_in_group(
         &self,
         from: GroupId,
         resume: Option<Bytes>,
@@ -182,20 +205,36 @@ impl Worker {
         Ok(self.unless_electing(self.find_restored(inquiry)).await?.unwrap_or(Status::Pending))
     }
 
-    async fn find_restored(&self, inquiry: &Inquiry) -> Result<Status, Cause> {
-        let refuse =
-            |why: &str| Err(Cause::new(Code::OutcomeUnknown, format!("the transaction's outcome is unknown: {why}")));
+    pub(crate) async fn check_not_erased(&self, inquiry: &Inquiry) -> Result<(), Cause> {
         let found = self.find_namesakes(inquiry.given, inquiry.sought).await?;
+        match self.own_among(&found, inquiry).await?.or(found.into_values().max()) {
+            Some(Finding::Erased(backup)) => Err(erased_by(&backup)),
+            _ => Ok(()),
+        }
+    }
+
+    /// What was found of the session that is the user's own, if any is.
+    async fn own_among(
+        &self,
+        found: &BTreeMap<SessionId, Finding>,
+        inquiry: &Inquiry,
+    ) -> Result<Option<Finding>, Cause> {
         let mut tags = Vec::new();
         if let Some(user) = inquiry.user.as_ref().filter(|_| !found.is_empty()) {
             for document in self.outcomes_under(&user_prefix(user)).await? {
                 tags.push(trusted(&document).get_i64("tag")? as u64);
             }
         }
-        let own = found.iter().filter(|(session, _)| tags.contains(&session.tag())).map(|(_, &finding)| finding).max();
-        let anyones = found.values().copied().max().unwrap_or_default();
+        Ok(found.iter().filter(|(session, _)| tags.contains(&session.tag())).map(|(_, finding)| finding).max().cloned())
+    }
+
+    async fn find_restored(&self, inquiry: &Inquiry) -> Result<Status, Cause> {
+        let refuse = |why: &str| Err(unknown(why));
+        let found = self.find_namesakes(inquiry.given, inquiry.sought).await?;
+        let anyones = found.values().max().cloned().unwrap_or_default();
         let is_clear = anyones == Finding::Absent || inquiry.may_ask_of_others && found.len() == 1;
-        match own.or(is_clear.then_some(anyones)) {
+        match self.own_among(&found, inquiry).await?.or(is_clear.then_some(anyones)) {
+            Some(Finding::Erased(backup)) => Err(erased_by(&backup)),
             Some(Finding::Certain) => Ok(Status::Committed),
             Some(Finding::Possible) => refuse(
                 "it was committing just as the backup that was restored here was taken, or may have committed in a group \
@@ -220,28 +259,43 @@ impl Worker {
         sought: Sought,
     ) -> Result<BTreeMap<SessionId, Finding>, Cause> {
         let mut found = BTreeMap::<_, Finding>::new();
-        let note = |block: Outcomes, finding| {
+        let note = |block: Outcomes, finding: &Finding| {
             let best = found.entry(block.session).or_default();
             let counts = sought == Sought::TransactionOrWrite || !block.is_only_written(given.number);
-            *best = (*best).max(if block.contains(given.number) && counts { finding } else { Finding::Absent });
+            if block.contains(given.number) && counts && *finding > *best {
+                *best = finding.clone();
+            }
         };
         self.visit_namesakes(given, note).await?;
         Ok(found)
     }
 
-    /// Whether any of them had committed, or was committing, this number or a higher one.
-    pub(crate) async fn backup_has_reached(&self, given: TransactionId) -> Result<bool, Cause> {
-        let mut highest = None;
-        self.visit_namesakes(given, |block, _| highest = highest.max(block.highest())).await?;
-        Ok(highest >= Some(given.number))
+    /// Fails if any of them had committed, or was committing, this number or a higher one.
+    pub(crate) async fn check_unreached(&self, given: TransactionId) -> Result<(), Cause> {
+        let (mut highest, mut gravest) = (None, Finding::Absent);
+        let note = |block: Outcomes, finding: &Finding| {
+            highest = highest.max(block.highest());
+            if block.contains(given.number) && *finding > gravest {
+                gravest = finding.clone();
+            }
+        };
+        self.visit_namesakes(given, note).await?;
+        match gravest {
+            Finding::Erased(backup) => Err(erased_by(&backup)),
+            _ if highest < Some(given.number) => Ok(()),
+            _ => {
+                let message =
+                    format!("this session had reached number {} before a backup was restored here", given.number);
+                Err(Cause::new(Code::TransactionTooOld, message))
+            }
+        }
     }
 
-    async fn visit_namesakes(&self, id: TransactionId, mut visit: impl FnMut(Outcomes, Finding)) -> Result<(), Cause> {
+    async fn visit_namesakes(&self, id: TransactionId, mut visit: impl FnMut(Outcomes, &Finding)) -> Result<(), Cause> {
         let (namings, given) = (self.namings().await?, id.session);
         for (asked, keeper) in namings.iter().flat_map(|naming| naming.places_of(given)).collect::<BTreeSet<_>>() {
             for document in self.outcomes_under(&session_prefix(as_kept(asked, keeper))).await? {
-                let finding =
-                    if trusted(&document).get_bool("certain")? { Finding::Certain } else { Finding::Possible };
+                let finding = Finding::of(trusted(&document))?;
                 let is_lost = trusted(&document).get_bool("lost").unwrap_or(false);
                 for block in blocks_in(&document)? {
                     // A session that was only ever asked about has the number 0 too, and is no namesake of one that went further.
@@ -251,7 +305,7 @@ impl Worker {
                     let session = as_kept(block.session, keeper);
                     let block = if is_lost && id.number < block.first { Outcomes::only(id) } else { block };
                     if asked != given || session == asked {
-                        visit(Outcomes { session, ..block }, finding);
+                        visit(Outcomes { session, ..block }, &finding);
                     }
                 }
             }
@@ -274,11 +328,11 @@ impl Worker {
         self.walk_catalog(OUTCOMES, under("s"), visit_all).await
     }
 
-    async fn outcomes_under(&self, prefix: &str) -> Result<Vec<Document>, Cause> {
+    pub(crate) async fn outcomes_under(&self, prefix: &str) -> Result<Vec<Document>, Cause> {
         self.read_catalog(OUTCOMES, under(prefix)).await
     }
 
-    async fn describe_naming(&self) -> Result<Vec<Document>, Cause> {
+    pub(crate) async fn describe_naming(&self) -> Result<Vec<Document>, Cause> {
         self.load_groups().await?;
         let directory = &self.process().directory;
         let removed = directory.groups().into_iter().filter(|&group| directory.is_removed(group));
@@ -307,8 +361,16 @@ impl Naming {
     }
 }
 
+fn unknown(why: &str) -> Cause {
+    Cause::new(Code::OutcomeUnknown, format!("the transaction's outcome is unknown: {why}"))
+}
+
+fn erased_by(backup: &str) -> Cause {
+    unknown(&format!("it had committed, but its writes may have been erased by the restore of {backup}"))
+}
+
 /// It is its own inverse.
-fn as_kept(session: SessionId, keeper: Option<GroupId>) -> SessionId {
+pub(crate) fn as_kept(session: SessionId, keeper: Option<GroupId>) -> SessionId {
     keeper.map_or(session, |group| session.kept_for(group))
 }
 
@@ -318,7 +380,7 @@ fn under(prefix: &str) -> RawDocumentBuf {
 }
 
 /// The same content has the same `_id`, and so is kept once however many backups have it.
-fn named(prefix: &str, content: &RawDocument) -> Document {
+pub(crate) fn named(prefix: &str, content: &RawDocument) -> Document {
     let mut document = rawdoc! { "_id": format!("{prefix}.{}", digest(content.as_bytes())) };
     content.iter().flatten().for_each(|(name, value)| document.append(name, value));
     document.into_bytes().into()
@@ -332,7 +394,7 @@ fn describe_lost(highest: Vec<TransactionId>) -> Vec<Document> {
     highest.into_iter().map(describe).collect()
 }
 
-fn session_prefix(session: SessionId) -> String {
+pub(crate) fn session_prefix(session: SessionId) -> String {
     format!("s.{}", hex(&session.with_tag(0).0))
 }
 
@@ -340,7 +402,7 @@ fn user_prefix(user: &UserName) -> String {
     format!("u.{}", digest(user.key().as_bytes()))
 }
 
-fn block_to_document(block: &Outcomes) -> RawDocumentBuf {
+pub(crate) fn block_to_document(block: &Outcomes) -> RawDocumentBuf {
     let mut document =
         rawdoc! { "session": binary(&block.session.0), "first": block.first as i64, "bits": binary(&block.bits) };
     if !block.written.is_empty() {
@@ -349,7 +411,7 @@ fn block_to_document(block: &Outcomes) -> RawDocumentBuf {
     document
 }
 
-fn blocks_in(document: &Document) -> Result<Vec<Outcomes>, Cause> {
+pub(crate) fn blocks_in(document: &Document) -> Result<Vec<Outcomes>, Cause> {
     let blocks = trusted(document).get_array("blocks")?.into_iter();
     blocks.map(|block| block_from_document(block?.as_document().ok_or_else(unexpected_reply)?)).collect()
 }

@@ -399,6 +399,10 @@ impl Shard {
             None | Some(StatementResult::Missed | StatementResult::Refused(_)) if self.is_stale(collection) => {
                 Err(Failure::StaleRouting.into())
             }
+            // The router must load the route, and so hear that the write may have been erased.
+            Some(_) if self.is_stale(collection) && crate::restores::count(self.overlay.view(store))? > 0 => {
+                Err(Failure::StaleRouting.into())
+            }
             receipt => Ok(receipt),
         }
     }

@@ -14,6 +14,7 @@
 //!            f                                        the groups that have been lost, and the transactions that name them
 //!            f, 0, group, founding                    the latest muster of that group; see `musters`
 //!            g                                        the cluster that has enrolled the group
+//!            g, 0                                     its count of restores; see `restores`
 //!            h                                        the horizon
 //!            i, collection, index                     how far the index is built, and whether it has met an array
 //!            j, collection                            a copy of its entry in the catalog
@@ -49,6 +50,7 @@ use waybill_protocol::{CollectionId, Founding, GroupId, IndexId, MoveId, Seat, S
 pub(crate) const SURVIVORS: &[u8] = b"a";
 pub(crate) const LOSSES: &[u8] = b"f";
 pub(crate) const ENROLMENT: &[u8] = b"g";
+pub(crate) const RESTORES: &[u8] = b"g\0";
 pub(crate) const CEILING: &[u8] = b"t";
 pub(crate) const SEATS: &[u8] = b"v";
 pub(crate) const CLOSED: &[u8] = b"y";

@@ -64,6 +64,7 @@ mod read_locks;
 mod receipts;
 mod replaced;
 mod reserve;
+mod restores;
 mod right_of_way;
 mod rota;
 mod routers;

@@ -1,12 +1,12 @@
-//! What became of transactions, so that a restored cluster can still say. Only routers look inside these documents.
+//! What became of transactions, so that a restored cluster can still say. Only routers know what these documents mean.
 
 use std::path::Path;
 
 use anyhow::Result;
-use bson::{RawArrayBuf, rawdoc};
+use bson::{Document, RawArrayBuf, RawDocumentBuf, cstr, rawdoc};
 
 use super::checksums::Sums;
-use super::manifest::Manifest;
+use super::manifest::{MANIFEST, Manifest};
 use super::verify::read_file;
 use crate::client::{ADMIN, Batch, Client};
 
@@ -23,8 +23,11 @@ pub(super) fn restore_outcomes(client: &mut Client, directory: &Path, sums: &Sum
     let mut send = |batch: Batch| {
         client.run(ADMIN, &rawdoc! {"restoreOutcomes": batch.documents.iter().collect::<RawArrayBuf>()}).map(drop)
     };
-    let mut batch = Batch::default();
+    let (name, mut batch) = (name_of(sums, manifest), Batch::default());
     read_file(directory, sums, file, |document| {
+        let mut outcome = Document::try_from(document)?;
+        outcome.insert("backup", &name);
+        let document = RawDocumentBuf::try_from(&outcome)?;
         if !batch.has_room_for(&document) {
             send(std::mem::take(&mut batch))?;
         }
@@ -32,4 +35,22 @@ pub(super) fn restore_outcomes(client: &mut Client, directory: &Path, sums: &Sum
         Ok(())
     })?;
     send(batch)
+}
+
+/// Makes the outcome unknown of whatever has committed in the cluster and is not in the backup. A restore that replaces data
+/// calls it after `restore_outcomes`: before it replaces any, in case it is interrupted, and again for what commits meanwhile.
+pub(super) fn mark_erased_outcomes(client: &mut Client, sums: &Sums, manifest: &Manifest) -> Result<()> {
+    let first = rawdoc! {"markErasedOutcomes": name_of(sums, manifest)};
+    let mut command = first.clone();
+    while let Some(resume) = client.run(ADMIN, &command)?.get("resume")? {
+        command = first.clone();
+        command.append(cstr!("resume"), resume);
+    }
+    Ok(())
+}
+
+/// As errors will give it.
+fn name_of(sums: &Sums, manifest: &Manifest) -> String {
+    let time = bson::DateTime::from_millis(i64::from(manifest.time.0) * 1000).try_to_rfc3339_string();
+    format!("backup {} of {}", &sums.0[MANIFEST][..16], time.unwrap_or_default())
 }

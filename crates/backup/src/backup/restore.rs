@@ -21,7 +21,7 @@ use super::comparison::Holdings;
 use super::manifest::{Collection, DataFile, MANIFEST, Manifest, plain};
 use super::misfits::set_misfits_aside;
 use super::omissions::Omissions;
-use super::outcomes::restore_outcomes;
+use super::outcomes::{mark_erased_outcomes, restore_outcomes};
 use super::rehearsal::rehearse;
 use super::users::{replace_user, restore_users};
 use super::verify::read_file;
@@ -243,7 +243,9 @@ impl<'a> Restore<'a> {
     fn publish(&mut self, loaded: &Loaded) -> Result<()> {
         restore_outcomes(&mut self.client, &self.args.from, &self.sums, self.manifest)
             .context("cannot restore the outcomes of transactions")?;
-        let (definitions, staging) = (self.definitions(), Holdings::list(&mut self.client, [STAGING])?);
+        let (definitions, staging) = (self.definitions(), self.holdings()?);
+        let replaces = self.args.drop && definitions.iter().any(|definition| staging.get(definition).is_some());
+        self.mark_erased_if(replaces)?;
         for Part { real, staged, .. } in self.parts(&loaded.run).filter(|part| staging.get(&part.staged).is_some()) {
             let what = || format!("cannot put {} in place", real.namespace());
             if self.args.drop {
@@ -253,6 +255,7 @@ impl<'a> Restore<'a> {
         }
         let views = || definitions.iter().filter(|definition| definition.is_view());
         views().filter(|_| self.args.drop).try_for_each(|view| view.drop(&mut self.client))?;
+        self.mark_erased_if(replaces)?;
         for view in views() {
             view.create_as_it_was(&mut self.client).with_context(|| format!("cannot create {}", view.namespace()))?;
         }
@@ -269,6 +272,11 @@ impl<'a> Restore<'a> {
         leftovers.sort_by_key(|name| *name == marker.name);
         leftovers.into_iter().try_for_each(|name| in_staging(name).drop(&mut self.client))?;
         own_account.map_or(Ok(()), |user| replace_user(&mut self.client, &user))
+    }
+
+    fn mark_erased_if(&mut self, replaces: bool) -> Result<()> {
+        let marked = if replaces { mark_erased_outcomes(&mut self.client, &self.sums, self.manifest) } else { Ok(()) };
+        marked.context("cannot mark the transactions that the restore erases")
     }
 
     /// A rename whose reply was lost fails when it is repeated, and is then told by the collection's id.

@@ -124,6 +124,7 @@ impl Worker {
         self.enrol(id).await?;
         self.write_off(id, true).await?;
         self.pass_on_fences(id).await?;
+        self.pass_on_erasures(id).await?;
         self.seat_group(id).await?;
         // Any group has what every group must: the receipts of writes that found no collection, and all that is published.
         // One that has been lost as well is asked last, and fails: its own members may yet come back.

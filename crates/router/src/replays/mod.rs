@@ -7,6 +7,7 @@
 //! So a cluster that was never restored pays nothing more. In one that was, each router soon has every session's highest
 //! number at hand, and asks the catalog only about a number that is not above it.
 
+mod erasure;
 mod highest;
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -15,8 +16,8 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_catalog::SystemCollection::Counters;
-use waybill_document::{Code, trusted};
-use waybill_protocol::{Instant, Outcomes, TransactionId};
+use waybill_document::trusted;
+use waybill_protocol::{Instant, Outcomes, StatementResult, TransactionId};
 
 use self::highest::Highest;
 use crate::error::Cause;
@@ -111,14 +112,20 @@ impl Operation {
         self.given_id.is_some_and(|given| self.worker.may_be_restored(given))
     }
 
+    /// For receipts that were found by a name which may have no collection now, and so has not made this router read the count.
+    pub(crate) async fn refuse_erased(&self, receipts: &[StatementResult]) -> Result<(), Cause> {
+        if self.given_id.is_some() && receipts.iter().any(|it| matches!(it, StatementResult::Done { .. })) {
+            Box::pin(self.worker.learn_of_restores()).await?;
+            self.refuse_replay().await?;
+        }
+        Ok(())
+    }
+
+    /// Call it after reading the entry of the collection that is to be written.
     pub(crate) async fn refuse_replay(&self) -> Result<(), Cause> {
-        match self.given_id {
-            Some(given) if self.worker.backup_has_reached(given).await? => {
-                let message =
-                    format!("this session had reached number {} in a backup that was restored here", given.number);
-                Err(Cause::new(Code::TransactionTooOld, message))
-            }
-            _ => Ok(()),
+        match self.given_id.filter(|_| self.may_be_replay()) {
+            Some(given) => Box::pin(self.worker.check_unreached(given)).await,
+            None => Ok(()),
         }
     }
 }

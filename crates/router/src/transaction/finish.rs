@@ -90,6 +90,12 @@ impl Worker {
         attempt.is_some_and(|attempt| token.is_none_or(|token| token.attempt == attempt))
     }
 
+    /// Whether this router would now commit it, and not only learn its outcome.
+    pub fn has_open(&self, id: TransactionId) -> bool {
+        let shard = self.process().sessions.0.shard(&id.session);
+        shard.get(&id.session).is_some_and(|it| it.number == id.number && matches!(it.stage, Stage::Open(_)))
+    }
+
     /// An error means that the outcome is unknown.
     async fn finish(&self, id: TransactionId, token: Option<RecoveryToken>, commit: bool) -> Result<Verdict, Cause> {
         let mut pause = IN_USE_PAUSE;

@@ -95,7 +95,9 @@ impl Operation {
             if let Some(id) = self.old_number().await? {
                 let number = batch.first_number + index as u32;
                 let numbers = number..number + batch.run_from(index) as u32;
-                batch.take_run(index, Box::pin(self.recall_after_loss(namespace, id, numbers)).await?)?;
+                let receipts = Box::pin(self.recall_after_loss(namespace, id, numbers)).await?;
+                self.refuse_erased(&receipts).await?;
+                batch.take_run(index, receipts)?;
                 continue;
             }
             let repeated = self.id_if_repeated(&batch, index, id);
@@ -112,8 +114,8 @@ impl Operation {
                     if self.worker.permit().is_some() && routed_by.as_ref().is_none_or(is_another) {
                         Box::pin(self.worker.check_permit()).await?;
                     }
-                    if routed_by.as_ref().is_none_or(is_another) && self.may_be_replay() {
-                        Box::pin(self.refuse_replay()).await?;
+                    if routed_by.as_ref().is_none_or(is_another) {
+                        self.refuse_replay().await?;
                     }
                     self.check_receipts_reach(&route)?;
                     if self.retryable_id().is_some() {
@@ -177,7 +179,9 @@ impl Operation {
             }
         }
         let number = batch.first_number + first as u32;
-        batch.take_run(first, self.settle_unplaced(namespace, id, number, verdicts, batch.strict).await?)
+        let results = self.settle_unplaced(namespace, id, number, verdicts, batch.strict).await?;
+        self.refuse_erased(&results).await?;
+        batch.take_run(first, results)
     }
 
     /// Takes the next run of writes that have receipts, starting at `first`, or else does as `recall_or_create` says.
@@ -190,8 +194,9 @@ impl Operation {
         creates: bool,
     ) -> Result<(), Cause> {
         let (number, count) = (batch.first_number + first as u32, batch.run_from(first) as u32);
-        batch
-            .take_run(first, self.recall_or_create(namespace, id, number..number + count, creates, batch.strict).await?)
+        let results = self.recall_or_create(namespace, id, number..number + count, creates, batch.strict).await?;
+        self.refuse_erased(&results).await?;
+        batch.take_run(first, results)
     }
 
     /// A transaction that sent a write statement needs a record of its commit, or its status would be "aborted".

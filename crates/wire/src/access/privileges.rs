@@ -66,7 +66,7 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
         "createRole" => Need::Database(&[ManageUsers]),
 
         "holdSnapshot" | "listSnapshot" | "listOutcomes" => Need::Cluster(Backup),
-        "restoreOutcomes" | "forgetUnknownOutcomes" => Need::Cluster(Restore),
+        "restoreOutcomes" | "markErasedOutcomes" | "forgetUnknownOutcomes" => Need::Cluster(Restore),
         "readSnapshot" => Need::Database(&[Read]),
         "getPermit" => Need::Database(&[Define]),
 

@@ -12,6 +12,9 @@ use crate::call::{Call, check_database};
 use crate::reply;
 use crate::writer::Writer;
 
+/// It is stored with each session that the restore erases.
+const BACKUP_NAME_BYTES_MAX: usize = 256;
+
 /// `{holdSnapshot: 1}` picks a time. With read concern snapshot at that time, it renews the hold.
 pub(super) async fn hold_snapshot(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     call.finish_arguments()?;
@@ -83,6 +86,22 @@ pub(super) async fn restore_outcomes(call: &mut Call<'_>, operation: &mut Operat
     call.finish_arguments()?;
     operation.restore_outcomes(documents).await?;
     if are_unknown { operation.set_outcomes_unknown(true).await } else { Ok(()) }
+}
+
+/// `{markErasedOutcomes: "backup"}` makes unknown whatever has committed, but for the restored outcomes that name that `backup`.
+/// It goes on from `resume`.
+pub(super) async fn mark_erased_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let backup: &str = call.subject()?;
+    if backup.len() > BACKUP_NAME_BYTES_MAX {
+        return Err(
+            Error::new(Code::BadValue, format!("a backup's name has at most {BACKUP_NAME_BYTES_MAX} bytes")).into()
+        );
+    }
+    let resume = take_resume(call)?;
+    if let Some(resume) = operation.mark_erased_outcomes(backup, resume).await? {
+        call.reply.binary("resume", &resume);
+    }
+    Ok(())
 }
 
 pub(super) async fn forget_unknown_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {

@@ -149,6 +149,7 @@ commands! {
     "readSnapshot": Read, any, operation(backups::read_snapshot);
     "listOutcomes": Read, admin, operation(backups::list_outcomes);
     "restoreOutcomes": Other, admin, operation(backups::restore_outcomes);
+    "markErasedOutcomes": Other, admin, operation(backups::mark_erased_outcomes);
     "forgetUnknownOutcomes": Other, admin, operation(backups::forget_unknown_outcomes);
     "getPermit": Other, any, operation(backups::get_permit);
 

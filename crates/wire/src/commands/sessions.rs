@@ -16,7 +16,11 @@ pub(super) async fn commit_transaction(call: &mut Call<'_>) -> Result<()> {
     let id = call.options.transaction(call.name)?;
     pace_inquiry(call, Some(id)).await?;
     let (worker, token) = (call.worker(), call.options.recovery_token());
+    let is_repeat = !worker.has_open(id);
     let outcome = worker.commit_transaction(id, token, call.options.time_limit).await;
+    if is_repeat && outcome.is_ok() {
+        Box::pin(check_not_erased(call, id, Advice::RepeatCommit)).await?;
+    }
     let is_aborted = outcome.as_ref().is_err_and(|error| error.cause.code == Code::NoSuchTransaction);
     if is_aborted && Box::pin(was_restored(call, id, Advice::RepeatCommit)).await? { Ok(()) } else { outcome }
 }
@@ -26,6 +30,9 @@ pub(super) async fn abort_transaction(call: &mut Call<'_>) -> Result<()> {
     let id = call.options.transaction(call.name)?;
     pace_inquiry(call, Some(id)).await?;
     let outcome = call.worker().abort_transaction(id, call.options.recovery_token(), call.options.time_limit).await;
+    if outcome.as_ref().is_err_and(|error| error.cause.code == Code::TransactionCommitted) {
+        Box::pin(check_not_erased(call, id, Advice::None)).await?;
+    }
     let is_aborted = outcome.as_ref().err().is_none_or(|error| error.cause.code == Code::NoSuchTransaction);
     if is_aborted && Box::pin(was_restored(call, id, Advice::None)).await? {
         return Err(Error::new(Code::TransactionCommitted, format!("transaction {} has committed", id.number)).into());
@@ -35,21 +42,32 @@ pub(super) async fn abort_transaction(call: &mut Call<'_>) -> Result<()> {
 
 /// A client that is told that a transaction has aborted runs it again, so it must not be one whose writes were restored.
 async fn was_restored(call: &Call<'_>, id: TransactionId, if_pending: Advice) -> Result<bool> {
-    let given = TransactionId { session: call.options.given_session.unwrap_or(id.session), ..id };
+    let inquiry = inquiry_about(call, id);
     // What ran here may have been a replay.
-    let ran_here = call.worker().ran_here(id, call.options.recovery_token().as_ref());
-    if ran_here && !call.worker().may_be_restored(given) {
+    if inquiry.ran_here && !call.worker().may_be_restored(inquiry.given) {
         return Ok(false);
     }
-    let user = call.connection.user_name();
-    let inquiry = Inquiry { given, sought: Sought::Transaction, may_ask_of_others: user.is_none(), user, ran_here };
-    match call.worker().restored_status(&inquiry).await? {
-        Status::Pending => {
-            let cause = Error::new(Code::HostUnreachable, "the catalog's group has no primary");
-            Err(waybill_router::Error { cause, advice: if_pending })
-        }
-        status => Ok(status == Status::Committed),
+    is_committed(call.worker().restored_status(&inquiry).await?, if_pending)
+}
+
+/// A client that is told again that a transaction has committed counts on its writes, so a restore must not have erased them.
+async fn check_not_erased(call: &Call<'_>, id: TransactionId, if_pending: Advice) -> Result<()> {
+    is_committed(call.worker().confirm_commit(&inquiry_about(call, id)).await?, if_pending).map(drop)
+}
+
+fn inquiry_about(call: &Call<'_>, id: TransactionId) -> Inquiry {
+    let given = TransactionId { session: call.options.given_session.unwrap_or(id.session), ..id };
+    let (user, ran_here) =
+        (call.connection.user_name(), call.worker().ran_here(id, call.options.recovery_token().as_ref()));
+    Inquiry { given, sought: Sought::Transaction, may_ask_of_others: user.is_none(), user, ran_here }
+}
+
+fn is_committed(status: Status, if_pending: Advice) -> Result<bool> {
+    if status == Status::Pending {
+        let cause = Error::new(Code::HostUnreachable, "the catalog's group has no primary");
+        return Err(waybill_router::Error { cause, advice: if_pending });
     }
+    Ok(status == Status::Committed)
 }
 
 /// Of the session that `user` or `asStored` points to, or else of whoever has used its ID.
@@ -87,6 +105,7 @@ pub(super) async fn transaction_status(call: &mut Call<'_>) -> Result<()> {
     };
     let inquiry = Inquiry { given, sought: Sought::TransactionOrWrite, user: whose, may_ask_of_others, ran_here };
     let status = match here {
+        Ok(Status::Committed) => Box::pin(worker.confirm_commit(&inquiry)).await?,
         Ok(Status::Aborted) => Box::pin(worker.restored_status(&inquiry)).await?,
         // Nobody has used the session here, so only a backup can tell whose it is.
         // One may know what a lost group knew, too.

@@ -1,0 +1,157 @@
+//! The commits whose writes a restore may have erased, by replacing this cluster's collections.
+//!
+//! Invariant: once such a restore has finished, no router reports a commit from before it that its backup lacks. A ledger does
+//! not say which collections a number wrote to, so every one of those is *erased*, and its outcome is unknown for good.
+//!
+//! The restore lists them in the catalog, among the restored outcomes, and then gives every group its count of those. A router
+//! asks some group for that count before it reports an earlier commit, so one that is cut off from the catalog learns of it too.
+
+use bson::{RawArrayBuf, rawdoc};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use waybill_document::trusted;
+use waybill_protocol::{Document, GroupId, Outcomes, Reply, Request, encode};
+
+use crate::error::{Cause, unexpected_reply};
+use crate::operation::perform;
+use crate::outcomes::{
+    INHERITED_PER_PAGE, OUTCOMES, Place, WRITES_IN_FLIGHT_MAX, as_kept, block_to_document, blocks_in, named,
+    session_prefix,
+};
+use crate::{Inquiry, Operation, Result, Status, Worker};
+
+/// Any one of them knows the count. With three, an election that nobody has noticed yet costs no time.
+const GROUPS_ASKED: usize = 3;
+
+impl Operation {
+    /// Marks one page of what has committed here and is not in `backup`, whose own outcomes must have been restored with that
+    /// name in their field `backup`. Returns where to go on. It may be repeated.
+    pub async fn mark_erased_outcomes(&mut self, backup: &str, resume: Option<Bytes>) -> Result<Option<Bytes>> {
+        self.read_only = false;
+        perform!(self, async {
+            let worker = &self.worker;
+            let (listed, next) = match Place::from_resume(resume)? {
+                Place::Group(group, resume) => {
+                    let (listed, next) = self.list_in_group(group, resume, None).await?;
+                    (listed, next.or(Some(Place::Inherited(String::new()))))
+                }
+                Place::Lost(_) => return Err(Place::refusal()),
+                Place::Inherited(after) => {
+                    let filter = rawdoc! { "_id": { "$gt": after }, "certain": true, "backup": { "$ne": backup } };
+                    let page = worker.read_catalog_page(OUTCOMES, filter, INHERITED_PER_PAGE).await?;
+                    let last = page.last().map(|last| trusted(last).get_str("_id")).transpose()?.map(str::to_owned);
+                    (page, last.map(Place::Inherited))
+                }
+            };
+            let marks = stream::iter(&listed).map(|listing| worker.mark_erased(listing, backup));
+            marks.buffer_unordered(WRITES_IN_FLIGHT_MAX).try_collect::<()>().await?;
+            if next.is_none() {
+                worker.announce_erasure().await?;
+            }
+            Ok(next.map(|place| encode(&place).into()))
+        })
+    }
+}
+
+impl Worker {
+    /// For an ID that has committed here. It fails if a restore may have erased its writes.
+    pub async fn confirm_commit(&self, inquiry: &Inquiry) -> Result<Status> {
+        let confirm = async {
+            let batches = self.batches_at_last_erasure().await?;
+            self.note_restored_batches(batches);
+            if batches > 0 && self.may_be_restored(inquiry.given) {
+                self.check_not_erased(inquiry).await?;
+            }
+            Ok(Status::Committed)
+        };
+        Ok(self.unless_electing(confirm).await?.unwrap_or(Status::Pending))
+    }
+
+    /// For a group that is being added.
+    pub(crate) async fn pass_on_erasures(&self, group: GroupId) -> Result<(), Cause> {
+        let batches = self.count_of_restores(GroupId::CATALOG, 0).await?;
+        self.count_of_restores(group, batches).await.map(drop)
+    }
+
+    async fn mark_erased(&self, listing: &Document, backup: &str) -> Result<(), Cause> {
+        let blocks = blocks_in(listing)?;
+        let Some(session) = blocks.first().map(|block| block.session) else { return Ok(()) };
+        // The catalog's group keeps a removed group's ledger under other names, which the backup may be too early to have.
+        let directory = &self.process().directory;
+        let removed = directory.groups().into_iter().filter(|&group| directory.is_removed(group));
+        let mut restored = Vec::new();
+        for name in removed.map(Some).chain([None]).map(|keeper| as_kept(session, keeper)) {
+            for document in self.outcomes_under(&session_prefix(name)).await? {
+                let fields = trusted(&document);
+                if fields.get_bool("certain")? && fields.get_str("backup").is_ok_and(|it| it == backup) {
+                    restored.extend(blocks_in(&document)?.into_iter().filter(|block| block.session == name));
+                }
+            }
+        }
+        let erased = blocks.iter().map(|block| without(block, &restored)).filter(|block| block.highest().is_some());
+        let erased: RawArrayBuf = erased.map(|block| block_to_document(&block)).collect();
+        if !erased.is_empty() {
+            let mark =
+                named(&session_prefix(session), &rawdoc! { "certain": false, "erasedBy": backup, "blocks": erased });
+            self.insert_in_catalog(OUTCOMES, trusted(&mark).to_owned()).await?;
+        }
+        Ok(())
+    }
+
+    /// A group that is listed too late to be told is given the count by the catalog's, which is told first.
+    async fn announce_erasure(&self) -> Result<(), Cause> {
+        // The backup may be another cluster's, and then does not say how this one names the sessions that have been marked.
+        for document in self.describe_naming().await? {
+            self.insert_in_catalog(OUTCOMES, trusted(&document).to_owned()).await?;
+        }
+        self.count_restored_batch().await?;
+        self.learn_of_restores().await?;
+        let batches = self.count_of_restores(GroupId::CATALOG, self.restored_batches()).await?;
+        let groups = Vec::from_iter(self.load_groups().await?.iter().map(|group| group.id));
+        self.call_each(&groups, |_| Request::Restores(batches)).all().await
+    }
+
+    async fn count_of_restores(&self, group: GroupId, at_least: u64) -> Result<u64, Cause> {
+        count_in(self.call(group, Request::Restores(at_least), None).await.reply()?)
+    }
+
+    /// Zero if there has been none.
+    async fn batches_at_last_erasure(&self) -> Result<u64, Cause> {
+        let directory = &self.process().directory;
+        loop {
+            let mut groups = Vec::from_iter(directory.groups().into_iter().chain([GroupId::CATALOG]));
+            groups.sort_by_cached_key(|&group| (directory.is_removed(group) || self.is_silent(group), self.random()));
+            groups.truncate(GROUPS_ASKED);
+            let first_count = async {
+                let (mut calls, mut failure) = (self.call_each(&groups, |_| Request::Restores(0)), unexpected_reply());
+                while let Some((_, answer)) = calls.next().await {
+                    match answer.reply() {
+                        Ok(reply) => return count_in(reply),
+                        Err(cause) => failure = cause,
+                    }
+                }
+                Err(failure)
+            };
+            // Once the silent ones are known, a slow answer from the best is still worth waiting for.
+            if let Some(count) = self.unless_silent(&groups[..1], first_count).await {
+                return count;
+            }
+        }
+    }
+}
+
+fn count_in(reply: Reply) -> Result<u64, Cause> {
+    match reply {
+        Reply::Restores(count) => Ok(count),
+        _ => Err(unexpected_reply()),
+    }
+}
+
+/// The numbers of `block` that none of `others` has.
+fn without(block: &Outcomes, others: &[Outcomes]) -> Outcomes {
+    let mut bits = block.bits.to_vec();
+    for other in others.iter().filter(|other| other.first == block.first) {
+        bits.iter_mut().zip(&other.bits).for_each(|(byte, theirs)| *byte &= !theirs);
+    }
+    Outcomes { bits: bits.into(), ..block.clone() }
+}

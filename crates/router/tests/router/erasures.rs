@@ -1,0 +1,97 @@
+//! What is said of commits that a restore in place has erased.
+
+use bson::{RawDocumentBuf, rawdoc};
+use waybill_document::{Code, trusted};
+use waybill_protocol::{Document, GroupId, TransactionId};
+use waybill_router::{Inquiry, Sought, Status, WriteOp};
+
+use crate::client::*;
+use crate::cluster::{Cluster, Lose};
+use crate::losses::outcomes_of;
+
+/// As the tool does it, through router 1.
+fn restore(cluster: &mut Cluster, name: &'static str, outcomes: &[Document]) {
+    let label = |outcome: &Document| {
+        let mut outcome = bson::Document::try_from(trusted(outcome)).unwrap();
+        outcome.insert("backup", name);
+        bytes(RawDocumentBuf::try_from(&outcome).unwrap())
+    };
+    let outcomes = outcomes.iter().map(label).collect();
+    let restore = async move |client: Client| {
+        let document = insert(rawdoc! { "site": 1, "_id": 1, "count": 0 });
+        client.begin().await?.write("staging.part", vec![document], true).await?;
+        client.begin().await?.restore_outcomes(outcomes).await?;
+        let mut next = Some(None);
+        while let Some(resume) = next {
+            next = client.begin().await?.mark_erased_outcomes(name, resume).await?.map(Some);
+        }
+        client.begin().await?.rename_collection("staging.part", STOCK, true).await
+    };
+    cluster.run(1, restore).unwrap();
+}
+
+fn commit(cluster: &mut Cluster, id: TransactionId) {
+    cluster.write_in(0, id, vec![add(1, 1)]).unwrap();
+    cluster.commit(0, id, None).unwrap();
+}
+
+fn confirm(cluster: &mut Cluster, router: usize, given: TransactionId) -> Result<Status, Code> {
+    let inquiry =
+        Inquiry { given, sought: Sought::TransactionOrWrite, user: None, may_ask_of_others: true, ran_here: false };
+    cluster.run(router, async move |it| it.worker.confirm_commit(&inquiry).await).map_err(|it| it.cause.code)
+}
+
+#[test]
+fn a_router_that_is_cut_off_from_the_catalog_confirms_no_erased_commit() {
+    let mut cluster = Cluster::with_stock();
+    let outcomes = outcomes_of(&mut cluster);
+    commit(&mut cluster, id(1));
+    cluster.drop_link(0, GroupId::CATALOG);
+    assert_eq!(confirm(&mut cluster, 0, id(1)), Ok(Status::Committed));
+    restore(&mut cluster, "monday", &outcomes);
+    assert_eq!(confirm(&mut cluster, 0, id(1)), Ok(Status::Pending));
+    cluster.mend_link(0, GroupId::CATALOG);
+    assert_eq!(confirm(&mut cluster, 0, id(1)), Err(Code::OutcomeUnknown));
+}
+
+/// Router 0 has the replaced collection's route, and has read nothing from the catalog since.
+#[test]
+fn the_retry_of_an_erased_write_is_not_answered_from_its_receipt() {
+    let keyless = update(rawdoc! { "_id": 1 }, rawdoc! { "$inc": { "count": 1 } }, false, false);
+    for (write, is_dropped) in [(add(1, 1), false), (keyless, false), (add(1, 1), true)] {
+        let mut cluster = Cluster::with_stock();
+        let send = |write: WriteOp| async move |it: Client| it.retryable(id(1)).write(write).await;
+        let outcomes = outcomes_of(&mut cluster);
+        cluster.run(0, send(write.clone())).unwrap();
+        cluster.paused = Some(0);
+        restore(&mut cluster, "monday", &outcomes);
+        if is_dropped {
+            cluster.run(1, async |it| it.begin().await?.drop_collection(STOCK).await).unwrap();
+        }
+        cluster.paused = None;
+        let cause = cluster.run(0, send(write.clone())).expect_err(&format!("{write:?}, {is_dropped}")).cause;
+        assert!(cause.code == Code::OutcomeUnknown && cause.message.contains("monday"), "{write:?}: {cause:?}");
+    }
+}
+
+#[test]
+fn a_restore_spares_only_what_its_own_backup_has() {
+    let mut cluster = Cluster::with_stock();
+    let [first, second, third, later] = [1, 2, 600, 601].map(|number| TransactionId { number, ..id(1) });
+    commit(&mut cluster, first);
+    let monday = outcomes_of(&mut cluster);
+    commit(&mut cluster, second);
+    let tuesday = outcomes_of(&mut cluster);
+    commit(&mut cluster, third);
+    let (committed, unknown) = (Ok(Status::Committed), Err(Code::OutcomeUnknown));
+    restore(&mut cluster, "tuesday", &tuesday);
+    assert_eq!([first, second, third].map(|id| confirm(&mut cluster, 2, id)), [committed, committed, unknown]);
+    restore(&mut cluster, "monday", &monday);
+    commit(&mut cluster, later);
+    let all = [first, second, third, later];
+    assert_eq!(all.map(|id| confirm(&mut cluster, 2, id)), [committed, unknown, unknown, committed]);
+
+    cluster.pass(2000);
+    cluster.lose(|to, _| if to == GroupId::CATALOG { Lose::Request } else { Lose::Nothing });
+    assert_eq!(confirm(&mut cluster, 2, later), committed, "a later commit needs no catalog");
+}
