@@ -286,6 +286,11 @@ fn may_pass(code: Option<i32>) -> bool {
 }
 
 impl Refusal {
+    pub(crate) fn is_of_a_taken_id(&self) -> bool {
+        self.code == Code::DuplicateKey.0
+            && self.message.split(" dup key").next().is_some_and(|it| it.ends_with(" index: _id_"))
+    }
+
     fn of_documents(reply: &RawDocument) -> Result<Vec<(usize, Self)>> {
         let refusal = |error| Ok((RawDocument::get_i32(error, "index")? as usize, Self::read(error)));
         documents(reply, "writeErrors").unwrap_or_default().into_iter().map(refusal).collect()

@@ -10,6 +10,7 @@ mod directories;
 mod exchange;
 mod json;
 mod local_path;
+mod problems;
 mod progress;
 mod records;
 mod threads;

@@ -10,7 +10,7 @@ pub enum SystemCollection {
     Groups,
     /// A `CollectionEntry` for each namespace that is in use, or was lately.
     Collections,
-    /// The source of collections' ids, `Forgotten`, and notes of replaced collections that a group may still hold.
+    /// The source of collections' ids, `Forgotten`, notes of replaced collections that a group may still hold, and `LostRanges`.
     Counters,
     /// The transactions that every group was asked to refuse, so that a group added later refuses them too.
     Fences,

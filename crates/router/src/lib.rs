@@ -31,7 +31,7 @@ mod worker;
 mod write;
 
 pub use access::{AccessConfig, Account, Asker, Grounds, OPERATOR, Owner, Right, Signature};
-pub use ddl::{CollectionInfo, Contents, GroupInfo, IndexesCreated, RangeInfo, ViewChange};
+pub use ddl::{CollectionInfo, Contents, GroupInfo, IndexesCreated, Loss, RangeInfo, ViewChange};
 pub use error::{Advice, Error, Result};
 pub use figures::{Extent, Measured};
 pub use inspect::{GroupPlan, GroupSize, Validation};

@@ -13,8 +13,8 @@ use crate::definition::{Definition, without};
 use crate::json;
 
 pub(super) const MANIFEST: &str = "manifest.json";
-/// The first had no outcomes.
-const FORMAT: u32 = 2;
+/// The first had no outcomes. The second had no identities, and no settings of the balancer.
+const FORMAT: u32 = 3;
 /// Of one definition's JSON. With the levels around it, that is far less than any parser's limit.
 const LEGIBLE_DEPTH_MAX: usize = 64;
 
@@ -28,6 +28,14 @@ pub(super) struct Manifest {
     /// As `usersInfo` shows them, with their credentials.
     pub(super) users: Vec<Extended>,
     pub(super) outcomes: Option<DataFile>,
+    pub(super) balancer: Option<Balancer>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Balancer {
+    pub(super) stopped: bool,
+    pub(super) range_mib: i32,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -35,6 +43,8 @@ pub(super) struct Manifest {
 pub(super) struct Collection {
     database: String,
     name: String,
+    /// It tells the collection from any other, whatever their names.
+    pub(super) identity: Option<String>,
     options: Extended,
     indexes: Vec<Extended>,
     shard_key: Option<Extended>,
@@ -71,6 +81,7 @@ impl Manifest {
         collections: Vec<Collection>,
         users: Vec<RawDocumentBuf>,
         outcomes: DataFile,
+        balancer: Balancer,
     ) -> Self {
         Self {
             format: FORMAT,
@@ -78,6 +89,7 @@ impl Manifest {
             collections,
             users: extend(users),
             outcomes: Some(outcomes),
+            balancer: Some(balancer),
         }
     }
 
@@ -110,6 +122,22 @@ impl Manifest {
         Ok(())
     }
 
+    /// Leaves only these, each of which is a namespace or `DATABASE.*`, and nothing that is the whole cluster's.
+    pub(super) fn keep_only(&mut self, choices: &[String]) -> Result<()> {
+        let is_chosen = |it: &Collection, choice: &String| {
+            choice
+                .split_once('.')
+                .is_some_and(|(database, name)| database == it.database && (name == "*" || name == it.name))
+        };
+        for choice in choices {
+            let is_there = self.collections.iter().any(|it| is_chosen(it, choice));
+            ensure!(is_there, "the backup has no {choice}; name a collection as DATABASE.COLLECTION");
+        }
+        self.collections.retain(|it| choices.iter().any(|choice| is_chosen(it, choice)));
+        (self.users, self.balancer) = (Vec::new(), None);
+        Ok(())
+    }
+
     pub(super) fn is_of_first_release(&self) -> bool {
         self.format == 1
     }
@@ -124,9 +152,12 @@ impl Manifest {
 
     pub(super) fn summary(&self) -> String {
         let documents: u64 = self.collections.iter().map(Collection::documents).sum();
-        let time = bson::DateTime::from_millis(i64::from(self.time.0) * 1000).try_to_rfc3339_string();
-        let (collections, users, time) = (self.collections.len(), self.users.len(), time.unwrap_or_default());
+        let (collections, users, time) = (self.collections.len(), self.users.len(), self.date());
         format!("{documents} documents in {collections} collections and {users} users, as of {time}")
+    }
+
+    pub(super) fn date(&self) -> String {
+        bson::DateTime::from_millis(i64::from(self.time.0) * 1000).try_to_rfc3339_string().unwrap_or_default()
     }
 }
 
@@ -138,12 +169,25 @@ impl Collection {
             extend(indexes),
             shard_key.map(|key| Extended((&key).try_into().expect("it came from BSON"))),
         );
-        Self { database, name, options, indexes, shard_key, boundaries: extend(boundaries), files: Vec::new() }
+        Self {
+            database,
+            name,
+            identity: None,
+            options,
+            indexes,
+            shard_key,
+            boundaries: extend(boundaries),
+            files: Vec::new(),
+        }
     }
 
     pub(super) fn redefine(&mut self, definition: Definition) {
         let (boundaries, files) = (plain(&self.boundaries), std::mem::take(&mut self.files));
-        *self = Self { files, ..Self::new(definition, boundaries) };
+        *self = Self { files, identity: self.identity.take(), ..Self::new(definition, boundaries) };
+    }
+
+    pub(super) fn namespace(&self) -> String {
+        format!("{}.{}", self.database, self.name)
     }
 
     pub(super) fn documents(&self) -> u64 {

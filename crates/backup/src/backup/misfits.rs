@@ -7,7 +7,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result};
 use bson::{RawDocument, RawDocumentBuf};
@@ -17,7 +16,7 @@ use waybill_document::{KeyPattern, encode_id, field};
 use super::checksums::Sums;
 use super::manifest::{Collection, DataFile, Manifest, Selection};
 use super::omissions::Omissions;
-use super::rehearsal::Seen;
+use super::unique_keys::{KeyDigest, UniqueKeys};
 use super::verify::read_file;
 use crate::definition::Definition;
 use crate::threads::{Failure, share};
@@ -106,21 +105,19 @@ impl Files<'_> {
     }
 
     fn has_twins(&self, collection: &Collection) -> Result<bool> {
-        let found = AtomicBool::new(false);
-        for seen in Seen::passes(collection.documents()).take_while(|_| !found.load(Relaxed)) {
-            let search = |_: &mut (), file: &DataFile, failure: &Failure| {
-                read_file(self.directory, self.sums, file, |document| {
-                    found.fetch_or(!seen.is_first(0, &id_of(&document)?), Relaxed);
-                    failure.check()
-                })
-            };
-            share(&collection.files, self.jobs, |_| Ok(()), search)?;
-        }
-        Ok(found.into_inner())
+        let ids = UniqueKeys::new();
+        let note = |_: &mut (), file: &DataFile, failure: &Failure| {
+            read_file(self.directory, self.sums, file, |document| {
+                ids.add(KeyDigest::of(0, &id_of(&document)?))?;
+                failure.check()
+            })
+        };
+        share(&collection.files, self.jobs, |_| Ok(()), note)?;
+        Ok(!ids.repeats()?.is_empty())
     }
 }
 
-fn id_of(document: &RawDocument) -> Result<Vec<u8>> {
+pub(super) fn id_of(document: &RawDocument) -> Result<Vec<u8>> {
     Ok(encode_id(field(document, "_id").context("a document has no _id")?)?)
 }
 

@@ -9,6 +9,7 @@
 
 mod checksums;
 mod comparison;
+mod lost_group;
 mod manifest;
 mod misfits;
 mod omissions;
@@ -16,6 +17,7 @@ mod outcomes;
 mod rehearsal;
 mod restore;
 mod take;
+mod unique_keys;
 mod users;
 mod verify;
 

@@ -3,11 +3,10 @@
 //! Each collection is defined by the catalog's own code, in the order that a restore uses, and each document is put to
 //! the tests that a group puts an insert to. Views and users are read and checked by the catalog's code too.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use aws_lc_rs::digest::{self, SHA256};
 use bson::{RawDocument, RawDocumentBuf};
 use parking_lot::Mutex;
 use waybill_catalog::{Layout, SystemCollection, User, View, check_namespace};
@@ -19,26 +18,17 @@ use waybill_document::{
 use super::checksums::Sums;
 use super::manifest::{Collection, DataFile, Manifest, plain};
 use super::omissions::{Omissions, Omitted};
+use super::unique_keys::{KeyDigest, UniqueKeys};
 use super::verify::read_file;
 use crate::definition::Definition;
 use crate::progress::Progress;
 use crate::threads::{Failure, share};
-
-/// A larger collection is read several times, each for a share of its unique keys. Each key takes about 32 bytes.
-const KEYS_PER_PASS: u64 = 16 << 20;
 
 /// What a collection asks of its documents.
 struct Rules {
     namespace: String,
     shard_key: Option<KeyPattern>,
     indexes: Vec<IndexSpec>,
-}
-
-/// Digests of the unique keys met so far, of those that fall to this pass.
-pub(super) struct Seen {
-    digests: Mutex<HashSet<u128>>,
-    pass: u64,
-    passes: u64,
 }
 
 /// Reads every byte, and checks every sum too. Returns what each collection should come to hold, by namespace.
@@ -53,22 +43,36 @@ pub(super) fn rehearse(
     let progress = Progress::new(manifest.bytes(), None);
     let rehearse_one = |collection: &Collection| {
         let rules = Rules::of(&collection.definition(), omissions)?;
-        let unique_indexes = 1 + rules.indexes.iter().filter(|index| index.is_unique()).count() as u64;
-        Seen::passes(collection.documents().saturating_mul(unique_indexes)).try_for_each(|seen| {
-            let check = |_: &mut (), file: &DataFile, failure: &Failure| {
-                let mut digest = Digest::default();
-                read_file(directory, sums, file, |document| {
-                    if seen.pass == 0 {
-                        digest.add(&document);
-                        progress.add(1, document.as_bytes().len() as u64);
-                    }
-                    failure.check()?;
-                    rules.admit(&document, &seen, omissions).map_err(plainly).with_context(|| name_of(&document))
-                })?;
-                digests.lock().entry(rules.namespace.clone()).or_default().merge(digest);
-                Ok(())
-            };
-            share(&collection.files, jobs, |_| Ok(()), check).map(drop)
+        let keys = UniqueKeys::new();
+        let check = |_: &mut (), file: &DataFile, failure: &Failure| {
+            let (mut digest, mut own_keys) = (Digest::default(), Vec::new());
+            read_file(directory, sums, file, |document| {
+                digest.add(&document);
+                progress.add(1, document.as_bytes().len() as u64);
+                let mut note = |key| {
+                    own_keys.push(key);
+                    true
+                };
+                rules.admit(&document, &mut note, omissions).map_err(plainly).with_context(|| name_of(&document))?;
+                own_keys.drain(..).try_for_each(|key| keys.add(key))?;
+                failure.check()
+            })?;
+            digests.lock().entry(rules.namespace.clone()).or_default().merge(digest);
+            Ok(())
+        };
+        share(&collection.files, jobs, |_| Ok(()), check)?;
+
+        // Only a second reading can name the documents whose keys repeat.
+        let (repeats, mut met) = (keys.repeats()?, Vec::new());
+        let mut is_first = |key| {
+            let is_first = !met.contains(&key);
+            met.extend(repeats.iter().filter(|&&repeat| is_first && repeat == key));
+            is_first
+        };
+        collection.files.iter().filter(|_| !repeats.is_empty()).try_for_each(|file| {
+            read_file(directory, sums, file, |document| {
+                rules.admit(&document, &mut is_first, omissions).map_err(plainly).with_context(|| name_of(&document))
+            })
         })
     };
     manifest.outcomes.iter().try_for_each(|file| read_file(directory, sums, file, |_| Ok(())))?;
@@ -140,22 +144,28 @@ impl Rules {
         Ok(Self { namespace: definition.namespace(), shard_key, indexes })
     }
 
-    fn admit(&self, document: &RawDocument, seen: &Seen, omissions: &Omissions) -> Result<(), Error> {
+    /// `is_first` is given each of its unique keys.
+    fn admit(
+        &self,
+        document: &RawDocument,
+        is_first: &mut impl FnMut(KeyDigest) -> bool,
+        omissions: &Omissions,
+    ) -> Result<(), Error> {
         check_stored_as(Origin::Restored, document, None)?;
         let id = encode_id(field(document, "_id").expect("it has just been checked"))?;
         // Documents with different shard keys may share an `_id`.
         let shard_key = self.shard_key.as_ref().map(|key| key.shard_key(document)).transpose();
         let shard_key =
             shard_key.or_else(|it| omissions.excuse(&self.namespace, Omitted::ShardKey, it).map(|()| None))?;
-        if !seen.is_first(0, &[&id[..], &shard_key.unwrap_or_default()].concat()) {
+        if !is_first(KeyDigest::of(0, &[&id[..], &shard_key.unwrap_or_default()].concat())) {
             return Err(IndexSpec::primary().duplicate_key_error(&self.namespace, document));
         }
         let mut entry_bytes = EntryBytes::new(&id);
         for (number, index) in (1..).zip(&self.indexes) {
-            let with_index = |mut entry_bytes: EntryBytes| {
+            let mut with_index = |mut entry_bytes: EntryBytes| {
                 let keys = index.keys(document)?;
                 entry_bytes.add(&keys)?;
-                if index.is_unique() && !keys.keys.iter().all(|key| seen.is_first(number, key)) {
+                if index.is_unique() && !keys.keys.iter().all(|key| is_first(KeyDigest::of(number, key))) {
                     return Err(index.duplicate_key_error(&self.namespace, document));
                 }
                 Ok(entry_bytes)
@@ -166,22 +176,6 @@ impl Rules {
             }
         }
         Ok(())
-    }
-}
-
-impl Seen {
-    /// One for each time that so many keys must be gone through.
-    pub(super) fn passes(keys: u64) -> impl Iterator<Item = Self> {
-        let passes = keys.div_ceil(KEYS_PER_PASS).max(1);
-        (0..passes).map(move |pass| Self { digests: Mutex::default(), pass, passes })
-    }
-
-    pub(super) fn is_first(&self, index: u8, key: &[u8]) -> bool {
-        let mut digest = digest::Context::new(&SHA256);
-        digest.update(&[index]);
-        digest.update(key);
-        let digest = u128::from_le_bytes(*digest.finish().as_ref().first_chunk().expect("it has 32 bytes"));
-        digest as u64 % self.passes != self.pass || self.digests.lock().insert(digest)
     }
 }
 

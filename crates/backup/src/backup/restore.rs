@@ -18,7 +18,8 @@ use waybill_document::Digest;
 
 use super::checksums::Sums;
 use super::comparison::Holdings;
-use super::manifest::{Collection, DataFile, MANIFEST, Manifest, plain};
+use super::lost_group::Repair;
+use super::manifest::{Balancer, Collection, DataFile, MANIFEST, Manifest, plain};
 use super::misfits::set_misfits_aside;
 use super::omissions::Omissions;
 use super::outcomes::{mark_erased_outcomes, restore_outcomes};
@@ -42,7 +43,13 @@ pub struct RestoreArgs {
     /// Only verify that the backup is whole and can be restored; no cluster is needed
     #[arg(long, visible_alias = "dry-run")]
     check: bool,
-    /// Replace collections that the cluster has already. They stay as they are until the whole backup is loaded
+    /// Put back only the ranges that this group owned when it lost its disks, and replace nothing. May be repeated
+    #[arg(long, value_name = "GROUP", conflicts_with_all = ["drop", "replace_users"])]
+    lost_group: Vec<String>,
+    /// Restore only this DATABASE.COLLECTION, or all of DATABASE.*, and no users. May be repeated
+    #[arg(long, short, value_name = "NAMESPACE", conflicts_with = "replace_users")]
+    collection: Vec<String>,
+    /// Replace collections that the cluster has already. All that was written to them since the backup is erased
     #[arg(long)]
     drop: bool,
     /// Give users that the cluster has already the passwords and roles that they have in the backup
@@ -61,7 +68,7 @@ pub struct RestoreArgs {
 
 const PUBLISHING: &str = "publishing";
 /// A document that was stored may break a validator that came later, or share its `_id` with one from another group.
-const AS_STORED: InsertMode = InsertMode { ordered: false, validated: false, restores: true };
+pub(super) const AS_STORED: InsertMode = InsertMode { ordered: false, validated: false, restores: true };
 
 struct Restore<'a> {
     args: &'a RestoreArgs,
@@ -94,6 +101,9 @@ impl RestoreArgs {
         let sums = Sums::read(&self.from).with_context(refused)?;
         let mut manifest = Manifest::read(&self.from, &sums).with_context(refused)?;
         self.skip_validator.iter().try_for_each(|namespace| manifest.remove_validator(namespace))?;
+        if !self.collection.is_empty() {
+            manifest.keep_only(&self.collection)?;
+        }
         let omissions = Omissions::allowed_in(&manifest);
         if manifest.is_of_first_release() {
             set_misfits_aside(&self.from, &sums, &mut manifest, &omissions, self.jobs).with_context(refused)?;
@@ -107,6 +117,12 @@ impl RestoreArgs {
             return Ok(());
         }
         let deployment = self.target.connect_patiently()?;
+        if !self.lost_group.is_empty() {
+            let (goes_by_name, progress) = (!self.collection.is_empty(), Progress::new(0, self.mib_per_s));
+            let (deployment, directory, sums, manifest) = (&deployment, &self.from, &sums, &manifest);
+            return Repair { deployment, directory, sums, manifest, goes_by_name, jobs: self.jobs, progress }
+                .run(&self.lost_group);
+        }
         let client = Client::new(&deployment, 0)?;
         Restore { args: &self, client, deployment, manifest: &manifest, sums, digests }.run()?;
         omissions.verdict("Every document and all the rest has been restored, and the restore is finished")?;
@@ -160,12 +176,22 @@ impl<'a> Restore<'a> {
     }
 
     fn check_room(&mut self) -> Result<()> {
+        if !self.args.collection.is_empty() {
+            // Starting afresh would drop its parts and its marker, though its other collections are not in place.
+            let names = list_names(&mut self.client, STAGING)?;
+            let is_anothers = names.iter().filter_map(|name| Loaded::read(name)).any(|it| it.backup != self.backup());
+            ensure!(!is_anothers, "another restore is unfinished; finish it, or drop {STAGING}");
+        }
         let mut definitions = self.definitions();
         definitions.retain(|_| !self.args.drop);
         for same_database in definitions.chunk_by(|a, b| a.database == b.database) {
             let names = list_names(&mut self.client, &same_database[0].database)?;
             if let Some(taken) = same_database.iter().find(|definition| names.contains(&definition.name)) {
-                bail!("the cluster already has {}; give --drop to replace it", taken.namespace());
+                bail!(
+                    "the cluster already has {}; give --drop to replace it, which erases all that was written to it since \
+                     the backup. After the loss of a group, give --lost-group instead",
+                    taken.namespace()
+                );
             }
         }
         Ok(())
@@ -237,7 +263,7 @@ impl<'a> Restore<'a> {
             let found = check().with_context(|| format!("{} is not as in the backup", real.namespace()))?;
             ids.update(found.uuid.as_deref().context("a collection is listed without its id")?);
         }
-        Ok(Loaded { backup: self.backup().to_owned(), run: run.to_owned(), ids: hex(&ids.finish().as_ref()[..16]) })
+        Ok(Loaded { backup: self.backup(), run: run.to_owned(), ids: hex(&ids.finish().as_ref()[..16]) })
     }
 
     fn publish(&mut self, loaded: &Loaded) -> Result<()> {
@@ -260,6 +286,9 @@ impl<'a> Restore<'a> {
             view.create_as_it_was(&mut self.client).with_context(|| format!("cannot create {}", view.namespace()))?;
         }
         definitions.iter().try_for_each(|definition| definition.start_expiry(&mut self.client))?;
+        if let Some(Balancer { stopped, range_mib }) = self.manifest.balancer {
+            self.client.change(ADMIN, &rawdoc! {"restoreBalancer": 1, "stopped": stopped, "chunkSize": range_mib})?;
+        }
         let own_account = restore_users(&mut self.client, plain(&self.manifest.users), self.args.replace_users)?;
 
         let holdings = self.holdings()?;
@@ -310,8 +339,11 @@ impl<'a> Restore<'a> {
         self.manifest.collections.iter().map(|collection| collection.definition()).collect()
     }
 
-    fn backup(&self) -> &str {
-        &self.sums.0[MANIFEST][..16]
+    /// A choice of collections counts as another backup, since their parts are numbered otherwise.
+    fn backup(&self) -> String {
+        let chosen = [&self.sums.0[MANIFEST]].into_iter().chain(&self.args.collection).cloned();
+        let names = chosen.reduce(|all, next| hex(digest::digest(&SHA256, (all + &next).as_bytes()).as_ref()));
+        names.unwrap_or_default()[..16].to_owned()
     }
 }
 

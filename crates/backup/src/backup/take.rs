@@ -14,7 +14,7 @@ use bson::{Document, RawBsonRef, RawDocument, RawDocumentBuf, Timestamp, cstr, r
 use waybill_bench::Deployment;
 
 use super::checksums::{Summed, Sums};
-use super::manifest::{Collection, DataFile, MANIFEST, Manifest};
+use super::manifest::{Balancer, Collection, DataFile, MANIFEST, Manifest};
 use super::omissions::Omissions;
 use super::outcomes::OUTCOMES;
 use super::rehearsal::rehearse;
@@ -51,10 +51,12 @@ struct Snapshot {
     time: Timestamp,
     collections: Vec<Listed>,
     users: Vec<RawDocumentBuf>,
+    balancer: Balancer,
 }
 
 struct Listed {
     definition: Definition,
+    identity: Option<String>,
     /// Where each range begins, but for the first.
     boundaries: Vec<RawDocumentBuf>,
     groups: Vec<String>,
@@ -119,7 +121,7 @@ impl BackupArgs {
         sums.0.insert(OUTCOMES.to_owned(), sum);
         File::open(self.out.join(DATA))?.sync_all()?;
 
-        let manifest = Manifest::new(snapshot.time, collections, snapshot.users, outcomes);
+        let manifest = Manifest::new(snapshot.time, collections, snapshot.users, outcomes, snapshot.balancer);
         sums.0.insert(MANIFEST.to_owned(), manifest.write(&self.out)?);
         let read_back = Manifest::read(&self.out, &sums)?;
         ensure!(read_back == manifest, "{MANIFEST} does not read back as it was written");
@@ -134,8 +136,10 @@ impl BackupArgs {
     fn copy(&self, deployment: &Deployment, snapshot: &Snapshot) -> Result<(Vec<Collection>, Sums)> {
         let mut client = Client::new(deployment, 0)?;
         let (mut collections, mut parts, mut bytes_expected) = (Vec::new(), Vec::new(), 0);
-        for (collection, Listed { definition, boundaries, groups }) in snapshot.collections.iter().enumerate() {
+        for (collection, Listed { definition, identity, boundaries, groups }) in snapshot.collections.iter().enumerate()
+        {
             collections.push(Collection::new(definition.clone(), boundaries.clone()));
+            collections[collection].identity.clone_from(identity);
             parts.extend(groups.iter().map(|group| Part { collection, group: group.clone() }));
             bytes_expected += size_of(&mut client, definition).unwrap_or(0);
         }
@@ -224,7 +228,13 @@ impl Snapshot {
         collections.sort_by_cached_key(|listed| listed.definition.namespace());
         let is_restoring = collections.iter().any(|listed| listed.definition.database == STAGING);
         ensure!(!is_restoring, "this cluster has an unfinished restore; finish it, or drop {STAGING}");
-        Ok(Self { time, collections, users })
+        let settings = client.all("config", &rawdoc! {"find": "settings"})?;
+        let setting = |id| settings.iter().find(|it| it.get_str("_id").ok() == Some(id)).context("a malformed reply");
+        let balancer = Balancer {
+            stopped: setting("balancer")?.get_bool("stopped")?,
+            range_mib: setting("chunksize")?.get_i32("value")?,
+        };
+        Ok(Self { time, collections, users, balancer })
     }
 }
 
@@ -242,7 +252,8 @@ impl Listed {
             ..Definition::default()
         };
         let groups = items("groups").filter_map(RawBsonRef::as_str).map(str::to_owned).collect();
-        Ok(Self { definition, boundaries: documents("boundaries"), groups })
+        let identity = entry.get_str("identity").ok().map(str::to_owned);
+        Ok(Self { definition, identity, boundaries: documents("boundaries"), groups })
     }
 }
 

@@ -9,13 +9,13 @@ use bson::{RawDocument, RawDocumentBuf, rawdoc};
 use flate2::Compression;
 use flate2::write::GzEncoder;
 
-use super::Problems;
 use super::layout::{METADATA, Name, STANDARD_STREAM, is_internal, stem_of, write_metadata};
 use crate::client::{Client, Target, code_of};
 use crate::definition::{Definition, STAGING, ShardKeys, UNAUTHORIZED, list_databases};
 use crate::directories::{create_directory, sync_path_to};
 use crate::json;
 use crate::local_path::local_path;
+use crate::problems::Problems;
 use crate::progress::Progress;
 use crate::records::Format;
 use crate::threads::{Failure, share};

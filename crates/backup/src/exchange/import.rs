@@ -10,13 +10,13 @@ use anyhow::{Context, Result, ensure};
 use bson::{Document, RawDocument};
 use waybill_document::KeyPattern;
 
-use super::Problems;
 use super::layout::{Name, is_internal, open};
 use super::sources::{Choice, Source};
 use crate::client::{Batch, Client, InsertMode, Target, code_of};
 use crate::definition::{Definition, STAGING};
 use crate::json;
 use crate::local_path::local_path;
+use crate::problems::Problems;
 use crate::progress::Progress;
 use crate::records::{Format, Position, Records};
 use crate::threads::{Failure, share};

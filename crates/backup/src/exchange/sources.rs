@@ -8,9 +8,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::Problems;
 use super::layout::{Name, STANDARD_STREAM, find_metadata, is_internal, is_prelude, open, read_metadata};
 use crate::definition::Definition;
+use crate::problems::Problems;
 use crate::records::{Format, Records};
 
 /// One collection's files.

@@ -123,6 +123,7 @@ impl Worker {
         // A successor could not be asked until it was listed.
         self.enrol(id).await?;
         self.write_off(id, true).await?;
+        self.record_inherited_ranges(&entry).await?;
         self.pass_on_fences(id).await?;
         self.pass_on_erasures(id).await?;
         self.seat_group(id).await?;
@@ -173,7 +174,7 @@ impl Worker {
     }
 
     /// Known once the catalog has been read.
-    fn cluster(&self) -> Result<Founding, Cause> {
+    pub(super) fn cluster(&self) -> Result<Founding, Cause> {
         self.process().foundings.of(GroupId::CATALOG).ok_or_else(unexpected_reply)
     }
 
@@ -237,6 +238,7 @@ impl Worker {
             self.write_off_votes_of(entry).await?;
             self.settle_choices_of(entry).await?;
             self.write_off(entry.id, false).await?;
+            self.record_lost_ranges(entry).await?;
             let filter = rawdoc! { "_id": i64::from(entry.id.0), "founding": entry.founding.0.cast_signed() };
             let fields = rawdoc! {
                 "founding": founding.0.cast_signed(),

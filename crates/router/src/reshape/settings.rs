@@ -38,6 +38,17 @@ impl Operation {
         .await
     }
 
+    /// Takes on what had been changed in a backup's cluster, unless it has been changed here. It never starts the balancer.
+    pub async fn restore_balancer(&mut self, stopped: bool, range_mib: i64) -> Result<()> {
+        if stopped {
+            self.set_balancer_stopped(true).await?;
+        }
+        if range_mib != i64::from(RANGE_MIB_DEFAULT) && self.balancer_settings().await?.range_mib == RANGE_MIB_DEFAULT {
+            self.set_range_mib(range_mib).await?;
+        }
+        Ok(())
+    }
+
     pub async fn set_range_mib(&mut self, mib: i64) -> Result<()> {
         self.change("", async move |worker, _| {
             if !(1..=RANGE_MIB_MAX.into()).contains(&mib) {

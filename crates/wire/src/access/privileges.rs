@@ -67,6 +67,7 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
 
         "holdSnapshot" | "listSnapshot" | "listOutcomes" => Need::Cluster(Backup),
         "restoreOutcomes" | "markErasedOutcomes" | "forgetUnknownOutcomes" => Need::Cluster(Restore),
+        "restoreBalancer" | "listLosses" | "noteLossRestored" => Need::Cluster(Restore),
         "readSnapshot" => Need::Database(&[Read]),
         "getPermit" => Need::Database(&[Define]),
 

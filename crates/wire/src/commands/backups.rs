@@ -31,7 +31,9 @@ pub(super) async fn list_snapshot(call: &mut Call<'_>, operation: &mut Operation
     let mut entries = operation.begin_listing();
     for listed in listing.collections {
         let whole = if listed.is_abridged { operation.describe_in_snapshot(&listed.namespace).await? } else { listed };
-        entries.push(describe(&whole))?;
+        let mut entry = describe(&whole);
+        entry.append(cstr!("identity"), operation.identity_of(whole.id)?);
+        entries.push(entry)?;
     }
     for (name, listed) in listing.views {
         let view = match listed {
@@ -107,6 +109,40 @@ pub(super) async fn mark_erased_outcomes(call: &mut Call<'_>, operation: &mut Op
 pub(super) async fn forget_unknown_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     call.finish_arguments()?;
     operation.set_outcomes_unknown(false).await
+}
+
+/// `{restoreBalancer: 1, stopped, chunkSize}`.
+pub(super) async fn restore_balancer(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let (stopped, range_mib) = (call.arguments.flag("stopped")?, call.arguments.required("chunkSize")?);
+    call.finish_arguments()?;
+    operation.restore_balancer(stopped, range_mib).await
+}
+
+/// `{listLosses: "g1"}` gives a cursor over what that group owned of each collection, each time that it was lost.
+pub(super) async fn list_losses(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let (group, batching) = (call.subject()?, listing_cursor_option(&mut call.arguments)?);
+    call.finish_arguments()?;
+    let losses = operation.list_losses(group).await?;
+    let mut entries = operation.begin_listing();
+    for loss in losses {
+        let mut entry = trusted(&loss.record).to_owned();
+        entry.append(cstr!("ns"), loss.namespace);
+        entry.append(cstr!("identity"), operation.identity_of(loss.id)?);
+        loss.shard_key.iter().for_each(|key| entry.append(cstr!("key"), trusted(key)));
+        entries.push(entry)?;
+    }
+    let namespace = "admin.$cmd.listLosses";
+    let batch = operation.cursor_over_listing(namespace, entries, batching).await?;
+    reply::first_batch(call.reply, namespace, &batch, None);
+    Ok(())
+}
+
+/// `{noteLossRestored: ID, file, documents}` raises a count in the `progress` of what `listLosses` gave.
+pub(super) async fn note_loss_restored(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let record = call.subject()?;
+    let (file, documents) = (call.arguments.required("file")?, call.arguments.required("documents")?);
+    call.finish_arguments()?;
+    operation.note_loss_restored(record, file, documents).await
 }
 
 /// It is the last argument.

@@ -151,6 +151,9 @@ commands! {
     "restoreOutcomes": Other, admin, operation(backups::restore_outcomes);
     "markErasedOutcomes": Other, admin, operation(backups::mark_erased_outcomes);
     "forgetUnknownOutcomes": Other, admin, operation(backups::forget_unknown_outcomes);
+    "restoreBalancer": Other, admin, operation(backups::restore_balancer);
+    "listLosses": Other, admin, operation(backups::list_losses);
+    "noteLossRestored": Other, admin, operation(backups::note_loss_restored);
     "getPermit": Other, any, operation(backups::get_permit);
 
     "hello": Handshake, any, direct(handshake::hello);

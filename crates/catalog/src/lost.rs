@@ -1,0 +1,75 @@
+//! Which keys of a collection went with a group that was lost.
+
+use bson::{RawDocument, RawDocumentBuf, cstr};
+use waybill_document::{KeyPattern, Result};
+use waybill_protocol::GroupId;
+
+use crate::Layout;
+use crate::fields::number;
+use crate::layout::place_of;
+
+/// It keeps its own shard key, since the collection may be sharded later.
+#[derive(Clone, Debug)]
+pub struct LostRanges {
+    group: GroupId,
+    layout: Layout,
+    key: Option<KeyPattern>,
+    starts: Vec<Vec<u8>>,
+}
+
+impl LostRanges {
+    /// Absent if the group owns nothing in that layout.
+    pub fn of(layout: &Layout, group: GroupId) -> Result<Option<Self>> {
+        let mut layout = layout.clone();
+        layout.ranges.dedup_by_key(|range| range.group == group);
+        layout.groups().contains(&group).then(|| Self::new(layout, group)).transpose()
+    }
+
+    fn new(layout: Layout, group: GroupId) -> Result<Self> {
+        let key = layout.pattern()?;
+        let starts = key.as_ref().map(|key| layout.starts(key)).transpose()?.unwrap_or_default();
+        Ok(Self { group, layout, key, starts })
+    }
+
+    /// A document with no valid key counts as having the least, as it does in a backup.
+    pub fn contain(&self, document: &RawDocument) -> bool {
+        let key = self.key.as_ref().and_then(|key| key.shard_key(document).ok());
+        self.layout.ranges[key.map_or(0, |key| place_of(&self.starts, &key))].group == self.group
+    }
+
+    pub fn to_document(&self) -> RawDocumentBuf {
+        let mut document = self.layout.to_document();
+        document.append(cstr!("lost"), i64::from(self.group.0));
+        document
+    }
+
+    pub fn from_document(document: &RawDocument) -> Result<Self> {
+        Self::new(Layout::from_document(document)?, GroupId(number(document, "lost")?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bson::{RawBson, rawdoc};
+
+    use super::*;
+    use crate::Range;
+    use crate::fields::shared;
+
+    #[test]
+    fn only_the_lost_groups_keys_are_contained() {
+        let range = |min: RawBson, group| Range { min: shared(&rawdoc! {"a.b": min}), group: GroupId(group) };
+        let later = [(10, 1), (20, 1), (30, 2), (40, 0), (50, 1)].map(|(min, group)| range(min.into(), group));
+        let layout = Layout {
+            shard_key: Some(shared(&rawdoc! {"a.b": 1})),
+            ranges: [range(RawBson::MinKey, 0)].into_iter().chain(later).collect(),
+            receipt_groups: vec![GroupId(0)],
+        };
+        let stored = LostRanges::of(&layout, GroupId(1)).unwrap().unwrap().to_document();
+        let lost = LostRanges::from_document(&stored).unwrap();
+        let contained = (0..60).filter(|&key| lost.contain(&rawdoc! {"a": {"b": key}}));
+        assert!(contained.eq((10..30).chain(50..60)));
+        assert!(LostRanges::of(&layout, GroupId(3)).unwrap().is_none());
+        assert!(LostRanges::of(&Layout::unsharded(GroupId(1)), GroupId(1)).unwrap().unwrap().contain(&rawdoc! {}));
+    }
+}

@@ -1,0 +1,118 @@
+//! What each lost group owned, so that a restore can put back that and nothing else.
+//!
+//! Invariant: a range is on record if and only if its documents went with the group. Today's layout cannot tell, since
+//! the balancer gives an empty successor ranges at once, whose deleted documents a restore must not bring back.
+//!
+//! The layouts are read twice. Before the successor is listed, it cannot have given a range away. While it is joining, it
+//! has been given none, but each handover to its predecessor has been settled.
+
+use bson::raw::CString;
+use bson::{RawDocumentBuf, rawdoc};
+use waybill_catalog::SystemCollection::{Collections, Counters};
+use waybill_catalog::{CollectionEntry, GroupEntry, LostRanges};
+use waybill_document::{Code, trusted};
+use waybill_protocol::{CollectionId, Document};
+
+use crate::error::Cause;
+use crate::operation::perform;
+use crate::{Operation, Result, Worker};
+
+const PREFIX: &str = "lost.";
+
+/// One loss of one group, as it touched one collection.
+#[derive(Debug)]
+pub struct Loss {
+    pub id: CollectionId,
+    /// The collection's name and key now.
+    pub namespace: String,
+    pub shard_key: Option<Document>,
+    /// Its `_id`, the `time` of the loss, `LostRanges` as `before` or `after` or both, and any restore's `progress`.
+    pub record: Document,
+}
+
+impl Operation {
+    /// Those of collections that still exist.
+    pub async fn list_losses(&mut self, group: &str) -> Result<Vec<Loss>> {
+        perform!(self, async {
+            let id = GroupEntry::id_of(group)?;
+            let listed = self.worker.load_groups().await?.into_iter().find(|it| it.id == id);
+            if listed.as_ref().is_some_and(|it| it.joining || it.losses == 0) {
+                let message = format!("no loss of {group} has been accepted: first run addShard with acceptDataLoss");
+                return Err(Cause::new(Code::IllegalOperation, message));
+            }
+            // A successor may since have been removed.
+            let accepted = i64::from(listed.map_or(u32::MAX, |it| it.losses));
+            let ids = rawdoc! { "$gt": format!("{PREFIX}{group}."), "$lt": format!("{PREFIX}{group}/") };
+            let records =
+                self.worker.read_catalog(Counters, rawdoc! { "_id": ids, "loss": { "$lte": accepted } }).await?;
+            let (entries, mut losses) = (self.worker.list_entries(None).await?, Vec::new());
+            for record in records {
+                let collection = trusted(&record).get_i64("collection")?;
+                if let Some(entry) = entries.iter().find(|it| i64::from(it.id.0) == collection && !it.is_temporary) {
+                    let (namespace, shard_key) = (entry.namespace.clone(), entry.layout.shard_key.clone());
+                    losses.push(Loss { id: entry.id, namespace, shard_key, record });
+                }
+            }
+            Ok(losses)
+        })
+    }
+
+    /// Notes how far a restore has come with one of its files. The count never falls, so a late copy does no harm.
+    pub async fn note_loss_restored(&mut self, record: &str, file: &str, documents: i64) -> Result<()> {
+        self.read_only = false;
+        perform!(self, async {
+            let mut count = RawDocumentBuf::new();
+            count.append(CString::try_from(format!("progress.{file}"))?, documents);
+            let raise = rawdoc! { "$max": count };
+            let is_noted = record.starts_with(PREFIX)
+                && self.worker.replace_in_catalog(Counters, rawdoc! { "_id": record }, raise).await?;
+            is_noted.then_some(()).ok_or_else(|| Cause::new(Code::BadValue, "no such loss is on record"))
+        })
+    }
+
+    /// The same through renames, and different for every other collection of any cluster: `CLUSTER.ID`.
+    pub fn identity_of(&self, collection: CollectionId) -> Result<String, Cause> {
+        Ok(format!("{:x}.{}", self.worker.cluster()?.0, collection.0))
+    }
+}
+
+impl Worker {
+    /// For a lost group's entry, before its successor is listed.
+    pub(super) async fn record_lost_ranges(&self, lost: &GroupEntry) -> Result<(), Cause> {
+        self.record_ranges(lost, lost.losses + 1, |ranges| rawdoc! { "before": ranges }).await
+    }
+
+    /// For a joining group's entry, once the moves of any predecessor have ended.
+    pub(super) async fn record_inherited_ranges(&self, joining: &GroupEntry) -> Result<(), Cause> {
+        if joining.losses == 0 {
+            return Ok(());
+        }
+        self.record_ranges(joining, joining.losses, |ranges| rawdoc! { "after": ranges }).await
+    }
+
+    async fn record_ranges(
+        &self,
+        group: &GroupEntry,
+        loss: u32,
+        fields: impl Fn(RawDocumentBuf) -> RawDocumentBuf,
+    ) -> Result<(), Cause> {
+        let record = async |document: Document| {
+            let entry = CollectionEntry::from_document(trusted(&document))?;
+            let Some(ranges) = LostRanges::of(&entry.layout, group.id)? else { return Ok(()) };
+            // This router may have been paused, while another went on and the layout changed.
+            let stage = |it: &GroupEntry| (it.id, it.founding, it.joining);
+            if !self.load_groups().await?.iter().any(|it| stage(it) == stage(group)) {
+                return Ok(());
+            }
+            let id = format!("{PREFIX}{}.{loss}.{}", GroupEntry::name_of(group.id), entry.id.0);
+            let now = self.tick();
+            let time = bson::Timestamp { time: now.seconds(), increment: now.increment() };
+            let change = rawdoc! {
+                "$set": fields(ranges.to_document()),
+                "$setOnInsert": { "loss": i64::from(loss), "collection": i64::from(entry.id.0), "time": time },
+            };
+            self.upsert_in_catalog(Counters, rawdoc! { "_id": id }, change).await
+        };
+        self.walk_catalog(Collections, rawdoc! { "stage": { "$ne": "dropped" } }, record).await
+    }
+}

@@ -1,0 +1,187 @@
+"""The runbooks of docs/backups.md, with their commands taken from the page, and the restores of part of a backup."""
+
+import contextlib
+import os
+import re
+import subprocess
+
+import pytest
+from commotion import state
+from harness import ROOT, WAYBILL, Cluster, eventually, fails, ids, shard, status, transaction_id
+from pymongo import MongoClient
+from pymongo.errors import OperationFailure
+from test_identity import form_again, members
+from tools import relay, waybill
+
+pytestmark = pytest.mark.waybill_only
+
+
+def commands_under(heading):
+    section = (ROOT / "docs/backups.md").read_text().split(f"# {heading}\n")[1]
+    return [line for line in re.search(r"```sh\n(.*?)```", section, re.DOTALL)[1].splitlines() if line.startswith("waybill ")]
+
+
+def follow(commands, cluster, directory):
+    """Only the cluster's address and the directory of backups differ from the page."""
+    assert commands
+    script = "\n".join(commands).replace("/backups/", f"{directory}/")
+    environment = {**os.environ, "WAYBILL_URI": cluster.uri}
+    script = f'waybill() {{ "{WAYBILL}" "$@"; }}\n{script}'
+    done = subprocess.run(["bash", "-ec", script], env=environment, capture_output=True, text=True, timeout=300, check=False)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout + done.stderr
+
+
+@contextlib.contextmanager
+def losing(cluster, client, group):
+    """Step 4 of the runbook for a group with no primary, as far as the restore."""
+    (host,) = (entry["host"] for entry in client.admin.command("listShards")["shards"] if entry["_id"] == group)
+    cluster.expects_dead |= {node["name"] for node in members(cluster, group)}
+
+    def is_refused():
+        try:
+            client.admin.command("addShard", host)
+        except OperationFailure as error:
+            return "acceptDataLoss" in str(error)
+
+    with form_again(cluster, group):
+        eventually(is_refused, "the router has met the new nodes")
+        client.admin.command("addShard", host, acceptDataLoss=True)
+        yield
+
+
+@pytest.fixture
+def own():
+    with Cluster.running(groups=2) as cluster, cluster.router(0) as client:
+        client.admin.command("balancerStop")
+        yield cluster, client
+
+
+def move(client, collection, low, high, group):
+    key = next(iter(client.config.collections.find_one({"_id": collection.full_name})["key"]))
+    client.admin.command("moveRange", collection.full_name, min={key: low}, max={key: high}, toShard=group)
+
+
+def laid_out(client, name, key, owners):
+    """Ten keys for each owner, from 0."""
+    collection = shard(client.freight[name], {key: 1})
+    for place, group in enumerate(owners):
+        move(client, collection, 10 * place, 10 * place + 10, group)
+    return collection
+
+
+def test_the_runbook_for_a_lost_group_puts_back_its_ranges_and_nothing_else(own, tmp_path):
+    cluster, client = own
+    assert "backups.md#after-the-loss-of-a-group" in (ROOT / "docs/operating.md").read_text()
+    crates = laid_out(client, "crates", "_id", ["g0", "g1", "g0", "g1", "g0", "g1"])
+    crates.insert_many({"_id": id, "day": "monday"} for id in range(60))
+    follow(commands_under("Backups"), cluster, tmp_path)
+
+    move(client, crates, 20, 30, "g1")
+    move(client, crates, 30, 40, "g0")
+    crates.delete_many({"_id": {"$in": [1, 31, 41]}})
+    with client.start_session() as session:
+        session.with_transaction(lambda it: crates.update_many({"_id": {"$in": [2, 12]}}, {"$set": {"day": "tuesday"}}, session=it))
+        across_groups = transaction_id(session)
+    with losing(cluster, client, "g1"):
+        move(client, crates, 40, 50, "g1")
+        move(client, crates, 50, 60, "g0")
+        crates.insert_one({"_id": 13, "day": "wednesday"})
+        said = follow(commands_under("After the loss of a group"), cluster, tmp_path)
+        assert "Restored 29 documents" in said and "1 others" in said and "PARTIAL" in said
+        days = {id: "monday" for id in range(60) if id not in (1, 31, 41)} | {2: "tuesday", 13: "wednesday"}
+        assert {crate["_id"]: crate["day"] for crate in crates.find()} == days
+        assert status(client, across_groups) == "committed"
+
+        crates.delete_one({"_id": 14})
+        assert "Restored 0 documents" in follow(commands_under("After the loss of a group"), cluster, tmp_path)
+        waybill("backup", "--uri", cluster.uri, "--out", tmp_path / "friday")
+        for backup, group, complaint in [("friday", "g1", "taken after"), ("monday", "g0", "no loss"), ("monday", "g7", "no record")]:
+            assert complaint in waybill("restore", "--uri", cluster.uri, "--from", tmp_path / backup, "--lost-group", group, succeeds=False)
+        assert crates.count_documents({}) == len(days) - 1
+
+
+def test_a_lost_document_is_not_doubled_and_its_collection_is_not_mistaken(own, tmp_path):
+    cluster, client = own
+    freight, pallets = client.freight, laid_out(client, "pallets", "site", ["g0", "g1"])
+    pallets.create_index([("site", 1), ("slot", 1)], unique=True)
+    pallets.insert_many({"_id": id, "site": site} for id, site in [("moved", 11), ("twin", 2), ("twin", 12), ("ousted", 13)])
+    for name in ("renamed", "replaced"):
+        freight[name].insert_one({"_id": "old"})
+    waybill("backup", "--uri", cluster.uri, "--out", tmp_path)
+
+    pallets.update_one({"_id": "moved", "site": 11}, {"$set": {"site": 1}})
+    freight.renamed.rename("new_name")
+    freight.replaced.drop()
+    for name in ("replaced", "renamed"):
+        freight.create_collection(name)
+    for name in ("new_name", "replaced", "renamed"):
+        client.admin.command("moveCollection", f"freight.{name}", toShard="g1")
+    with losing(cluster, client, "g1"):
+        pallets.insert_one({"_id": "newcomer", "site": 13})
+        restore = ["restore", "--uri", cluster.uri, "--from", tmp_path, "--lost-group", "g1"]
+        said = waybill(*restore, succeeds=False)
+        assert "freight.replaced: it has been dropped" in said and '_id "ousted": E11000' in said
+        assert sorted((it["site"], it["_id"]) for it in pallets.find()) == [(1, "moved"), (2, "twin"), (12, "twin"), (13, "newcomer")]
+        assert [ids(freight[name].find()) for name in ("new_name", "renamed", "replaced")] == [["old"], [], []]
+
+        pallets.delete_one({"_id": "newcomer"})
+        waybill(*restore, "--collection", "freight.replaced", "--collection", "freight.pallets")
+        assert ids(freight.replaced.find()) == ["old"] and ids(pallets.find({"site": 13})) == ["ousted"]
+
+
+def test_an_interrupted_repair_goes_on_where_it_stopped(own, tmp_path):
+    cluster, client = own
+    scans, inserts = client.freight.scans, []
+    scans.insert_many({"_id": id} for id in range(5000))
+    client.admin.command("moveCollection", scans.full_name, toShard="g1")
+    waybill("backup", "--uri", cluster.uri, "--out", tmp_path)
+
+    def fail_the_second_batch(name, *_):
+        if name == "insert" and not inserts.append(name) and len(inserts) == 2:
+            client.admin.command("configureFailPoint", "failCommand", mode={"times": 1}, data={"failCommands": ["insert"], "errorCode": 8})
+
+    with losing(cluster, client, "g1"):
+        restore = ["restore", "--from", tmp_path, "--lost-group", "g1"]
+        with relay(cluster, fail_the_second_batch) as uri:
+            assert "UNFINISHED" in waybill(*restore, "--uri", uri, succeeds=False)
+        deleted = scans.delete_many({}).deleted_count
+        waybill(*restore, "--uri", cluster.uri)
+        assert 0 < deleted < 5000 and scans.count_documents({}) == 5000 - deleted
+
+
+def test_the_runbook_for_a_new_cluster_brings_back_everything_and_the_balancers_settings(own, tmp_path):
+    cluster, client = own
+    client.admin.command("configureBalancer", chunkSize=7)
+    shard(client.shop.invoices).insert_many({"_id": id} for id in range(20))
+    client.shop.command("createUser", "ada", pwd="secret", roles=["read"])
+    follow(commands_under("Backups"), cluster, tmp_path)
+    up, *rest = commands_under("Restoring")
+    with Cluster.running(groups=int(re.search(r"cluster up .*--groups (\d+)", up)[1])) as new, MongoClient(new.uri) as restored:
+        follow(rest, new, tmp_path)
+        assert state(restored) == state(client)
+        assert list(restored.config.settings.find()) == list(client.config.settings.find())
+        assert restored.admin.command("balancerStatus")["mode"] == "off"
+
+        client.admin.command("balancerStart")
+        waybill("backup", "--uri", cluster.uri, "--out", tmp_path / "running")
+        restored.admin.command("configureBalancer", chunkSize=9)
+        waybill("restore", "--uri", new.uri, "--from", tmp_path / "running", "--drop")
+        settings = restored.admin.command("balancerStatus")
+        assert (settings["mode"], settings["chunkSize"]) == ("off", 9)
+
+
+def test_the_runbook_for_one_collection_leaves_all_else_alone(own, tmp_path):
+    cluster, client = own
+    shop = client.shop
+    shard(shop.invoices).insert_many({"_id": id} for id in range(20))
+    shop.scans.insert_one({"_id": "monday"})
+    shop.command("createUser", "ada", pwd="secret", roles=["read"])
+    follow(commands_under("Backups"), cluster, tmp_path)
+    shop.scans.insert_one({"_id": "tuesday"})
+    shop.command("dropUser", "ada")
+    before = state(client)
+    shop.invoices.delete_many({"_id": {"$lt": 10}})
+    follow(commands_under("Chosen collections"), cluster, tmp_path)
+    assert state(client) == before
+    assert "has no shop.invoice" in waybill("restore", "--uri", cluster.uri, "--from", tmp_path / "monday", "-c", "shop.invoice", succeeds=False)
