@@ -15,9 +15,12 @@ pub(crate) struct Loss {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Rule {
-    SpreadRefusal,
+    RatifyCommit,
+    AbortUnratified,
+    RatifyTheRest,
+    IgnoreLateRatification,
+    DoubtSuccessor,
     WriteOffBeforeListing,
-    WriteOffAbortsOpen,
     IgnoreOtherDecisions,
 }
 
@@ -25,19 +28,27 @@ pub(crate) enum Rule {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Stage {
     Open,
-    Prepared,
-    Bereft,
+    Prepared {
+        is_ratified: bool,
+    },
+    Bereft {
+        is_ratified: bool,
+    },
     Committed,
     Refused,
+    /// A successor knows nothing of it, and refuses.
+    Forgotten,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Request {
     Seal,
     Poll,
+    Ratify,
     Decide { commits: bool },
     WriteOff,
     PollWithout,
+    RatifyWithout,
     DecideWithout { commits: bool },
 }
 
@@ -83,18 +94,32 @@ impl Loss {
         self.without != Some(rule)
     }
 
-    fn may_send(state: &State, request: Request) -> bool {
+    fn may_send(&self, state: &State, request: Request) -> bool {
         let (all, left) = (&state.groups[..], &state.groups[1..]);
+        let [prepared, ratified] = [false, true].map(|is_ratified| Stage::Prepared { is_ratified });
+        let [bereft, bereft_ratified] = [false, true].map(|is_ratified| Stage::Bereft { is_ratified });
+        let are_all = |groups: &[Group], either: [Stage; 2]| {
+            groups.iter().all(|group| either.iter().any(|vote| group.votes.contains(vote)))
+        };
         let is_polled = state.sent.contains(&Request::PollWithout);
+        let is_presumed = any_voted(left, bereft_ratified) || !self.holds(Rule::AbortUnratified);
+        let would_commit = is_polled && are_all(left, [bereft, bereft_ratified]) && is_presumed;
         match request {
-            Request::Decide { commits: true } => any_voted(all, Stage::Committed) || all_voted(all, Stage::Prepared),
-            Request::Decide { commits: false } => any_voted(all, Stage::Refused),
+            Request::Ratify => are_all(all, [prepared, ratified]),
+            Request::Decide { commits: true } if !self.holds(Rule::RatifyCommit) => are_all(all, [prepared, ratified]),
+            Request::Decide { commits: true } => any_voted(all, Stage::Committed) || all_voted(all, ratified),
+            Request::Decide { commits: false } => any_voted(all, Stage::Refused) || any_voted(all, Stage::Forgotten),
             Request::WriteOff => state.first == First::Lost,
-            Request::PollWithout => any_voted(left, Stage::Bereft),
+            Request::PollWithout => any_voted(left, bereft) || any_voted(left, bereft_ratified),
+            Request::RatifyWithout => would_commit,
+            Request::DecideWithout { commits: true } if !self.holds(Rule::RatifyTheRest) => would_commit,
             Request::DecideWithout { commits: true } => {
-                is_polled && (any_voted(left, Stage::Committed) || all_voted(left, Stage::Bereft))
+                is_polled && (any_voted(left, Stage::Committed) || all_voted(left, bereft_ratified))
             }
-            Request::DecideWithout { commits: false } => is_polled && any_voted(left, Stage::Refused),
+            Request::DecideWithout { commits: false } => {
+                is_polled
+                    && (any_voted(left, Stage::Refused) || all_voted(left, bereft) && self.holds(Rule::AbortUnratified))
+            }
             Request::Seal | Request::Poll => false,
         }
     }
@@ -103,25 +128,32 @@ impl Loss {
         let outcome = |commits| if commits { Stage::Committed } else { Stage::Refused };
         let is_news = request == Request::WriteOff && !std::mem::replace(&mut group.has_written_off, true);
         group.stage = match (request, group.stage) {
-            (Request::Seal, Stage::Open) => Stage::Prepared,
+            (Request::Seal, Stage::Open) => Stage::Prepared { is_ratified: false },
             (Request::Poll | Request::PollWithout, Stage::Open) => Stage::Refused,
-            (Request::WriteOff, Stage::Open) if is_news && self.holds(Rule::WriteOffAbortsOpen) => Stage::Refused,
-            (Request::WriteOff, Stage::Prepared) if is_news => Stage::Bereft,
-            (Request::PollWithout, Stage::Prepared) => Stage::Bereft,
-            (Request::Decide { commits }, Stage::Prepared) | (Request::DecideWithout { commits }, Stage::Bereft) => {
+            (Request::WriteOff, Stage::Open) if is_news => Stage::Refused,
+            (Request::WriteOff, Stage::Prepared { is_ratified }) if is_news => Stage::Bereft { is_ratified },
+            (Request::PollWithout, Stage::Prepared { is_ratified }) => Stage::Bereft { is_ratified },
+            (Request::Ratify, Stage::Prepared { .. }) => Stage::Prepared { is_ratified: true },
+            (Request::RatifyWithout, Stage::Bereft { .. }) => Stage::Bereft { is_ratified: true },
+            (Request::Ratify, Stage::Bereft { .. }) if !self.holds(Rule::IgnoreLateRatification) => {
+                Stage::Bereft { is_ratified: true }
+            }
+            (Request::Decide { commits }, Stage::Prepared { .. })
+            | (Request::DecideWithout { commits }, Stage::Bereft { .. }) => outcome(commits),
+            (Request::Decide { commits }, Stage::Bereft { .. }) if !self.holds(Rule::IgnoreOtherDecisions) => {
                 outcome(commits)
             }
-            (Request::Decide { commits }, Stage::Bereft) if !self.holds(Rule::IgnoreOtherDecisions) => outcome(commits),
             (_, stage) => stage,
         };
-        if matches!(request, Request::Seal | Request::Poll | Request::PollWithout) {
+        if !matches!(request, Request::Decide { .. } | Request::DecideWithout { .. } | Request::WriteOff) {
             group.votes.insert(group.stage);
         }
     }
 
+    /// A group's refusal may also have let another transaction take the same documents.
     fn may_be_called_aborted(&self, state: &State) -> bool {
-        let voted = if self.holds(Rule::SpreadRefusal) { all_voted } else { any_voted };
-        voted(&state.groups, Stage::Refused)
+        any_voted(&state.groups, Stage::Refused)
+            || any_voted(&state.groups, Stage::Forgotten) && !self.holds(Rule::DoubtSuccessor)
     }
 
     /// Whether only a loss could change anything.
@@ -148,13 +180,14 @@ impl Model for Loss {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         for &request in &state.sent {
-            let is_usual = matches!(request, Request::Seal | Request::Poll | Request::Decide { .. });
+            let is_usual = matches!(request, Request::Seal | Request::Poll | Request::Ratify | Request::Decide { .. });
             let from = usize::from(state.first == First::Lost || !is_usual);
             actions.extend((from..self.groups).map(|group| Action::Deliver { group, request }));
         }
         let decisions = [false, true].map(|commits| [Request::Decide { commits }, Request::DecideWithout { commits }]);
-        let requests = decisions.into_iter().flatten().chain([Request::WriteOff, Request::PollWithout]);
-        actions.extend(requests.filter(|&request| Self::may_send(state, request)).map(Action::Send));
+        let others = [Request::Ratify, Request::WriteOff, Request::PollWithout, Request::RatifyWithout];
+        let requests = decisions.into_iter().flatten().chain(others);
+        actions.extend(requests.filter(|&request| self.may_send(state, request)).map(Action::Send));
         let are_told = state.groups[1..].iter().all(|group| group.has_written_off);
         actions.extend(match state.first {
             First::Well => Some(Action::Lose),
@@ -169,7 +202,7 @@ impl Model for Loss {
             Action::Deliver { group, request } => self.deliver(&mut state.groups[group], request),
             Action::Send(request) => drop(state.sent.insert(request)),
             Action::Lose => state.first = First::Lost,
-            Action::ListSuccessor => (state.first, state.groups[0].stage) = (First::Succeeded, Stage::Refused),
+            Action::ListSuccessor => (state.first, state.groups[0].stage) = (First::Succeeded, Stage::Forgotten),
         }
         Some(state)
     }
@@ -185,8 +218,11 @@ impl Model for Loss {
             Property::always("none commits what may have been called aborted", |model: &Self, state: &State| {
                 !(model.may_be_called_aborted(state) && state.is_left(Stage::Committed))
             }),
+            Property::always("none commits what the loss of another could abort", |_, state: &State| {
+                !(state.is_left(Stage::Committed) && state.is_left(Stage::Bereft { is_ratified: false }))
+            }),
             Property::always("it settles", |model: &Self, state: &State| {
-                ![Stage::Open, Stage::Prepared, Stage::Bereft].into_iter().any(|stage| state.is_left(stage))
+                state.groups[1..].iter().all(|group| matches!(group.stage, Stage::Committed | Stage::Refused))
                     || !model.is_quiet(state)
             }),
             Property::sometimes("commits though the successor has refused", |_, state: &State| {
@@ -203,8 +239,15 @@ fn a_lost_vote_changes_no_outcome() {
 
 #[test]
 fn each_rule_is_needed() {
-    for rule in [Rule::SpreadRefusal, Rule::WriteOffBeforeListing, Rule::WriteOffAbortsOpen, Rule::IgnoreOtherDecisions]
-    {
+    for rule in [
+        Rule::RatifyCommit,
+        Rule::AbortUnratified,
+        Rule::RatifyTheRest,
+        Rule::IgnoreLateRatification,
+        Rule::DoubtSuccessor,
+        Rule::WriteOffBeforeListing,
+        Rule::IgnoreOtherDecisions,
+    ] {
         crate::assert_breaks(Loss { groups: 3, without: Some(rule) });
     }
 }

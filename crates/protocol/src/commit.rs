@@ -1,17 +1,19 @@
-//! Two-phase commit with one round before the reply.
+//! Two-phase commit, with two rounds before the reply: the votes, and their *ratification*.
 //!
 //! Invariant: an attempt is committed exactly when every group on its list has a majority-committed prepare record,
 //! and its time is then the highest of theirs. Each group votes once, by a prepare or a refusal, whichever its log
 //! has first. So anyone who collects the votes reaches the same decision, and no coordinator keeps a record.
-//! One that `needs_ratifying` takes a second round, which changes its outcome only if a group is lost.
+//!
+//! A vote can be lost with its group. So nothing is applied or reported until every group has also logged that all had
+//! prepared, and the time. That second round changes an outcome only if a group is lost.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, CollectionId, CollectionRef, DeferredWrite, Foothold, GroupId, NameHash, Participation, Pin,
-    StatementResult, Timestamp, TransactionId,
+    Attempt, CollectionId, CollectionRef, DeferredWrite, GroupId, NameHash, Participation, Pin, StatementResult,
+    Timestamp, TransactionId,
 };
 
 /// Ends a transaction's statements and asks for a vote. Only the router that ran them sends this.
@@ -37,12 +39,6 @@ pub struct Seal {
     pub contended: bool,
     /// These take effect first.
     pub deferred: Vec<DeferredWrite>,
-    /// In the other groups that it has written to.
-    pub footholds: Vec<Foothold>,
-    /// As in `Ballot`.
-    pub aborts_last: Option<GroupId>,
-    /// As in `Ballot`.
-    pub needs_ratifying: bool,
 }
 
 /// A retryable statement that a router ran as a transaction of its own, because it spans groups.
@@ -88,12 +84,23 @@ pub enum Vote {
 pub struct Bereft {
     pub ballot: Ballot,
     pub lost: BTreeSet<GroupId>,
-    /// The earliest at which it can still commit here.
+    /// The earliest at which it can commit here, if its true time is not known.
     pub time: Timestamp,
     /// It has more than pins and a receipt here.
     pub has_writes: bool,
-    /// It `needs_ratifying`, and has not been ratified here.
-    pub is_unratified: bool,
+    pub ratification: Ratification,
+}
+
+/// What a group has logged of the other groups' votes, from least to most. Format 29's rows decode as `Untimed`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Ratification {
+    /// The attempt has committed nowhere.
+    #[default]
+    Absent,
+    /// It may have been acknowledged under format 29, which stored no time.
+    Untimed,
+    /// Every group had prepared it, and this is the highest of their times.
+    At(Timestamp),
 }
 
 impl Vote {
@@ -113,11 +120,8 @@ pub struct Ballot {
     pub id: TransactionId,
     pub attempt: Attempt,
     pub groups: Vec<GroupId>,
-    /// A recovery token names this group and lacks some other, so its refusal will be taken for everyone's.
-    pub aborts_last: Option<GroupId>,
-    /// It changes a shard key, so a part of it could outlive a lost group's refusal as a second or an outdated copy. It
-    /// commits nowhere until every group has logged that all had prepared it; see `Request::Ratify`.
-    pub needs_ratifying: bool,
+    /// It was prepared under format 29, which acknowledged a commit without ratifying it.
+    pub is_one_round: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,7 +12,6 @@ mod commit;
 mod global;
 mod ids;
 mod message;
-mod muster;
 mod ownership;
 mod place;
 mod read;
@@ -36,7 +35,7 @@ pub use codec::{
 pub use collection::{
     Collection, CollectionRef, EntryCopy, Footprint, Index, Install, Occupancy, Placement, Probe, Survivors, Tally,
 };
-pub use commit::{Ballot, Bereft, Decision, InDoubt, Receipt, Seal, Stall, Vote};
+pub use commit::{Ballot, Bereft, Decision, InDoubt, Ratification, Receipt, Seal, Stall, Vote};
 pub use global::{
     Entries, GLOBAL_ENTRY_BYTES_MAX, GlobalEntry, GlobalIndex, IndexTraffic, Keepers, Lookup, Post, Posting,
     PostingDigest,
@@ -46,7 +45,6 @@ pub use ids::{
     SessionId, Term, TransactionId,
 };
 pub use message::{Failure, Identity, NodeMessage, RELAY_NEWS_LIFETIME, Reply, Request, RightOfWay, RouterMessage};
-pub use muster::{Foothold, Muster};
 pub use ownership::{Handovers, KeySpan, MovesBegun, Ownership, PastMove};
 pub use place::{Lead, Place};
 pub use read::{Expiry, Page, Pin, Query, Read, ReadTime, Sighting, SightingKey, Yield};

@@ -9,10 +9,10 @@ use waybill_document::{Code, Error};
 
 use crate::{
     Attempt, Ballot, Claim, CollectionId, CollectionRef, Decision, Entries, EntryCopy, Footprint, Founding, GroupId,
-    InDoubt, IndexId, IndexTraffic, Install, Lead, LiveSession, Lookup, MemberId, Muster, NameHash, Occupancy, Page,
-    Participation, Pin, Placement, Post, Probe, Read, RequestId, Roster, RouterId, Ruling, SEATS_PER_BUCKET, Seal,
-    SessionCursor, SessionId, SessionPage, Sighting, SightingKey, Stall, StatementResult, Survivors, Term, Timestamp,
-    TransactionId, Transfer, Transferred, Vote, Write, Written,
+    InDoubt, IndexId, IndexTraffic, Install, Lead, LiveSession, Lookup, MemberId, NameHash, Occupancy, Page,
+    Participation, Pin, Placement, Post, Probe, Ratification, Read, RequestId, Roster, RouterId, Ruling,
+    SEATS_PER_BUCKET, Seal, SessionCursor, SessionId, SessionPage, Sighting, SightingKey, Stall, StatementResult,
+    Survivors, Term, Timestamp, TransactionId, Transfer, Transferred, Vote, Write, Written,
 };
 
 pub const RELAY_NEWS_LIFETIME: Duration = Duration::from_secs(1);
@@ -150,12 +150,9 @@ pub enum Request {
     NotePublished(Vec<TransactionId>),
     /// Answered with `Acknowledged`, by a primary that has confirmed that it still leads.
     RollCall,
-    /// A transaction that is prepared here is about to be acknowledged, with this commit time. Answered with `Done`, once
-    /// any later primary's answer to a `RollCall` would cover it too.
-    Foretell(Timestamp),
     /// That founding of another group has been lost. Every open transaction aborts, and each prepared one that names the
-    /// group is `Bereft` from now on, or aborts if the `muster` misses it. Answered with their `Ballots`.
-    WriteOff { lost: GroupId, founding: Founding, muster: Option<Box<Muster>> },
+    /// group is `Bereft` from now on. Answered with their `Ballots`.
+    WriteOff { lost: GroupId, founding: Founding },
     /// As `Poll`, but a prepared attempt is first made `Bereft` of these groups.
     PollWithout { id: TransactionId, attempt: Attempt, lost: BTreeSet<GroupId> },
     /// As `Decide`, for an attempt that is `Bereft` of exactly these groups. With no decision it is let go, and the
@@ -166,15 +163,14 @@ pub enum Request {
     /// As `Tally`, but the tally is that of this time. It fails with `SnapshotTooOld` unless this primary answered a
     /// `Tally` shortly before that.
     TallyAt { collection: CollectionRef, time: Timestamp },
-    /// Answered with `Muster`, by a primary that has made sure of its lead: the latest that it keeps of that group.
-    FetchMuster { of: GroupId, founding: Founding },
-    /// Whether the group has refused a `Poll` of this ID that named an attempt, and so was on its ballot. Changes nothing.
+    /// Whether the group has refused or aborted this ID as one of the groups on its ballot. Changes nothing.
     /// Answered with `Vetoed`.
     HasVetoed(TransactionId),
     /// The session's rows in every seat that has ever been here. Answered with `Claims`.
     FetchClaims(SessionId),
-    /// As `Poll`, but the group first logs that every group had prepared the attempt, if it is `Bereft` of exactly these.
-    Ratify { id: TransactionId, attempt: Attempt, lost: BTreeSet<GroupId> },
+    /// As `Poll`, but the group first logs the ratification, if the attempt is `Bereft` of exactly these groups. It is about
+    /// to be acknowledged with this commit time, which any later primary's answer to a `RollCall` will cover.
+    Ratify { id: TransactionId, attempt: Attempt, lost: BTreeSet<GroupId>, ratification: Ratification, time: Timestamp },
 }
 
 impl Request {
@@ -310,7 +306,6 @@ pub enum Reply {
     Ballots(Vec<Ballot>),
     /// While only one clock is wrong, it is no earlier than when the request arrived.
     Date(Timestamp),
-    Muster(Option<Box<Muster>>),
     Vetoed(bool),
     Claims(Vec<crate::ClaimRow>),
 }

@@ -70,6 +70,14 @@ pub enum Rule {
     SpareShares,
     /// After the first prepare is sent, only a refusal aborts.
     AbortOnlyOnRefusal,
+    /// A commit across groups is applied or reported only once all of them have ratified it.
+    RatifyCommit,
+    /// Once a group is lost, what none of the others has ratified aborts.
+    AbortUnratified,
+    /// What any of them has ratified commits at the time that was ratified.
+    KeepRatifiedTime,
+    /// A successor's refusal is not taken for its predecessor's.
+    DoubtSuccessor,
     /// An attempt runs its first statement only once three seats have granted it the ID.
     ClaimToStart,
     /// It is sealed only once three have granted it again.
@@ -179,6 +187,10 @@ impl Rule {
         Rule::CheckAhead,
         Rule::SpareShares,
         Rule::AbortOnlyOnRefusal,
+        Rule::RatifyCommit,
+        Rule::AbortUnratified,
+        Rule::KeepRatifiedTime,
+        Rule::DoubtSuccessor,
         Rule::ClaimToStart,
         Rule::ClaimToCommit,
         Rule::CarryClaims,

@@ -9,15 +9,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClaimRows, Collection, CollectionId, CollectionRef, Document, Founding, GroupId, KeySpan, LiveSession, MoveId,
-    Muster, RouterId, Seat, SessionId, Tally, Term, Timestamp,
+    ClaimRows, Collection, CollectionId, CollectionRef, Document, GroupId, KeySpan, LiveSession, MoveId, RouterId,
+    Seat, SessionId, Tally, Term, Timestamp,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Transfer {
     /// The donor starts to note changes to these keys, or goes back to the last parcel that it knows was stored.
-    /// `founding` is the donor's own, for its musters. Answered with `Offered`.
-    Offer { leg: Leg, keys: KeySpan, mover: RouterId, recipient: GroupId, founding: Founding },
+    /// Answered with `Offered`.
+    Offer { leg: Leg, keys: KeySpan, mover: RouterId, recipient: GroupId },
     /// The recipient gets ready to hold these keys unseen, and shuts out earlier legs. Answered with `Receiving`.
     Receive { leg: Leg, keys: KeySpan },
     /// Answered with `Parcel`. A `gentle` one is small, for a recipient that has live traffic. Steps may be larger where
@@ -142,12 +142,11 @@ pub struct Parcel {
     /// Those that are no longer in the range: the groups' name for each `_id`, and the encoded shard key that it had.
     pub departed: Vec<(Bytes, Bytes)>,
     pub sessions: Vec<LiveSession>,
-    pub musters: Vec<Muster>,
 }
 
 impl Parcel {
     pub fn is_empty(&self) -> bool {
-        self.documents.is_empty() && self.departed.is_empty() && self.sessions.is_empty() && self.musters.is_empty()
+        self.documents.is_empty() && self.departed.is_empty() && self.sessions.is_empty()
     }
 }
 

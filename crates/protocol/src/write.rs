@@ -169,8 +169,6 @@ pub struct Written {
     /// `SearchTooLong`.
     pub results: Vec<StatementResult>,
     pub term: Term,
-    /// The group's clock when the statements had run, for a `Foothold`.
-    pub ran_at: Timestamp,
     /// The results hold at this later snapshot, which is now the transaction's. Before it shows them, the
     /// router must check that every earlier read, and every other statement that matched nothing, is unchanged
     /// since the old one, and that its other groups still hold its locks; otherwise it must abort.

@@ -99,9 +99,6 @@ impl Primary {
         }));
         let participation = Participation { sequence: 1, term: Some(Term(1)), ..participation };
         self.ask(Request::Seal(Seal {
-            aborts_last: None,
-            needs_ratifying: false,
-            footholds: Vec::new(),
             receipt_elsewhere: None,
             deferred: Vec::new(),
             participation,

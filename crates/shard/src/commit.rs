@@ -95,20 +95,14 @@ impl Shard {
             self.end_committed(store, Ending { id, attempt, collections, receipt, locks }, time)?;
             return Ok(Vote::Committed { time: Some(time) });
         }
-        let (Seal { aborts_last, needs_ratifying, .. }, now) = (seal, self.now.instant);
-        let ballot = Ballot {
-            id,
-            attempt,
-            groups: seal.groups.clone(),
-            aborts_last: *aborts_last,
-            needs_ratifying: *needs_ratifying,
-        };
+        let (ballot, now) =
+            (Ballot { id, attempt, groups: seal.groups.clone(), is_one_round: false }, self.now.instant);
         let documents = locks.iter().filter(|lock| matches!(lock, LockKey::Document(_)));
         documents.for_each(|lock| self.locks.note_prepared(lock));
         let sealed = Sealed::new(ballot.clone(), time, now, now + self.config.decision_overdue);
-        let footholds = seal.footholds.clone();
+        let (shares, is_contended) = (writes.shares, seal.contended);
         let pinned = [pinned(seal), writes.undone].concat();
-        self.prepare(Sealed { rows, shares: writes.shares, receipt, locks, footholds, ..sealed }, edits, pinned);
+        self.prepare(Sealed { rows, shares, receipt, locks, is_contended, ..sealed }, edits, pinned);
         Ok(Vote::Prepared { ballot, time })
     }
 
@@ -157,10 +151,21 @@ impl Shard {
             None if attempt.is_none() && !self.has_room_to_rule() => return Err(disk_full()),
             None => self.refuse(store, id, FENCED)?,
         };
-        if attempt.is_some() && matches!(vote, Vote::Refused { .. }) && self.sealed.attempt_of(id).is_none() {
-            self.sessions.veto(store, &mut self.overlay, id)?;
+        if attempt.is_some() && matches!(vote, Vote::Refused { .. }) {
+            self.note_veto(store, id)?;
         }
         Ok(vote)
+    }
+
+    /// For an attempt whose ballot lists this group, and which is refused here. That shows, even after a loss, that the ID
+    /// has committed nowhere.
+    pub(crate) fn note_veto(&mut self, store: &dyn Store, id: TransactionId) -> Result<(), StoreError> {
+        let view = self.overlay.view(store);
+        let is_refused = self.sessions.fate(view, id)? == Fate::Refused && !self.sessions.has_abstained(view, id)?;
+        if is_refused && self.sealed.attempt_of(id).is_none() {
+            self.sessions.veto(store, &mut self.overlay, id)?;
+        }
+        Ok(())
     }
 
     pub(crate) fn namesakes(&mut self, store: &dyn Store, of: SessionId) -> Result<Vec<u64>> {
@@ -294,7 +299,9 @@ impl Shard {
             }
             None => {
                 self.record_refusal(store, ending.id)?;
-                self.moves.note_abort(&self.collections, &ending.locks, None);
+                if decision == Decision::Abort {
+                    self.note_veto(store, ending.id)?;
+                }
                 self.locks.release(ending.locks, attempt);
             }
         }

@@ -1,8 +1,6 @@
 //! One of each key and value that this crate encodes by hand, for `waybill-formats` to hold to their golden bytes.
 
-use waybill_protocol::{
-    CollectionId, Founding, GroupId, IndexId, MoveId, NameFilter, NameHash, Seat, SessionId, Timestamp, encode,
-};
+use waybill_protocol::{CollectionId, IndexId, MoveId, NameFilter, NameHash, Seat, SessionId, Timestamp, encode};
 
 use crate::keys::{self, DocumentKey, EntryKey};
 use crate::{dropped, sessions};
@@ -26,7 +24,6 @@ pub fn format_samples() -> Vec<(&'static str, Vec<u8>)> {
         ("ledger's key", keys::ledger(session, 6)),
         ("ledger's bits", sessions::sample_bits(&[0, 9, 515])),
         ("lingering collection's key", keys::lingering(collection)),
-        ("muster's key", keys::muster(GroupId(6), Founding(7))),
         ("names of a session", encode(&NameFilter::of(session, NameHash::of("freight.stock")))),
         ("outbound range's key", keys::outbound(collection, MoveId(6))),
         ("prepare record's key", keys::sealed(time)),

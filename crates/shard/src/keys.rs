@@ -12,7 +12,7 @@
 //!            d, time, document                        a deletion whose versions await removal
 //!            e, collection                            when it was dropped, while its documents await removal
 //!            f                                        the groups that have been lost, and the transactions that name them
-//!            f, 0, group, founding                    the latest muster of that group; see `musters`
+//!            f, 0, group, founding                    left by format 29, and never read
 //!            g                                        the cluster that has enrolled the group
 //!            g, 0                                     its count of restores; see `restores`
 //!            h                                        the horizon
@@ -26,7 +26,7 @@
 //!            o, collection                            the documents held here but not owned; see `moves`
 //!            p, prepare time                          a prepared transaction, then its outcome
 //!            q, prepare time                          how far its commit has got, if that takes several turns
-//!            q, prepare time, 0                       it has been ratified, and is still prepared
+//!            q, prepare time, 0                       its ratification, while it is prepared
 //!            r, session, n                            receipts beyond those in the `s` row
 //!            s, session                               its highest number, with that block and those receipts
 //!            t                                        the ceiling
@@ -45,7 +45,7 @@ use bson::RawBsonRef;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, de};
 use waybill_document::{Error, encode_id};
-use waybill_protocol::{CollectionId, Founding, GroupId, IndexId, MoveId, Seat, SessionId, Timestamp};
+use waybill_protocol::{CollectionId, IndexId, MoveId, Seat, SessionId, Timestamp};
 
 pub(crate) const SURVIVORS: &[u8] = b"a";
 pub(crate) const LOSSES: &[u8] = b"f";
@@ -58,7 +58,6 @@ pub(crate) const MARKS: &[u8] = b"m";
 pub(crate) const DROPPED: [&[u8]; 2] = [b"b", b"c"];
 pub(crate) const COLLECTIONS: [&[u8]; 2] = [b"c", b"d"];
 pub(crate) const LINGERING: [&[u8]; 2] = [b"e", b"f"];
-pub(crate) const MUSTERS: [&[u8]; 2] = [b"f\0", b"g"];
 pub(crate) const OUTBOUND: [&[u8]; 2] = [b"n", b"o"];
 pub(crate) const OUTBOUND_BYTES: usize = 1 + COLLECTION_BYTES + 8;
 pub(crate) const SESSIONS_END: &[u8] = b"t";
@@ -303,10 +302,6 @@ pub(crate) fn receipts(session: SessionId, row: u32) -> Vec<u8> {
 
 pub(crate) fn claim(seat: Seat, session: SessionId) -> Vec<u8> {
     [claims_prefix(seat).as_slice(), &session.0].concat()
-}
-
-pub(crate) fn muster(group: GroupId, founding: Founding) -> Vec<u8> {
-    [MUSTERS[0], &group.0.to_be_bytes(), &founding.0.to_be_bytes()].concat()
 }
 
 /// The start and end of a seat's rows.

@@ -49,7 +49,6 @@ mod load;
 mod locks;
 mod losses;
 mod moves;
-mod musters;
 mod open;
 mod outbox;
 mod outcomes;

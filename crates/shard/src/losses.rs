@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{Attempt, Ballot, Bereft, CollectionId, Decision, Founding, GroupId, Muster, Timestamp, Vote};
+use waybill_protocol::{
+    Attempt, Ballot, Bereft, CollectionId, Decision, Founding, GroupId, Ratification, Timestamp, Vote,
+};
 use waybill_storage::{Store, StoreError};
 
 use crate::halt::Result;
@@ -48,14 +50,7 @@ impl Losses {
 
 impl Shard {
     /// Returns the ballots that name the group. A repeat changes nothing, since it may come after the successor is listed.
-    pub(crate) fn write_off(
-        &mut self,
-        store: &dyn Store,
-        lost: GroupId,
-        founding: Founding,
-        muster: Option<&Muster>,
-        progress: &mut Progress,
-    ) -> Result<Vec<Ballot>> {
+    pub(crate) fn write_off(&mut self, lost: GroupId, founding: Founding) -> Vec<Ballot> {
         let naming = self.sealed.iter().filter(|it| it.is_undecided() && it.ballot.groups.contains(&lost));
         let mut ballots: Vec<_> = naming.map(|sealed| sealed.ballot.clone()).collect();
         ballots.sort_by_key(|ballot| ballot.attempt);
@@ -66,21 +61,11 @@ impl Shard {
             }
             self.losses.row.bereft.retain(|&attempt, _| self.sealed.get(attempt).is_some());
             for ballot in &ballots {
-                if muster.is_some_and(|muster| self.is_missed_by(muster, ballot.attempt)) {
-                    self.decide(store, ballot.attempt, Decision::Abort, progress)?;
-                } else {
-                    self.note_bereft(ballot.attempt, &BTreeSet::from([lost]));
-                }
+                self.note_bereft(ballot.attempt, &BTreeSet::from([lost]));
             }
             self.overlay.log_record(keys::LOSSES, &self.losses.row);
         }
-        Ok(ballots)
-    }
-
-    /// One that is bereft of the group already may be committing elsewhere, by a write-off that had an earlier muster.
-    fn is_missed_by(&self, muster: &Muster, attempt: Attempt) -> bool {
-        self.sealed.get(attempt).is_some_and(|sealed| muster.misses(attempt, &sealed.footholds))
-            && self.losses.row.bereft.get(&attempt).is_none_or(|it| !it.lost.contains(&muster.group))
+        ballots
     }
 
     /// Does nothing unless the attempt is prepared here.
@@ -92,9 +77,9 @@ impl Shard {
 
     /// Does nothing unless the attempt is prepared here, and bereft of exactly these groups. A router that knows of a further
     /// loss may be aborting it, because none of the groups that are left had ratified it.
-    pub(crate) fn ratify(&mut self, attempt: Attempt, lost: &BTreeSet<GroupId>) {
+    pub(crate) fn ratify(&mut self, attempt: Attempt, lost: &BTreeSet<GroupId>, ratification: Ratification) {
         if self.losses.row.bereft.get(&attempt).map_or(lost.is_empty(), |known| known.lost == *lost) {
-            self.sealed.ratify(&mut self.overlay, attempt);
+            self.sealed.ratify(&mut self.overlay, attempt, ratification);
         }
     }
 
@@ -106,9 +91,11 @@ impl Shard {
         self.decide(store, attempt, Decision::Abort, progress)
     }
 
-    /// Comes before a decision that was reached without the lost votes, one of which may have been the true commit time.
+    /// Comes before a decision that was reached without the lost votes. Unless it was ratified with its time, one of those
+    /// may have been the true one.
     pub(crate) fn note_guessed_time(&mut self, attempt: Attempt, decision: Decision) {
-        let sealed = self.sealed.get(attempt).filter(|sealed| sealed.is_undecided());
+        let sealed =
+            self.sealed.get(attempt).filter(|it| it.is_undecided() && it.ratification <= Ratification::Untimed);
         let (Some(sealed), Decision::Commit(time)) = (sealed, decision) else { return };
         let (uncertain, mut is_news) = (&mut self.losses.row.uncertain, false);
         uncertain.retain(|_, times| times.end > self.timeline.horizon());
@@ -139,7 +126,8 @@ impl Shard {
         let Bereavement { lost, time } = self.losses.row.bereft.get(&attempt)?;
         let sealed = self.sealed.get(attempt).filter(|sealed| sealed.is_undecided())?;
         let (ballot, has_writes) = (sealed.ballot.clone(), !sealed.collections.is_empty());
-        let is_unratified = ballot.needs_ratifying && !sealed.is_ratified;
-        Some(Vote::Bereft(Box::new(Bereft { ballot, lost: lost.clone(), time: *time, has_writes, is_unratified })))
+        let presumed = if ballot.is_one_round { Ratification::Untimed } else { Ratification::Absent };
+        let ratification = sealed.ratification.max(presumed);
+        Some(Vote::Bereft(Box::new(Bereft { ballot, lost: lost.clone(), time: *time, has_writes, ratification })))
     }
 }

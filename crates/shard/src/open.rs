@@ -340,7 +340,6 @@ impl Shard {
             self.open.ended_order.push_back((self.now.instant, attempt));
         }
         if let Some(open) = self.open.remove(attempt) {
-            self.moves.note_abort(&self.collections, &open.locks, Some(&open));
             for key in &open.writes.shares {
                 self.escrow.withdraw(key, attempt);
             }

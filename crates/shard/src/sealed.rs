@@ -19,7 +19,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use waybill_protocol::{Attempt, Ballot, CollectionId, Foothold, Instant, Receipt, Rule, Timestamp, TransactionId};
+use waybill_protocol::{
+    Attempt, Ballot, CollectionId, GroupId, Instant, Ratification, Receipt, Rule, Term, Timestamp, TransactionId,
+};
 use waybill_storage::{Mutation, Rows, Scan, Store, StoreError, Table};
 
 use crate::burden::Burden;
@@ -37,7 +39,7 @@ pub fn count_prepared(store: &dyn Store) -> Result<usize, StoreError> {
     let (mut rows, mut prepared) = (rows_from(store, &first_key(&Marks::load(store)?)), 0);
     while rows.advance()? {
         // Only the start of a `Record`, whose writes may run to megabytes.
-        let (_, _, stage): (Ballot, Timestamp, Stage<()>) = decode_row(rows.value())?;
+        let (_, _, stage): (StoredBallot, Timestamp, Stage<()>) = decode_row(rows.value())?;
         prepared += usize::from(matches!(stage, Stage::Prepared(())));
     }
     Ok(prepared)
@@ -46,7 +48,7 @@ pub fn count_prepared(store: &dyn Store) -> Result<usize, StoreError> {
 /// What a row holds, unless its transaction has been decided.
 pub(crate) fn prepared_in(row: &[u8]) -> Result<Option<(Ballot, Timestamp, Prepare)>, StoreError> {
     let Record { ballot, prepared_at, stage: Stage::Prepared(prepare) } = decode_row(row)? else { return Ok(None) };
-    Ok(Some((ballot, prepared_at, prepare)))
+    Ok(Some((ballot.into(), prepared_at, prepare)))
 }
 
 /// Rows are keyed by time and a scan starts at a logged mark, or it would wade through millions of deleted ones.
@@ -60,9 +62,32 @@ pub(crate) fn rows_from<'a>(store: &'a dyn Store, start: &[u8]) -> Box<dyn Rows 
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Record {
-    pub(crate) ballot: Ballot,
+    pub(crate) ballot: StoredBallot,
     pub(crate) prepared_at: Timestamp,
     pub(crate) stage: Stage<Prepare>,
+}
+
+/// A `Ballot`, in the form that format 29 gave it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoredBallot {
+    id: TransactionId,
+    attempt: Attempt,
+    groups: Vec<GroupId>,
+    /// Only format 29 set this.
+    unused: Option<GroupId>,
+    needs_ratifying: bool,
+}
+
+impl From<&Ballot> for StoredBallot {
+    fn from(&Ballot { id, attempt, ref groups, is_one_round }: &Ballot) -> Self {
+        Self { id, attempt, groups: groups.clone(), unused: None, needs_ratifying: !is_one_round }
+    }
+}
+
+impl From<StoredBallot> for Ballot {
+    fn from(StoredBallot { id, attempt, groups, needs_ratifying, .. }: StoredBallot) -> Self {
+        Self { id, attempt, groups, is_one_round: !needs_ratifying }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,7 +105,8 @@ pub(crate) struct Prepare {
     /// Documents that it holds without changing them, and those that it has both pinned and edited.
     pub(crate) pins: Vec<DocumentKey>,
     pub(crate) receipt: Option<Receipt>,
-    pub(crate) footholds: Vec<Foothold>,
+    /// Only format 29 filled this.
+    pub(crate) unused: Vec<(GroupId, Term, Timestamp)>,
 }
 
 /// How far a commit that takes several turns has got.
@@ -135,11 +161,11 @@ pub(crate) struct Sealed {
     /// Those in which it may have a pin. The read behind a pin may be of any range, whatever is in its place.
     pub(crate) pinned_in: CollectionIds,
     pub(crate) staged: Option<Staged>,
-    /// It has logged that every group on its ballot had prepared it.
-    pub(crate) is_ratified: bool,
+    pub(crate) ratification: Ratification,
+    /// As in `Seal`.
+    pub(crate) is_contended: bool,
     pub(crate) locks: Vec<LockKey>,
     pub(crate) receipt: Option<Receipt>,
-    pub(crate) footholds: Vec<Foothold>,
 }
 
 pub(crate) type CollectionIds = SmallVec<[CollectionId; 4]>;
@@ -170,10 +196,10 @@ impl Sealed {
             collections: CollectionIds::new(),
             pinned_in: CollectionIds::new(),
             staged: None,
-            is_ratified: false,
+            ratification: Ratification::Absent,
+            is_contended: false,
             locks: Vec::new(),
             receipt: None,
-            footholds: Vec::new(),
         }
     }
 
@@ -376,10 +402,12 @@ impl SealedTransactions {
         sealed.shares.splice(..0, shares);
     }
 
-    pub(crate) fn ratify(&mut self, overlay: &mut Overlay, attempt: Attempt) {
-        if let Some(sealed) = self.by_attempt.get_mut(&attempt).filter(|it| it.is_undecided() && !it.is_ratified) {
-            sealed.is_ratified = true;
-            overlay.log_record(&keys::ratified(sealed.prepared_at), &true);
+    pub(crate) fn ratify(&mut self, overlay: &mut Overlay, attempt: Attempt, ratification: Ratification) {
+        let is_news = |sealed: &&mut Sealed| sealed.is_undecided() && sealed.ratification < ratification;
+        if let Some(sealed) = self.by_attempt.get_mut(&attempt).filter(is_news) {
+            sealed.ratification = ratification;
+            overlay.log_record(&keys::ratified(sealed.prepared_at), &ratification);
+            overlay.count_operation();
         }
     }
 
@@ -435,7 +463,7 @@ impl SealedTransactions {
         if sealed.staged.take().is_some() {
             overlay.log(Mutation::Delete { table: Table::Records, key: &keys::staged(sealed.prepared_at) });
         }
-        if std::mem::take(&mut sealed.is_ratified) {
+        if std::mem::take(&mut sealed.ratification) != Ratification::Absent {
             overlay.log(Mutation::Delete { table: Table::Records, key: &keys::ratified(sealed.prepared_at) });
         }
         self.prepared -= 1;
@@ -445,7 +473,7 @@ impl SealedTransactions {
                 (sealed.committed_at, sealed.doubt_at) = (Some(time), doubt_at);
                 let Sealed { ballot, prepared_at, .. } = sealed;
                 let record =
-                    Record { ballot: ballot.clone(), prepared_at: *prepared_at, stage: Stage::Committed(time) };
+                    Record { ballot: (&*ballot).into(), prepared_at: *prepared_at, stage: Stage::Committed(time) };
                 overlay.log_record(&keys::sealed(*prepared_at), &record);
             }
             None => self.remove(overlay, attempt),
@@ -487,9 +515,9 @@ impl Shard {
             increments: shares.iter().map(increment).collect(),
             pins: pins.collect(),
             receipt: sealed.receipt.clone(),
-            footholds: sealed.footholds.clone(),
+            unused: Vec::new(),
         };
-        let record = Record { ballot: sealed.ballot.clone(), prepared_at, stage: Stage::Prepared(prepare) };
+        let record = Record { ballot: (&sealed.ballot).into(), prepared_at, stage: Stage::Prepared(prepare) };
         self.overlay.log_record(&keys::sealed(prepared_at), &record);
         if !shares.is_empty() {
             self.locks.acquire(LockKey::Turn(attempt), Mode::Exclusive, attempt);

@@ -575,6 +575,9 @@ impl Shard {
             }
             Request::Seal(seal) => {
                 let vote = self.seal(store, seal)?;
+                if matches!(vote, Vote::Refused { .. }) && seal.groups.len() > 1 {
+                    self.note_veto(store, seal.participation.id)?;
+                }
                 if seal.contended {
                     self.contended_entry = self.overlay.latest();
                 }
@@ -606,20 +609,21 @@ impl Shard {
                 Reply::Claims(claims_of(self.overlay.view(store), *session)?),
                 self.confirmed_if(true, self.gate_on_all()),
             ),
-            Request::FetchMuster { of, founding } => {
-                let muster = self.muster_of(store, *of, *founding)?.map(Box::new);
-                (Reply::Muster(muster), self.confirmed_if(true, self.gate_on_all()))
+            Request::WriteOff { lost, founding } => {
+                (Reply::Ballots(self.write_off(*lost, *founding)), self.gate_on_all())
             }
-            Request::WriteOff { lost, founding, muster } => (
-                Reply::Ballots(self.write_off(store, *lost, *founding, muster.as_deref(), progress)?),
-                self.gate_on_all(),
-            ),
             Request::PollWithout { id, attempt, lost } => {
                 self.bereave(*attempt, lost);
                 (Reply::Vote(self.poll(store, *id, Some(*attempt))?), self.gate_on_all())
             }
-            Request::Ratify { id, attempt, lost } => {
-                self.ratify(*attempt, lost);
+            Request::Ratify { id, attempt, lost, ratification, time } => {
+                self.ratify(*attempt, lost, *ratification);
+                self.acknowledged.foretell(*time);
+                // A successor starts from the ceiling.
+                self.timeline.cover(&mut self.overlay, self.now, *time);
+                if self.sealed.get(*attempt).is_some_and(|sealed| sealed.is_contended) {
+                    self.contended_entry = self.overlay.latest();
+                }
                 (Reply::Vote(self.poll(store, *id, Some(*attempt))?), self.gate_on_all())
             }
             Request::Decide { attempt, .. } if let Some(vote) = self.bereft_vote(*attempt) => {
@@ -750,14 +754,6 @@ impl Shard {
             }
             Request::RollCall => {
                 (Reply::Acknowledged(self.acknowledged.bound()), self.confirmed_if(true, Gate::default()))
-            }
-            Request::Foretell(time) => {
-                self.acknowledged.foretell(*time);
-                // A successor starts from the ceiling.
-                (
-                    Reply::Done,
-                    Gate { entry: self.timeline.cover(&mut self.overlay, self.now, *time), ..Gate::default() },
-                )
             }
             Request::TakeIndexTraffic => (Reply::IndexTraffic(self.traffic.take(&self.collections)), Gate::default()),
             Request::WallClock => (Reply::WallClock(self.testimony.surely_past(self.now)), Gate::default()),

@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use waybill_protocol::{Attempt, GroupId, Instant, Now, Rule, Term, Timestamp, TransactionId};
+use waybill_protocol::{Attempt, Ballot, GroupId, Instant, Now, Rule, Term, Timestamp, TransactionId};
 use waybill_storage::{Store, StoreError};
 
 use crate::burden::{INHERITED_BYTES_PER_ROW, ROWS_PER_FETCH};
@@ -131,6 +131,7 @@ impl Heir {
             }
             effort += 1 + rows.value().len() / INHERITED_BYTES_PER_ROW;
             let Record { ballot, prepared_at, stage } = decode_row(rows.value())?;
+            let ballot = Ballot::from(ballot);
             if self.shard.sealed.get(ballot.attempt).is_some() {
                 return Err(damaged("two prepare records of one attempt"));
             }
@@ -142,9 +143,8 @@ impl Heir {
                 Stage::Prepared(prepare) => {
                     let view = self.shard.overlay.view(store);
                     let staged = Staged::load(view, prepared_at)?;
-                    let is_ratified =
-                        sealed.ballot.needs_ratifying && view.record(&keys::ratified(prepared_at))? == Some(true);
-                    self.list(Sealed { staged, is_ratified, ..sealed }, prepare);
+                    let ratification = view.record(&keys::ratified(prepared_at))?.unwrap_or_default();
+                    self.list(Sealed { staged, ratification, ..sealed }, prepare);
                 }
             }
         }
@@ -153,8 +153,7 @@ impl Heir {
 
     /// A write that has been staged keeps only its locks, until the rest have been too or it has let them go.
     fn list(&mut self, mut sealed: Sealed, prepare: Prepare) {
-        let Prepare { rows, mut edits, mut increments, mut pins, receipt, footholds } = prepare;
-        sealed.footholds = footholds;
+        let Prepare { rows, mut edits, mut increments, mut pins, receipt, .. } = prepare;
         let attempt = sealed.ballot.attempt;
         let mut hold = |holding| self.holdings.push_back((attempt, holding));
         hold(Holding::Session(sealed.ballot.id));

@@ -70,7 +70,6 @@ impl Shard {
             unposted,
             results: std::mem::take(&mut progress.results),
             term: self.term,
-            ran_at: self.timeline.clock(),
             advanced_to: None,
             shared: false,
             locked_until: Timestamp::ZERO,
@@ -270,8 +269,7 @@ impl Shard {
                 let advanced_to = open.advanced_to.take();
                 let (results, shared) = (std::mem::take(&mut open.partial), !open.writes.shares.is_empty());
                 let unposted = std::mem::take(&mut open.unposted);
-                let (term, ran_at) = (self.term, self.timeline.clock());
-                let written = Written { results, term, ran_at, advanced_to, shared, locked_until, unposted };
+                let written = Written { results, term: self.term, advanced_to, shared, locked_until, unposted };
                 open.sequence += 1;
                 open.keep_reply(written.clone());
                 let stall = if is_next { open.stall_elsewhere } else { std::mem::take(&mut open.stall_elsewhere) };

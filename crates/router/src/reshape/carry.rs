@@ -72,8 +72,7 @@ impl Worker {
         let Move { donor, recipient, ref keys, .. } = *current;
         self.call_each(&[donor, recipient], |_| Request::Install(entry.install())).all().await?;
         let (term, size) = loop {
-            let founding = self.process().foundings.of(donor).ok_or_else(called_off)?;
-            let offer = Transfer::Offer { leg, keys: keys.clone(), mover: self.process().id, recipient, founding };
+            let offer = Transfer::Offer { leg, keys: keys.clone(), mover: self.process().id, recipient };
             let Transferred::Offered(term) = self.transfer(donor, offer).await? else { return Err(unexpected_reply()) };
             match self.transfer(recipient, Transfer::Receive { leg, keys: keys.clone() }).await? {
                 Transferred::Receiving(Some(size)) => break (term, size),

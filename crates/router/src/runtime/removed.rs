@@ -40,13 +40,11 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
         | Request::LookUp(_)
         | Request::Tally(_)
         | Request::TallyAt { .. } => Err(Failure::StaleRouting),
-        Request::FetchMuster { .. } => Ok(Reply::Muster(None)),
         Request::HasVetoed(_) => Ok(Reply::Vetoed(false)),
         Request::FetchClaims(_) => Ok(Reply::Claims(Vec::new())),
         Request::WriteOff { .. } => Ok(Reply::Ballots(Vec::new())),
         Request::Decide { .. }
         | Request::DecideWithout { .. }
-        | Request::Foretell(_)
         | Request::Release { .. }
         | Request::AwaitIndex { .. }
         | Request::AdoptSessions(_)

@@ -1,11 +1,10 @@
 //! Settling a ballot that names a group which has been lost, and its vote with it.
 //!
-//! Invariant: nobody is told of an abort while any listed group might still hold a prepare. So if all the groups that are
-//! left hold one, the transaction may have been acknowledged, and cannot have been called aborted: it commits.
-//! One exception is one that the lost group's last `Muster` misses, so that no key which has moved lacks its write.
-//! Another is one that `needs_ratifying`, and that none of them has ratified: it has committed nowhere, and aborts. If any has,
-//! no group can have refused it, and the rest ratify it before it commits, in case that one is lost next.
-//! And if none of them has a write of it, nothing shows what became of it: they abstain, and its outcome is unknown for good.
+//! Invariant: a transaction commits nowhere until every group has ratified it. So if none of those that are left has, it
+//! aborts. If any has, no group can have refused it, and it commits at the time that was ratified. The rest ratify it first, in
+//! case that one is lost next. But if none of them has a write of it they abstain, and its outcome is unknown for good.
+//!
+//! Format 29 acknowledged most commits after one round. Its prepares count as ratified, but their time must be guessed.
 //!
 //! Those groups are told of the loss before its successor is listed. From then on they take no decision but one that is
 //! reached here, from votes that no longer change; see `losses` in the shard's crate.
@@ -14,11 +13,11 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use waybill_catalog::{GroupEntry, Groups};
-use waybill_protocol::{Ballot, Bereft, Decision, GroupId, Muster, Reply, Request, Timestamp, Vote};
+use waybill_protocol::{Ballot, Bereft, Decision, GroupId, Ratification, Reply, Request, Rule, Timestamp, Vote};
 
-use super::settle::vote_of;
 use crate::Worker;
 use crate::error::{Cause, unexpected_reply};
+use crate::runtime::Calls;
 
 const BALLOTS_IN_FLIGHT_MAX: usize = 32;
 
@@ -33,8 +32,7 @@ impl Worker {
         let is_left = |group: &GroupId| *group != lost.id && !self.0.links.borrow().is_usurped(*group);
         let left: Vec<_> = listed.iter().map(|group| group.id).filter(is_left).collect();
         self.record_old_numbers(&left).await?;
-        let muster = self.last_muster_of(lost, &left).await?;
-        let write_off = |_| Request::WriteOff { lost: lost.id, founding: lost.founding, muster: muster.clone() };
+        let write_off = |_| Request::WriteOff { lost: lost.id, founding: lost.founding };
         let mut calls = self.call_each(&left, write_off);
         let mut ballots = Vec::new();
         while let Some((_, answer)) = calls.next().await {
@@ -54,44 +52,26 @@ impl Worker {
         Ok(())
     }
 
-    async fn last_muster_of(&self, lost: &GroupEntry, left: &[GroupId]) -> Result<Option<Box<Muster>>, Cause> {
-        let mut calls = self.call_each(left, |_| Request::FetchMuster { of: lost.id, founding: lost.founding });
-        let mut musters = Vec::new();
-        while let Some((_, answer)) = calls.next().await {
-            let Reply::Muster(kept) = answer.reply()? else { return Err(unexpected_reply()) };
-            musters.extend(kept);
-        }
-        Ok(musters.into_iter().max_by_key(|muster| muster.moment()))
-    }
-
     /// Returns once the groups that are left have stored the decision. They forget it in the usual way.
-    /// An abort may be an abstention, which `spread_refusal` finds out.
+    /// An abort may be an abstention, which `confirm_abort` finds out.
     pub(super) async fn settle_bereft(&self, Bereft { ballot, mut lost, .. }: Bereft) -> Result<Decision, Cause> {
         loop {
             let left: Groups = ballot.groups.iter().copied().filter(|group| !lost.contains(group)).collect();
-            let (mut polls, mut votes) = (self.call_each(&left, |_| poll_without(&ballot, &lost)), Vec::new());
-            while let Some((_, answer)) = polls.next().await {
-                votes.push(vote_of(answer)?);
-            }
+            let votes = votes_in(self.call_each(&left, |_| poll_without(&ballot, &lost))).await?;
             if note_further_losses(&mut lost, &votes) {
                 continue;
             }
-            if is_partly_ratified(&votes) {
-                let ratify = |_| Request::Ratify { id: ballot.id, attempt: ballot.attempt, lost: lost.clone() };
-                self.call_each(&left, ratify).all().await?;
-                continue;
-            }
-            let decision = decision_of(&votes)?;
+            let (id, attempt, ratification) = (ballot.id, ballot.attempt, ratification_among(&votes));
+            let decision = decision_of(&votes, ratification)?;
             if let Some(Decision::Commit(time)) = decision {
-                self.call_each(&left, |_| Request::Foretell(time)).all().await?;
-            }
-            let decide = |_| Request::DecideWithout { attempt: ballot.attempt, decision, lost: lost.clone() };
-            let (mut calls, mut objections) = (self.call_each(&left, decide), Vec::new());
-            while let Some((_, answer)) = calls.next().await {
-                if let Reply::Vote(vote) = answer.reply()? {
-                    objections.push(vote);
+                let ratify = |_| Request::Ratify { id, attempt, lost: lost.clone(), ratification, time };
+                let votes = votes_in(self.call_each(&left, ratify)).await?;
+                if note_further_losses(&mut lost, &votes) {
+                    continue;
                 }
             }
+            let decide = |_| Request::DecideWithout { attempt, decision, lost: lost.clone() };
+            let objections = votes_in(self.call_each(&left, decide)).await?;
             if !note_further_losses(&mut lost, &objections) {
                 return Ok(decision.unwrap_or(Decision::Abort));
             }
@@ -121,16 +101,33 @@ fn note_further_losses(lost: &mut BTreeSet<GroupId>, votes: &[Vote]) -> bool {
     lost.len() > before
 }
 
-fn is_partly_ratified(votes: &[Vote]) -> bool {
-    let any =
-        |is_unratified| votes.iter().any(|it| matches!(it, Vote::Bereft(it) if it.is_unratified == is_unratified));
-    any(true) && any(false)
+async fn votes_in(mut calls: Calls<'_>) -> Result<Vec<Vote>, Cause> {
+    let mut votes = Vec::new();
+    while let Some((_, answer)) = calls.next().await {
+        if let Reply::Vote(vote) = answer.reply()? {
+            votes.push(vote);
+        }
+    }
+    Ok(votes)
+}
+
+/// The most that any of the groups has logged.
+fn ratification_among(votes: &[Vote]) -> Ratification {
+    let logged = votes.iter().filter_map(|vote| match vote {
+        Vote::Bereft(bereft) => Some(bereft.ratification),
+        _ => None,
+    });
+    match logged.max().unwrap_or_default() {
+        Ratification::Absent if !Rule::AbortUnratified.holds() => Ratification::Untimed,
+        Ratification::At(_) if !Rule::KeepRatifiedTime.holds() => Ratification::Untimed,
+        most => most,
+    }
 }
 
 /// `None` if they must abstain.
-fn decision_of(votes: &[Vote]) -> Result<Option<Decision>, Cause> {
+fn decision_of(votes: &[Vote], ratification: Ratification) -> Result<Option<Decision>, Cause> {
     let (mut latest, mut has_writes, mut is_refused, mut is_superseded) = (Timestamp::ZERO, false, false, false);
-    let mut is_unratified = false;
+    let mut has_abstained = false;
     for vote in votes {
         match vote {
             Vote::Committed { time: Some(time) } => return Ok(Some(Decision::Commit(*time))),
@@ -138,19 +135,18 @@ fn decision_of(votes: &[Vote]) -> Result<Option<Decision>, Cause> {
             Vote::Refused { .. } | Vote::Written => is_refused = true,
             Vote::Bereft(bereft) => {
                 (latest, has_writes) = (latest.max(bereft.time), has_writes || bereft.has_writes);
-                is_unratified |= bereft.is_unratified;
             }
             // Then none of the others has a write either.
-            Vote::Abstained => {}
+            Vote::Abstained => has_abstained = true,
             Vote::Prepared { .. } => return Err(unexpected_reply()),
         }
     }
-    Ok(match (is_refused, is_superseded, has_writes) {
-        (true, ..) => Some(Decision::Abort),
-        (false, true, _) => Some(Decision::Superseded),
-        (false, false, _) if is_unratified => Some(Decision::Abort),
-        (false, false, true) => Some(Decision::Commit(latest)),
-        // A recovery token names only the groups that were written to, so their refusals may have been reported.
-        (false, false, false) => None,
+    Ok(match ratification {
+        _ if is_refused => Some(Decision::Abort),
+        _ if is_superseded => Some(Decision::Superseded),
+        Ratification::Absent if !has_abstained => Some(Decision::Abort),
+        Ratification::At(time) if has_writes => Some(Decision::Commit(time)),
+        Ratification::Untimed if has_writes => Some(Decision::Commit(latest)),
+        _ => None,
     })
 }

@@ -1,6 +1,7 @@
 //! The coordinator. It keeps no record: the votes are the decision, and anyone can collect them again.
 //!
-//! Invariant: once a `Seal` has been sent, the attempt is reported aborted only when every listed group has refused it.
+//! Invariant: once a `Seal` has been sent, the attempt is reported aborted only when a listed group has refused it, or one has
+//! been lost and none of the others has ratified it.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -93,13 +94,7 @@ impl Commit {
             worker.call(self.groups[0], self.seal(self.groups[0]), None).await;
             self.park(HoldPoint::AfterFirstPrepare).await;
         }
-        let ballot = || Ballot {
-            id: self.transaction.id,
-            attempt,
-            groups: self.groups.to_vec(),
-            aborts_last: self.aborts_last(),
-            needs_ratifying: self.needs_ratifying(),
-        };
+        let ballot = || Ballot { id: self.transaction.id, attempt, groups: self.groups.to_vec(), is_one_round: false };
         let sealed_after = worker.process().foundings.successors_listed_by();
         let tally = match self.vote().await {
             Ok(tally) => tally,
@@ -120,10 +115,10 @@ impl Commit {
             worker.call(self.groups[0], Request::Decide { attempt, decision: tally.decision }, None).await;
             self.park(HoldPoint::AfterFirstDecide).await;
         }
-        if let Some(reason) =
-            tally.refusal.as_ref().filter(|_| self.groups.len() > 1 && Rule::AbortOnlyOnRefusal.holds())
+        if let Some(reason) = &tally.refusal
+            && worker.is_refusal_in_doubt(&ballot(), sealed_after)
         {
-            return report(match Box::pin(worker.spread_refusal(&ballot(), sealed_after)).await {
+            return report(match Box::pin(worker.confirm_abort(&ballot(), sealed_after)).await {
                 Ok(Decision::Abort) => Outcome::Aborted(reason.clone()),
                 Ok(Decision::Commit(_) | Decision::Superseded) => Outcome::Committed,
                 Err(cause) => Outcome::Unknown(ballot(), cause),
@@ -223,15 +218,6 @@ impl Commit {
         vote_of(self.worker.call(first, self.seal(first), self.transaction.watch(first)).await)
     }
 
-    /// It takes the loss of two groups to leave a third prepared. The router's own transactions have no token.
-    fn aborts_last(&self) -> Option<GroupId> {
-        self.transaction.votes_first.filter(|_| self.groups.len() > 2 && self.receipt.is_none())
-    }
-
-    fn needs_ratifying(&self) -> bool {
-        self.transaction.has_changed_key && self.groups.len() > 1
-    }
-
     fn seal(&self, group: GroupId) -> Request {
         let pins = self.transaction.shown.pins_in(group).filter(|_| self.transaction.shared);
         let elsewhere = self.receipt.as_ref().filter(|(home, _)| *home != group);
@@ -241,9 +227,6 @@ impl Commit {
             groups: self.groups.to_vec(),
             contended: self.transaction.is_contended(),
             deferred: self.transaction.copies.deferred(group),
-            aborts_last: self.aborts_last(),
-            needs_ratifying: self.needs_ratifying(),
-            footholds: self.transaction.footholds_outside(group),
             snapshot: self.transaction.snapshot,
             posted_at: self.transaction.posted_at,
             receipt: self.receipt.as_ref().filter(|(home, _)| *home == group).map(|(_, receipt)| receipt.clone()),

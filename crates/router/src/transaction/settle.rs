@@ -2,15 +2,16 @@
 //! query and a primary's call for help all come through here, so they cannot disagree.
 //!
 //! Invariant: outcomes are forgotten only after every listed group has stored its own. And nobody learns of a
-//! commit until every listed group knows its time, which a `roll_call` relies on. Nor of an abort until every one has refused,
-//! which `bereft` relies on, as it does on a ballot that `needs_ratifying` committing nowhere until every group has ratified it.
+//! commit until every listed group has ratified it, which `bereft` relies on, and so knows its time, which a `roll_call` relies on.
 
 use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
 use waybill_catalog::{GroupEntry, Groups};
 use waybill_document::Code;
-use waybill_protocol::{Attempt, Ballot, Decision, GroupId, InDoubt, Reply, Request, Timestamp, TransactionId, Vote};
+use waybill_protocol::{
+    Attempt, Ballot, Decision, GroupId, InDoubt, Ratification, Reply, Request, Rule, Timestamp, TransactionId, Vote,
+};
 
 use super::HoldPoint;
 use super::status::lost_outcome;
@@ -45,22 +46,19 @@ impl Worker {
             self.start_chore(Chore::Settle(ballot.attempt), async move |worker| {
                 let decision = worker.poll(&ballot).await?;
                 worker.process().settled.increment();
-                if decision == Decision::Abort {
-                    worker.abort_all_but_last(&ballot).await?;
-                }
                 worker.announce(ballot.attempt, &ballot.groups, decision).await;
                 Ok(())
             });
         }
     }
 
-    /// Returns once the decision may be reported. The groups are told of a commit afterwards.
+    /// Returns once the decision may be reported. The groups are told afterwards.
     pub(super) async fn settle(&self, ballot: Ballot) -> Result<Decision, Cause> {
         let decision = self.poll(&ballot).await?;
         if decision == Decision::Abort {
             self.check_refusal(ballot.id, &ballot.groups, 0).await?;
-            if ballot.groups.len() > 1 {
-                return self.spread_refusal(&ballot, 0).await;
+            if self.is_refusal_in_doubt(&ballot, 0) {
+                return self.confirm_abort(&ballot, 0).await;
             }
         }
         self.start_chore(Chore::Settle(ballot.attempt), async move |worker| {
@@ -70,13 +68,18 @@ impl Worker {
         Ok(decision)
     }
 
-    /// One group's refusal could be lost with it, and the others would then commit. So it is not reported until it is
-    /// theirs too. The decision is to abort, unless just that has happened, or the refusal was a successor's.
-    /// It fails if a group has abstained.
+    /// A group that has refused will never prepare, so nobody can ratify the attempt, and one refusal is enough. But a
+    /// successor refuses whatever its predecessor had voted for. And a ballot of one round would commit if the refusal were lost.
     /// `sealed_after` is what `successors_listed_by` was before the first seal, or zero if that is not known.
-    pub(super) async fn spread_refusal(&self, ballot: &Ballot, sealed_after: u64) -> Result<Decision, Cause> {
+    pub(super) fn is_refusal_in_doubt(&self, ballot: &Ballot, sealed_after: u64) -> bool {
+        let is_new = |&group: &GroupId| self.process().foundings.has_successor_since(group, sealed_after);
+        let has_successor = ballot.groups.iter().any(is_new) && Rule::DoubtSuccessor.holds();
+        ballot.groups.len() > 1 && (ballot.is_one_round || has_successor)
+    }
+
+    /// Returns once every group has refused too, or one shows that it has committed after all. It fails if one has abstained.
+    pub(super) async fn confirm_abort(&self, ballot: &Ballot, sealed_after: u64) -> Result<Decision, Cause> {
         let (id, attempt, groups) = (ballot.id, ballot.attempt, &ballot.groups);
-        self.abort_all_but_last(ballot).await?;
         'again: loop {
             let aborts = self.call_each(groups, |_| Request::Decide { attempt, decision: Decision::Abort });
             let mut polls = self.call_each(groups, |_| Request::Poll { id, attempt: Some(attempt) });
@@ -103,13 +106,6 @@ impl Worker {
         }
     }
 
-    /// Does nothing unless the ballot has a group that `aborts_last`.
-    async fn abort_all_but_last(&self, ballot: &Ballot) -> Result<(), Cause> {
-        let is_earlier = |group: &GroupId| ballot.aborts_last.is_some_and(|last| last != *group);
-        let earlier: Groups = ballot.groups.iter().copied().filter(is_earlier).collect();
-        self.call_each(&earlier, |_| Request::Decide { attempt: ballot.attempt, decision: Decision::Abort }).all().await
-    }
-
     async fn poll(&self, ballot: &Ballot) -> Result<Decision, Cause> {
         if ballot.groups.is_empty() || !self.find_groups(&ballot.groups).await? {
             return Err(Cause::new(Code::ShardNotFound, "a transaction names a group that the catalog lacks"));
@@ -126,16 +122,13 @@ impl Worker {
         mut votes: Calls<'w>,
     ) -> Result<Tally, Cause> {
         let mut prepared = SmallVec::<[(GroupId, Timestamp); 5]>::new();
-        let (mut superseded, mut is_unratified, mut missing) = (false, false, None);
+        let (mut superseded, mut is_ratified, mut missing) = (false, false, None);
         while let Some((group, answer)) = votes.next().await {
             let sealing = matches!(answer.request, Request::Seal(_));
-            let ratifying = matches!(answer.request, Request::Ratify { .. });
+            is_ratified |= matches!(answer.request, Request::Ratify { .. });
             let is_prepared = !prepared.is_empty();
             match vote_of(answer) {
-                Ok(Vote::Prepared { time, ballot }) => {
-                    is_unratified |= ballot.needs_ratifying && !ratifying;
-                    prepared.push((group, time));
-                }
+                Ok(Vote::Prepared { time, .. }) => prepared.push((group, time)),
                 Ok(Vote::Committed { time: Some(time) }) => {
                     return Ok(Tally { decision: Decision::Commit(time), refusal: None, is_prepared });
                 }
@@ -158,19 +151,14 @@ impl Worker {
             }
         }
         missing.map_or(Ok(()), Err)?;
-        let decision = if superseded {
-            Decision::Superseded
-        } else if is_unratified {
-            let groups: Groups = prepared.iter().map(|&(group, _)| group).collect();
-            let votes = self.call_each(&groups, |_| Request::Ratify { id, attempt, lost: BTreeSet::new() });
-            return Box::pin(self.tally(id, attempt, votes)).await;
-        } else {
-            let latest = prepared.iter().map(|&(_, time)| time).max().unwrap_or_default();
-            let earlier: Groups =
-                prepared.iter().filter(|&&(_, time)| time < latest).map(|&(group, _)| group).collect();
-            self.call_each(&earlier, |_| Request::Foretell(latest)).all().await?;
-            Decision::Commit(latest)
-        };
+        let time = prepared.iter().map(|&(_, time)| time).max().unwrap_or_default();
+        if !superseded && !is_ratified && prepared.len() > 1 && Rule::RatifyCommit.holds() {
+            let (groups, ratification): (Groups, _) =
+                (prepared.iter().map(|it| it.0).collect(), Ratification::At(time));
+            let ratify = |_| Request::Ratify { id, attempt, lost: BTreeSet::new(), ratification, time };
+            return Box::pin(self.tally(id, attempt, self.call_each(&groups, ratify))).await;
+        }
+        let decision = if superseded { Decision::Superseded } else { Decision::Commit(time) };
         Ok(Tally { decision, refusal: None, is_prepared: !prepared.is_empty() })
     }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use waybill_catalog::{Groups, Route};
 use waybill_protocol::{
-    Attempt, CollectionId, Foothold, GroupId, Instant, Participation, Pin, Query, Request, Term, Timestamp,
-    TransactionId, WriteScope, Written,
+    Attempt, CollectionId, GroupId, Instant, Participation, Pin, Query, Request, Term, Timestamp, TransactionId,
+    WriteScope, Written,
 };
 
 use super::copies::Copies;
@@ -41,8 +41,6 @@ pub(crate) struct Transaction {
     pub(super) votes_first: Option<GroupId>,
     /// False while it has only read, even if it took locks to do so. It then needs no votes and leaves no record.
     pub(crate) has_written: bool,
-    /// A document has left its place for another shard key.
-    pub(crate) has_changed_key: bool,
     /// False if sharing has lately done its session no good.
     pub(super) may_share: bool,
     /// Some group has let it increment a document along with other transactions.
@@ -66,7 +64,6 @@ pub(super) struct Participant {
     pub(super) group: GroupId,
     pub(super) sequence: u32,
     pub(super) term: Option<Term>,
-    foothold: Option<Foothold>,
     /// As in `Written`.
     locked_until: Timestamp,
 }
@@ -107,7 +104,6 @@ impl Transaction {
             witnesses: Groups::new(),
             votes_first: None,
             has_written: false,
-            has_changed_key: false,
             may_share: false,
             shared: false,
             has_queued: false,
@@ -153,13 +149,9 @@ impl Transaction {
         }
         match self.participants.iter_mut().find(|participant| participant.group == group) {
             Some(participant) => participant.locked_until = Timestamp::ZERO,
-            None => self.participants.push(Participant {
-                group,
-                sequence: 0,
-                term: None,
-                foothold: None,
-                locked_until: Timestamp::ZERO,
-            }),
+            None => {
+                self.participants.push(Participant { group, sequence: 0, term: None, locked_until: Timestamp::ZERO })
+            }
         }
         if worker.process().config.test_commands && !self.namespaces.contains(&route.entry().namespace) {
             self.namespaces.push(route.entry().namespace.clone());
@@ -208,7 +200,6 @@ impl Transaction {
             participant.sequence += 1;
             participant.locked_until = written.locked_until;
             participant.term.get_or_insert(written.term);
-            participant.foothold.get_or_insert(Foothold { group, term: written.term, time: written.ran_at });
         }
     }
 
@@ -245,10 +236,6 @@ impl Transaction {
 
     pub(super) fn groups(&self) -> Groups {
         self.participants.iter().map(|participant| participant.group).collect()
-    }
-
-    pub(super) fn footholds_outside(&self, group: GroupId) -> Vec<Foothold> {
-        self.participants.iter().filter_map(|it| it.foothold).filter(|it| it.group != group).collect()
     }
 
     pub(crate) fn lacks_voter(&self) -> bool {

@@ -127,7 +127,7 @@ impl Worker {
 
     /// Whether any of the groups has committed the ID, or has prepared an attempt that commits. Those that have not
     /// voted refuse it from now on. If they are `all_voters`, an aborted ballot speaks for all. One refusal does not: its
-    /// group could be lost while the others are prepared.
+    /// group may have replaced one that had voted otherwise.
     async fn canvass(
         &self,
         id: TransactionId,
@@ -169,7 +169,7 @@ impl Worker {
     }
 
     /// For a ballot that has been refused. Successors alone cannot say that their predecessors had not committed it.
-    /// `sealed_after` is as in `spread_refusal`.
+    /// `sealed_after` is as in `confirm_abort`.
     pub(super) async fn check_refusal(
         &self,
         id: TransactionId,

@@ -32,7 +32,6 @@ impl Operation {
                 **result = (**done).clone();
             }
         }
-        self.transaction_mut().ok_or_else(unexpected_reply)?.has_changed_key = true;
         let mut route = route.clone();
         while !failed {
             for run in self.insert_at_owners(&route, &undelivered).await? {

@@ -7,7 +7,9 @@ use std::time::Duration;
 use bson::rawdoc;
 use waybill_catalog::SystemCollection;
 use waybill_document::Code;
-use waybill_protocol::{Decision, Document, GroupId, Request, SessionId, TransactionId, Vote, WriteScope};
+use waybill_protocol::{
+    Decision, Document, GroupId, Ratification, Request, SessionId, TransactionId, Vote, WriteScope,
+};
 use waybill_router::{Advice, Inquiry, Mode, RangeChoice, RecoveryToken, Sought, Status, WriteOp};
 
 use crate::client::*;
@@ -473,7 +475,8 @@ fn a_late_request_to_ratify_does_not_undo_an_abort() {
     cluster.pass(50);
     let late = cluster.requests.iter().rev().find_map(|(_, it)| match it {
         Request::Seal(seal) => {
-            Some(Request::Ratify { id: id(1), attempt: seal.participation.attempt, lost: [].into() })
+            let (attempt, time) = (seal.participation.attempt, seal.snapshot.after(Duration::from_millis(50)));
+            Some(Request::Ratify { id: id(1), attempt, lost: [].into(), ratification: Ratification::At(time), time })
         }
         _ => None,
     });

@@ -4,12 +4,12 @@
 
 use waybill_document::Code;
 use waybill_protocol::{
-    Backlog, CollectionId, Document, Founding, GroupId, KeySpan, Leg, NameHash, Parcel, RouterId, Rule, SessionId,
-    Step, Timestamp, Transferred,
+    Backlog, CollectionId, Document, GroupId, KeySpan, Leg, NameHash, Parcel, RouterId, Rule, SessionId, Step,
+    Timestamp, Transferred,
 };
 use waybill_storage::Store;
 
-use super::outbound::{Carrier, MusterState, Outbound};
+use super::outbound::{Carrier, Outbound};
 use super::walk::{Limits, Walk, relist};
 use crate::collections::CollectionState;
 use crate::halt::{Halt, Result, fail};
@@ -35,7 +35,6 @@ impl Shard {
         keys: &KeySpan,
         mover: RouterId,
         recipient: GroupId,
-        founding: Founding,
     ) -> Result<Transferred> {
         let (collection, name, now) = (self.moving(leg)?, (leg.collection, leg.of), self.now.instant);
         // One copy of all the sessions serves the moves that follow it. A copy for each of those beside it would be waste.
@@ -51,9 +50,7 @@ impl Shard {
             Some(carrier) if carrier.leg == leg.number => carrier.asked_at = now,
             _ => {
                 let sessions = self.sessions.passed_on.begin(recipient);
-                outbound.change_carrier(Some(Carrier::new(
-                    leg.number, mover, recipient, founding, sessions, only_under, now,
-                )));
+                outbound.change_carrier(Some(Carrier::new(leg.number, mover, recipient, sessions, only_under, now)));
             }
         }
         Ok(Transferred::Offered(self.term))
@@ -179,16 +176,6 @@ impl Shard {
             && let Some(carrier) = &mut outbound.carrier
         {
             self.pack_sessions(store, carrier, rows, &mut parcel)?;
-        }
-        if outbound.left() == Backlog::Changes(0)
-            && let Some(carrier) = outbound.carrier.as_mut().filter(|it| it.muster != MusterState::Sent)
-        {
-            if carrier.muster == MusterState::Unsent {
-                // The range may have come from any of those groups, and this one may not outlast them.
-                parcel.musters = self.kept_musters(store)?;
-            }
-            parcel.musters.push(self.take_muster(carrier.founding));
-            carrier.muster = MusterState::Sent;
         }
         if !Rule::CarryReceipts.holds() {
             parcel.sessions.clear();

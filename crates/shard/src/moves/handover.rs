@@ -15,7 +15,6 @@ use waybill_storage::{Store, StoreError};
 use super::custody::Sweep;
 use super::export::cut_short;
 use super::moves_of;
-use super::outbound::MusterState;
 use crate::collections::CollectionState;
 use crate::effort::rows_in;
 use crate::halt::Result;
@@ -113,11 +112,7 @@ impl Shard {
             return Err(cut_short());
         }
         let is_sent = outbound.left() == Backlog::Changes(0);
-        let Some(carrier) = outbound
-            .carrier
-            .as_ref()
-            .filter(|it| is_sent && it.muster == MusterState::Sent && it.parcels == step.sequence)
-        else {
+        let Some(carrier) = outbound.carrier.as_ref().filter(|it| is_sent && it.parcels == step.sequence) else {
             return Ok(None);
         };
         let all_sessions_sent = carrier.only_under.is_none().then_some((carrier.recipient, carrier.offered_at));

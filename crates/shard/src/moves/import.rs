@@ -111,7 +111,6 @@ impl Shard {
             let shard_key = Some(held.shard_key_of(body)).filter(|key| keys.contains(key)).ok_or_else(misnamed)?;
             self.import_document(store, key_of(held, body)?, &shard_key, Some(body), &meter)?;
         }
-        parcel.musters.iter().try_for_each(|muster| self.keep_muster(store, muster))?;
         self.for_each_session(&parcel.sessions, progress, |shard, session| shard.adopt_session(store, session))
     }
 

@@ -30,7 +30,7 @@ use waybill_storage::{Store, StoreError, Table};
 pub(crate) use self::custody::Custody;
 use self::growth::Growth;
 use self::meter::Meter;
-use self::outbound::{MusterState, Outbound, Outbounds};
+use self::outbound::{Outbound, Outbounds};
 pub(crate) use self::sizes::SizeChanges;
 use self::sizes::Sizes;
 use self::throttle::Throttle;
@@ -40,8 +40,6 @@ use crate::deference::Deference;
 use crate::effort::KEYS_PER_ROW;
 use crate::halt::{Result, disk_full, fail};
 use crate::keys::{self, DocumentKey};
-use crate::locks::{LockKey, documents_in};
-use crate::open::Open;
 use crate::outbox::Gate;
 use crate::rota::Rota;
 use crate::seats::list_claims;
@@ -57,8 +55,6 @@ const MICROS_PER_ROW: u128 = 150;
 const CLAIMS_PER_ROW: usize = 4;
 /// How soon a step looks again for documents that it has asked of the disk.
 const DISK_PAUSE: Duration = Duration::from_millis(1);
-/// An abort with more than this is taken to bear on every range of its collection.
-const ABORTED_EDITS_READ_MAX: usize = 16;
 
 pub(crate) struct Moves {
     outbound: Outbounds,
@@ -102,33 +98,6 @@ impl Moves {
         (!self.sweeps.is_empty()).then_some(self.sweep_due)
     }
 
-    /// For an attempt that held these locks, and was `open` or else prepared. The musters that have been sent would let it
-    /// commit in the other groups.
-    pub(crate) fn note_abort(&mut self, collections: &Collections, locks: &[LockKey], open: Option<&Open>) {
-        for (&(id, _), outbound) in &mut self.outbound {
-            if outbound.carrier.as_ref().is_none_or(|it| it.muster != MusterState::Sent) {
-                continue;
-            }
-            // A lock without an edit may stand for an increment, or for a write that its router has deferred.
-            let is_elsewhere = |key: &DocumentKey| {
-                let (Some(collection), Some(edit)) =
-                    (collections.known(id), open.and_then(|it| it.writes.edits.get(key)))
-                else {
-                    return false;
-                };
-                let mut bodies = edit.before.body.iter().chain(&edit.after).peekable();
-                bodies.peek().is_some() && bodies.all(|body| !outbound.keys().contains(&collection.shard_key_of(body)))
-            };
-            let mut places = documents_in(locks, id).chain(open.into_iter().flat_map(|it| it.read_locks.lapsed_in(id)));
-            let is_harmless = open.is_none_or(|it| !it.writes.has_undone_in(id))
-                && places.by_ref().take(ABORTED_EDITS_READ_MAX).all(is_elsewhere)
-                && places.next().is_none();
-            if let Some(carrier) = outbound.carrier.as_mut().filter(|_| !is_harmless) {
-                carrier.muster = MusterState::Outdated;
-            }
-        }
-    }
-
     fn outbound_of(&mut self, collection: CollectionId) -> impl Iterator<Item = &mut Outbound> {
         self.outbound.range_mut(moves_of(collection)).map(|(_, outbound)| outbound)
     }
@@ -146,9 +115,7 @@ impl Shard {
         progress: &mut Progress,
     ) -> Result<(Reply, Gate)> {
         let answer = match transfer {
-            Transfer::Offer { leg, keys, mover, recipient, founding } => {
-                self.offer_range(*leg, keys, *mover, *recipient, *founding)?
-            }
+            Transfer::Offer { leg, keys, mover, recipient } => self.offer_range(*leg, keys, *mover, *recipient)?,
             Transfer::Receive { leg, keys } => Transferred::Receiving(self.receive(*leg, keys)?),
             Transfer::Export { step, gentle, last_took } => {
                 self.export(store, *step, self.rows_per_step(*gentle, *last_took))?

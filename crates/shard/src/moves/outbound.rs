@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{
-    Backlog, CollectionId, Founding, GroupId, Instant, KeySpan, MoveId, NameHash, RouterId, Rule, Sending,
-    SessionCursor, SessionId, Transferred, encode,
+    Backlog, CollectionId, GroupId, Instant, KeySpan, MoveId, NameHash, RouterId, Rule, Sending, SessionCursor,
+    SessionId, Transferred, encode,
 };
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
 
@@ -75,17 +75,6 @@ pub(super) struct Carrier {
     pub(super) changed_sessions: BTreeSet<SessionId>,
     /// The rest of a changed session whose receipts did not fit in the last parcel.
     pub(super) unfinished_session: Option<SessionCursor>,
-    /// The donor's own.
-    pub(super) founding: Founding,
-    pub(super) muster: MusterState,
-}
-
-/// It is not counted in the backlog, which would never be empty while transactions went on aborting.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum MusterState {
-    Unsent,
-    Sent,
-    Outdated,
 }
 
 impl Carrier {
@@ -94,7 +83,6 @@ impl Carrier {
         leg: u32,
         mover: RouterId,
         recipient: GroupId,
-        founding: Founding,
         (offered_at, news): (ChangeCount, Option<BTreeSet<SessionId>>),
         only_under: Option<NameHash>,
         now: Instant,
@@ -111,8 +99,6 @@ impl Carrier {
             only_under: only_under.filter(|_| news.is_none()),
             changed_sessions: news.unwrap_or_default(),
             unfinished_session: None,
-            founding,
-            muster: MusterState::Unsent,
         }
     }
 

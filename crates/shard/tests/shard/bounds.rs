@@ -220,22 +220,27 @@ fn a_status_goes_through_only_so_many_users_of_one_session() {
     assert!(matches!(add_users(1000..1001), Err(Failure::Error(error)) if error.code == Code::Unauthorized));
 }
 
-fn prepare_change_of_key(primary: &mut Primary, id: i32) -> Participation {
+fn prepare_across_groups(primary: &mut Primary, id: i32) -> Participation {
     let mut transaction = primary.begin();
     primary.write_in(&mut transaction, Change::Insert(bytes(rawdoc! { "_id": id })));
     let seal = primary.seal_request(&transaction, &[GROUP, GroupId(1)], Vec::new());
-    let Request::Seal(seal) = seal else { unreachable!() };
-    primary.call(Request::Seal(Seal { needs_ratifying: true, ..seal })).unwrap();
+    primary.call(seal).unwrap();
     transaction.participation
+}
+
+const RATIFICATION: Ratification = Ratification::At(Timestamp(7));
+
+fn ratify(id: TransactionId, attempt: Attempt) -> Request {
+    Request::Ratify { id, attempt, lost: [].into(), ratification: RATIFICATION, time: Timestamp(7) }
 }
 
 #[test]
 fn what_is_logged_to_ratify_does_not_grow_with_the_others_that_await_a_decision() {
     let logged_for_each = |count: i32| {
         let mut primary = Primary::new(ShardConfig::default());
-        let prepared: Vec<_> = (0..count).map(|id| prepare_change_of_key(&mut primary, id)).collect();
+        let prepared: Vec<_> = (0..count).map(|id| prepare_across_groups(&mut primary, id)).collect();
         for Participation { id, attempt, .. } in prepared {
-            primary.send(Request::Ratify { id, attempt, lost: [].into() });
+            primary.send(ratify(id, attempt));
         }
         let entries = std::iter::from_fn(|| primary.shard.take_entry(primary.now));
         entries.map(|(_, entry)| entry.len()).sum::<usize>() / count as usize
@@ -248,12 +253,13 @@ fn what_is_logged_to_ratify_does_not_grow_with_the_others_that_await_a_decision(
 fn a_ratification_outlasts_its_primary_and_goes_with_the_decision() {
     for (is_ratified, commits) in [(false, false), (true, false), (true, true)] {
         let mut primary = Primary::new(ShardConfig::default());
-        let Participation { id, attempt, .. } = prepare_change_of_key(&mut primary, 1);
-        is_ratified.then(|| primary.call(Request::Ratify { id, attempt, lost: [].into() }).unwrap());
+        let Participation { id, attempt, .. } = prepare_across_groups(&mut primary, 1);
+        is_ratified.then(|| primary.call(ratify(id, attempt)).unwrap());
         primary.fail_over();
         let polled = vote(primary.call(Request::PollWithout { id, attempt, lost: [GroupId(1)].into() }));
         let Vote::Bereft(bereft) = polled else { panic!("{polled:?}") };
-        assert_eq!((bereft.is_unratified, records(&primary, b'q')), (!is_ratified, usize::from(is_ratified)));
+        let expected = if is_ratified { (RATIFICATION, 1) } else { (Ratification::Absent, 0) };
+        assert_eq!((bereft.ratification, records(&primary, b'q')), expected);
         let decision = Some(if commits { Decision::Commit(bereft.time) } else { Decision::Abort });
         primary.call(Request::DecideWithout { attempt, decision, lost: bereft.lost }).unwrap();
         assert_eq!(records(&primary, b'q'), 0);
@@ -264,8 +270,8 @@ fn a_ratification_outlasts_its_primary_and_goes_with_the_decision() {
 fn a_ratification_is_answered_once_replicated_and_leaves_no_row_however_it_ends() {
     for (ending, fails_over) in (0..4).flat_map(|ending| [(ending, false), (ending, true)]) {
         let mut primary = Primary::new(ShardConfig::default());
-        let Participation { id, attempt, .. } = prepare_change_of_key(&mut primary, 1);
-        let ratify = || Request::Ratify { id, attempt, lost: [].into() };
+        let Participation { id, attempt, .. } = prepare_across_groups(&mut primary, 1);
+        let ratify = || ratify(id, attempt);
         for copy in [primary.send(ratify()), primary.send(ratify())] {
             assert!(primary.answer(copy).is_none());
         }

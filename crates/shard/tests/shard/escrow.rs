@@ -198,9 +198,6 @@ fn sharing_a_counter_does_not_let_write_skew_through() {
     prepare(&mut primary, &writer);
     let Transaction { participation, snapshot, .. } = reader;
     let seal = Seal {
-        aborts_last: None,
-        needs_ratifying: false,
-        footholds: Vec::new(),
         receipt_elsewhere: None,
         participation,
         groups: TWO_GROUPS.to_vec(),

@@ -278,9 +278,6 @@ impl Primary {
     ) -> Request {
         let Transaction { participation, snapshot, .. } = *transaction;
         Request::Seal(Seal {
-            aborts_last: None,
-            needs_ratifying: false,
-            footholds: Vec::new(),
             receipt_elsewhere: None,
             contended: false,
             participation,
