@@ -57,21 +57,6 @@ fn an_acknowledged_transaction_commits_in_the_groups_that_are_left() {
     }
 }
 
-#[test]
-fn a_refusal_is_not_reported_while_it_could_be_lost_with_its_group() {
-    let (mut cluster, token) = with_open_transaction();
-    cluster.deliver_again(G2, Request::Poll { id: id(1), attempt: None });
-    lose_decisions(&mut cluster);
-    let first = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
-    cluster.pass(50);
-    let repeat = cluster.start(2, async |it| it.worker.commit_transaction(id(1), Some(token), None).await);
-    cluster.pass(500);
-    assert!(!first.is_done() && !repeat.is_done());
-    cluster.heal();
-    assert_eq!([first, repeat].map(|it| cluster.finish(it).unwrap_err().advice), [Advice::RerunTransaction; 2]);
-    assert_eq!(cluster.counts(), [0; 3]);
-}
-
 /// The router holds whatever votes it had by then, and acts on them once the loss has been accepted.
 #[test]
 fn a_paused_router_agrees_with_the_others_wherever_its_commit_loses_a_group() {
@@ -100,31 +85,35 @@ fn a_paused_router_agrees_with_the_others_wherever_its_commit_loses_a_group() {
     }
 }
 
+/// A router whose `Poll` the successor has refused sends an abort, whatever became of the transaction.
 #[test]
-fn a_late_abort_does_not_reach_just_one_of_the_groups_that_are_left() {
-    let (mut cluster, _) = with_open_transaction();
-    cluster.deliver_again(G2, Request::Poll { id: id(1), attempt: None });
-    lose_decisions(&mut cluster);
-    cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
-    cluster.pass(50);
-    cluster.kill_router(0);
-    cluster.form_again(G2);
-    let is_held_up = |it: &Request| matches!(it, Request::Decide { .. } | Request::DecideWithout { .. });
-    cluster.lose(move |to, it| if to == G1 && is_held_up(it) { Lose::Request } else { Lose::Nothing });
-    accept_loss_of(&mut cluster, G2);
-    let decided = |cluster: &Cluster| {
-        cluster.requests.iter().find_map(|(_, it)| match it {
-            Request::DecideWithout { attempt, .. } => Some(*attempt),
-            _ => None,
-        })
-    };
-    cluster.pass_until(|cluster| decided(cluster).is_some());
-    cluster.deliver_again(G1, Request::Decide { attempt: decided(&cluster).unwrap(), decision: Decision::Abort });
-    cluster.heal();
-    assert_eq!(cluster.counts(), [1, 1]);
+fn a_late_decision_does_not_reach_just_one_of_the_groups_that_are_left() {
+    for (is_refused, is_late_commit) in [(false, false), (true, false), (true, true)] {
+        let (mut cluster, _) = with_open_transaction();
+        is_refused.then(|| cluster.deliver_again(G2, Request::Poll { id: id(1), attempt: None }));
+        lose_decisions(&mut cluster);
+        assert_eq!(cluster.commit(0, id(1), None).is_err(), is_refused);
+        cluster.kill_router(0);
+        cluster.form_again(G2);
+        let is_held_up = |it: &Request| matches!(it, Request::Decide { .. } | Request::DecideWithout { .. });
+        cluster.lose(move |to, it| if to == G1 && is_held_up(it) { Lose::Request } else { Lose::Nothing });
+        accept_loss_of(&mut cluster, G2);
+        let decided = |cluster: &Cluster| {
+            cluster.requests.iter().find_map(|(_, it)| match it {
+                Request::DecideWithout { attempt, .. } => Some(*attempt),
+                _ => None,
+            })
+        };
+        cluster.pass_until(|cluster| decided(cluster).is_some());
+        let decision =
+            if is_late_commit { Decision::Commit(cluster.worker(1).cluster_time()) } else { Decision::Abort };
+        cluster.deliver_again(G1, Request::Decide { attempt: decided(&cluster).unwrap(), decision });
+        cluster.heal();
+        assert_eq!(cluster.counts(), [i32::from(!is_refused); 2]);
+    }
 }
 
-/// The lost group had the latest vote, so the true commit time is later than any that is left.
+/// The lost group had the latest vote, so the commit time is later than any vote that is left.
 #[test]
 fn the_groups_that_are_left_commit_at_one_time() {
     let (mut cluster, _) = with_open_transaction();
@@ -148,7 +137,7 @@ fn the_groups_that_are_left_commit_at_one_time() {
         answers.push(counts);
     }
     answers.dedup();
-    assert_eq!(answers, [Ok(vec![0, 0]), Err(Code::SnapshotUnavailable), Ok(vec![1, 1])]);
+    assert_eq!(answers, [Ok(vec![0, 0]), Ok(vec![1, 1])]);
 }
 
 /// An earlier primary may have served reads by the true commit time, so the one that is chosen can be later than that.
@@ -798,25 +787,6 @@ fn nor_by_the_router_that_was_waiting_for_its_vote() {
     assert_eq!(cluster.commit(0, id(1), None).unwrap_err().cause.code, Code::OutcomeUnknown);
 }
 
-#[test]
-fn an_abort_that_an_early_token_finds_has_reached_the_groups_that_it_lacks() {
-    let mut cluster = Cluster::with_stock();
-    let token = cluster.write_in(0, id(1), vec![add(2, 1)]).unwrap();
-    cluster.write_in(0, id(1), vec![add(0, 1), add(1, 1)]).unwrap();
-    cluster.deliver_again(G1, Request::Poll { id: id(1), attempt: None });
-    cluster.lose(|to, it| if to == G0 && matches!(it, Request::Decide { .. }) { Lose::Request } else { Lose::Nothing });
-    let brought = Some(token.clone());
-    cluster.start(0, async |it| it.worker.commit_transaction(id(1), brought, None).await);
-    cluster.pass(50);
-    cluster.kill_router(0);
-    let repeat = cluster.start(2, async |it| it.worker.commit_transaction(id(1), Some(token), None).await);
-    cluster.pass(500);
-    assert!(!repeat.is_done());
-    cluster.heal();
-    assert_eq!(cluster.finish(repeat).unwrap_err().advice, Advice::RerunTransaction);
-    assert_eq!(cluster.counts(), [0; 3]);
-}
-
 /// The receipt's group votes first, and is slower to answer than the other, which knows nothing of the reason.
 #[test]
 fn a_write_whose_first_voter_has_no_room_is_told_so() {
@@ -1110,7 +1080,6 @@ fn a_search_that_committed_only_in_a_lost_group_is_not_run_again() {
     }
 }
 
-/// They come faster than the recipient could store a muster for each.
 #[test]
 fn aborts_in_another_range_do_not_hold_up_a_handover() {
     let mut cluster = Cluster::with_stock();
@@ -1301,6 +1270,7 @@ fn nor_is_it_because_some_other_group_is_lost_during_the_commit() {
     cluster.run(1, async |it| it.retryable(id(1)).write(other).await).unwrap();
     cluster.lose(|group, it| match it {
         Request::Poll { attempt: Some(_), .. } if group == G0 => Lose::Request,
+        Request::Seal(_) if group == G2 => Lose::Reply,
         _ => Lose::Nothing,
     });
     let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
@@ -1314,7 +1284,7 @@ fn nor_is_it_because_some_other_group_is_lost_during_the_commit() {
     assert_eq!(outcome, Err(Advice::RerunTransaction));
 }
 
-/// The abort does not outdate the muster of the range that it had not written to, which may be handed over later.
+/// The range that it had not written to may be handed over later.
 #[test]
 fn a_transaction_that_one_of_two_moves_has_aborted_commits_nowhere() {
     for (wait_ms, written) in (0..3000).step_by(75).flat_map(|wait_ms| [(wait_ms, 2), (wait_ms, 3)]) {
@@ -1601,7 +1571,7 @@ fn a_plain_write_that_a_lost_group_may_have_applied_is_not_sent_again() {
     }
 }
 
-/// The lost group answered the read before it had prepared, so the true commit time is later than the read's.
+/// The lost group answered the read, and never prepared. In `ratified` it goes on to, and the commit is acknowledged.
 #[test]
 fn a_read_that_a_lost_group_has_answered_sees_no_half_of_a_transaction() {
     for mode in [Mode::Plain, Mode::Snapshot { at: None }] {
@@ -1617,11 +1587,8 @@ fn a_read_that_a_lost_group_has_answered_sees_no_half_of_a_transaction() {
         cluster.form_again(G2);
         cluster.heal();
         accept_loss_of(&mut cluster, G2);
-        match cluster.finish(reading).map(|found| numbers(&found, "count")) {
-            Ok(counts) => assert!(counts == [0, 0, 0] || counts == [1, 1], "{counts:?}"),
-            Err(error) => assert_eq!(error.cause.code, Code::SnapshotUnavailable),
-        }
-        assert_eq!(cluster.counts(), [1, 1]);
+        assert_eq!(numbers(&cluster.finish(reading).unwrap(), "count"), [0, 0, 0]);
+        assert_eq!(cluster.counts(), [0, 0]);
     }
 }
 
@@ -1689,9 +1656,8 @@ fn a_plain_write_that_was_turned_away_goes_on_if_no_group_has_been_lost_since() 
     }
 }
 
-/// An open bug, so it is expected to fail. No group that is left has reached the snapshot's time when the loss is accepted.
+/// No group that is left has reached the snapshot's time when the loss is accepted.
 #[test]
-#[should_panic(expected = "half of a transaction")]
 fn a_snapshot_that_is_far_ahead_of_the_groups_that_are_left_sees_no_half_of_a_transaction() {
     let (mut cluster, _) = with_open_transaction();
     let is_held_up = |it: &Request| matches!(it, Request::Seal(_) | Request::Poll { .. });
@@ -1740,9 +1706,7 @@ fn one_from_a_groups_copy_holds_up_only_retryable_writes_and_only_until_the_cata
     }
 }
 
-/// Open: see the limit in journal/bug-lost_refusal_copies_a_document.md.
 #[test]
-#[should_panic(expected = "both transactions took the one document")]
 fn a_delete_and_an_insert_that_a_lost_group_had_refused_commit_nowhere() {
     let mut cluster = Cluster::with_stock();
     let take_to = |cluster: &mut Cluster, router, id, site: i32| {

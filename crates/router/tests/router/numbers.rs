@@ -99,8 +99,11 @@ fn nor_does_the_second_copy_of_a_seal() {
 fn nor_does_a_commit_during_which_one_of_its_groups_is_lost() {
     for lost in [G1, G2] {
         let (mut cluster, _) = with_number_taken(&[0, 1, 2]);
-        cluster
-            .lose(|to, it| if to == G0 && matches!(it, Request::Poll { .. }) { Lose::Request } else { Lose::Nothing });
+        cluster.lose(|to, it| match it {
+            Request::Poll { .. } if to == G0 => Lose::Request,
+            Request::Seal(_) if to == G2 => Lose::Reply,
+            _ => Lose::Nothing,
+        });
         let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
         cluster.pass(100);
         cluster.form_again(lost);

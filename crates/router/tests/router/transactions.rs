@@ -25,15 +25,17 @@ fn assert_rerun<T: std::fmt::Debug>(result: Result<T>, code: Code) {
 }
 
 #[test]
-fn a_commit_is_answered_after_its_claim_and_one_round_and_may_be_repeated_anywhere() {
+fn a_commit_is_answered_after_its_claim_and_two_rounds_and_may_be_repeated_anywhere() {
     let mut cluster = Cluster::with_stock();
     let token = cluster.write_in(0, id(1), transfer()).unwrap();
     assert_eq!(read_in(&mut cluster, id(1), 1), [1]);
-    cluster.lose(
-        |_, request| {
-            if matches!(request, Request::Claim(_) | Request::Seal(_)) { Lose::Nothing } else { Lose::Request }
-        },
-    );
+    cluster.lose(|_, request| {
+        if matches!(request, Request::Claim(_) | Request::Seal(_) | Request::Ratify { .. }) {
+            Lose::Nothing
+        } else {
+            Lose::Request
+        }
+    });
     cluster.commit(0, id(1), None).unwrap();
     cluster.heal();
     for _ in 0..2 {
