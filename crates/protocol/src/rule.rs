@@ -153,6 +153,11 @@ pub enum Rule {
 }
 
 impl Rule {
+    /// These matter once a group has been lost for good, which the router's tests stage and the simulator does not.
+    pub const FOR_LOSSES: &[Rule] =
+        &[Rule::RatifyCommit, Rule::AbortUnratified, Rule::KeepRatifiedTime, Rule::DoubtSuccessor];
+
+    /// All the others.
     pub const ALL: &[Rule] = &[
         Rule::ReplicatePrepare,
         Rule::CheckHolder,
@@ -187,10 +192,6 @@ impl Rule {
         Rule::CheckAhead,
         Rule::SpareShares,
         Rule::AbortOnlyOnRefusal,
-        Rule::RatifyCommit,
-        Rule::AbortUnratified,
-        Rule::KeepRatifiedTime,
-        Rule::DoubtSuccessor,
         Rule::ClaimToStart,
         Rule::ClaimToCommit,
         Rule::CarryClaims,

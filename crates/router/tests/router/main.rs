@@ -28,6 +28,7 @@ mod numbers;
 mod orders;
 mod outages;
 mod permits;
+mod ratified;
 mod reads;
 mod receipts;
 mod renames;

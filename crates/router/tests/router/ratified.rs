@@ -1,0 +1,199 @@
+//! What ratifying a commit preserves when a group is lost. Each story is also run without the rule that it is about.
+
+use std::panic::catch_unwind;
+use std::time::Duration;
+
+use bson::rawdoc;
+use waybill_protocol::{Attempt, GroupId, Request, Rule, Term, Timestamp, TransactionId, decode, encode};
+use waybill_router::{Advice, Mode, Status};
+use waybill_storage::{Batch, Mutation, Scan, Store, Table};
+
+use crate::client::*;
+use crate::cluster::{Cluster, Lose};
+use crate::losses::accept_loss_of;
+
+#[test]
+fn switching_off_any_rule_for_losses_is_caught() {
+    for &rule in Rule::FOR_LOSSES {
+        let story: fn() = match rule {
+            Rule::RatifyCommit => an_acknowledged_commit_outlives_any_of_its_groups,
+            Rule::AbortUnratified => a_refusal_that_was_reported_outlives_its_group,
+            Rule::KeepRatifiedTime => a_read_that_a_lost_group_has_answered_misses_all_of_a_later_commit,
+            Rule::DoubtSuccessor => a_successors_refusal_is_not_reported_for_a_commit,
+            _ => panic!("{rule:?} has no story"),
+        };
+        Rule::switch_off(Some(rule));
+        assert!(catch_unwind(story).is_err(), "{rule:?} is not caught");
+    }
+}
+
+/// Through router 0, it adds one at every site.
+fn with_open_transaction() -> Cluster {
+    let mut cluster = Cluster::with_stock();
+    cluster.write_in(0, id(1), (0..3).map(|site| add(site, 1)).collect()).unwrap();
+    cluster
+}
+
+fn hold_up(cluster: &mut Cluster, is_held_up: impl Fn(GroupId, &Request) -> bool + 'static) {
+    cluster.lose(move |to, it| if is_held_up(to, it) { Lose::Request } else { Lose::Nothing });
+}
+
+fn is_decision(_: GroupId, request: &Request) -> bool {
+    matches!(request, Request::Decide { .. })
+}
+
+/// Router 0 dies with them.
+fn lose(cluster: &mut Cluster, groups: &[GroupId]) {
+    cluster.kill_router(0);
+    groups.iter().for_each(|&group| cluster.form_again(group));
+    groups.iter().for_each(|&group| accept_loss_of(cluster, group));
+    cluster.heal();
+}
+
+#[test]
+fn an_acknowledged_commit_outlives_any_of_its_groups() {
+    for lost in [&[G0][..], &[G1], &[G2], &[G0, G1], &[G0, G2], &[G1, G2]] {
+        let mut cluster = with_open_transaction();
+        hold_up(&mut cluster, is_decision);
+        cluster.commit(0, id(1), None).unwrap();
+        [G0, G1, G2].into_iter().for_each(|group| cluster.elect(group));
+        lose(&mut cluster, lost);
+        assert_eq!(cluster.counts(), vec![1; 3 - lost.len()], "without {lost:?}");
+        assert_eq!(cluster.status(2, id(1)), Status::Committed);
+    }
+}
+
+/// No other group has heard of it.
+#[test]
+fn a_refusal_that_was_reported_outlives_its_group() {
+    let mut cluster = Cluster::with_stock();
+    let token = cluster.write_in(0, id(1), (0..3).map(|site| add(site, 1)).collect()).unwrap();
+    cluster.deliver_again(G2, Request::Poll { id: id(1), attempt: None });
+    hold_up(&mut cluster, is_decision);
+    let told = [cluster.commit(0, id(1), None), cluster.commit(2, id(1), Some(token.clone()))];
+    assert_eq!(told.map(|it| it.unwrap_err().advice), [Advice::RerunTransaction; 2]);
+    assert_eq!(cluster.statuses().filter(|status| status.prepared == 1).count(), 2);
+    lose(&mut cluster, &[G2]);
+    assert_eq!((cluster.counts(), cluster.status(2, id(1))), (vec![0, 0], Status::Aborted));
+    assert_eq!(cluster.commit(1, id(1), Some(token)).unwrap_err().advice, Advice::RerunTransaction);
+}
+
+/// The token names G2 alone, and G1 refuses. G0 has not heard when both are lost.
+#[test]
+fn so_does_an_abort_that_an_early_token_has_found() {
+    for lost in [&[][..], &[G1], &[G2], &[G1, G2]] {
+        let mut cluster = Cluster::with_stock();
+        let token = cluster.write_in(0, id(1), vec![add(2, 1)]).unwrap();
+        cluster.write_in(0, id(1), vec![add(0, 1), add(1, 1)]).unwrap();
+        cluster.deliver_again(G1, Request::Poll { id: id(1), attempt: None });
+        hold_up(&mut cluster, |to, it| to == G0 && is_decision(to, it));
+        let brought = Some(token.clone());
+        cluster.start(0, async |it| it.worker.commit_transaction(id(1), brought, None).await);
+        cluster.pass(50);
+        assert_eq!(cluster.commit(2, id(1), Some(token)).unwrap_err().advice, Advice::RerunTransaction);
+        lose(&mut cluster, lost);
+        assert_eq!(cluster.counts(), vec![0; 3 - lost.len()], "without {lost:?}");
+    }
+}
+
+/// G2 answers the read before it prepares, so only its vote is later than the read. The others have not been told the decision.
+#[test]
+fn a_read_that_a_lost_group_has_answered_misses_all_of_a_later_commit() {
+    for (is_named, lead) in [(false, 0), (false, 60), (true, 0), (true, 60)] {
+        let mut cluster = with_open_transaction();
+        hold_up(&mut cluster, |to, it| to == G2 && matches!(it, Request::Seal(_) | Request::Poll { .. }));
+        let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+        cluster.pass(20);
+        cluster.set_clock_ahead(G2, Duration::from_secs(lead));
+        cluster.run(2, async |it| it.write(insert(rawdoc! { "_id": 3, "site": 3, "count": 0 })).await).unwrap();
+        let mode = if is_named { Mode::Snapshot { at: Some(cluster.worker(2).cluster_time()) } } else { Mode::Plain };
+        let reading = cluster.start(2, async move |it| it.in_mode(id(2).session, mode).find(find(rawdoc! {})).await);
+        cluster.pass(20);
+        hold_up(&mut cluster, |to, it| is_decision(to, it) || matches!(it, Request::Poll { .. }));
+        cluster.finish(committing).unwrap();
+        assert!(!reading.is_done());
+        lose(&mut cluster, &[G2]);
+        // A plain read may start again.
+        let counts = numbers(&cluster.finish(reading).unwrap(), "count");
+        assert!(counts == [0; 4] || counts == [1, 1] && !is_named, "{counts:?}");
+        assert_eq!(cluster.counts(), [1, 1]);
+    }
+}
+
+/// The router is still waiting for G2's ratification, and asks the successor for it.
+#[test]
+fn a_successors_refusal_is_not_reported_for_a_commit() {
+    let mut cluster = with_open_transaction();
+    hold_up(&mut cluster, |to, it| to == G2 && matches!(it, Request::Ratify { .. }));
+    let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+    cluster.pass(50);
+    cluster.form_again(G2);
+    accept_loss_of(&mut cluster, G2);
+    cluster.heal();
+    assert_eq!((cluster.finish(committing), cluster.counts()), (Ok(()), vec![1, 1]));
+}
+
+/// Rewrites the group's prepare as format 29 would have stored it, with a group to abort last and a foothold.
+fn put_in_format_29(cluster: &mut Cluster, group: GroupId, needs_ratifying: bool, is_ratified: bool) {
+    let (mut store, mut batch) = (cluster.store_of(group), Batch::default());
+    let prepares = Scan { table: Table::Records, start: b"p", end: b"q", reverse: false, one_document: false };
+    let mut rows = store.scan(prepares);
+    assert!(rows.advance().unwrap());
+    let (key, row) = (rows.key().to_vec(), rows.value().to_vec());
+    drop(rows);
+    let head = encode(&decode::<(TransactionId, Attempt, Vec<GroupId>)>(&row).unwrap());
+    let value = [
+        &head[..],
+        &encode(&(Some(G2), needs_ratifying)),
+        &row[head.len() + 2..row.len() - 1],
+        &encode(&vec![(G2, Term(1), Timestamp(1))]),
+    ];
+    batch.push(Mutation::Put { table: Table::Records, key: &key, value: &value.concat() });
+    if is_ratified {
+        batch.push(Mutation::Put {
+            table: Table::Records,
+            key: &[b"q", &key[1..], &[0]].concat(),
+            value: &encode(&true),
+        });
+    }
+    store.apply_entry(&batch.into_entry()).unwrap();
+    cluster.vouch_for(group, store);
+}
+
+/// These groups have prepared it, and no router has settled it.
+fn with_prepares_of_format_29(prepared: &[GroupId], needs_ratifying: bool, ratified: &[GroupId]) -> Cluster {
+    let mut cluster = with_open_transaction();
+    (!prepared.contains(&G2)).then(|| cluster.deliver_again(G2, Request::Poll { id: id(1), attempt: None }));
+    hold_up(&mut cluster, |to, it| {
+        is_decision(to, it) || matches!(it, Request::Ratify { lost, .. } if lost.is_empty())
+    });
+    cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+    cluster.pass(50);
+    cluster.restart_router(0);
+    prepared.iter().for_each(|group| put_in_format_29(&mut cluster, *group, needs_ratifying, ratified.contains(group)));
+    cluster
+}
+
+#[test]
+fn a_prepare_of_format_29_commits_if_it_may_have_been_acknowledged() {
+    for (needs_ratifying, ratified) in [(false, &[][..]), (true, &[G0]), (true, &[])] {
+        for lost in [&[][..], &[G2], &[G2, G0]] {
+            let mut cluster = with_prepares_of_format_29(&[G0, G1, G2], needs_ratifying, ratified);
+            lose(&mut cluster, lost);
+            let commits = lost.is_empty() || !needs_ratifying || ratified.iter().any(|it| !lost.contains(it));
+            assert_eq!(cluster.counts(), vec![i32::from(commits); 3 - lost.len()], "{ratified:?}, without {lost:?}");
+            cluster.pass_until(Cluster::is_quiet);
+        }
+    }
+}
+
+#[test]
+fn its_refusal_is_not_reported_while_it_could_be_lost_with_its_group() {
+    let mut cluster = with_prepares_of_format_29(&[G0, G1], false, &[]);
+    let repeat = cluster.start(2, async |it| it.worker.commit_transaction(id(1), None, None).await);
+    cluster.pass(500);
+    assert!(!repeat.is_done());
+    cluster.heal();
+    assert_eq!(cluster.finish(repeat).unwrap_err().advice, Advice::RerunTransaction);
+    assert_eq!(cluster.counts(), [0; 3]);
+}
