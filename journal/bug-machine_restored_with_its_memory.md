@@ -1,9 +1,11 @@
-# A machine restored with its memory loses writes (open)
+# A machine restored with its memory loses writes (open where there is no VM generation ID)
 
 **How it shows.** A member's disk and memory are put back to a snapshot, while the primary is down and the third member lags. The two
 elect each other, and 50 of 50 acknowledged writes are gone. The script is the test, and is expected to fail.
 
 **The cause.** The [mark](bug-old_disk_restored_with_its_mark.md) is as old as the disk, and the kernel's record of it is too.
+
+Hardware that can tell is [now used](vm-generation.md), where there is any. The rest of this page is about machines without it.
 
 **No fix exists.** Take members A, B and C, with C behind, and a snapshot of B's whole machine at some moment.
 

@@ -9,6 +9,8 @@
 //!    their highest term, in which this member then never votes, and by their latest log end, its *floor*.
 //!    No other disk of this member makes a promise afterwards; see `admission`.
 //! 3. An operator vouches for it. That may give up acknowledged entries; see `given_up`.
+//!
+//! A run whose machine is loaded from a snapshot has passed the gate for a past that is no longer the latest. It ends.
 
 use rand::Rng;
 use waybill_protocol::{MemberId, Now, Rule};
@@ -96,6 +98,17 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.gate = Gate::Closed { lost };
         }
         Ok(())
+    }
+
+    /// Comes before a message is heeded, and between any input and the output that rests on it. What a restored run can
+    /// still send was therefore decided before the snapshot, and is no worse than a late copy.
+    ///
+    /// It does not go back to the gate in place: every restore of one snapshot would draw the same nonces there.
+    pub(crate) fn stop_if_machine_is_restored(&mut self) {
+        if self.mark.is_machine_restored() {
+            let remedy = "start this node again, and it will rejoin as after a reboot";
+            self.stop(format!("this machine has been restored from a snapshot; {remedy}"));
+        }
     }
 
     pub(crate) fn report(&self) -> Report {

@@ -149,6 +149,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// Returns what the message carried for a router or from one, if anything.
     pub fn handle_message(&mut self, now: Instant, message: PeerMessage) -> Option<Relayed> {
         self.now = now;
+        self.stop_if_machine_is_restored();
         let from = self.admit(&message)?;
         if let Body::Echo { round } = message.body {
             self.witnesses.note_answer(from, round);
@@ -246,6 +247,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     /// Turns all that has happened into messages and at most one job.
     pub fn flush(&mut self) -> Result<(), Fatal> {
+        self.stop_if_machine_is_restored();
         self.send_delayed_if_due();
         self.start_sync();
         self.fatal.clone().map_or(Ok(()), Err)

@@ -43,6 +43,7 @@ pub struct Settings {
     pub tls: bool,
     pub insecure_listen_anywhere: bool,
     pub secrets_dir: Option<PathBuf>,
+    pub vmclock_device: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -88,6 +89,7 @@ impl Default for Settings {
             tls: false,
             insecure_listen_anywhere: false,
             secrets_dir: None,
+            vmclock_device: None,
         }
     }
 }
@@ -123,6 +125,7 @@ slow_command_ms      a router logs commands that take this long, without their v
 auth                 deny every command unless the user's roles allow it; see docs/security.md [false]
 tls                  require TLS of drivers and of HTTP callers [false]
 secrets_dir          this machine's, from `waybill certificates`; links then use mutual TLS [`cluster up` makes them]
+vmclock_device       tells a node that its machine was restored from a snapshot; if named, it must work [/dev/vmclock0, if any]
 insecure_listen_anywhere  listen beyond loopback without auth and tls, open to anyone [false]
 test_expiry_speedup  with test_commands: history, receipts, sessions and cursors expire this much sooner [1]
 test_commands        allow fail points; never in production [false]";

@@ -18,7 +18,7 @@ pub fn format_samples() -> Vec<(&'static str, Vec<u8>)> {
     vec![
         ("log entry", entry.to_vec()),
         ("log frame", frame.finish(1, 2)),
-        ("mark", encode_mark(Mark { token: 1, syncs: 2 }, Seal { inode: 3, changed_at_ns: 4 }).into()),
+        ("mark", encode_mark(Mark { token: 1, syncs: 2 }, Seal { inode: 3, changed_at_ns: 4, generation: 0 }).into()),
         ("whole version's key", version_key(b"id", time, VersionKind::Whole)),
         ("delta's key", version_key(b"id", time, VersionKind::Delta)),
         ("deleted version's key", version_key(b"id", time, VersionKind::Deleted)),

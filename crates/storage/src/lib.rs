@@ -15,7 +15,7 @@ mod store;
 
 pub use batch::{Batch, Mutation};
 pub use format_samples::format_samples;
-pub use fs::{LogDirectory, TmpfsMark};
+pub use fs::{LogDirectory, TmpfsMark, VmClock};
 pub use log::{
     Admission, Admissions, FileNumber, Floor, Found, Log, LogConfig, LogError, LogFiles, LogJob, LogStep, Standing,
     TermHistory, Unreadable, Vouching,

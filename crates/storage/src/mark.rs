@@ -12,6 +12,12 @@ pub trait MarkFile {
 
     /// Called after every sync, so it must be cheap. `None` erases the mark.
     fn store(&mut self, mark: Option<Mark>) -> io::Result<()>;
+
+    /// Whether the machine is known to have been loaded from a snapshot, this process's memory included, since this was
+    /// opened. If so, no later start believes any mark that this stores. Asked at every message, so it must be cheap.
+    fn is_machine_restored(&self) -> bool {
+        false
+    }
 }
 
 /// A term and an index would not do: they miss a forgotten vote, and pass a longer log from before a rollback.

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use waybill_protocol::{LogIndex, Term};
 use waybill_storage::{
     FileNumber, Found, Log, LogConfig, LogDirectory, LogFiles, LogJob, LogPosition, LogStep, Mark, MarkFile, Standing,
-    TmpfsMark,
+    TmpfsMark, VmClock,
 };
 
 type Image = BTreeMap<FileNumber, Vec<u8>>;
@@ -260,7 +260,7 @@ fn real_files_hold_a_log_and_a_mark() {
     }
     assert_eq!(contents(&open(files()).0), contents(&log));
 
-    let mark = || TmpfsMark::open(directory.path().join("mark")).unwrap();
+    let mark = || TmpfsMark::open(directory.path().join("mark"), None).unwrap();
     for value in [Some(Mark { token: 1, syncs: 2 }), None] {
         mark().store(value).unwrap();
         assert_eq!(mark().load(), value);
@@ -284,7 +284,7 @@ fn a_mark_that_has_been_put_back_is_no_mark() {
         for is_moved_aside in [false, true] {
             let directory = tempfile::tempdir_in("/dev/shm").unwrap();
             let [path, copy] = ["mark", "copy"].map(|name| directory.path().join(name));
-            let open = || TmpfsMark::open(&path).unwrap();
+            let open = || TmpfsMark::open(&path, None).unwrap();
             open().store(mark(1)).unwrap();
             if is_moved_aside { fs::rename(&path, &copy) } else { fs::copy(&path, &copy).map(drop) }.unwrap();
             open().store(mark(1 << 40)).unwrap();
@@ -298,6 +298,47 @@ fn a_mark_that_has_been_put_back_is_no_mark() {
             drop(running);
             assert_eq!(open().load(), mark(3), "way {way}");
         }
+    }
+}
+
+/// The first 112 bytes of a VMClock's page.
+fn vmclock(version: u16, flags: u64, generation: u64) -> Vec<u8> {
+    let head = [&0x4b4c_4356u32.to_le_bytes()[..], &4096u32.to_le_bytes(), &version.to_le_bytes(), &[0; 14]].concat();
+    [&head[..], &flags.to_le_bytes(), &[0; 72], &generation.to_le_bytes()].concat()
+}
+
+#[test]
+fn a_mark_is_believed_only_in_its_machines_generation() {
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let [path, device] = ["mark", "vmclock"].map(|name| directory.path().join(name));
+    let hypervisor = File::create(&device).unwrap();
+    let set_generation = |generation| hypervisor.write_all_at(&vmclock(1, 1 << 8, generation), 0).unwrap();
+    let open = || TmpfsMark::open(&path, Some(VmClock::open(&device).unwrap())).unwrap();
+    let mark = |syncs| Some(Mark { token: 1, syncs });
+
+    // As an earlier release wrote it.
+    TmpfsMark::open(&path, None).unwrap().store(mark(1)).unwrap();
+    set_generation(0);
+    assert_eq!(open().load(), mark(1));
+
+    for generation in [1, 2, u64::MAX] {
+        let mut running = open();
+        assert!(!running.is_machine_restored());
+        set_generation(generation);
+        assert!(running.is_machine_restored());
+        running.store(mark(2)).unwrap();
+        assert_eq!(open().load(), None);
+        open().store(mark(3)).unwrap();
+        assert_eq!(open().load(), mark(3));
+    }
+}
+
+#[test]
+fn a_device_that_counts_no_generations_is_refused() {
+    let device = tempfile::NamedTempFile::new().unwrap();
+    for bytes in [vmclock(1, 0xff, 0), vmclock(2, 1 << 8, 0), vmclock(1, 1 << 8, 0)[..104].to_vec(), vec![0xff; 4096]] {
+        fs::write(&device, bytes).unwrap();
+        assert!(VmClock::open(device.path()).is_err());
     }
 }
 

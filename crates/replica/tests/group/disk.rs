@@ -1,6 +1,6 @@
 //! A member's disk in memory. It outlives the replica, and can be copied, emptied and spoilt.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
@@ -78,8 +78,9 @@ fn rows_in(entry: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
     })
 }
 
+/// The mark, and whether the hypervisor says that the running machine has been restored.
 #[derive(Clone, Default)]
-pub(crate) struct Tmpfs(pub(crate) Rc<RefCell<Option<Mark>>>);
+pub(crate) struct Tmpfs(pub(crate) Rc<RefCell<Option<Mark>>>, pub(crate) Rc<Cell<bool>>);
 
 impl MarkFile for Tmpfs {
     fn load(&self) -> Option<Mark> {
@@ -89,6 +90,10 @@ impl MarkFile for Tmpfs {
     fn store(&mut self, mark: Option<Mark>) -> io::Result<()> {
         self.0.replace(mark);
         Ok(())
+    }
+
+    fn is_machine_restored(&self) -> bool {
+        self.1.get()
     }
 }
 

@@ -279,6 +279,9 @@ impl Group {
         let member = &mut self.members[index];
         let replica = member.replica.as_mut().unwrap();
         if let Err(fatal) = replica.flush() {
+            if member.mark.1.take() {
+                return self.lose_power(index);
+            }
             let is_turned_away = member.may_be_turned_away && fatal.0.contains("refuses this replacement");
             assert!(is_turned_away || member.may_be_refused && fatal.0.contains("is not new"), "{fatal}");
             return self.crash(index);

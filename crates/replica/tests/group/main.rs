@@ -10,6 +10,7 @@ mod given_up;
 mod harness;
 mod identity;
 mod replacing;
+mod restored;
 mod resync;
 mod room;
 mod rot;

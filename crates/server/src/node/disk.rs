@@ -1,18 +1,20 @@
 //! A node's claim on its data directory and its mark, which no two processes may share.
 
 use std::fs::{self, File, TryLockError};
+use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use waybill_rocks::{Budget, RocksStore};
-use waybill_storage::{LogDirectory, LogFiles, StoreError, TmpfsMark};
+use waybill_storage::{LogDirectory, LogFiles, StoreError, TmpfsMark, VmClock};
 
 use crate::config::NodeConfig;
 use crate::{Settings, mark_file, process};
 
 const TMPFS_MAGIC: u64 = 0x0102_1994;
+const VMCLOCK_DEVICE: &str = "/dev/vmclock0";
 const OWNER_PREFIX: &str = "cluster.";
 
 pub(super) struct Disk {
@@ -74,13 +76,31 @@ impl Disk {
         Ok(self.open_log()?.list()?.is_empty())
     }
 
-    pub(super) fn open_mark(&self) -> anyhow::Result<TmpfsMark> {
-        Ok(TmpfsMark::open(&self.mark_file)?)
+    pub(super) fn open_mark(&self, settings: &Settings) -> anyhow::Result<TmpfsMark> {
+        Ok(TmpfsMark::open(&self.mark_file, open_vmclock(settings)?)?)
     }
 
     pub(super) fn free_bytes(&self) -> Option<u64> {
         rustix::fs::fstatvfs(&self.locked_data_dir).ok().map(|space| space.f_bavail.saturating_mul(space.f_frsize))
     }
+}
+
+/// A device that the operator has named must work. Most machines lack the usual one.
+fn open_vmclock(settings: &Settings) -> anyhow::Result<Option<VmClock>> {
+    let path = settings.vmclock_device.as_deref().unwrap_or(Path::new(VMCLOCK_DEVICE));
+    let risk = "a restore of this machine's memory from a snapshot would go unnoticed; see docs/deploying.md";
+    match VmClock::open(path) {
+        Ok(clock) => {
+            tracing::info!("watching {} for restores of this machine", path.display());
+            return Ok(Some(clock));
+        }
+        Err(error) if settings.vmclock_device.is_some() => {
+            bail!("cannot use vmclock_device {}: {error}", path.display())
+        }
+        Err(error) if error.kind() == ErrorKind::NotFound => tracing::info!("there is no {VMCLOCK_DEVICE}, so {risk}"),
+        Err(error) => tracing::warn!(%error, "cannot use {VMCLOCK_DEVICE}, so {risk}"),
+    }
+    Ok(None)
 }
 
 fn lock(file: File, path: &Path) -> anyhow::Result<File> {

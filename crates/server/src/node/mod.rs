@@ -67,7 +67,7 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     http::serve(config.http, settings, move |request| admin.respond(&request))?;
 
     let clocks = Clocks::start();
-    let (store, log, mark) = (disk.open_store(settings)?, disk.open_log()?, disk.open_mark()?);
+    let (store, log, mark) = (disk.open_store(settings)?, disk.open_log()?, disk.open_mark(settings)?);
     let core_config = core_config(&config, settings);
     let activity = core_config.shard.activity.clone();
     let core = Node::open(core_config, store, log, mark, clocks.read().1)

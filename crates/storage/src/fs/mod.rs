@@ -1,6 +1,8 @@
 //! The log's files and the mark on a real file system. This is the only module here that does I/O.
 
+mod mapping;
 mod mark;
+mod vmclock;
 
 use std::fs::{self, File, OpenOptions};
 use std::io;
@@ -9,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 pub use self::mark::TmpfsMark;
 pub(crate) use self::mark::{Seal, encode_mark};
+pub use self::vmclock::VmClock;
 use crate::{FileNumber, LogFiles};
 
 /// `LogFiles` in a directory. Open it twice: once for the node, and once for the thread that writes.

@@ -1,0 +1,160 @@
+"""The runbooks for members, disks and vouching, followed to the letter on real processes."""
+
+import contextlib
+import mmap
+import os
+import shutil
+import signal
+import struct
+import subprocess
+from pathlib import Path
+
+import pymongo
+import pytest
+from harness import WAYBILL, Cluster, eventually, ids
+from pymongo.errors import PyMongoError
+
+pytestmark = pytest.mark.waybill_only
+
+WRITES = 50
+
+
+@pytest.fixture
+def own():
+    """A cluster that the test may harm."""
+    with Cluster.running(groups=1) as running:
+        yield running
+
+
+def waybill(*arguments):
+    return subprocess.run([WAYBILL, *map(str, arguments)], capture_output=True, text=True, timeout=120, check=False)
+
+
+def members(cluster):
+    return [process for process in cluster.processes() if process.get("group") == "g0"]
+
+
+def roles(cluster):
+    """The primary and then the backups, once all three are well."""
+    eventually(lambda: sorted(it["state"] for it in members(cluster)) == ["backup", "backup", "primary"], "g0 is well")
+    return sorted(members(cluster), key=lambda member: member["state"] != "primary")
+
+
+def kill(cluster, *nodes):
+    for pid in [cluster.process(node["name"])["pid"] for node in nodes]:
+        os.kill(pid, signal.SIGKILL)
+    eventually(lambda: not any(cluster.process(node["name"])["pid"] for node in nodes), "they are gone")
+
+
+def start(cluster, *nodes):
+    for node in nodes:
+        cluster.run("start", node["name"])
+
+
+def waits_for(cluster, node, words):
+    eventually(lambda: words in (cluster.process(node["name"]).get("waiting_for") or ""), f"it waits for {words}")
+
+
+def write(cluster, keys):
+    with cluster.router(0) as client:
+        for key in keys:
+            client.freight.pallets.insert_one({"_id": key})
+
+
+def read(cluster):
+    with cluster.router(0) as client:
+        return sorted(ids(client.freight.pallets.find()))
+
+
+def assert_unserved(cluster):
+    with pytest.raises(PyMongoError), pymongo.timeout(4):
+        read(cluster)
+    assert "NO PRIMARY: g0." in cluster.run("status")
+
+
+class VmClock:
+    """A file that stands in for /dev/vmclock0."""
+
+    def __init__(self, path):
+        self.path, self.generation = path, 7
+        head = struct.pack("<4sIH14xQ", b"VCLK", 4096, 1, 1 << 8)
+        path.write_bytes((head.ljust(104, b"\0") + struct.pack("<Q", self.generation)).ljust(4096, b"\0"))
+
+    def load_snapshot(self):
+        self.generation += 1
+        with self.path.open("r+b") as file:
+            os.pwrite(file.fileno(), struct.pack("<Q", self.generation), 104)
+
+
+@contextlib.contextmanager
+def started_with(cluster, node, command, clock):
+    """Runs a member as on a machine of its own, which has that device."""
+    with open(node["log_file"], "a") as log:
+        process = subprocess.Popen([*command, f"--set=vmclock_device={clock.path}"], stderr=log)
+    # So that the launcher's commands find it.
+    started = Path(f"/proc/{process.pid}/stat").read_text().rsplit(")", 1)[1].split()[19]
+    next(cluster.directory.glob(f"*/{node['name']}.pid")).write_text(f"{process.pid}\n{started}\n")
+    try:
+        yield process
+    finally:
+        process.kill()
+        process.wait()
+
+
+def command_of(node):
+    return [word for word in Path(f"/proc/{node['pid']}/cmdline").read_text().split("\0")[:-1] if word != "--new-group"]
+
+
+def test_a_machine_restored_with_its_memory_waits_for_the_member_that_has_the_writes(own, tmp_path):
+    """The story of bugs/machine_restored_with_its_memory.py, on a machine that has the device."""
+    primary, old, third = roles(own)
+    command, clock = command_of(old), VmClock(tmp_path / "vmclock")
+    own.expects_dead.add(old["name"])
+    kill(own, old)
+    with started_with(own, old, command, clock), open(old["mark_file"], "r+b") as file:
+        roles(own)
+        memory = mmap.mmap(file.fileno(), 0)
+        # The kernel does see the first store through a mapping. The node seals its next mark after that.
+        memory[0] = memory[0]
+        sealed = memory[:]
+        write(own, [-1])
+        eventually(lambda: memory[:] != sealed, "it has marked a later sync")
+    shutil.copytree(old["data_dir"], tmp_path / "disk")
+    mark = memory[:]
+
+    with started_with(own, old, command, clock):
+        roles(own)
+        kill(own, third)
+        write(own, range(WRITES))
+        kill(own, primary)
+    shutil.rmtree(old["data_dir"])
+    shutil.move(tmp_path / "disk", old["data_dir"])
+    memory[:] = mark
+    clock.load_snapshot()
+
+    with started_with(own, old, command, clock):
+        start(own, third)
+        waits_for(own, old, "as after a reboot")
+        assert_unserved(own)
+        start(own, primary)
+        assert read(own) == list(range(-1, WRITES))
+        roles(own)
+
+
+def test_a_running_node_stops_when_its_machine_is_restored_but_not_for_a_crash(own, tmp_path):
+    _, node, other = roles(own)
+    command, clock = command_of(node), VmClock(tmp_path / "vmclock")
+    kill(own, node)
+    with started_with(own, node, command, clock):
+        roles(own)
+    kill(own, other)
+    with started_with(own, node, command, clock) as process:
+        write(own, [1])
+        clock.load_snapshot()
+        assert process.wait(60) == 1
+    assert "restored from a snapshot" in Path(node["log_file"]).read_text()
+
+    refused = waybill(*command[1:], f"--set=vmclock_device={tmp_path / 'missing'}")
+    assert refused.returncode == 1 and "cannot use vmclock_device" in refused.stderr
+    start(own, node, other)
+    assert read(own) == [1]
