@@ -158,3 +158,27 @@ def test_a_running_node_stops_when_its_machine_is_restored_but_not_for_a_crash(o
     assert refused.returncode == 1 and "cannot use vmclock_device" in refused.stderr
     start(own, node, other)
     assert read(own) == [1]
+
+
+def open_to_others(directory):
+    for path in directory.iterdir():
+        if path.stat().st_mode & 0o077:
+            yield from open_to_others(path) if path.is_dir() else [path]
+
+
+def test_no_other_user_can_read_what_waybill_writes_or_once_wrote(own, tmp_path):
+    write(own, [1])
+    assert not list(open_to_others(own.directory))
+    assert not [node for node in members(own) if os.stat(node["mark_file"]).st_mode & 0o077]
+    for verb in ("backup", "export"):
+        done = waybill(verb, "--uri", own.uri, "--to", tmp_path / verb)
+        assert done.returncode == 0, done.stderr
+    assert len(list(tmp_path.iterdir())) == 2 and not list(open_to_others(tmp_path))
+
+    # As an earlier release left it, under systemd.
+    own.run("down")
+    for path in own.directory.rglob("*"):
+        path.chmod(0o755 if path.is_dir() else 0o644)
+    own.run("up", "--detach")
+    assert read(own) == [1]
+    assert {path.name for path in open_to_others(own.directory)} <= {"cluster.toml", f"cluster.{own.name}"}

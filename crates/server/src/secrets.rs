@@ -137,6 +137,8 @@ fn write(path: &Path, content: &str, mode: u32) -> anyhow::Result<()> {
     let write = || {
         let draft = path.with_added_extension("new");
         let mut file = File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
+        // The umask would keep even a public certificate from the programs that need it.
+        file.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(mode))?;
         file.write_all(content.as_bytes())?;
         file.sync_all()?;
         std::fs::rename(draft, path)

@@ -9,6 +9,7 @@ mod given_up;
 use std::process::ExitCode;
 
 use clap::Parser;
+use rustix::fs::Mode;
 
 use cluster::launch::await_pid_file;
 
@@ -44,6 +45,8 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    // Stores, logs, backups and exports would give the machine's other users all that a login guards.
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
     let outcome = match Command::parse() {
         Command::Cluster(command) => cluster::run(command).map(|()| ExitCode::SUCCESS),
         Command::Node(args) => await_pid_file().and_then(|()| args.run()).map(|()| ExitCode::SUCCESS),

@@ -2,7 +2,6 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -11,7 +10,7 @@ use waybill_rocks::{Budget, RocksStore};
 use waybill_storage::{LogDirectory, LogFiles, StoreError, TmpfsMark, VmClock};
 
 use crate::config::NodeConfig;
-use crate::{Settings, mark_file, process};
+use crate::{Settings, close_to_others, mark_file, process};
 
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 const VMCLOCK_DEVICE: &str = "/dev/vmclock0";
@@ -28,15 +27,16 @@ pub(super) struct Disk {
 impl Disk {
     pub(super) fn claim(config: &NodeConfig) -> anyhow::Result<Self> {
         let NodeConfig { data_dir, mark_dir, .. } = config;
-        let is_made_here = !data_dir.exists();
         // Creating the log's directory also makes those above it durable.
         LogDirectory::open(data_dir.join("log")).with_context(|| format!("cannot create {}", data_dir.display()))?;
-        // The files would give the machine's other users all that a login guards. An operator's own choice is kept.
-        if is_made_here {
-            fs::set_permissions(data_dir, fs::Permissions::from_mode(0o700))?;
-        }
         let locked_data_dir = lock(File::open(data_dir)?, data_dir)?;
         check_owner(data_dir, &config.cluster)?;
+        // The mode of the data directory itself is the operator's, and systemd sets it again at every start.
+        for inner in ["log", "store"].map(|name| data_dir.join(name)) {
+            if let Err(error) = close_to_others(&inner) {
+                tracing::warn!(%error, "cannot close {} to the machine's other users", inner.display());
+            }
+        }
 
         let mark_file = mark_file(mark_dir, &config.cluster, config.group.0, config.member);
         let create = || {

@@ -12,7 +12,7 @@ use anyhow::{Context, bail, ensure};
 use procfs::process::Stat;
 use rustix::process::{Pid, Signal, kill_process};
 use waybill_protocol::GroupId;
-use waybill_server::{GroupName, NODE_PORT, Settings};
+use waybill_server::{GroupName, NODE_PORT, Settings, close_to_others};
 
 use super::layout::{Kind, Layout, Process};
 use super::sizing;
@@ -69,6 +69,7 @@ pub(crate) fn start(layout: &Layout, process: &Process, start: Start) -> anyhow:
     let (log_file, pid_file) = (layout.log_file(process), layout.pid_file(process));
     for dir in [&log_file, &pid_file].into_iter().filter_map(|file| file.parent()) {
         std::fs::create_dir_all(dir)?;
+        close_to_others(dir).with_context(|| format!("cannot close {} to other users", dir.display()))?;
     }
     let log = File::options().create(true).append(true).open(&log_file)?;
     // In a process group of its own, so that a Ctrl-C meant for its starter does not reach it.
