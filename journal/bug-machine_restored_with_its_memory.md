@@ -34,7 +34,10 @@ says why. Vouching for C overrules it, as does a vouching for any other member o
 - **Tests.** `a_laggard_that_has_heard_of_writes_does_not_vote_for_a_restored_machine`, `…does_not_lead` and `an_operator_can_overrule_what_a_laggard_has_heard` fail without it. The model gains a restored machine and
   two old disks, and shows that this rule and [the gate's](bug-laggard_keeps_quiet_about_lost_writes.md) are each needed, and enough while the laggard runs.
 - **The cost.** A heartbeat has a new field, `committed`, which changes the format. Before, a member inferred a commit from a rising `target`, and so learnt nothing in a quiet group.
-- **What is left.** A laggard that heard nothing, as in the script, or has restarted since. And a machine that was *primary* in its snapshot, if no election has been held since: it needs no vote.
+- **It is stored.** At first it was held in memory, and the runbook said not to restart the laggard. Now it is a record of its own in the log, after the state, whose layout could not change.
+  Storing it at every heartbeat would cost the second backup, which is always 10 ms behind, about seven syncs a second. So it is stored only if the entry is still missing a tick later, at most once a second, and
+  not in the last 32 MiB of a disk. `what_a_laggard_has_heard_outlives_its_restarts` fails without it.
+- **What is left.** A laggard that heard nothing, as in the script. And a machine that was *primary* in its snapshot, if no election has been held since: it needs no vote.
 
 ### Independent check
 

@@ -1,35 +1,59 @@
 //! Commits that a member has heard of, and does not hold.
 //!
-//! Invariant: while it runs, a member helps to elect no log, its own included, that ends before an entry which it has
-//! heard to be majority-committed, until an operator vouches for some disk.
+//! Invariant: a member helps to elect no log, its own included, that ends before an entry which it has heard to be
+//! majority-committed, until an operator vouches for some disk. A restart forgets at most the last second or so of that.
 //!
 //! That never decides an election unless a fault outside the model has happened. The entry was on both other disks, and
 //! one that has lost it is held back by the gate. But a machine that is restored with its memory passes the gate, and
 //! two old disks let each other through. Then this is all that is left to say that writes are missing.
 
+use std::time::Duration;
+
+use waybill_protocol::Instant;
 use waybill_storage::{LogFiles, LogPosition, MarkFile, ReplicaStore};
 
 use crate::Replica;
+
+/// A member may lag for days, and each time costs its log a frame.
+const STORE_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Hearsay {
     committed: LogPosition,
     /// It has stopped a campaign since a primary last spoke.
     has_vetoed: bool,
+    /// `committed`, as it was then. A backup under load is always a little behind, and that is not worth a sync.
+    at_last_tick: LogPosition,
+    next_store: Instant,
 }
 
 impl Hearsay {
     pub(crate) fn hear(&mut self, committed: LogPosition) {
-        *self = Self { committed: self.committed.max(committed), has_vetoed: false };
+        if committed.term.0 > 0 && committed.index.0 > 0 {
+            self.committed = self.committed.max(committed);
+        }
+        self.has_vetoed = false;
     }
 }
 
 impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// The latest entry that it has heard to be majority-committed, if its log lacks that and nobody has vouched since.
     pub(crate) fn missing_commit(&self) -> Option<LogPosition> {
-        let heard = self.following.hearsay.committed;
+        let heard = self.following.hearsay.committed.max(self.log().hearsay().unwrap_or_default());
         let mut vouchings = self.log().admissions().values().filter_map(|admission| admission.vouching);
         (heard > self.log().end() && vouchings.all(|vouching| vouching.first <= heard.term)).then_some(heard)
+    }
+
+    /// Called at each tick.
+    pub(crate) fn store_hearsay(&mut self) {
+        let hearsay = &mut self.following.hearsay;
+        let heard = std::mem::replace(&mut hearsay.at_last_tick, hearsay.committed);
+        let is_news = heard > self.log().hearsay().unwrap_or(self.log().end());
+        // A job that finds no room would hold back its answers to probes.
+        if is_news && self.now >= self.following.hearsay.next_store && self.last_room_bytes() > 0 {
+            self.following.hearsay.next_store = self.now + STORE_EVERY;
+            self.log_mut().set_hearsay(heard);
+        }
     }
 
     /// Whether a campaign for a log that ends there must be stopped.

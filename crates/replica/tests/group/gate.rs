@@ -411,6 +411,33 @@ fn a_laggard_that_has_heard_of_writes_does_not_vote_for_a_restored_machine() {
 }
 
 #[test]
+fn what_a_laggard_has_heard_outlives_its_restarts() {
+    for seed in 0..5 {
+        let (mut group, [holder, restored, laggard]) = restored_machine_beside_a_laggard_that_has_heard(seed, 0);
+        for _ in 0..2 {
+            group.crash(laggard);
+            group.start(laggard);
+            group.run(10_000);
+            assert_eq!(group.primary(), None);
+            waits_for(&group, laggard, "has heard that it was committed");
+        }
+        if seed.is_multiple_of(2) {
+            group.start(holder);
+            group.write(10);
+            group.settle();
+        } else {
+            // Nor does what it has stored undo a vouching.
+            group.history.truncate(10);
+            assert!(group.vouch(laggard));
+            group.run(10);
+            [laggard, restored].into_iter().for_each(|member| group.crash(member));
+            [laggard, restored].into_iter().for_each(|member| group.start(member));
+            group.write(10);
+        }
+    }
+}
+
+#[test]
 fn an_operator_can_overrule_what_a_laggard_has_heard() {
     let (mut group, [holder, restored, laggard]) = restored_machine_beside_a_laggard_that_has_heard(3, 0);
     let acknowledged = group.history.clone();

@@ -3,8 +3,10 @@
 //! ```text
 //! frame:  salt u64 | sync number u64 | body length u32 | checksum u32 | record...
 //! record: payload length u32 | checksum u32 | payload
-//! payload: 0 | index u64 | term u64 | entry      or      1 | format version | state
+//! payload: 0 | index u64 | term u64 | entry      or      1 | format version | state      or      2 | index u64 | term u64
 //! ```
+//!
+//! The last is the member's hearsay, which follows each state if there is any.
 //!
 //! A record's checksum covers its payload, so one entry can be read back alone. A frame's covers its header and its
 //! records' headers, so a frame counts whole or not at all, and each byte is summed once. The salt is a secret of one
@@ -23,6 +25,7 @@ pub(super) const ENTRY_OVERHEAD_BYTES: usize = RECORD_HEADER_BYTES + 17;
 
 const ENTRY: u8 = 0;
 const STATE: u8 = 1;
+const HEARSAY: u8 = 2;
 
 /// All that the log holds besides entries. It opens every segment, and is repeated whenever it changes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,12 +54,14 @@ impl FrameBuilder {
         self.push(|bytes| encode_into(&(STATE, FORMAT_VERSION, state), bytes));
     }
 
+    pub(crate) fn push_hearsay(&mut self, committed: LogPosition) {
+        self.push(|bytes| push_position(bytes, HEARSAY, committed));
+    }
+
     /// Returns the record's offset in the frame.
     pub(crate) fn push_entry(&mut self, position: LogPosition, entry: &[u8]) -> usize {
         self.push(|bytes| {
-            bytes.push(ENTRY);
-            bytes.extend_from_slice(&position.index.0.to_le_bytes());
-            bytes.extend_from_slice(&position.term.0.to_le_bytes());
+            push_position(bytes, ENTRY, position);
             bytes.extend_from_slice(entry);
         })
     }
@@ -81,6 +86,12 @@ impl FrameBuilder {
         self.bytes[20..24].copy_from_slice(&checksum.to_le_bytes());
         self.bytes
     }
+}
+
+fn push_position(bytes: &mut Vec<u8>, kind: u8, position: LogPosition) {
+    bytes.push(kind);
+    bytes.extend_from_slice(&position.index.0.to_le_bytes());
+    bytes.extend_from_slice(&position.term.0.to_le_bytes());
 }
 
 pub(super) fn narrow(bytes: usize) -> u32 {
@@ -122,6 +133,7 @@ impl FrameHeader {
 pub(super) enum Record<'a> {
     Entry(LogPosition, &'a [u8]),
     State(State),
+    Hearsay(LogPosition),
     /// Intact, but written by a version that this one cannot read.
     OtherFormat(Option<u32>),
 }
@@ -132,11 +144,8 @@ impl<'a> Record<'a> {
         let checksum = u32::from_le_bytes(take(bytes)?);
         let mut payload = bytes.split_off(..length).filter(|payload| crc32c(payload) == checksum)?;
         Some(match take(&mut payload)? {
-            [ENTRY] => {
-                let index = LogIndex(take_count(&mut payload)?);
-                let term = Term(take_count(&mut payload)?);
-                Self::Entry(LogPosition { term, index }, payload)
-            }
+            [ENTRY] => Self::Entry(take_position(&mut payload)?, payload),
+            [HEARSAY] => Self::Hearsay(take_position(&mut payload)?),
             [STATE] => match waybill_protocol::decode(payload) {
                 Ok((version, state)) if STORED_FORMATS.contains(&version) => Self::State(state),
                 _ => {
@@ -146,6 +155,11 @@ impl<'a> Record<'a> {
             _ => Self::OtherFormat(None),
         })
     }
+}
+
+fn take_position(bytes: &mut &[u8]) -> Option<LogPosition> {
+    let index = LogIndex(take_count(bytes)?);
+    Some(LogPosition { term: Term(take_count(bytes)?), index })
 }
 
 /// Syncs, entries and their terms are all numbered from 1.

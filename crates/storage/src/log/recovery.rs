@@ -40,6 +40,7 @@ pub(super) struct Recovered {
     /// Present if intact.
     pub(super) salt: Option<u64>,
     pub(super) state: Option<State>,
+    pub(super) hearsay: Option<LogPosition>,
     pub(super) last_sync: u64,
     pub(super) index: Index,
     pub(super) segments: VecDeque<Segment>,
@@ -132,6 +133,7 @@ pub(super) fn recover(
         found: Found::Intact { torn_tail, damaged_prefix: missing_sync.is_some() },
         salt: Some(salt),
         state: Some(state),
+        hearsay: end.hearsay,
         last_sync,
         index,
         segments: replay.segments,
@@ -142,13 +144,14 @@ struct Replay {
     salt: u64,
     last_sync: u64,
     state: Option<State>,
+    hearsay: Option<LogPosition>,
     index: Option<Index>,
     segments: VecDeque<Segment>,
 }
 
 impl Replay {
     fn new(salt: u64) -> Self {
-        Self { salt, last_sync: 0, state: None, index: None, segments: VecDeque::new() }
+        Self { salt, last_sync: 0, state: None, hearsay: None, index: None, segments: VecDeque::new() }
     }
 
     /// Returns the bytes after the segment's last good frame.
@@ -165,7 +168,8 @@ impl Replay {
             for (offset, record) in records {
                 match record {
                     Record::Entry(position, entry) => self.entry(position, entry, used + offset),
-                    Record::State(state) => self.state = Some(state),
+                    Record::State(state) => (self.state, self.hearsay) = (Some(state), None),
+                    Record::Hearsay(committed) => self.hearsay = Some(committed),
                     Record::OtherFormat(version) => return Err(other_format(file, version)),
                 }
             }
@@ -185,7 +189,15 @@ impl Replay {
     /// Keeps only what says whose disk this is, and a sync number that puts the next segment after all of these.
     fn discard(self, found: Found) -> Recovered {
         let index = Index::after(LogPosition::default());
-        Recovered { found, salt: None, state: self.state, last_sync: self.last_sync + 1, index, segments: [].into() }
+        Recovered {
+            found,
+            salt: None,
+            state: self.state,
+            hearsay: None,
+            last_sync: self.last_sync + 1,
+            index,
+            segments: [].into(),
+        }
     }
 }
 
