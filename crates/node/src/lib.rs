@@ -258,8 +258,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     }
 
     /// An operator declares this disk fit to vote with, although the restart gate cannot prove it. If it is in fact
-    /// old, acknowledged writes may be lost. Returns false, and does nothing, if the gate was not holding it back,
-    /// or if the disk is empty and no peer has told it which founding of the group to be part of.
+    /// old, acknowledged writes may be lost. Returns false, and does nothing, if the gate was holding back
+    /// neither it nor both its peers, or if the disk is empty and no peer has told it which founding of the group to be part of.
     pub fn vouch(&mut self, now: Now) -> bool {
         self.replica.vouch(now)
     }

@@ -8,7 +8,8 @@
 //! 2. Every peer answers a fresh probe. A forgotten vote or acknowledgement went to one of them, so it is covered by
 //!    their highest term, in which this member then never votes, and by their latest log end, its *floor*.
 //!    No other disk of this member makes a promise afterwards; see `admission`.
-//! 3. An operator vouches for it. That may give up acknowledged entries; see `given_up`.
+//! 3. An operator vouches for it, or for a peer that knew of this run's lost disk. That may give up acknowledged
+//!    entries; see `given_up`.
 //!
 //! A run whose machine is loaded from a snapshot has passed the gate for a past that is no longer the latest. It ends.
 
@@ -18,6 +19,7 @@ use waybill_storage::{Floor, Found, LogFiles, LogPosition, Mark, MarkFile, Repli
 
 use crate::given_up::first_of_new_era;
 use crate::message::Report;
+use crate::peers::Peer;
 use crate::{Fatal, Replica};
 
 pub(crate) enum Gate {
@@ -119,7 +121,14 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         // rests on it could never be reached. It answers as it would after a restart: as one that has lost its log.
         let unreadable = self.log().damaged_through().is_some_and(|index| index > self.majority_committed());
         let end = if unreadable { LogPosition::default() } else { self.log().end() };
-        Report { founding: self.founding(), term: self.term(), end, floor, lost: self.gate.is_lost() || unreadable }
+        Report {
+            founding: self.founding(),
+            term: self.term(),
+            end,
+            floor,
+            lost: self.gate.is_lost() || unreadable,
+            excuses: false,
+        }
     }
 
     /// Whether it still has a use for its peers' answers.
@@ -139,7 +148,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.gate = Gate::Closed { lost: Some("empty".to_owned()) };
         }
         // With a majority's disks lost, an acknowledged entry may have been on those alone.
-        if !self.wants_reports() || !self.silent_peers().is_empty() || self.lost_members().len() > self.peers_needed() {
+        let is_excused = self.has_lost_majority() && self.reports().any(|report| report.excuses);
+        if !self.wants_reports() || !self.silent_peers().is_empty() || self.has_lost_majority() && !is_excused {
             return;
         }
         if std::mem::take(&mut self.membership.must_ask_again) {
@@ -152,7 +162,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let claims = self.reports().chain([self.report()]).flat_map(|report| [Some(report.end), report.floor]);
         let end = claims.flatten().max().unwrap_or_default();
         if self.gate.is_closed() {
-            let learner = self.gate.is_lost() || self.floor().is_some_and(|floor| floor.learner);
+            // With a majority of learners, nobody could be elected to teach them.
+            let learner = !is_excused && (self.gate.is_lost() || self.floor().is_some_and(|floor| floor.learner));
             self.counters.proven_by_peers += 1;
             self.bind(Floor { end, learner });
         } else if self.floor().is_some_and(|floor| end < floor.end) {
@@ -162,17 +173,18 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
     }
 
-    /// An operator declares this disk fit to vote with. Returns false if nothing was holding it back, or if it is
-    /// empty and its peers have not told it which founding to be part of.
+    /// An operator declares this disk fit to vote with. Returns false if nothing was holding it or its group back,
+    /// or if it is empty and its peers have not told it which founding to be part of.
     pub fn vouch(&mut self, now: Now) -> bool {
         self.now = now.instant;
         let closed = self.gate.is_closed();
-        let is_held_back = closed || self.floor().is_some() || self.vetoed_for().is_some();
+        let is_held_back = closed || self.floor().is_some() || self.vetoed_for().is_some() || self.is_sole_survivor();
         if !is_held_back || !self.is_member() || !self.settle_founding(true) {
             return false;
         }
         tracing::warn!("an operator vouched for this member's disk");
         self.counters.proven_by_operator += 1;
+        self.peers.iter_mut().for_each(Peer::excuse_lost_disk);
         let after = self.reports().map(|report| report.term).fold(self.term(), Ord::max);
         let first = first_of_new_era(after, now.wall, self.random.random());
         self.become_follower(first);
@@ -182,6 +194,16 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.membership.must_ask_again = false;
         self.bind(Floor { end, learner: false });
         true
+    }
+
+    /// Its peers wait at the gate, having lost their disks. Their reports stay fresh until they have passed it.
+    fn is_sole_survivor(&self) -> bool {
+        let is_waiting = |peer: &Peer| !self.admission_of(peer.member).is_held;
+        self.has_lost_majority() && self.peers.iter().any(|peer| peer.has_lost_disk() && is_waiting(peer))
+    }
+
+    fn has_lost_majority(&self) -> bool {
+        self.lost_members().len() > self.peers_needed()
     }
 
     fn bind(&mut self, floor: Floor) {
@@ -274,13 +296,16 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             None if self.term().0 == 0 => "the group is being formed".to_owned(),
             None => "it has no mark (as after a reboot) to prove its disk current".to_owned(),
         };
-        Some(if silent.is_empty() && self.lost_members().len() <= self.peers_needed() {
+        Some(if silent.is_empty() && !self.has_lost_majority() {
             format!("the other members, because {disk}")
         } else if silent.is_empty() {
+            let lost = self.lost_members();
+            let survivor = self.config.members.iter().find(|member| !lost.contains(member));
             format!(
                 "an operator: {} have lost their disks, so acknowledged writes may be gone; restore one of the disks, \
-                 or vouch for one to go on with what is left",
-                name(&self.lost_members())
+                 or vouch for {} to go on with what is left",
+                name(&lost),
+                survivor.map_or("one".to_owned(), |survivor| name(&[*survivor]))
             )
         } else {
             format!("an answer from {}, because {disk}; or an operator to vouch for its disk", name(&silent))

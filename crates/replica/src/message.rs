@@ -232,6 +232,8 @@ pub(crate) struct Report {
     pub(crate) floor: Option<LogPosition>,
     /// It knows that it has lost data, and does not yet know how much.
     pub(crate) lost: bool,
+    /// An operator vouched for it when the run that asks was known to have lost its disk.
+    pub(crate) excuses: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -32,6 +32,8 @@ pub(crate) struct Peer {
     pub(crate) reported_term: Term,
     /// Its latest answer to a probe from this run.
     pub(crate) report: Option<Report>,
+    /// The run that had lost its disk when an operator vouched for this member's. A later loss needs a word of its own.
+    excused: Option<Incarnation>,
     /// It is resyncing, and needs the entries after this one until then.
     pub(crate) pin: Option<(LogIndex, Instant)>,
 }
@@ -49,8 +51,17 @@ impl Peer {
             is_foreign: false,
             reported_term: Term(0),
             report: None,
+            excused: None,
             pin: None,
         }
+    }
+
+    pub(crate) fn has_lost_disk(&self) -> bool {
+        self.report.is_some_and(|report| report.lost)
+    }
+
+    pub(crate) fn excuse_lost_disk(&mut self) {
+        self.excused = self.incarnation.filter(|_| self.has_lost_disk());
     }
 
     /// Asks a run that is not known to prove itself, once in each tick.
@@ -163,7 +174,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// Answered in every state: members that all wait at the gate must be able to let each other through.
     pub(crate) fn handle_probe(&mut self, from: MemberId, sender: Incarnation, nonce: u64) {
         let (admissions, addresses) = (self.log().admissions().clone(), self.addresses());
-        let report = Body::Report { nonce, report: self.report(), admissions, addresses };
+        let excuses = !self.gate.is_closed() && self.peer_mut(from).excused == Some(sender);
+        let report = Body::Report { nonce, report: Report { excuses, ..self.report() }, admissions, addresses };
         let message = PeerMessage { addressee: Some(sender), ..self.envelope(from, report) };
         // A lost disk is not written to, but then its word proves nothing either.
         if self.gate.is_lost() { self.outbox.ready.push_back(message) } else { self.hold(message) }

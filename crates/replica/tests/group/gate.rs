@@ -145,25 +145,79 @@ fn an_emptied_backup_catches_up_under_the_same_primary() {
     assert_eq!((group.primary(), group.status(backup).term), (Some(primary), term));
 }
 
-#[test]
-fn a_group_that_lost_two_disks_stops_until_an_operator_vouches() {
-    let mut group = Group::new(5, |_| {});
+/// Returns the group once it has stopped, with the survivor and the emptied members.
+fn lose_two_disks(seed: u64, stop_survivor: fn(&mut Group, usize)) -> (Group, [usize; 3]) {
+    let mut group = Group::new(seed, |_| {});
     group.write(20);
     let [primary, first, second] = group.roles();
-    group.crash(primary);
-    for member in [first, second] {
+    stop_survivor(&mut group, primary);
+    empty(&mut group, &[first, second]);
+    if group.members[primary].replica.is_none() {
+        group.start(primary);
+    }
+    group.run(10_000);
+    assert_eq!(group.primary(), None);
+    waits_for(&group, first, "have lost their disks");
+    (group, [primary, first, second])
+}
+
+fn empty(group: &mut Group, members: &[usize]) {
+    for &member in members {
         group.lose_power(member);
         group.members[member].disk.0.replace(Image::default());
         group.start(member);
     }
-    group.start(primary);
+}
+
+#[test]
+fn a_group_that_lost_two_disks_stops_until_an_operator_vouches() {
+    let stops: [fn(&mut Group, usize); 3] = [Group::crash, Group::lose_power, |_, _| {}];
+    for (seed, stop_survivor) in (5..10).flat_map(|seed| stops.map(|stop| (seed, stop))) {
+        for place in [0, 1] {
+            let (mut group, members) = lose_two_disks(seed, stop_survivor);
+            waits_for(&group, members[1], &format!("vouch for member {}", members[0] + 1));
+            assert!(group.vouch(members[place]));
+            group.write(10);
+            group.settle();
+            assert!(ALL.into_iter().all(|member| !group.vouch(member)), "nothing is held back now");
+        }
+    }
+}
+
+#[test]
+fn vouching_for_a_survivor_excuses_no_later_loss() {
+    let (mut group, [survivor, first, second]) = lose_two_disks(5, Group::crash);
+    assert!(group.vouch(survivor));
+    group.write(10);
+    group.settle();
+    empty(&mut group, &[first, second]);
     group.run(10_000);
     assert_eq!(group.primary(), None);
     waits_for(&group, first, "have lost their disks");
-    assert!(!group.vouch(primary));
-    assert!(group.vouch(first));
+}
+
+#[test]
+fn a_sound_member_beside_one_lost_disk_cannot_be_vouched_for() {
+    let mut group = Group::new(5, |_| {});
     group.write(10);
-    group.settle();
+    let [gone, emptied, sound] = group.roles();
+    group.crash(gone);
+    empty(&mut group, &[emptied]);
+    group.run(10_000);
+    assert!(!group.vouch(sound));
+}
+
+#[test]
+fn a_group_that_lost_three_disks_goes_on_empty_once_one_is_vouched_for() {
+    for member in ALL {
+        let mut group = Group::new(5, |_| {});
+        empty(&mut group, &ALL);
+        group.run(5000);
+        waits_for(&group, member, "vouch for one");
+        assert!(group.vouch(member));
+        group.write(10);
+        group.settle();
+    }
 }
 
 #[test]
