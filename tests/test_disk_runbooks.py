@@ -3,15 +3,18 @@
 import contextlib
 import mmap
 import os
+import re
 import shutil
 import signal
 import struct
 import subprocess
+import urllib.error
+import urllib.request
 from pathlib import Path
 
 import pymongo
 import pytest
-from harness import WAYBILL, Cluster, eventually, ids
+from harness import ROOT, WAYBILL, Cluster, eventually, ids
 from pymongo.errors import PyMongoError
 
 pytestmark = pytest.mark.waybill_only
@@ -182,3 +185,65 @@ def test_no_other_user_can_read_what_waybill_writes_or_once_wrote(own, tmp_path)
     own.run("up", "--detach")
     assert read(own) == [1]
     assert {path.name for path in open_to_others(own.directory)} <= {"cluster.toml", f"cluster.{own.name}"}
+
+
+def lose_disks(cluster, *nodes):
+    kill(cluster, *nodes)
+    for node in nodes:
+        shutil.rmtree(node["data_dir"])
+    start(cluster, *nodes)
+
+
+def reboot(cluster, node):
+    kill(cluster, node)
+    os.remove(node["mark_file"])
+    start(cluster, node)
+
+
+def vouch(cluster, node):
+    cluster.run("vouch", node["name"], "--accept-data-loss")
+
+
+def post_vouch(node, headers):
+    try:
+        return urllib.request.urlopen(urllib.request.Request(node["http"] + "/vouch", b"", headers), timeout=30).status
+    except urllib.error.HTTPError as refusal:
+        return refusal.code
+
+
+def test_vouching_over_http_takes_every_header_of_the_runbook(own):
+    write(own, [1])
+    gone, rebooted, _ = roles(own)
+    kill(own, gone)
+    reboot(own, rebooted)
+    waits_for(own, rebooted, "vouch for its disk")
+    assert_unserved(own)
+
+    command = re.search(r"`curl -X POST (.*?)`", (ROOT / "docs/operating.md").read_text())[1]
+    headers = dict(re.findall(r"-H '(.*?): (.*?)'", command.replace("NAME", own.name)))
+    consent = "Waybill-Accept-Data-Loss"
+    for wrong in ({"Waybill-Cluster": own.name}, {consent: "true"}, {**headers, consent: "false"}):
+        assert post_vouch(rebooted, wrong) == 403
+    assert own.process(rebooted["name"])["state"] == "recovering"
+    assert post_vouch(rebooted, headers) == 200
+    assert read(own) == [1]
+    start(own, gone)
+    roles(own)
+
+
+@pytest.mark.parametrize("is_rebooted", [False, True])
+def test_after_two_lost_disks_the_survivor_is_vouched_for(own, is_rebooted):
+    write(own, range(WRITES))
+    survivor, *lost = roles(own)
+    lose_disks(own, *lost)
+    if is_rebooted:
+        reboot(own, survivor)
+    for node in lost:
+        waits_for(own, node, f"vouch for member {'abc'.index(survivor['name'][-1]) + 1}")
+    assert_unserved(own)
+    vouch(own, survivor)
+    write(own, [WRITES])
+    roles(own)
+    kill(own, survivor)
+    assert read(own) == list(range(WRITES + 1))
+    start(own, survivor)

@@ -124,7 +124,8 @@ def test_vouching_needs_consent_and_frees_a_rebooted_node(own):
         with pytest.raises(urllib.error.HTTPError, match="403"):
             urllib.request.urlopen(rebooted["http"] + "/vouch", data=b"", timeout=30)
         for from_a_page in ({"Host": "rebound.example:7401"}, {"Origin": "http://rebound.example:7401"}):
-            vouch = urllib.request.Request(rebooted["http"] + "/vouch", b"", {"Waybill-Cluster": own.name, **from_a_page})
+            headers = {"Waybill-Cluster": own.name, "Waybill-Accept-Data-Loss": "true", **from_a_page}
+            vouch = urllib.request.Request(rebooted["http"] + "/vouch", b"", headers)
             with pytest.raises(urllib.error.HTTPError, match="403"):
                 urllib.request.urlopen(vouch, timeout=30)
         with pytest.raises(urllib.error.HTTPError, match="403"):

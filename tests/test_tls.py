@@ -133,7 +133,7 @@ def test_http_needs_a_certificate_to_read_and_the_operators_password_to_act(clus
             plain.sendall(b"GET /status HTTP/1.1\r\n\r\n")
             assert b"HTTP" not in plain.recv(4096)
 
-    headers = {"Waybill-Cluster": cluster.name}
+    headers = {"Waybill-Cluster": cluster.name, "Waybill-Accept-Data-Loss": "true"}
     vouch = cluster.process("g0-a")["http"] + "/vouch"
     assert fetch(vouch, monitor, method="POST", headers=headers) == 403
     assert "not waiting" in waybill("cluster", "vouch", "--dir", cluster.directory, "g0-a", "--accept-data-loss").stderr

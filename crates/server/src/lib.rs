@@ -18,7 +18,7 @@ mod secrets;
 mod settings;
 
 pub use config::{GroupName, HTTP_PORT, MARK_DIR, NODE_PORT, NodeArgs, RouterArgs, mark_file};
-pub use http::CLUSTER_HEADER;
+pub use http::{CLUSTER_HEADER, CONSENT_HEADER};
 pub use interrupts::avoid_disk_interrupts;
 pub use net::tls::client_config;
 pub use node::{NodeState, NodeStatus};

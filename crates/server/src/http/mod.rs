@@ -45,6 +45,9 @@ const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; f
 /// page that would have an operator's browser post to loopback.
 pub const CLUSTER_HEADER: &str = "Waybill-Cluster";
 
+/// A request that can lose data must have this header, with the value `true`.
+pub const CONSENT_HEADER: &str = "Waybill-Accept-Data-Loss";
+
 pub(crate) struct Request<'a> {
     pub method: &'a str,
     pub path: &'a str,

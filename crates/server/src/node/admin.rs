@@ -10,10 +10,10 @@ use waybill_protocol::Now;
 
 use super::vitals::Vitals;
 use super::{Core, Mail};
-use crate::CLUSTER_HEADER;
 use crate::http::{PROBES, Request, Response};
 use crate::mailbox::Mailbox;
 use crate::metrics::{LinkMetrics, Page};
+use crate::{CLUSTER_HEADER, CONSENT_HEADER};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -134,10 +134,17 @@ impl Admin {
                 // The page is encoded here, and not on the core's thread.
                 self.ask(move |core, _| metrics(core, page)).map_or_else(busy, Page::into_response)
             }
-            ("POST", "/vouch") if request.cluster == Some(self.cluster.as_bytes()) => self.visit(vouch),
+            ("POST", "/vouch")
+                if request.cluster == Some(self.cluster.as_bytes())
+                    && request.header(CONSENT_HEADER) == Some("true") =>
+            {
+                self.visit(vouch)
+            }
             ("POST", "/vouch") => {
                 let risk = "Vouching for a disk that is not current can lose acknowledged writes.";
-                let way = format!("To do it, name the cluster in a {CLUSTER_HEADER} header.");
+                let way = format!(
+                    "To do it, name the cluster in a {CLUSTER_HEADER} header, and add `{CONSENT_HEADER}: true`."
+                );
                 Response::text("403 Forbidden", &format!("{risk} {way}"))
             }
             _ => Response::not_found(),
@@ -161,7 +168,8 @@ fn busy() -> Response {
 
 fn vouch(core: &mut Core, now: Now) -> Response {
     if !core.vouch(now) {
-        let why = "This node is not waiting to prove its disk, or is empty and has yet to hear from a member with data";
+        let why = "This node is not waiting to prove its disk, nor the last member that has one; or it is empty and has \
+                   yet to hear from a member with data";
         return Response::text("409 Conflict", &format!("{why}, so nothing was done."));
     }
     tracing::warn!("an operator has vouched for this disk");

@@ -17,14 +17,15 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use waybill_server::CLUSTER_HEADER;
+use waybill_server::{CLUSTER_HEADER, CONSENT_HEADER};
 
 use layout::Layout;
 use status::ClusterStatus;
 
 const VOUCH_RISK: &str = "\
 After its machine reboots, a node cannot tell whether its disk is current, so it waits to hear from both of its peers. \
-Vouching tells it to trust its disk instead, so that its group can serve while a peer is gone.
+Vouching tells it to trust its disk instead, so that its group can serve while a peer is gone. It also lets a group that has \
+lost two disks go on from the third, which may lack the latest writes.
 
 THE RISK: if the disk is not the very one that the node last ran on (it was restored from a backup or a snapshot, or \
 it lost writes that it had reported as synced), the group can lose acknowledged writes for good, and transactions \
@@ -145,7 +146,7 @@ fn vouch(layout: &Layout, name: &str) -> anyhow::Result<()> {
     let request = status::agent(layout, Duration::from_secs(10))?.post(format!("{}/vouch", layout.url(&process)));
     let password = layout.secrets().map(|secrets| secrets.operator_password()).transpose()?.unwrap_or_default();
     let request = request.header("Authorization", format!("Bearer {password}"));
-    let response = request.header(CLUSTER_HEADER, &layout.name).send_empty();
+    let response = request.header(CLUSTER_HEADER, &layout.name).header(CONSENT_HEADER, "true").send_empty();
     let mut response = response.with_context(|| format!("cannot reach {name}; is it running?"))?;
     let answer = response.body_mut().read_to_string()?;
     ensure!(response.status().is_success(), "{name} refused: {}", answer.trim_end());
