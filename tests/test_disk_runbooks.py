@@ -247,3 +247,47 @@ def test_after_two_lost_disks_the_survivor_is_vouched_for(own, is_rebooted):
     kill(own, survivor)
     assert read(own) == list(range(WRITES + 1))
     start(own, survivor)
+
+
+def verdicts(cluster):
+    """From the launcher's directory, and through a router."""
+    return [cluster.run("status"), waybill("cluster", "status", "--uri", cluster.uri).stdout]
+
+
+def says(cluster, words):
+    eventually(lambda: all(words in verdict for verdict in verdicts(cluster)), f"the status says: {words}")
+
+
+ALL_IS_WELL = "Every group has a primary, and all its members."
+
+
+def test_after_three_lost_disks_the_status_leads_to_a_group_that_serves(own):
+    write(own, [1])
+    lost = roles(own)
+    lose_disks(own, *lost)
+    for node in lost:
+        waits_for(own, node, "vouch for one")
+    vouch(own, lost[0])
+    roles(own)
+    says(own, "repeat its addShard with acceptDataLoss: true")
+    assert not any(ALL_IS_WELL in verdict for verdict in verdicts(own))
+    with own.router(0) as client:
+        (group,) = client.admin.command("listShards")["shards"]
+        client.admin.command("addShard", group["host"], acceptDataLoss=True)
+    says(own, ALL_IS_WELL)
+    write(own, [2])
+    assert read(own) == [2]
+
+
+def test_full_disks_show_in_the_status_until_there_is_room(own):
+    write(own, [1])
+    names = [member["name"] for member in roles(own)]
+    own.run("restart", names[1], f"--set=disk_reserve_mib={1 << 24}")
+    says(own, "Serving, but a member's disk is full: g0.")
+    write(own, [2])
+    own.run("restart", *names)
+    says(own, "NO ROOM FOR WRITES: g0.")
+    own.run("restart", *names, "--set=disk_reserve_mib=256")
+    says(own, ALL_IS_WELL)
+    write(own, [3])
+    assert read(own) == [1, 2, 3]

@@ -28,6 +28,8 @@ pub struct ReplicaStatus {
     pub lag_entries: u64,
     pub log_bytes: u64,
     pub disk_full: bool,
+    /// It is primary, and its own disk or too many of its backups' are full.
+    pub refuses_writes: bool,
     /// It did catch up, but has since been cut off or left behind, so the group cannot spare another member.
     pub fallen_behind: bool,
     pub counters: Counters,
@@ -142,6 +144,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             lag_entries,
             log_bytes: self.log().bytes(),
             disk_full: self.is_disk_full(),
+            refuses_writes: state == State::Primary && self.is_out_of_space(),
             fallen_behind: is_adrift || state == State::Backup && self.is_store_stalled(),
             counters: Counters { log_reads: self.log().file_reads(), ..self.counters },
             resync: self.resync.copying(),

@@ -2,6 +2,7 @@
 //!
 //! It needs no primary, not even the catalog's, since it is wanted most when there is none.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -9,9 +10,9 @@ use futures::channel::oneshot;
 use futures::future::join_all;
 use rustc_hash::FxHashMap;
 use waybill_catalog::GroupEntry;
-use waybill_protocol::{Document, RequestId};
+use waybill_protocol::{Document, GroupId, RequestId};
 
-use crate::runtime::cut_off;
+use crate::runtime::{cut_off, usurped};
 use crate::{NodeId, Worker};
 
 const PATIENCE: Duration = Duration::from_millis(800);
@@ -20,6 +21,8 @@ const PATIENCE: Duration = Duration::from_millis(800);
 pub struct GroupSurvey {
     pub name: String,
     pub members: Vec<MemberSurvey>,
+    /// Why this router sends the group nothing, however well its members say that they are.
+    pub refusal: Option<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -82,10 +85,20 @@ impl Worker {
             let member = MemberSurvey { member: node.member.0, address, report };
             match groups.last_mut().filter(|group| group.name == name) {
                 Some(group) => group.members.push(member),
-                None => groups.push(GroupSurvey { name, members: vec![member] }),
+                None => groups.push(GroupSurvey { name, members: vec![member], refusal: self.refusal_of(node.group) }),
             }
         }
         groups
+    }
+
+    /// The name of each group that this router refuses, and why.
+    pub fn refusals(&self) -> BTreeMap<String, String> {
+        let groups = self.0.links.borrow().members().into_keys().map(|node| node.group);
+        groups.filter_map(|group| Some((GroupEntry::name_of(group), self.refusal_of(group)?))).collect()
+    }
+
+    fn refusal_of(&self, group: GroupId) -> Option<String> {
+        self.0.links.borrow().is_usurped(group).then(|| usurped(group))
     }
 
     pub fn reach_now(&self) -> Reach {

@@ -37,6 +37,8 @@ pub struct NodeStatus {
     pub log_base: u64,
     pub log_bytes: u64,
     pub disk_full: bool,
+    /// A primary whose own disk, or too many of whose backups' disks, are full.
+    pub refuses_writes: bool,
     /// A backup that did catch up, and has since been cut off or left behind.
     pub fallen_behind: bool,
     /// Routers' threads that reach it only through another member.
@@ -211,6 +213,7 @@ pub(super) fn summary(status: waybill_node::NodeStatus) -> NodeStatus {
         log_base: replica.log_base.0,
         log_bytes: replica.log_bytes,
         disk_full: replica.disk_full,
+        refuses_writes: replica.refuses_writes,
         fallen_behind: replica.fallen_behind,
         relayed_links: relayed_links as u64,
     }

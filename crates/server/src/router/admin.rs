@@ -1,5 +1,6 @@
 //! A router's HTTP endpoint: `GET /status`, `/metrics`, `/health` and `/ready`, and the console.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use prometheus_client::metrics::gauge::Gauge;
@@ -24,6 +25,9 @@ pub struct RouterStatus {
     /// It reaches no primary, nor a majority of any group's members, and is sending drivers away.
     #[serde(default)]
     pub cut_off: bool,
+    /// By name, the groups that it sends nothing although their nodes answer, and why.
+    #[serde(default)]
+    pub refusals: BTreeMap<String, String>,
 }
 
 pub(super) struct Admin {
@@ -43,11 +47,11 @@ impl Admin {
         match (request.method, request.path) {
             (_, "/status" | "/metrics") if !request.is_monitor => Response::not_a_monitor(),
             ("GET", "/status") => {
-                let cut_off = visit(&self.console.worker, STATUS_PATIENCE, |worker, _, answer| {
-                    _ = answer.send(worker.reach_now().is_cut_off);
+                let found = visit(&self.console.worker, STATUS_PATIENCE, |worker, _, answer| {
+                    _ = answer.send((worker.reach_now().is_cut_off, worker.refusals()));
                 });
-                let (open_transactions, cut_off) = (stats.open_transactions, cut_off.unwrap_or(false));
-                Response::json(&RouterStatus { connections, open_transactions, cut_off })
+                let (open_transactions, (cut_off, refusals)) = (stats.open_transactions, found.unwrap_or_default());
+                Response::json(&RouterStatus { connections, open_transactions, cut_off, refusals })
             }
             ("GET", "/metrics") => {
                 let mut page = Page::new(&self.links);

@@ -12,6 +12,7 @@ use super::table;
 struct Group {
     name: String,
     members: Vec<Member>,
+    refusal: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -40,6 +41,7 @@ pub(super) fn status(uri: &str, json: bool) -> anyhow::Result<String> {
         first.into_iter().chain(table::cells(status)).collect()
     });
     let header = [&["GROUP", "MEMBER", "STATE", "ADDRESS"][..], &table::NODE_COLUMNS].concat();
-    let verdict = table::verdict(members().map(|(group, member)| (group, &member.status)));
+    let refusals = groups.iter().filter_map(|group| Some((group.name.clone(), group.refusal.clone()?))).collect();
+    let verdict = table::verdict(members().map(|(group, member)| (group, &member.status)), &refusals);
     Ok(format!("{}\n\n{verdict}", table::align(&header, rows)))
 }

@@ -1,5 +1,6 @@
 //! What each process says of itself. All are asked at once, so that the silent ones cost one time-out together.
 
+use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -48,6 +49,7 @@ enum Detail {
         port: u16,
         state: &'static str,
         connections: Option<i64>,
+        refusals: BTreeMap<String, String>,
     },
 }
 
@@ -68,10 +70,14 @@ impl ClusterStatus {
     pub(crate) fn table(&self) -> String {
         let header = [&["NAME", "STATE", "PID", "ADDRESS"][..], &table::NODE_COLUMNS].concat();
         let rows = table::align(&header, self.processes.iter().map(row));
-        let verdict = table::verdict(self.processes.iter().filter_map(|process| match &process.detail {
-            Detail::Node { group, status, .. } => Some((group.as_str(), status)),
-            Detail::Router { .. } => None,
-        }));
+        let (mut members, mut refused) = (Vec::new(), BTreeMap::new());
+        for process in &self.processes {
+            match &process.detail {
+                Detail::Node { group, status, .. } => members.push((group.as_str(), status)),
+                Detail::Router { refusals, .. } => refused.extend(refusals.clone()),
+            }
+        }
+        let verdict = table::verdict(members.into_iter(), &refused);
         let console = self.console().map(|address| format!("\nConsole: {address}")).unwrap_or_default();
         let cut_off = self.processes.iter().filter(|it| matches!(it.detail, Detail::Router { state: CUT_OFF, .. }));
         let cut_off: String = cut_off.map(|router| format!(" {} IS CUT OFF from the nodes.", router.name)).collect();
@@ -103,7 +109,8 @@ impl ProcessStatus {
             Kind::Router { port } => {
                 let status: Option<RouterStatus> = serde_json::from_str(&answer).ok();
                 let state = status.as_ref().map_or("unreachable", |status| if status.cut_off { CUT_OFF } else { "up" });
-                Detail::Router { port, state, connections: status.map(|status| status.connections) }
+                let connections = status.as_ref().map(|status| status.connections);
+                Detail::Router { port, state, connections, refusals: status.map(|it| it.refusals).unwrap_or_default() }
             }
         };
         let (name, ip, log_file) = (process.name.clone(), process.ip, layout.log_file(&process));

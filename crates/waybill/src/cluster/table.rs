@@ -27,30 +27,58 @@ pub(super) fn align(header: &[&str], rows: impl Iterator<Item = Vec<String>>) ->
     rows.iter().map(line).collect::<Vec<_>>().join("\n")
 }
 
-/// The last line, which spares a person reading two hundred rows. Each member comes with its group's name.
-pub(super) fn verdict<'a>(members: impl Iterator<Item = (&'a str, &'a NodeStatus)>) -> String {
+/// The last line, which spares a person reading two hundred rows. Each member comes with its group's name. `refusals` has
+/// the groups that some router will not use, and its reasons.
+pub(super) fn verdict<'a>(
+    members: impl Iterator<Item = (&'a str, &'a NodeStatus)>,
+    refusals: &BTreeMap<String, String>,
+) -> String {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     members.for_each(|(group, member)| groups.entry((group.len(), group)).or_default().push(member));
-    let (mut leaderless, mut short, mut relayed) = (Vec::new(), Vec::new(), Vec::new());
-    for ((_, group), members) in &groups {
-        let states: Vec<_> = members.iter().map(|member| member.state).collect();
-        if members.iter().any(|member| member.state == NodeState::Primary && member.relayed_links > 0) {
-            relayed.push(*group);
-        }
-        if !states.contains(&NodeState::Primary) {
-            leaderless.push(*group);
-        } else if states.iter().any(|state| matches!(state, NodeState::Recovering | NodeState::Unreachable)) {
-            short.push(*group);
+    let mut sentences = Vec::from_iter(refusals.values().map(|why| format!("REFUSED BY ROUTERS: {why}.")));
+    for (what, has_it) in TROUBLES {
+        let names = Vec::from_iter(groups.iter().filter(|(_, members)| has_it(members)).map(|((_, name), _)| *name));
+        if !names.is_empty() {
+            sentences.push(format!("{what}: {}.", names.join(", ")));
         }
     }
-    let troubles = [
-        ("NO PRIMARY", leaderless),
-        ("Serving, but short of a member", short),
-        ("Some routers reach the primary only through a backup", relayed),
-    ];
-    let troubles = troubles.iter().filter(|(_, groups)| !groups.is_empty());
-    match troubles.map(|(what, groups)| format!("{what}: {}.", groups.join(", "))).collect::<Vec<_>>() {
-        troubles if troubles.is_empty() => "Every group has a primary, and all its members.".to_owned(),
-        troubles => troubles.join(" "),
+    if sentences.is_empty() {
+        "Every group has a primary, and all its members.".to_owned()
+    } else {
+        sentences.join(" ")
+    }
+}
+
+type Symptom = fn(&[&NodeStatus]) -> bool;
+
+const TROUBLES: [(&str, Symptom); 5] = [
+    ("NO PRIMARY", |members| primary(members).is_none()),
+    ("NO ROOM FOR WRITES", |members| primary(members).is_some_and(|primary| primary.refuses_writes)),
+    ("Serving, but short of a member", |members| {
+        primary(members).is_some() && !members.iter().all(|member| member.is_ready())
+    }),
+    ("Serving, but a member's disk is full", |members| {
+        primary(members).is_some_and(|primary| !primary.refuses_writes) && members.iter().any(|member| member.disk_full)
+    }),
+    ("Some routers reach the primary only through a backup", |members| {
+        primary(members).is_some_and(|primary| primary.relayed_links > 0)
+    }),
+];
+
+/// One that has been replaced may not know it yet.
+fn primary<'a>(members: &[&'a NodeStatus]) -> Option<&'a NodeStatus> {
+    members.iter().copied().filter(|member| member.state == NodeState::Primary).max_by_key(|member| member.term)
+}
+
+#[test]
+fn a_backup_that_is_full_or_has_fallen_behind_is_no_spare() {
+    let [primary, backup] =
+        [NodeState::Primary, NodeState::Backup].map(|state| NodeStatus { state, ..NodeStatus::default() });
+    for (third, said) in [
+        (backup.clone(), "Every group has a primary, and all its members."),
+        (NodeStatus { disk_full: true, ..backup.clone() }, "Serving, but a member's disk is full: g0."),
+        (NodeStatus { fallen_behind: true, ..backup.clone() }, "Serving, but short of a member: g0."),
+    ] {
+        assert_eq!(verdict([&primary, &backup, &third].map(|it| ("g0", it)).into_iter(), &BTreeMap::new()), said);
     }
 }

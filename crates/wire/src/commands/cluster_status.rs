@@ -8,9 +8,13 @@ use crate::call::Call;
 pub(super) async fn cluster_status(call: &mut Call<'_>) -> Result<()> {
     call.finish_arguments()?;
     let groups = call.worker().survey().await;
-    call.reply.array("groups", groups, |list, place, GroupSurvey { name, members }| {
+    call.reply.array("groups", groups, |list, place, GroupSurvey { name, members, refusal }| {
         list.object(place, |group| {
-            group.string("name", &name).array("members", members, |list, place, member| {
+            group.string("name", &name);
+            if let Some(refusal) = &refusal {
+                group.string("refusal", refusal);
+            }
+            group.array("members", members, |list, place, member| {
                 let MemberSurvey { member, address, report } = member;
                 list.object(place, |entry| {
                     entry.count("member", member).string("address", &address);

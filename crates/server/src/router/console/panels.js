@@ -17,17 +17,24 @@ export function primaryOf(group) {
 }
 
 function toneOf(group) {
-  if (!primaryOf(group)) return "bad";
+  if (!primaryOf(group) || group.refusal || primaryOf(group).refuses_writes) return "bad";
   return group.members.some((member) => member.state === "unreachable" || member.waiting_for) ? "warn" : "good";
 }
 
 export function verdict(groups) {
-  const named = (tone) => {
-    const names = groups.filter((group) => toneOf(group) === tone).map((group) => group.name);
+  const named = (test) => {
+    const names = groups.filter(test).map((group) => group.name);
     return names.length > 4 ? `${names.length} groups` : names.join(", ");
   };
-  if (named("bad")) return ["bad", `No primary in ${named("bad")}`];
-  if (named("warn")) return ["warn", `Serving, with a member down or catching up in ${named("warn")}`];
+  const troubles = [
+    ["bad", "No primary in", (group) => !primaryOf(group)],
+    ["bad", "This router refuses the nodes of", (group) => group.refusal],
+    ["bad", "No room for writes in", (group) => primaryOf(group)?.refuses_writes],
+    ["warn", "Serving, with a member down or catching up in", (group) => toneOf(group) === "warn"],
+  ];
+  for (const [tone, words, test] of troubles) {
+    if (named(test)) return [tone, `${words} ${named(test)}`];
+  }
   return ["good", "Every group is serving"];
 }
 
@@ -52,7 +59,7 @@ export function groupTiles(groups) {
       primary && figure("lag", lag, lag >= LAG_WORTH_NOTING ? "warn" : ""),
       figure(groups.length > 12 ? "prep" : "prepared", primary?.prepared ?? most("prepared")),
     ];
-    return html("div", { class: `group ${toneOf(group)}`, "data-group": group.name },
+    return html("div", { class: `group ${toneOf(group)}`, "data-group": group.name, title: group.refusal ?? "" },
       html("h3", {}, html("span", {}, group.name), members),
       html("div", { class: "figures", title: "Lag is in log entries. Prepared transactions await their outcome." }, figures));
   });
