@@ -291,3 +291,18 @@ def test_full_disks_show_in_the_status_until_there_is_room(own):
     says(own, ALL_IS_WELL)
     write(own, [3])
     assert read(own) == [1, 2, 3]
+
+
+def test_the_launcher_trusts_both_authorities_while_one_replaces_the_other(tmp_path, monkeypatch):
+    monkeypatch.setenv("WAYBILL_ADMIN_PASSWORD", "not-a-real-password")
+    with Cluster.running(groups=1, settings={"auth": "true", "tls": "true"}) as cluster:
+        secrets, new, node = cluster.directory / "secrets", tmp_path / "new", roles(cluster)[1]
+        assert waybill("certificates", "--dir", new, f"{node['name']},{node['ip']}").returncode == 0
+        both = (secrets / "ca.pem").read_text() + (new / "ca.pem").read_text()
+        for path in list(secrets.rglob("ca.pem")):
+            path.write_text(both)
+        cluster.run("restart", *(member["name"] for member in members(cluster)))
+        # The launcher signs a process's certificate with this key as it starts it.
+        shutil.copy(new / "ca.key", secrets)
+        cluster.run("restart", node["name"])
+        assert ALL_IS_WELL in cluster.run("status")

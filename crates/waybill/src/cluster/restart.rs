@@ -91,8 +91,9 @@ fn wait_until_spare(layout: &Layout, process: &Process, interrupted: &AtomicBool
     }
 }
 
+/// Catching up may take any time, so only a lack of progress is given up on.
 fn wait_until_back(layout: &Layout, process: &Process, interrupted: &AtomicBool) -> anyhow::Result<()> {
-    let mut reported_at = Instant::now();
+    let (mut reported_at, mut progressed_at, mut last_seen) = (Instant::now(), Instant::now(), None);
     loop {
         let status = ProcessStatus::ask(layout, process.clone());
         ensure!(status.pid.is_some(), launch::last_words(layout, process));
@@ -100,6 +101,12 @@ fn wait_until_back(layout: &Layout, process: &Process, interrupted: &AtomicBool)
             std::thread::sleep(HEARTBEATS);
             return Ok(());
         }
+        let seen = status.node().map(|node| (node.state, node.applied, node.waiting_for.clone()));
+        if std::mem::replace(&mut last_seen, seen) != last_seen {
+            progressed_at = Instant::now();
+        }
+        let has_stalled = progressed_at.elapsed() >= STALL_MAX;
+        ensure!(!has_stalled, "no more were restarted, because for a minute now {}", status.complaint());
         if reported_at.elapsed() >= REPORT_EVERY {
             eprintln!("{}", status.complaint());
             reported_at = Instant::now();

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::Serialize;
-use ureq::tls::{Certificate, ClientCert, PrivateKey, TlsConfig};
+use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, TlsConfig, parse_pem};
 use waybill_protocol::GroupId;
 use waybill_server::{GroupName, NodeState, NodeStatus, RouterStatus};
 
@@ -156,8 +156,14 @@ pub(crate) fn agent(layout: &Layout, patience: Duration) -> anyhow::Result<ureq:
     if let Some(secrets) = layout.tls_secrets() {
         let (authority, monitor) = (std::fs::read(secrets.authority())?, std::fs::read(secrets.monitor())?);
         let identity = ClientCert::new_with_certs(&[Certificate::from_pem(&monitor)?], PrivateKey::from_pem(&monitor)?);
-        let tls =
-            TlsConfig::builder().root_certs([Certificate::from_pem(&authority)?].into()).client_cert(Some(identity));
+        // There are two while the authority is being changed.
+        let mut roots = Vec::new();
+        for item in parse_pem(&authority) {
+            if let PemItem::Certificate(root) = item? {
+                roots.push(root);
+            }
+        }
+        let tls = TlsConfig::builder().root_certs(roots.into()).client_cert(Some(identity));
         let provider = rustls::crypto::aws_lc_rs::default_provider().into();
         config = config.tls_config(tls.unversioned_rustls_crypto_provider(provider).build());
     }
