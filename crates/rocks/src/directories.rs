@@ -10,6 +10,7 @@
 //! given-up/        histories that are kept for an operator; see `given_up`
 //! ```
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
@@ -26,11 +27,13 @@ pub(crate) const CURRENT: &str = "CURRENT";
 
 pub(crate) struct Directories {
     root: PathBuf,
+    /// Staged files whose sync has failed. Linux reports that once, and then keeps the lost pages and counts them as clean.
+    unsynced: BTreeSet<String>,
 }
 
 impl Directories {
     pub(crate) fn open(root: &Path) -> io::Result<Self> {
-        let directories = Self { root: std::path::absolute(root)? };
+        let directories = Self { root: std::path::absolute(root)?, unsynced: BTreeSet::new() };
         directories.check_format()?;
         remove(&directories.checkpoints())?;
         fs::create_dir_all(directories.checkpoints())?;
@@ -78,11 +81,24 @@ impl Directories {
         self.root.join("next")
     }
 
-    pub(crate) fn write_staged(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    /// A copy begins each file by comparing it with the source. That must see the disk, since a sync may have failed, in
+    /// this run or an earlier one. Pages that have yet to be written stay in the cache, and the next sync answers for them.
+    pub(crate) fn read_staged(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        if offset == 0 {
+            match File::open(file_in(&self.staged(), name)?) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                opened => rustix::fs::fadvise(opened?, 0, None, rustix::fs::Advice::DontNeed)?,
+            }
+            self.unsynced.remove(name);
+        }
+        read(&self.staged(), name, offset, length)
+    }
+
+    pub(crate) fn write_staged(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let file = self.open_staged(name)?;
         file.write_all_at(bytes, offset)?;
         if offset / STAGED_SYNC_BYTES != (offset + bytes.len() as u64) / STAGED_SYNC_BYTES {
-            file.sync_data()?;
+            file.sync_data().inspect_err(|_| _ = self.unsynced.insert(name.to_owned()))?;
         }
         Ok(())
     }
@@ -104,13 +120,17 @@ impl Directories {
     }
 
     /// Leaves exactly `files` staged, durably.
-    pub(crate) fn seal_staged(&self, files: &[CheckpointFile]) -> io::Result<()> {
+    pub(crate) fn seal_staged(&mut self, files: &[CheckpointFile]) -> io::Result<()> {
+        if let Some(file) = files.iter().find(|file| self.unsynced.contains(&file.name)) {
+            // Any other failure has stopped the node. After this one it compares every file again.
+            return Err(io::Error::new(ErrorKind::StorageFull, format!("there was no room to sync {}", file.name)));
+        }
         fs::create_dir_all(self.staged())?;
         self.prune_staged(files)?;
         for CheckpointFile { name, size_bytes } in files {
             let file = self.open_staged(name)?;
             file.set_len(*size_bytes)?;
-            file.sync_all()?;
+            file.sync_all().inspect_err(|_| _ = self.unsynced.insert(name.clone()))?;
         }
         sync(&self.staged())
     }

@@ -12,7 +12,7 @@ use waybill_storage::{CheckpointFile, GivenUp, LogPosition, Miss, ReplicaStore, 
 
 use crate::checksums::CheckedFiles;
 use crate::database::Database;
-use crate::directories::{self, Directories};
+use crate::directories::Directories;
 use crate::no_wait::Reach;
 use crate::prefetcher::Prefetcher;
 use crate::read_ahead::ReadAhead;
@@ -231,7 +231,7 @@ impl ReplicaStore for RocksStore {
     }
 
     fn read_staged(&mut self, name: &str, offset: u64, length: usize) -> Result<Vec<u8>, StoreError> {
-        directories::read(&self.directories.staged(), name, offset, length).map_err(io_error)
+        self.directories.read_staged(name, offset, length).map_err(io_error)
     }
 
     fn write_staged(&mut self, name: &str, offset: u64, bytes: &[u8]) -> Result<(), StoreError> {

@@ -1,4 +1,4 @@
-//! A disk quota, staged by taking the place of the C library's `write` and `rename`. That is why it is a program of its own.
+//! A disk quota, staged by taking the place of the C library's `write`, `rename` and `fdatasync`. That is why it is a program of its own.
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
@@ -21,6 +21,7 @@ static TURN: Mutex<()> = Mutex::new(());
 thread_local! {
     /// How many more of this thread's renames succeed before one is refused.
     static RENAMES_LEFT: Cell<Option<u32>> = const { Cell::new(None) };
+    static FAILS_NEXT_SYNC: Cell<bool> = const { Cell::new(false) };
 }
 
 unsafe extern "C" {
@@ -43,6 +44,14 @@ unsafe extern "C" fn rename(from: *const c_char, to: *const c_char) -> c_int {
     let left = RENAMES_LEFT.replace(RENAMES_LEFT.get().and_then(|left| left.checked_sub(1)));
     let renamed = if left == Some(0) { Err(Errno::DQUOT) } else { rustix::fs::rename(from, to) };
     renamed.map_or_else(fail, |()| 0)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn fdatasync(file: c_int) -> c_int {
+    // SAFETY: the caller lends an open file.
+    let file = unsafe { BorrowedFd::borrow_raw(file) };
+    let synced = if FAILS_NEXT_SYNC.take() { Err(Errno::DQUOT) } else { rustix::fs::fdatasync(file) };
+    synced.map_or_else(fail, |()| 0)
 }
 
 fn fail(error: Errno) -> c_int {
@@ -122,4 +131,23 @@ fn a_store_whose_replacement_found_no_room_takes_no_entry_until_it_is_replaced()
         store.install(&files).unwrap();
         assert_eq!(store.applied().unwrap().index, LogIndex(9));
     }
+}
+
+/// The failure is reported once, to the last chunk. It may have cost any that came before.
+#[test]
+fn a_copy_whose_sync_has_failed_is_not_installed_until_it_has_been_compared_again() {
+    let _turn = TURN.lock();
+    let directory = tempfile::tempdir().unwrap();
+    let [mut source, mut store] = ["source", "target"].map(|name| open(&directory.path().join(name)));
+    (1..=9).for_each(|index| apply(&mut source, index).unwrap());
+    let files = stage_copy(&mut source, &mut store);
+    let (name, far) = (&files[0].name, (8 << 20) - 1);
+    FAILS_NEXT_SYNC.set(true);
+    assert!(matches!(store.write_staged(name, far, b"chunk"), Err(StoreError::Full)));
+    store.write_staged(name, far, b"chunk").unwrap();
+    assert!(matches!(store.install(&files), Err(StoreError::Full)));
+
+    store.read_staged(name, 0, 1).unwrap();
+    store.install(&files).unwrap();
+    assert_eq!(store.applied().unwrap().index, LogIndex(9));
 }

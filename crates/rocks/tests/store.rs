@@ -713,3 +713,31 @@ fn a_read_from_memory_gives_the_right_rows_or_a_miss_and_a_prefetch_ends_the_mis
     assert!(misses > 0 || !can_miss);
     assert_same(&store, &model);
 }
+
+/// What devices have given the calling thread.
+fn bytes_from_disk() -> u64 {
+    let figures = std::fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
+    figures.lines().find_map(|line| line.strip_prefix("read_bytes: ")?.parse().ok()).unwrap_or(0)
+}
+
+/// Whether files there are on a device whose reads the kernel counts.
+fn counts_reads(directory: &Path) -> bool {
+    let (path, before) = (directory.join("probe"), bytes_from_disk());
+    std::fs::write(&path, [1; 1 << 16]).unwrap();
+    let file = std::fs::File::open(&path).unwrap();
+    file.sync_all().unwrap();
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    std::fs::read(&path).unwrap();
+    bytes_from_disk() >= before + (1 << 16)
+}
+
+#[test]
+fn what_an_earlier_run_has_staged_is_read_from_the_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let (is_counted, chunk) = (counts_reads(directory.path()), vec![7; 8 << 20]);
+    open(directory.path()).write_staged("1.sst", 0, &chunk).unwrap();
+    let mut store = open(directory.path());
+    let before = bytes_from_disk();
+    assert!(store.read_staged("1.sst", 0, chunk.len()).unwrap() == chunk);
+    assert!(!is_counted || bytes_from_disk() >= before + chunk.len() as u64);
+}

@@ -39,6 +39,7 @@ pub trait ReplicaStore: Store {
 
     /// Up to `length` bytes of a staged file: fewer at its end, and none if it does not exist. Staged files should
     /// outlive a restart but need not be intact, since the node compares them with the source before relying on them.
+    /// It does so from each file's beginning, and must then be given what is on the disk, or will be after a sync.
     fn read_staged(&mut self, name: &str, offset: u64, length: usize) -> Result<Vec<u8>, StoreError>;
 
     /// Writes part of a peer's checkpoint beside the live store, creating the file if need be. `name` has no path in
@@ -51,7 +52,8 @@ pub trait ReplicaStore: Store {
     /// Replaces the store with the staged `files`, each cut to its listed size (or created, if that is 0), and discards
     /// any others. Durable on return; a crash leaves the old store or the new one. If the copy is no good, returns
     /// `StoreError::Damaged`, having kept the old store if it could tell in time, and the node will copy again.
-    /// After `StoreError::Full` the store is as it was. If a full disk stops this or `wipe` half way, that is damage.
+    /// After `StoreError::Full` the store is as it was, and the staged files must be compared again.
+    /// If a full disk stops this or `wipe` half way, that is damage.
     fn install(&mut self, files: &[CheckpointFile]) -> Result<(), StoreError>;
 
     /// Durably replaces the store with an empty one, when the log or the other members hold all that it did. A crash
