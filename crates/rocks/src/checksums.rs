@@ -9,8 +9,11 @@ use std::ffi::{CString, c_char, c_void};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
+use rust_librocksdb_sys::rocksdb_t;
+use rust_rocksdb::AsRawPtr;
 use waybill_storage::{CheckpointFile, StoreError};
 
+use crate::database::Database;
 use crate::{directories, io_error, manifest};
 
 /// A checkpoint that has been made.
@@ -77,10 +80,6 @@ impl Sum {
 
 /// By file number. Failing to list them is not taken for damage: the peer opens its copy before it installs it.
 fn recorded_checksums(directory: &Path) -> BTreeMap<u64, u32> {
-    extern "C" fn found(recorded: *mut c_void, number: u64, checksum: u32) {
-        // SAFETY: it is the map below, which nothing else uses during the call.
-        unsafe { &mut *recorded.cast::<BTreeMap<u64, u32>>() }.insert(number, checksum);
-    }
     let mut recorded = BTreeMap::<u64, u32>::new();
     let path = CString::new(directory.as_os_str().as_bytes()).expect("it has been opened, so it has no NUL");
     // SAFETY: neither pointer is kept.
@@ -90,7 +89,28 @@ fn recorded_checksums(directory: &Path) -> BTreeMap<u64, u32> {
     recorded
 }
 
+/// Of the files that an open store is using, by number.
+pub(crate) fn live_checksums(database: &Database) -> BTreeMap<u64, u32> {
+    let mut recorded = BTreeMap::<u64, u32>::new();
+    // SAFETY: the database is open, and neither pointer is kept.
+    if !unsafe { waybill_list_live_checksums(database.rocks.as_raw_ptr(), (&raw mut recorded).cast(), found) } {
+        tracing::warn!("cannot list the checksums of the store's files, so they go unchecked");
+    }
+    recorded
+}
+
+extern "C" fn found(recorded: *mut c_void, number: u64, checksum: u32) {
+    // SAFETY: it is the caller's map, which nothing else uses during the call.
+    unsafe { &mut *recorded.cast::<BTreeMap<u64, u32>>() }.insert(number, checksum);
+}
+
 unsafe extern "C" {
+    fn waybill_list_live_checksums(
+        database: *mut rocksdb_t,
+        context: *mut c_void,
+        found: extern "C" fn(*mut c_void, u64, u32),
+    ) -> bool;
+
     fn waybill_list_checksums(
         directory: *const c_char,
         context: *mut c_void,

@@ -87,7 +87,7 @@ impl Directories {
         if offset == 0 {
             match File::open(file_in(&self.staged(), name)?) {
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
-                opened => rustix::fs::fadvise(opened?, 0, None, rustix::fs::Advice::DontNeed)?,
+                opened => uncache(&opened?)?,
             }
             self.unsynced.remove(name);
         }
@@ -185,6 +185,11 @@ pub(crate) fn read(directory: &Path, name: &str, offset: u64, length: usize) -> 
     let mut bytes = Vec::with_capacity(length.min(1 << 20));
     file.take(length as u64).read_to_end(&mut bytes)?;
     Ok(bytes)
+}
+
+/// Drops those of its pages that the kernel believes to be on the disk.
+pub(crate) fn uncache(file: &File) -> io::Result<()> {
+    Ok(rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?)
 }
 
 pub(crate) fn list(directory: &Path) -> io::Result<Vec<CheckpointFile>> {

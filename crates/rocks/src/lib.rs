@@ -20,6 +20,7 @@ mod prefetcher;
 mod read_ahead;
 mod reader;
 mod rows;
+mod scrub;
 mod store;
 mod translate;
 mod upkeep;

@@ -1,8 +1,5 @@
-//! A thread for the slow calls that the node's own must not wait for. Between them it scrubs, and watches
-//! the flushed horizon and the garbage in blob files.
-//!
-//! A backup never reads its store, so damage could sit there unseen until it was the last copy. Scrubbing reads every
-//! row at a modest pace, after each start and then daily.
+//! A thread for the slow calls that the node's own must not wait for. Between them it scrubs, after each start and then
+//! daily, and watches the flushed horizon and the garbage in blob files.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,16 +7,15 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use rust_rocksdb::ReadOptions;
 use rust_rocksdb::checkpoint::Checkpoint;
-use waybill_storage::{StoreError, Table};
+use waybill_storage::StoreError;
 
 use crate::blob_garbage::BlobGarbage;
 use crate::checksums::CheckedFiles;
 use crate::database::Database;
+use crate::scrub::Scrub;
 use crate::{directories, io_error, store_error};
 
-const SCRUB_SLICE_BYTES: usize = 1 << 20;
 const SCRUB_SLICE_PAUSE: Duration = Duration::from_millis(20);
 const SCRUB_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
 const REVIEW_GARBAGE_EVERY: Duration = Duration::from_secs(2);
@@ -92,37 +88,5 @@ fn run(database: &Database, inbox: &Receiver<Chore>) {
             },
             Err(RecvTimeoutError::Disconnected) => return,
         }
-    }
-}
-
-/// Where the next slice begins. Each has its own iterator, since one that stayed open would pin old files.
-#[derive(Default)]
-struct Scrub {
-    table: usize,
-    key: Vec<u8>,
-}
-
-impl Scrub {
-    /// Says whether there is more.
-    fn read_slice(&mut self, database: &Database) -> Result<bool, StoreError> {
-        let mut bytes = 0;
-        while let Some(table) = Table::ALL.get(self.table) {
-            let mut options = ReadOptions::default();
-            options.fill_cache(false);
-            options.set_total_order_seek(true);
-            let mut rows = database.rocks.raw_iterator_cf_opt(database.family(*table), options);
-            rows.seek(&self.key);
-            while let Some((key, value)) = rows.item() {
-                if bytes >= SCRUB_SLICE_BYTES {
-                    self.key = key.to_vec();
-                    return Ok(true);
-                }
-                bytes += key.len() + value.len();
-                rows.next();
-            }
-            rows.status().map_err(store_error)?;
-            *self = Self { table: self.table + 1, key: Vec::new() };
-        }
-        Ok(false)
     }
 }
