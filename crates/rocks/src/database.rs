@@ -2,11 +2,11 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rust_rocksdb::{
     ColumnFamily, DB, DEFAULT_COLUMN_FAMILY_NAME, ErrorKind, FlushOptions, ReadOptions, ReadTier, WriteBatch,
-    WriteOptions,
+    WriteOptions, properties,
 };
 use waybill_protocol::decode;
 use waybill_storage::{HORIZON_KEY, LogPosition, StoreError, Table};
@@ -84,15 +84,31 @@ impl Database {
             match self.rocks.write_opt(batch, &options) {
                 Err(error) if error.kind() != ErrorKind::Incomplete => return Err(store_error(error)),
                 Err(_) if self.background.is_full() => return Err(StoreError::Full),
-                Err(_) => std::thread::sleep(Duration::from_millis(1)),
+                Err(_) => self.wait_out_refusal(batch.size_in_bytes())?,
                 Ok(()) => return Ok(()),
             }
         }
     }
 
+    /// While RocksDB slows writes it charges for those that it refuses, too. A retry must wait for that debt to be paid and
+    /// for as much credit again, or the debt grows faster than time passes and the slowdown becomes a stop.
+    fn wait_out_refusal(&self, batch_bytes: usize) -> Result<(), StoreError> {
+        let refused_at = Instant::now();
+        loop {
+            std::thread::sleep(Duration::from_millis(1));
+            // Zero unless writes are being slowed.
+            let rate = self.rocks.property_int_value(properties::ACTUAL_DELAYED_WRITE_RATE).map_err(store_error)?;
+            let is_paid = |rate: u64| refused_at.elapsed().as_secs_f64() * rate as f64 >= 2.0 * batch_bytes as f64;
+            if rate.is_none_or(|rate| rate == 0 || is_paid(rate)) || self.background.is_full() {
+                return Ok(());
+            }
+            self.background.check()?;
+        }
+    }
+
     pub(crate) fn start_flush(&self) -> Result<(), StoreError> {
         // Callers repeat themselves, and each flush that was started would make small files of its own.
-        let is_flushing = self.rocks.property_int_value(rust_rocksdb::properties::NUM_IMMUTABLE_MEM_TABLE);
+        let is_flushing = self.rocks.property_int_value(properties::NUM_IMMUTABLE_MEM_TABLE);
         if is_flushing.map_err(store_error)?.is_some_and(|count| count > 0) {
             return Ok(());
         }
@@ -111,4 +127,30 @@ impl Database {
             _ => Ok(()),
         }
     }
+}
+
+#[test]
+fn writes_go_on_while_rocksdb_slows_them() {
+    let directory = tempfile::tempdir().unwrap();
+    let budget = Budget { block_cache_bytes: 1 << 20, write_buffer_bytes: 64 << 20 };
+    let database = Database::open(directory.path(), budget).unwrap();
+    let records = database.family(Table::Records);
+    database.rocks.put_cf(records, b"first", b"").unwrap();
+    database.flush(true).unwrap();
+    // One file is now a backlog, which no compaction clears.
+    database.rocks.set_options_cf(records, &[("level0_slowdown_writes_trigger", "1")]).unwrap();
+    assert!(database.rocks.property_int_value(properties::ACTUAL_DELAYED_WRITE_RATE).unwrap() > Some(0));
+
+    let (done, outcome) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let write = |key: u64| {
+            let mut batch = WriteBatch::new();
+            batch.put_cf(database.family(Table::Records), key.to_be_bytes(), [7; 64 << 10]);
+            database.write(&batch)
+        };
+        let written = (0..100).try_for_each(write);
+        drop(database);
+        done.send(written)
+    });
+    outcome.recv_timeout(Duration::from_secs(60)).expect("the writes have stopped").unwrap();
 }
