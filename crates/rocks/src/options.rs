@@ -141,10 +141,7 @@ fn keep_bodies_apart(options: &mut Options) {
     options.set_enable_blob_files(true);
     options.set_min_blob_size(BLOB_BYTES_MIN);
     options.set_blob_compression_type(DBCompressionType::Lz4);
-    // While `BlobGarbage` allows it, a compaction moves the live blobs that it meets in the oldest tenth of the files,
-    // so that those can go. Once they are half garbage, it is started for that purpose.
-    options.set_blob_gc_age_cutoff(0.1);
-    options.set_blob_gc_force_threshold(0.5);
+    // `BlobGarbage` says when live blobs are moved out of old files, so that those can go.
     // A megabyte of keys stands for tens of megabytes of blobs, so small files keep each compaction short.
     options.set_target_file_size_base(8 * MIB as u64);
     options.set_max_bytes_for_level_base(32 * MIB as u64);

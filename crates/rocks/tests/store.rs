@@ -264,6 +264,40 @@ fn a_range_that_is_dropped_gives_its_space_back_with_no_further_writes() {
     eventually(|| (blob_bytes(&store) == 0).then_some(()));
 }
 
+/// As when a range of hashes moves away, or the latest documents are deleted: no old file is half garbage.
+#[test]
+fn deleted_documents_give_their_space_back_with_no_further_writes() {
+    let choices: [fn(&u32) -> bool; 2] = [|number| number % 3 == 0, |number| *number >= 2000];
+    for (files, is_deleted) in [(3, choices[0]), (30, choices[1])] {
+        let directory = tempfile::tempdir().unwrap();
+        let budget = Budget { block_cache_bytes: 1 << 20, write_buffer_bytes: 64 << 20 };
+        let mut store = RocksStore::open(directory.path(), budget).unwrap();
+        let (mut random, mut model) = (SmallRng::seed_from_u64(1), MemoryStore::default());
+        let key = |number| version_key(&document(number), Timestamp(1), VersionKind::Whole);
+        let mut write = |store: &mut RocksStore, batch: Batch| {
+            let (entry, index) = (batch.into_entry(), store.applied().unwrap().index.0 + 1);
+            model.apply_entry(&entry).unwrap();
+            apply(store, entry, position(index)).unwrap();
+            persist(store);
+        };
+        for numbers in Vec::from_iter(0..DOCUMENTS).chunks((DOCUMENTS / files) as usize) {
+            let mut batch = Batch::default();
+            for &number in numbers {
+                let mut value = [0; 2000];
+                random.fill(&mut value);
+                batch.push(Mutation::Put { table: Table::Documents, key: &key(number), value: &value });
+            }
+            write(&mut store, batch);
+        }
+        store.compact().unwrap();
+        let (loaded, mut batch) = (store.property("rocksdb.live-blob-file-size"), Batch::default());
+        (0..DOCUMENTS).filter(is_deleted).for_each(|it| batch.push(Mutation::DeleteVersions { newest: &key(it) }));
+        write(&mut store, batch);
+        eventually(|| (store.property("rocksdb.live-blob-file-size") < loaded * 3 / 4).then_some(()));
+        assert_same(&store, &model);
+    }
+}
+
 #[test]
 fn large_versions_are_kept_apart_swept_and_copied() {
     let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
