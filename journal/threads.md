@@ -61,6 +61,11 @@ kernel does the watching (`TCP_USER_TIMEOUT` and keep-alives). Pings of our own 
 links on a machine with 60 groups, and would drop links whenever a process stalled. Noticing a paused process is the
 cores' job. Past 64 MiB of unsent output a link drops messages, which the protocol allows.
 
+We had believed that a stalled process keeps its links. That holds only until its buffers are full: `TCP_USER_TIMEOUT` also counts a closed window. We left it so. Without the
+timeout, probes of a closed window back off for up to two minutes, which is the slow healing that it is there to prevent, and the sender holds a backlog that its far end will no longer want.
+A primary that has been still for 2.5 s has been replaced, unless `election_timeout_ms` was raised, and then the cut costs the open transactions of routers that had megabytes to send it.
+`test_a_backup_that_is_paused_until_its_links_are_cut_costs_no_election_and_catches_up` shows the cut, and that it costs a backup nothing.
+
 Two members share one connection, so that TCP's acknowledgements ride on the replies.
 
 ## Measured, one run each, on a 32-core machine that was busy with other work

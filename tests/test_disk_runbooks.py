@@ -14,8 +14,11 @@ from pathlib import Path
 
 import pymongo
 import pytest
-from harness import ROOT, WAYBILL, Cluster, eventually, ids
+from bson import json_util
+from harness import ROOT, WAYBILL, Cluster, eventually, fails, ids
 from pymongo.errors import PyMongoError
+from test_operations import metric
+from traffic import Traffic
 
 pytestmark = pytest.mark.waybill_only
 
@@ -306,3 +309,125 @@ def test_the_launcher_trusts_both_authorities_while_one_replaces_the_other(tmp_p
         shutil.copy(new / "ca.key", secrets)
         cluster.run("restart", node["name"])
         assert ALL_IS_WELL in cluster.run("status")
+
+
+def test_a_member_that_never_returns_is_vouched_past_and_then_replaced(own):
+    write(own, range(WRITES))
+    gone, rebooted, _ = roles(own)
+    kill(own, gone)
+    reboot(own, rebooted)
+    waits_for(own, rebooted, "vouch for its disk")
+    vouch(own, rebooted)
+    says(own, "Serving, but short of a member: g0.")
+    own.run("replace", gone["name"])
+    says(own, ALL_IS_WELL)
+    assert read(own) == list(range(WRITES))
+
+
+def test_writes_that_the_survivor_lacked_are_read_from_a_lost_disk_that_turns_up(own, tmp_path):
+    write(own, [0])
+    holder, other, survivor = roles(own)
+    eventually(lambda: own.process(holder["name"])["lag_entries"] == 0, "the survivor has the first write")
+    kill(own, survivor)
+    write(own, [1])
+    kill(own, holder, other)
+    shutil.move(holder["data_dir"], tmp_path / "lost")
+    shutil.rmtree(other["data_dir"])
+    start(own, holder, other, survivor)
+    for node in (holder, other):
+        waits_for(own, node, "have lost their disks")
+    vouch(own, survivor)
+    write(own, [2])
+    roles(own)
+    assert read(own) == [0, 2]
+
+    kill(own, holder)
+    shutil.rmtree(holder["data_dir"])
+    shutil.move(tmp_path / "lost", holder["data_dir"])
+    start(own, holder)
+    roles(own)
+    assert metric(holder, "given_up_histories") == 1
+    lines = [json_util.loads(line) for line in waybill("given-up", holder["data_dir"]).stdout.splitlines()]
+    assert [(line["op"], line["document"]) for line in lines] == [("put", {"_id": 1})]
+    write(own, [1])
+    (history,) = Path(holder["data_dir"], "store/given-up").iterdir()
+    shutil.rmtree(history)
+    eventually(lambda: metric(holder, "given_up_histories") == 0, "the alert ends")
+    assert read(own) == [0, 1, 2]
+
+
+def load(cluster, mib):
+    with cluster.router(0) as client:
+        for _ in range(mib):
+            client.freight.ballast.insert_many({"filler": os.urandom(1 << 16)} for _ in range(16))
+
+
+def test_a_slow_resync_resumes_when_its_member_is_restarted_with_a_higher_rate():
+    with Cluster.running(groups=1, settings={"log_retention_mib": 1, "resync_mib_per_s": 1}) as own:
+        load(own, 60)
+        *others, emptied = roles(own)
+        eventually(lambda: all(own.process(it["name"])["log_base"] > 0 for it in others), "the logs are trimmed")
+        lose_disks(own, emptied)
+        eventually(lambda: (own.process(emptied["name"])["progress"] or {}).get("done", 0) > 2 << 20, "it is copying")
+        says(own, "Serving, but short of a member: g0.")
+        own.run("restart", emptied["name"], "--set=resync_mib_per_s=256")
+        says(own, ALL_IS_WELL)
+        assert metric(emptied, "resync_bytes_reused_total") > 0
+
+
+def test_a_damaged_store_is_found_and_mended_and_its_alert_clears_at_a_restart():
+    with Cluster.running(groups=1, settings={"log_retention_mib": 1}) as own:
+        load(own, 8)
+        damaged = roles(own)[1]
+        live = Path(damaged["data_dir"], "store/live")
+        eventually(lambda: own.process(damaged["name"])["log_base"] > 0 and list(live.glob("*.blob")), "it has flushed")
+        kill(own, damaged)
+        for path in live.glob("*.blob"):
+            with path.open("r+b") as file:
+                os.pwrite(file.fileno(), b"rot", 1000)
+        start(own, damaged)
+        eventually(lambda: own.process(damaged["name"])["resyncs"], "it has copied a sound store")
+        assert metric(damaged, "damaged_stores_total") > 0
+        own.run("restart", damaged["name"])
+        assert metric(damaged, "damaged_stores_total") == 0
+
+
+def test_a_full_group_refuses_deletions_but_reads_and_drops(own):
+    write(own, [1])
+    own.run("restart", *(member["name"] for member in roles(own)), f"--set=disk_reserve_mib={1 << 24}")
+    says(own, "NO ROOM FOR WRITES: g0.")
+    with own.router(0) as client:
+        with fails(14031):
+            client.freight.pallets.delete_one({})
+        assert read(own) == [1]
+        client.freight.pallets.drop()
+    assert read(own) == []
+
+
+def is_ready(node):
+    with contextlib.suppress(OSError):
+        return urllib.request.urlopen(node["http"] + "/ready", timeout=30).status == 200
+
+
+def test_a_rolling_restart_by_hand_shows_the_application_no_error(own):
+    with Traffic.running(own.uri, reruns_transactions=True) as traffic:
+        for node in roles(own):
+            eventually(lambda: all(map(is_ready, members(own))), "the others are ready")
+            os.kill(node["pid"], signal.SIGTERM)
+            eventually(lambda name=node["name"]: not own.process(name)["pid"], "it has exited")
+            start(own, node)
+            traffic.flows()
+
+
+def test_a_backup_that_is_paused_until_its_links_are_cut_costs_no_election_and_catches_up(own):
+    """The kernel gives up on a link whose far end has taken nothing for 2.5 s."""
+    primary, paused, _ = roles(own)
+    os.kill(paused["pid"], signal.SIGSTOP)
+    try:
+        load(own, 40)
+        eventually(lambda: "timed out" in Path(primary["log_file"]).read_text(), "its link is cut")
+        write(own, [1])
+    finally:
+        os.kill(paused["pid"], signal.SIGCONT)
+    eventually(lambda: own.process(primary["name"])["lag_entries"] == 0, "it has caught up")
+    assert [member["term"] for member in roles(own)] == [primary["term"]] * 3

@@ -26,7 +26,8 @@ pub(crate) fn connect(from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
     }
 }
 
-/// Leaves watching a link to the kernel, whose probes wake neither process.
+/// Leaves watching a link to the kernel, whose probes wake neither process. It also gives up on a process that has taken
+/// nothing for as long, with its buffers full. That frees the backlog, which is stale by then and could grow to half a gigabyte.
 pub(crate) fn fail_when_silent(socket: &TcpStream) -> io::Result<()> {
     let socket = SockRef::from(socket);
     let second = Duration::from_secs(1);

@@ -170,7 +170,7 @@ impl Links {
         let Some(link) = self.links.get_mut(&id) else { return };
         link.stream.note(event);
         if event.is_writable() && matches!(link.stage, Stage::Dialled(_)) {
-            // Connected. A paused node may answer as late as it likes: the kernel watches the link from here on.
+            // Connected. A paused node may answer as late as it likes: its greeting fills no buffer.
             link.give_up_at = None;
         }
         if link.stream.is_readable() {

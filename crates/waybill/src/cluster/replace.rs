@@ -8,11 +8,14 @@ use std::time::{Duration, Instant};
 use anyhow::{bail, ensure};
 
 use super::layout::{Kind, Layout, Process, Replacement};
+use super::restart::HEARTBEATS;
 use super::status::ProcessStatus;
 use super::{launch, up};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 const REPORT_EVERY: Duration = Duration::from_secs(1);
+/// A replacement often follows a failure or a vouching at once, while the others are still electing.
+const SETTLING_MAX: Duration = Duration::from_secs(5);
 /// How a newcomer that its group would not have ends its log.
 const REFUSAL: &str = "refuses this replacement: ";
 /// A member that never rejoins sets nothing aside, and raises no alert.
@@ -88,8 +91,13 @@ fn begin(dir: &std::path::Path, name: &str) -> anyhow::Result<(Layout, Process, 
 /// The primary has the last word, but a group without a majority has no primary to say so.
 fn check_majority(layout: &Layout, old: &Process) -> anyhow::Result<()> {
     let others = old.group().into_iter().flat_map(|group| layout.members(group)).filter(|one| one.name != old.name);
+    let began = Instant::now();
     for other in others {
-        let status = ProcessStatus::ask(layout, other);
+        let mut status = ProcessStatus::ask(layout, other.clone());
+        while status.pid.is_some() && !status.is_healthy() && began.elapsed() < SETTLING_MAX {
+            std::thread::sleep(CHECK_EVERY);
+            status = ProcessStatus::ask(layout, other.clone());
+        }
         ensure!(
             status.is_healthy(),
             "nothing was done. Without {}, a majority needs both other members, and {}. Bring that one back first{}",
@@ -98,6 +106,7 @@ fn check_majority(layout: &Layout, old: &Process) -> anyhow::Result<()> {
             if status.pid.is_none() { ", or replace it" } else { "" }
         );
     }
+    std::thread::sleep(HEARTBEATS);
     Ok(())
 }
 

@@ -17,7 +17,7 @@ const CHECK_EVERY: Duration = Duration::from_millis(50);
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 const STALL_MAX: Duration = Duration::from_secs(60);
 /// A backup says that it has caught up one heartbeat before its primary knows.
-const HEARTBEATS: Duration = Duration::from_millis(300);
+pub(super) const HEARTBEATS: Duration = Duration::from_millis(300);
 
 /// Restarts those that are named, or all.
 pub(crate) fn run(dir: &Path, names: &[String], settings: &[Setting]) -> anyhow::Result<()> {
