@@ -1,4 +1,4 @@
-# Many sessions keep a drain from ending (open)
+# Many sessions kept a drain from ending
 
 **How it showed.** The [last check](checks-of-the-last-round.md#repeated-on-49cd659) was to be one unbroken hour, seed 70100. Eleven minutes in, `swap-group-kills` began to remove a group, while it killed a primary or a router every 1 to 5 s.
 The group was still there after the five minutes that the check allows, against P60. One move left it in all that time, while moves between other groups went on. When the kills and the load had stopped,
@@ -15,5 +15,6 @@ Seed 70113 failed the same check after 30 minutes, with at most two moves done i
 [The script](../tests/bugs/many_sessions_keep_a_drain_from_ending.py) stages that, with 60 collections of one document. After six kills all 60 were left, on 49cd659 and on c43cd52 alike, in one run of each. With no sessions the drain ended.
 Without traffic, and with no kills, 75,000 such sessions made it take 10 s in place of half a second. That is well short of the 66 s, on a machine as crowded, and the rest is not explained: the failed run's sessions were not counted.
 
-**No fix was tried.** It was found after the last change to the server, with no time to test another. A drain could begin one move to each recipient, and the rest only once that has passed the sessions on.
-That would divide the work by the number of moves. To end under any rate of kills, a move must also store its place in the sessions, and which have changed since, and that changes a format.
+**Fix.** All the moves to one recipient share [one logged feed of sessions](moves-keep-their-progress.md), and the other steps of a removal keep their place too.
+
+**Tests.** `a_drain_of_many_sessions_ends_though_its_primaries_keep_dying` and its neighbours, in `crates/router/tests/router/drains.rs`.

@@ -66,8 +66,7 @@ impl CollectionEntry {
     pub fn begin_indexes(&self, wanted: &[IndexSpec]) -> Result<(Option<Self>, Vec<IndexId>)> {
         let shard_key = self.layout.pattern()?;
         let mut present = self.specs()?;
-        // A build passes over the copies that are arriving.
-        let mut next = self.without_moves(|_| true);
+        let mut next = self.redefined();
         let (mut ids, build) = (Vec::new(), IndexId(self.last_index.0 + 1));
         let meter = WorkMeter::start();
         for spec in wanted {

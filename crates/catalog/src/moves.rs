@@ -5,7 +5,7 @@
 //! the donor ahead of the entry stores that choice.
 //!
 //! Invariant: running moves have no key in common, each ends with a new version, and nothing else raises the version
-//! during a turn.
+//! during a turn. No turn is given while an index is being built.
 
 use std::time::Duration;
 
@@ -33,6 +33,8 @@ const RUNNING_MAX: usize = 128;
 pub struct Moves {
     pub running: Vec<Move>,
     pub turn: Option<Turn>,
+    /// How many turns in a row have ended without a handover.
+    pub missed_turns: u32,
     pub past: Vec<PastMove>,
     pub handovers: Handovers,
     /// Zero if none has ever begun, and so no group but an owner can have been sent documents.
@@ -119,11 +121,11 @@ impl CollectionEntry {
         Ok((donor != to).then_some(Move { id, leg: 0, donor, recipient: to, min, max, keys, bytes: 0, by_hand: false }))
     }
 
-    /// For a move that this entry proposed. `by_hand` is the time, if an operator asked. `None` if it must wait: for
-    /// another move, or for an index to be built.
+    /// For a move that this entry proposed. `by_hand` is the time, if an operator asked. `None` if it must wait for
+    /// another move.
     pub fn begin_move(&self, proposed: Move, by_hand: Option<Timestamp>) -> Result<Option<Self>> {
         let is_full = self.moves.running.len() >= RUNNING_MAX;
-        if is_full || self.moves.in_the_way_of(&proposed.keys).is_some() || !self.building().is_empty() {
+        if is_full || self.moves.in_the_way_of(&proposed.keys).is_some() {
             return Ok(None);
         }
         let mut next = Self { layout: self.layout.isolate(&self.layout.choice_of(&proposed))?.0, ..self.revised() };
@@ -188,12 +190,14 @@ impl CollectionEntry {
 
     /// The next version if the donor keeps the range. The move goes on, and may take another turn.
     pub fn turn_missed(&self) -> Self {
-        Self { moves: Moves { turn: None, ..self.moves.clone() }, ..self.redefined() }
+        let missed_turns = self.moves.missed_turns.saturating_add(1);
+        Self { moves: Moves { turn: None, missed_turns, ..self.moves.clone() }, ..self.redefined() }
     }
 
     pub fn handed_over(&self, current: &Move, time: Timestamp) -> Result<Self> {
         let mut next = self.without_moves(|running| running.id == current.id);
         (next.layout, next.moves.turn, next.moves.failure) = (self.layout.after(current)?, None, None);
+        next.moves.missed_turns = 0;
         next.moves.handovers = self.moves.handovers.and_one_between([current.donor, current.recipient], self.version);
         next.moves.past.push(PastMove { keys: current.keys.clone(), from: current.donor, time });
         // Not by `time`: the donor is sent this version before it chooses that, and must hold what the entry will say.
@@ -288,6 +292,9 @@ impl Moves {
         if let Some((group, renames)) = self.renames_in_drain {
             document.append(cstr!("renamedInDrain"), rawdoc! { "of": i64::from(group.0), "times": i64::from(renames) });
         }
+        if self.missed_turns > 0 {
+            document.append(cstr!("missedTurns"), i64::from(self.missed_turns));
+        }
         if let Some(failure) = &self.failure {
             document.append(cstr!("failure"), failure.as_str());
         }
@@ -322,6 +329,7 @@ impl Moves {
             },
             running: list(document, "running", Move::from_value)?,
             turn: document.get_document("turn").ok().map(turn).transpose()?,
+            missed_turns: number(document, "missedTurns").unwrap_or(0),
             past: list(document, "past", past)?,
             last: move_id(document, "last")?,
             cancelled: move_id(document, "cancelled")?,

@@ -51,7 +51,9 @@ pub use read::{Expiry, Page, Pin, Query, Read, ReadTime, Sighting, SightingKey, 
 pub use roster::{Replacement, Roster};
 pub use rule::Rule;
 pub use session::{LiveSession, NameFilter, NameHash, Outcomes, SessionCursor, SessionPage};
-pub use transfer::{Backlog, Holding, Leg, Pace, Parcel, Sample, Sending, Step, Transfer, Transferred, Usage};
+pub use transfer::{
+    Backlog, Holding, Leg, Pace, Parcel, Recipient, Sample, Sending, Step, Transfer, Transferred, Usage,
+};
 pub use wall_clock::WallClock;
 pub use witnesses::{Testimony, Witnesses, corrected};
 pub use write::{

@@ -60,7 +60,7 @@ impl NameFilter {
 }
 
 /// A place in a listing of sessions, which may be part-way through one's receipts.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SessionCursor {
     /// The listing has passed the live sessions, and is among the idle ones that are not yet published.
     pub is_idle: bool,

@@ -9,17 +9,19 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClaimRows, Collection, CollectionId, CollectionRef, Document, GroupId, KeySpan, LiveSession, MoveId, RouterId,
-    Seat, SessionId, Tally, Term, Timestamp,
+    ClaimRows, Collection, CollectionId, CollectionRef, Document, Founding, GroupId, KeySpan, LiveSession, MoveId,
+    RouterId, Seat, SessionId, Tally, Term, Timestamp,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Transfer {
     /// The donor starts to note changes to these keys, or goes back to the last parcel that it knows was stored.
     /// Answered with `Offered`.
-    Offer { leg: Leg, keys: KeySpan, mover: RouterId, recipient: GroupId },
+    Offer { leg: Leg, keys: KeySpan, mover: RouterId, recipient: Recipient },
     /// The recipient gets ready to hold these keys unseen, and shuts out earlier legs. Answered with `Receiving`.
     Receive { leg: Leg, keys: KeySpan },
+    /// Whether the recipient has built all the collection's indexes. Answered with `Ready`.
+    CheckIndexes { leg: Leg },
     /// Answered with `Parcel`. A `gentle` one is small, for a recipient that has live traffic. Steps may be larger where
     /// everything is slow, so this and `Survey` say how long the last one took.
     Export { step: Step, gentle: bool, last_took: Duration },
@@ -64,6 +66,13 @@ pub enum Transfer {
     ListClaims { resume: Option<(Seat, SessionId)> },
     /// One page of the highest number that each session has reached in this group. Answered as surely, with `Highest`.
     ListHighest { resume: Option<Bytes> },
+}
+
+/// The group that a range moves to. One that has been formed again has nothing of what the old one was sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Recipient {
+    pub group: GroupId,
+    pub founding: Founding,
 }
 
 /// One router's stretch of a move. When it is cut short, the catalog numbers another, which goes on from there.
@@ -205,6 +214,8 @@ pub struct Holding {
     pub requests_per_second: u64,
     pub owns_keys: bool,
     pub sweeping: bool,
+    /// Some index.
+    pub is_building: bool,
     /// As in `Collection`.
     pub is_suspended: bool,
     /// Each move to this group, with how much of `bytes` it has brought.

@@ -70,6 +70,7 @@ pub(crate) enum Chore {
     ReadOldNumbers,
     LoadSeating,
     MoveSeats,
+    StoreBookmark(GroupId),
     RestateSeats(GroupId),
     ForgetDropped,
     RenewSponsors,

@@ -87,7 +87,7 @@ impl Shard {
         if let Some((write, collection)) = seal.receipt_elsewhere {
             let names = self.collections.names_held(collection, write.session);
             self.sessions.reach(store, &mut self.overlay, write, names, time)?;
-            self.note_receipt(collection, write.session);
+            self.note_receipt(collection);
         }
         if !is_prepared {
             let collections = collections_of(edits.iter().map(|edit| &edit.stored.key));
@@ -228,7 +228,7 @@ impl Shard {
 
     fn record_refusal(&mut self, store: &dyn Store, id: TransactionId) -> Result<(), StoreError> {
         if self.sessions.refuse(store, &mut self.overlay, id, self.timeline.clock())? {
-            self.note_refusal(id.session);
+            self.note_refusal();
         }
         Ok(())
     }
@@ -380,9 +380,9 @@ impl Shard {
         let names = ending.collections.iter().map(|&collection| self.collections.names_held(collection, session));
         let names = names.fold(NameFilter::default(), NameFilter::and);
         self.sessions.commit(store, &mut self.overlay, ending.id, Vec::new(), names, time)?;
-        self.note_commit(session);
+        self.note_commit();
         if let Some(Receipt { id, statement, result, collection }) = ending.receipt {
-            self.note_receipt(collection.id, id.session);
+            self.note_receipt(collection.id);
             let names = self.collections.names_in(collection, id.session);
             self.sessions.commit(store, &mut self.overlay, id, vec![(statement, result)], names, time)?;
         }

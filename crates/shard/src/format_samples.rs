@@ -1,6 +1,9 @@
 //! One of each key and value that this crate encodes by hand, for `waybill-formats` to hold to their golden bytes.
 
-use waybill_protocol::{CollectionId, IndexId, MoveId, NameFilter, NameHash, Seat, SessionId, Timestamp, encode};
+use waybill_protocol::{
+    CollectionId, Founding, GroupId, IndexId, MoveId, NameFilter, NameHash, Recipient, Seat, SessionId, Timestamp,
+    encode,
+};
 
 use crate::keys::{self, DocumentKey, EntryKey};
 use crate::{dropped, sessions};
@@ -14,12 +17,14 @@ pub fn format_samples() -> Vec<(&'static str, Vec<u8>)> {
         ("twin's key", document.numbered_place(9).bytes().to_vec()),
         ("index entry's key", EntryKey::new(IndexId(7), b"key", &document).bytes().to_vec()),
         ("index state's key", keys::index_state(collection, IndexId(7))),
+        ("changed session's key", keys::changed_session(6)),
         ("claim's key", keys::claim(Seat::bucket_of(SessionId(*b"session of a van"))[1], session)),
         ("collection's key", keys::collection(collection)),
         ("custody's key", keys::custody(collection)),
         ("deletion's key", keys::deletion(time, document.bytes())),
         ("dropped block's key", keys::dropped(6)),
         ("dropped collection's bit", encode(&dropped::place(collection))),
+        ("feed's key", keys::feed(Recipient { group: GroupId(6), founding: Founding(7) })),
         ("idle session's key", keys::idle_session(session)),
         ("ledger's key", keys::ledger(session, 6)),
         ("ledger's bits", sessions::sample_bits(&[0, 9, 515])),

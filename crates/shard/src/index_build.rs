@@ -3,6 +3,9 @@
 //! Writes keep the index from the moment that it is defined, so the build only adds entries for documents as they now
 //! stand. Its position is logged with those entries, and a new primary goes on from there.
 //!
+//! Copies that a move is bringing get entries too, so that the move need not begin again. They may be stale, so their donor's
+//! build is the judge of them, and no range is handed over until that has ended.
+//!
 //! A document that stopped one primary would stop each of its successors, for ever. So a new primary logs that it is
 //! about to try the step, and waits for a majority to store that. After a few such tries the build fails.
 
@@ -11,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use waybill_document::{Code, EntryBytes, Error, WorkMeter, trusted};
-use waybill_protocol::{CollectionId, Failure, IndexId, Instant, Timestamp};
+use waybill_protocol::{CollectionId, Document, Failure, IndexId, Instant, Timestamp};
 use waybill_storage::{IndexEntry, Store, StoreError, Table};
 
 use crate::collections::{Build, CollectionState, Collections, Index};
@@ -178,9 +181,8 @@ impl Shard {
                 return Ok(stop_here());
             }
             // An orphan is never shown again, and may break a unique key that the real documents keep.
-            let Some(body) = version.body.as_ref().filter(|body| collection.shows(body, Timestamp::MAX)) else {
-                continue;
-            };
+            let is_kept = |body: &&Document| collection.shows(body, Timestamp::MAX) || collection.is_arriving(body);
+            let Some(body) = version.body.as_ref().filter(is_kept) else { continue };
             match self.metered(|shard, _| shard.index_document(store, collection, index, key, body)) {
                 Ok(()) => {}
                 Err(Halt::Fail(Failure::Error(error))) => return Ok(Some(Build::Failed(error))),
@@ -202,7 +204,12 @@ impl Shard {
         key: &DocumentKey,
         body: &[u8],
     ) -> Result<()> {
-        let keys = index_keys(index, key, body)?;
+        let is_copy = collection.is_arriving(body);
+        let keys = match index_keys(index, key, body) {
+            // Either the donor's build fails in the same way, or the copy is stale and will be replaced.
+            Err(_) if is_copy => return Ok(()),
+            keys => keys?,
+        };
         // A document whose entries are more than a write may make could never be moved, deleted or restored.
         let meter = WorkMeter::start();
         let mut entry_bytes = EntryBytes::new(key.encoded_id());
@@ -213,7 +220,7 @@ impl Shard {
         }
         self.effort += keys.keys.len() + rows_in(entry_bytes.total());
         let entries: Vec<_> = keys.keys.iter().map(|index_key| EntryKey::new(index.id, index_key, key)).collect();
-        for entry in entries.iter().filter(|_| index.spec.is_unique()) {
+        for entry in entries.iter().filter(|_| index.spec.is_unique() && !is_copy) {
             // A transaction that is taking this key checked it before this document had an entry.
             self.locks.check_free(LockKey::unique(entry), None)?;
             if self.other_holder(store, entry, None, Timestamp::MAX)?.document.is_some() {

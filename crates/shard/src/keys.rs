@@ -6,7 +6,9 @@
 //!            (a key of over 8 KiB is cut there, and ends with a hash; see `stored_key`)
 //!            (in both, a twin's _id is followed by 0xFFFF and the number of its place; see `twins`)
 //!            collection, generation, key, shard key, two lengths    an entry of a global index
-//! Records    a                                        which of the older collections have not been dropped
+//! Records    N, 0, group, founding                    how far the live sessions have been sent to that group; see `passed_on`
+//!            N, 1, n                                  a session that has changed since
+//!            a                                        which of the older collections have not been dropped
 //!            b, block                                 which of 128 collections have been dropped
 //!            c, collection                            its definition
 //!            d, time, document                        a deletion whose versions await removal
@@ -45,7 +47,7 @@ use bson::RawBsonRef;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, de};
 use waybill_document::{Error, encode_id};
-use waybill_protocol::{CollectionId, IndexId, MoveId, Seat, SessionId, Timestamp};
+use waybill_protocol::{CollectionId, IndexId, MoveId, Recipient, Seat, SessionId, Timestamp};
 
 pub(crate) const SURVIVORS: &[u8] = b"a";
 pub(crate) const LOSSES: &[u8] = b"f";
@@ -58,6 +60,8 @@ pub(crate) const MARKS: &[u8] = b"m";
 pub(crate) const DROPPED: [&[u8]; 2] = [b"b", b"c"];
 pub(crate) const COLLECTIONS: [&[u8]; 2] = [b"c", b"d"];
 pub(crate) const LINGERING: [&[u8]; 2] = [b"e", b"f"];
+pub(crate) const FEEDS: [&[u8]; 2] = [b"N\0", b"N\x01"];
+pub(crate) const CHANGED_SESSIONS: [&[u8]; 2] = [b"N\x01", b"N\x02"];
 pub(crate) const OUTBOUND: [&[u8]; 2] = [b"n", b"o"];
 pub(crate) const OUTBOUND_BYTES: usize = 1 + COLLECTION_BYTES + 8;
 pub(crate) const SESSIONS_END: &[u8] = b"t";
@@ -245,6 +249,14 @@ pub(crate) fn kept(collection: CollectionId, generation: IndexId) -> Vec<u8> {
 
 pub(crate) fn outbound(collection: CollectionId, id: MoveId) -> Vec<u8> {
     [b"n".as_slice(), &collection.0.to_be_bytes(), &id.0.to_be_bytes()].concat()
+}
+
+pub(crate) fn feed(Recipient { group, founding }: Recipient) -> Vec<u8> {
+    [FEEDS[0], &group.0.to_be_bytes(), &founding.0.to_be_bytes()].concat()
+}
+
+pub(crate) fn changed_session(row: u64) -> Vec<u8> {
+    [CHANGED_SESSIONS[0], &row.to_be_bytes()].concat()
 }
 
 pub(crate) fn custody(id: CollectionId) -> Vec<u8> {

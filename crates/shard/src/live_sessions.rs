@@ -92,9 +92,9 @@ impl Shard {
     pub(crate) fn adopt_session(&mut self, store: &dyn Store, other: &LiveSession) -> Result<(), StoreError> {
         let mut session = self.sessions.take(self.overlay.view(store), other.id)?;
         if session.adopt(store, &mut self.overlay, other)? {
-            self.note_adoption(other.id);
+            self.note_adoption();
         }
-        self.sessions.put_back(session);
+        self.sessions.put_back_changed(&mut self.overlay, session);
         Ok(())
     }
 
@@ -168,7 +168,6 @@ impl Shard {
     pub(crate) fn retire_idle_sessions(&mut self, store: &dyn Store) -> Result<(), StoreError> {
         if self.now.instant >= self.retirement.mark_due && self.retirement.sweep.is_none() {
             self.retirement.mark_due = self.now.instant + self.config.session_timeout;
-            self.sessions.passed_on.forget();
             if !self.retirement.marks.is_empty() {
                 // An idle group's clock falls behind the times that retries carry.
                 self.tick();

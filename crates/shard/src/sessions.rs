@@ -156,13 +156,13 @@ pub(crate) struct Sessions {
 }
 
 impl Sessions {
-    pub(crate) fn new(cache_bytes: usize) -> Self {
+    pub(crate) fn new(cache_bytes: usize, passed_on: PassedOn) -> Self {
         Self {
             cache: Cache::new(cache_bytes),
             large: Cache::new(LARGE_SESSIONS_BYTES_MAX),
             common_changes: 0,
             uncounted_rows: 0,
-            passed_on: PassedOn::default(),
+            passed_on,
         }
     }
 
@@ -180,11 +180,17 @@ impl Sessions {
         std::mem::take(&mut self.uncounted_rows)
     }
 
-    pub(crate) fn put_back(&mut self, mut session: Session) {
+    /// For one that may have changed, in the entry that has the change.
+    pub(crate) fn put_back_changed(&mut self, overlay: &mut Overlay, mut session: Session) {
         if std::mem::take(&mut session.is_changed) {
-            self.passed_on.note_change(session.id);
+            self.passed_on.note_change(overlay, session.id);
             self.common_changes += u64::from(session.id == session.id.anyones());
         }
+        self.put_back(session);
+    }
+
+    pub(crate) fn put_back(&mut self, session: Session) {
+        assert!(!session.is_changed, "no move would send this change to a session: use put_back_changed");
         let bytes = session.bytes();
         let cache = if bytes > LARGE_SESSION_BYTES { &mut self.large } else { &mut self.cache };
         cache.insert(session.id, session, bytes);
@@ -208,7 +214,7 @@ impl Sessions {
     ) -> Result<(), StoreError> {
         let mut session = self.take(overlay.view(store), id.session)?;
         session.commit(store, overlay, id.number, receipts, names, time)?;
-        self.put_back(session);
+        self.put_back_changed(overlay, session);
         Ok(())
     }
 
@@ -231,7 +237,7 @@ impl Sessions {
             (session.head.used_at, session.is_changed) = (session.head.used_at.max(time), true);
             overlay.put_record(keys::session(id.session), &session.head);
         }
-        self.put_back(session);
+        self.put_back_changed(overlay, session);
         Ok(())
     }
 
@@ -292,7 +298,7 @@ impl Sessions {
             session.add_names(overlay, NameFilter::ALL, time);
             overlay.count_operation();
         }
-        self.put_back(session);
+        self.put_back_changed(overlay, session);
         Ok(is_new)
     }
 }

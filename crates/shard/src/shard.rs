@@ -38,6 +38,7 @@ use crate::moves::Moves;
 use crate::open::{OpenTransactions, aborted};
 use crate::outbox::{Gate, Outbox, Round};
 use crate::overlay::{EntryNumber, Overlay};
+use crate::passed_on::PassedOn;
 use crate::prefetch::{Cached, Parks, Prefetch, PrefetchId, Prefetches};
 use crate::rank::{convoy, rank};
 use crate::replaced::Closing;
@@ -214,7 +215,7 @@ impl Shard {
             kept_pages: KeptPages::new(config.cache_bytes / 32, timeline.clock()),
             losses: Losses::load(store)?,
             timeline,
-            sessions: Sessions::new(config.cache_bytes / 8),
+            sessions: Sessions::new(config.cache_bytes / 8, PassedOn::load(store)?),
             seats: Seats::load(store, group)?,
             retirement: Retirement::default(),
             open: OpenTransactions::default(),

@@ -59,6 +59,7 @@ impl Shard {
             self.often_shared.forget_calm(self.now.instant);
             self.shared_in_vain.forget_calm(now);
             self.hotspots.cool();
+            self.end_unused_feeds();
         }
         self.retire_idle_sessions(store)?;
         self.remove_deleted(store)

@@ -61,11 +61,11 @@ impl Shard {
         let ran = self.run_alone(cached, write, id, &session, &mut receipts, progress).map_err(Halt::contained);
         // Also when the rest must wait: a statement and its receipt belong in one entry.
         if !receipts.is_empty() {
-            self.note_receipt(write.collection.id, id.session);
+            self.note_receipt(write.collection.id);
             let names = self.collections.names_in(write.collection, id.session);
             session.commit(store, &mut self.overlay, id.number, receipts, names, self.timeline.clock())?;
         }
-        self.sessions.put_back(session);
+        self.sessions.put_back_changed(&mut self.overlay, session);
         ran.map(|unposted| Written {
             unposted,
             results: std::mem::take(&mut progress.results),

@@ -80,7 +80,7 @@ impl Worker {
             .iter()
             .map(|spec| meter.check().and_then(|()| IndexSpec::parse(trusted(spec))))
             .collect::<Result<Vec<_>, _>>()?;
-        let mut created_collection = false;
+        let (mut created_collection, mut has_given_way) = (false, false);
         loop {
             let (route, created) = self.create_with(namespace, &|new| new.begin_indexes(&specs).map(|_| new)).await?;
             created_collection |= created;
@@ -88,6 +88,12 @@ impl Worker {
                 && specs.iter().any(IndexSpec::is_unique)
             {
                 Box::pin(self.resume_sharding(route.entry(), coming)).await?;
+            } else if !has_given_way
+                && !route.entry().moves.running.is_empty()
+                && route.entry().begin_indexes(&specs)?.0.is_some()
+            {
+                Box::pin(self.give_way_to_moves(route.entry())).await?;
+                has_given_way = true;
             } else if let Some(added) = self.add_indexes(route.entry(), &specs).await? {
                 let indexes_before = route.entry().indexes.len() + 1;
                 return Ok(IndexesCreated {
@@ -116,7 +122,7 @@ impl Worker {
         }
         let Some(next) = next else { return self.tell_rules(entry).await.map(|()| Some(0)) };
         let _admitted = self.admit_growth(entry, &next).await?;
-        if !self.store_without_moves(entry, &next).await? {
+        if !self.store_entry(&next).await? {
             return Ok(None);
         }
         let build = next.builds().pop().unwrap_or_default();

@@ -40,6 +40,7 @@ const SHARDING_FOR: u32 = 10;
 const JOINING_FOR: u32 = 10;
 /// In the same rounds: how long a provisional collection may stay unused. Its transaction is over by then.
 const PROVISIONAL_FOR: u32 = 120;
+const SURVEY_TIME_MIN: Duration = Duration::from_millis(500);
 const REST_AFTER_FAILURE: u32 = 3;
 /// After a job that seems to have stopped a primary.
 const REST_AFTER_HARM: Duration = Duration::from_secs(24 * 60 * 60);
@@ -48,6 +49,8 @@ const SMALL_BYTES: u64 = 256 << 10;
 
 #[derive(Default)]
 struct Memory {
+    /// Since when this router has been the balancer.
+    in_charge_since: Option<Instant>,
     loads: Loads,
     uneven_since: BTreeMap<CollectionId, Instant>,
     /// Of the collections that are provisional, or have a shard key announced.
@@ -112,9 +115,11 @@ impl Balancer {
     async fn round(&self) -> Result<u32, Cause> {
         let worker = &self.worker;
         if !worker.is_first_router().await? {
-            self.memory.borrow_mut().loads = Loads::default();
+            let mut memory = self.memory.borrow_mut();
+            (memory.loads, memory.in_charge_since) = (Loads::default(), None);
             return Ok(0);
         }
+        self.memory.borrow_mut().in_charge_since.get_or_insert(worker.now().instant);
         // Before the census, which fails while a group that holds a dropped collection is down.
         for dropping in worker.database_drops(bson::rawdoc! {}).await? {
             self.start(Subject::DatabaseDrop(dropping.number), async move |this| {
@@ -138,7 +143,7 @@ impl Balancer {
         }
         for entry in &census.entries {
             let subject = Subject::Collection(entry.id);
-            // No range moves during a build, so one whose router has died must not be left unfinished.
+            // No range is handed over during a build, so one whose router has died must not be left unfinished.
             worker.resume_index_builds(entry);
             entry.moves.running.iter().for_each(|running| self.tend_move(&census, entry, running));
             if entry.stage == Stage::Provisional {
@@ -301,7 +306,7 @@ impl Balancer {
         while let Some(shift) = self.next_shift(&outlook, leeway) {
             let groups = if leeway.is_light { Vec::new() } else { vec![shift.donor, shift.recipient] };
             self.jobs.borrow_mut().occupy(Subject::Collection(entry.id), groups.clone());
-            let cut = outlook.cut(&self.worker, &entry, shift).await;
+            let cut = outlook.cut(&self.worker, &entry, shift, self.survey_deadline()).await;
             let Some(cut) = self.noting_failure(&entry, shift.donor, shift.recipient, cut).await? else {
                 let tried = (outlook.size_of(shift.donor), shift.bytes_max);
                 self.memory.borrow_mut().uncuttable.insert((entry.id, shift.donor), tried);
@@ -317,6 +322,12 @@ impl Balancer {
             self.jobs.borrow_mut().occupy(subject, groups);
         }
         Ok(())
+    }
+
+    /// A survey dies with its router. So it may take only as long as this one has lasted.
+    fn survey_deadline(&self) -> Instant {
+        let now = self.worker.now().instant;
+        now + self.memory.borrow().in_charge_since.map_or(Duration::ZERO, |since| now - since).max(SURVEY_TIME_MIN)
     }
 
     /// `None` if the cut, which was made by `planned`, no longer suits the entry.

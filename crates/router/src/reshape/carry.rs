@@ -6,7 +6,7 @@ use std::time::Duration;
 use waybill_catalog::{CollectionEntry, Move, Route, Turn};
 use waybill_document::Code;
 use waybill_protocol::{
-    Backlog, Instant, Leg, Placement, Reply, Request, Step, Tally, Timestamp, Transfer, Transferred,
+    Backlog, Instant, Leg, Placement, Recipient, Reply, Request, Step, Tally, Timestamp, Transfer, Transferred,
 };
 
 use super::called_off;
@@ -72,7 +72,9 @@ impl Worker {
         let Move { donor, recipient, ref keys, .. } = *current;
         self.call_each(&[donor, recipient], |_| Request::Install(entry.install())).all().await?;
         let (term, size) = loop {
-            let offer = Transfer::Offer { leg, keys: keys.clone(), mover: self.process().id, recipient };
+            let founding = self.process().foundings.of(recipient).ok_or_else(called_off)?;
+            let to = Recipient { group: recipient, founding };
+            let offer = Transfer::Offer { leg, keys: keys.clone(), mover: self.process().id, recipient: to };
             let Transferred::Offered(term) = self.transfer(donor, offer).await? else { return Err(unexpected_reply()) };
             match self.transfer(recipient, Transfer::Receive { leg, keys: keys.clone() }).await? {
                 Transferred::Receiving(Some(size)) => break (term, size),
@@ -169,6 +171,12 @@ impl Carrier<'_> {
                     self.catch_up().await?;
                     continue;
                 }
+                None if !self.are_indexes_built(entry).await? => {
+                    worker.resume_index_builds(entry);
+                    worker.sleep(TURN_PAUSE).await;
+                    self.catch_up().await?;
+                    continue;
+                }
                 None => {
                     let next = worker.with_losses(entry.give_turn(leg.of));
                     if !worker.store_entry(&next).await? {
@@ -180,6 +188,18 @@ impl Carrier<'_> {
             worker.call(self.current.donor, Request::Install(route.entry().install()), None).await.reply()?;
             return Ok(route);
         }
+    }
+
+    /// The owners' builds have then shown that the documents suit the indexes, and the recipient has entries for its copies.
+    async fn are_indexes_built(&self, entry: &CollectionEntry) -> Result<bool, Cause> {
+        if entry.indexes.is_empty() {
+            return Ok(true);
+        }
+        let (worker, recipient) = (self.worker, self.current.recipient);
+        // Also during the owners' builds, so that its own runs beside them.
+        worker.call(recipient, Request::Install(entry.install()), None).await.reply()?;
+        Ok(entry.building().is_empty()
+            && worker.is_ready(recipient, Transfer::CheckIndexes { leg: self.step.leg }).await?)
     }
 
     /// Pauses writes for one lease. If it `persists`, that begins again with each parcel that leaves less than any before.

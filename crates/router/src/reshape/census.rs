@@ -45,7 +45,7 @@ impl Census {
             Some(held) => held.collection.version <= entry.version && !lags(held, entry, owners.contains(&group.id)),
             None => self.holdings.has_answered(group.id),
         };
-        entry.building().is_empty() && self.groups.iter().filter(|group| !group.joining).all(is_current)
+        self.groups.iter().filter(|group| !group.joining).all(is_current)
     }
 
     /// `None` if the collection is to be left as it is.

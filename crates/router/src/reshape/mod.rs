@@ -4,12 +4,14 @@
 //! up no request, and is resumed by the balancer, or by whoever wants to move the same keys.
 
 mod balancer;
+mod bookmark;
 mod carry;
 mod census;
 mod jobs;
 mod load;
 mod moves;
 mod plan;
+mod precedence;
 mod progress;
 mod removal;
 mod seats;
@@ -23,6 +25,7 @@ use std::time::Duration;
 use waybill_document::Code;
 use waybill_protocol::{Failure, GroupId, Instant, Reply, Request, Transfer, Transferred};
 
+pub(crate) use self::bookmark::Bookmark;
 pub use self::load::Sparing;
 pub use self::progress::{BalancerStatus, MoveProgress};
 pub use self::removal::{Removal, RemovalState};

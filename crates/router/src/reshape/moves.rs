@@ -16,8 +16,10 @@ use crate::{HoldPoint, Operation, Result, Worker};
 const WAIT_PAUSE: Duration = Duration::from_millis(50);
 /// A router that has recorded a leg tells its donor well within this.
 const START_WITHIN: Duration = Duration::from_secs(1);
-/// Each is an election in the donor, or a change to the collection that its moves cannot survive.
+/// Each is a change to the collection that its moves cannot survive.
 const INTERRUPTIONS_MAX: u32 = 20;
+/// Legs that are cut short sooner than this, one after another, are begun ever more slowly.
+const SHORT_LEG: Duration = Duration::from_secs(1);
 
 impl Operation {
     /// `moveChunk`, `moveRange` and `moveCollection`. `to` is a group's name. Waits for any move of the same keys.
@@ -120,7 +122,6 @@ impl Worker {
                 },
             };
             let Some(next) = entry.begin_move(Move { bytes, ..proposed }, by_hand)? else {
-                self.resume_index_builds(entry);
                 self.sleep(WAIT_PAUSE).await;
                 continue;
             };
@@ -149,7 +150,11 @@ impl Worker {
     }
 
     /// A drain may end at any time, and its group then holds nothing.
-    async fn holding_unless_removed(&self, group: GroupId, id: CollectionId) -> Result<Option<Holding>, Cause> {
+    pub(super) async fn holding_unless_removed(
+        &self,
+        group: GroupId,
+        id: CollectionId,
+    ) -> Result<Option<Holding>, Cause> {
         match self.holding(group, id).await {
             Err(_) if self.process().directory.is_removed(group) => Ok(None),
             holding => holding,
@@ -168,13 +173,14 @@ impl Worker {
     /// Only for the router that stored `entry`, and with it the move's latest leg. After an outage, a move of the
     /// balancer's is left for it to resume.
     pub(super) async fn run_move(&self, entry: &CollectionEntry, id: MoveId) -> Result<(), Cause> {
-        let (mut entry, mut interruptions) = (entry.clone(), 0);
+        let (mut entry, mut pause) = (entry.clone(), Duration::ZERO);
         loop {
             let current = entry.moves.get(id).ok_or_else(unexpected_reply)?.clone();
             let (from, to) = (GroupEntry::name_of(current.donor), GroupEntry::name_of(current.recipient));
             let (namespace, verb) = (&entry.namespace, if current.leg == 0 { "begun" } else { "resumed" });
             tracing::info!(namespace, from, to, id = id.0, bytes = current.bytes, "a move has {verb}");
             self.park(HoldPoint::MoveBegun, std::slice::from_ref(namespace)).await;
+            let began = self.now().instant;
             let cause = match self.carry(&entry, &current).await {
                 Ok(handover) => {
                     self.park(HoldPoint::MoveHandedOver, std::slice::from_ref(namespace)).await;
@@ -186,11 +192,13 @@ impl Worker {
                 Err(cause) => cause,
             };
             tracing::warn!(namespace, from, to, id = id.0, %cause, "a move was cut short");
-            interruptions += 1;
-            let resumes = cause.code == Code::Interrupted && interruptions <= INTERRUPTIONS_MAX;
+            let is_short = self.now().instant - began < SHORT_LEG;
             entry = loop {
                 let Some(route) = self.load_after_turn_of(&entry, id).await? else { return Err(called_off()) };
                 let now = route.entry();
+                // A document may be refused by an index that is about to fail, or has been dropped.
+                let is_unsettled = !now.building().is_empty() || now.indexes != entry.indexes;
+                let resumes = cause.code == Code::Interrupted || is_unsettled && !is_outage(cause.code);
                 match now.moves.get(id) {
                     None if route.owner_of_key(&current.keys.start) == current.recipient => return Ok(()),
                     Some(running) if running.leg == current.leg && resumes => {
@@ -208,6 +216,10 @@ impl Worker {
                     _ => return Err(called_off()),
                 }
             };
+            if is_short && !pause.is_zero() {
+                self.sleep(pause).await;
+            }
+            pause = if is_short { (pause + WAIT_PAUSE).min(SHORT_LEG / 2) } else { Duration::ZERO };
         }
     }
 

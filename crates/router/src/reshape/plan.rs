@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use waybill_catalog::{CollectionEntry, Cut, RangeChoice, Shift};
-use waybill_protocol::{GroupId, Sample};
+use waybill_protocol::{GroupId, Instant, Sample};
 
 use super::survey::Survey;
 use crate::Worker;
@@ -99,11 +99,13 @@ impl Outlook {
     }
 
     /// The range that best makes the shift, if any helps. It reads about as much of the donor's listing as is to move.
+    /// A drain makes do with what has been read by the `deadline`.
     pub(super) async fn cut(
         &mut self,
         worker: &Worker,
         entry: &CollectionEntry,
         shift: Shift,
+        deadline: Instant,
     ) -> Result<Option<Cut>, Cause> {
         let (runs, held) = (entry.runs_of(shift.donor)?, self.size_of(shift.donor));
         if self.measure == Measure::Whole {
@@ -111,14 +113,15 @@ impl Outlook {
         } else if self.measure == Measure::Bytes && !self.samples.contains_key(&shift.donor) {
             let enough = shift.bytes.map_or(u64::MAX, |wanted| wanted.saturating_mul(2).max(SURVEY_BYTES_MIN));
             // The start of a run may be one large key.
-            for bytes_max in [enough, u64::MAX] {
+            let of_part = Shift { bytes: shift.bytes.or(Some(held)), ..shift };
+            for (bytes_max, deadline) in [(enough, shift.draining.then_some(deadline)), (u64::MAX, None)] {
                 let (mut surveyed, survey) =
                     (runs.clone(), Survey::new(worker, entry.id, shift.donor, held.min(bytes_max)));
-                let samples = survey.of_runs(&mut surveyed, bytes_max).await?;
+                let samples = survey.until(deadline).of_runs(&mut surveyed, bytes_max).await?;
                 if !surveyed.iter().any(|run| run.is_clipped) {
                     self.samples.insert(shift.donor, samples);
                     break;
-                } else if let Some(cut) = entry.layout.choose(shift, &surveyed, &samples)? {
+                } else if let Some(cut) = entry.layout.choose(of_part, &surveyed, &samples)? {
                     return Ok(Some(cut));
                 }
             }

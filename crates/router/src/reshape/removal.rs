@@ -11,6 +11,7 @@ use waybill_catalog::{CollectionEntry, GroupEntry, Stage, Standing, SystemCollec
 use waybill_document::Code;
 use waybill_protocol::{GroupId, Transfer, Transferred};
 
+use super::Bookmark;
 use super::census::Census;
 use super::progress::time_to_move;
 use crate::error::{Cause, unexpected_reply};
@@ -92,7 +93,9 @@ impl Census {
                 let failure = entry.moves.failure.as_ref()?;
                 Some(format!("the last move of {namespace} failed, and the balancer keeps trying. It was {failure}"))
             } else {
-                Some(format!("an index of {namespace} is being built, and none of it can move until that ends"))
+                Some(format!(
+                    "an index of {namespace} is being built, and none of it can be handed over until that ends"
+                ))
             }
         })
     }
@@ -193,41 +196,56 @@ impl Worker {
 
     /// For a group that seems to own nothing. It may be repeated, by any router, from any point.
     pub(super) async fn finish_removal(&self, group: GroupId) -> Result<(), Cause> {
-        self.sleep(SETTLING_TIME).await;
-        self.change_standing(group, Standing::Draining, Standing::Closing).await?;
+        if self.standing(group).await? != Standing::Closing {
+            self.sleep(SETTLING_TIME).await;
+            self.change_standing(group, Standing::Draining, Standing::Closing).await?;
+        }
         if self.standing(group).await? != Standing::Closing {
             return Ok(());
         }
         self.unseat_group(group).await?;
-        let began = self.now().instant;
-        while !self
-            .is_ready(group, Transfer::Close { await_readers: self.now().instant - began < READERS_TIME_MAX })
-            .await?
-        {
-            self.sleep(CLOSE_PAUSE).await;
-        }
-        self.replace_in_entries(group).await?;
-        let mut next = None;
-        loop {
-            let Transferred::Ledger { rows, resume } =
-                self.transfer(group, Transfer::ListLedger { resume: next }).await?
-            else {
-                return Err(unexpected_reply());
-            };
-            self.transfer(GroupId::CATALOG, Transfer::KeepLedger { of: group, rows }).await?;
-            next = resume;
-            if next.is_none() {
-                break;
-            }
-        }
+        self.close(group).await?;
+        self.replace_in_entries_from(group, true).await?;
+        self.keep_ledger(group).await?;
         self.change_standing(group, Standing::Closing, Standing::Removed).await?;
         tracing::info!(group = GroupEntry::name_of(group), "a group has been removed, and its nodes may be stopped");
         self.load_groups().await.map(drop)
     }
 
+    async fn close(&self, group: GroupId) -> Result<(), Cause> {
+        let (mut waited, mut bookmark) = (Duration::ZERO, Bookmark::new(self, group, "readers", &()));
+        let mut counted_at = self.now().instant;
+        while !self.is_ready(group, Transfer::Close { await_readers: waited < READERS_TIME_MAX }).await? {
+            self.sleep(CLOSE_PAUSE).await;
+            let now = self.now().instant;
+            waited = bookmark.reach(waited + (now - std::mem::replace(&mut counted_at, now))).await;
+        }
+        Ok(())
+    }
+
+    async fn keep_ledger(&self, closed: GroupId) -> Result<(), Cause> {
+        let (mut next, mut bookmark) =
+            (None, Bookmark::new(self, closed, "ledger", &self.process().foundings.of(closed)));
+        loop {
+            let Transferred::Ledger { rows, resume } =
+                self.transfer(closed, Transfer::ListLedger { resume: next }).await?
+            else {
+                return Err(unexpected_reply());
+            };
+            self.transfer(GroupId::CATALOG, Transfer::KeepLedger { of: closed, rows }).await?;
+            let Some(resume) = resume else { return Ok(()) };
+            next = Some(bookmark.reach(resume).await);
+        }
+    }
+
     /// A dropped collection's entry still says where its receipts are. And a router that was paused may have put a new
     /// collection in the group after it closed.
     pub(super) async fn replace_in_entries(&self, closed: GroupId) -> Result<(), Cause> {
+        self.replace_in_entries_from(closed, false).await
+    }
+
+    /// Only once the group `is_settled`, with no transaction left to decide, may one router rely on another's part of the work.
+    async fn replace_in_entries_from(&self, closed: GroupId, is_settled: bool) -> Result<(), Cause> {
         let mut namespaces = BTreeSet::new();
         for entry in self.read_entries(None, rawdoc! {}).await? {
             if entry.involves(closed) || !matches!(entry.stage, Stage::Ready | Stage::Dropped) {
@@ -236,7 +254,9 @@ impl Worker {
         }
         let heir = self.active_groups().await?[0];
         // That includes the receipts of writes that found no collection, which every other group has too.
-        let retries_after = self.pass_on_receipts(None, &[closed], &[heir]).await?;
+        let task = (heir, [closed, heir].map(|group| self.process().foundings.of(group)));
+        let bookmark = is_settled.then(|| Bookmark::new(self, closed, "receipts", &task));
+        let retries_after = self.pass_on_receipts_of(closed, None, &[heir], bookmark).await?;
         for namespace in namespaces {
             while let Some(route) = self.load_finished(&namespace).await?.filter(|route| route.entry().involves(closed))
             {

@@ -1,7 +1,7 @@
 //! Moving seats, so that they stay spread over the groups that the cluster has.
 //!
-//! Invariant: a recipient is told to open seats only by a router that has itself stored every page of their rows there,
-//! or has read that their move ended. So any number of routers may carry one move, and any of them may die.
+//! Invariant: a recipient is told to open seats only by a router that has stored there every page of their rows after
+//! a bookmark, or has read that their move ended. So any number of routers may carry one move, and any of them may die.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -13,6 +13,7 @@ use waybill_catalog::{GroupEntry, Seating, SystemCollection};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{GroupId, Instant, Seat, Transfer, Transferred};
 
+use super::Bookmark;
 use crate::Worker;
 use crate::error::{Cause, unexpected_reply};
 use crate::runtime::lock;
@@ -134,7 +135,13 @@ impl Worker {
     async fn carry_seats(&self, seating: &Seating) -> Result<(), Cause> {
         let version = seating.version;
         let carry = async |((donor, recipient), seats): ((GroupId, GroupId), Vec<Seat>)| {
-            let mut next = None;
+            let task = (version, &seats, [donor, recipient].map(|group| self.process().foundings.of(group)));
+            // The catalog's group has no entry.
+            let (keeper, name) = match recipient {
+                GroupId::CATALOG => (donor, "seats_out".to_owned()),
+                _ => (recipient, format!("seats_from_{}", donor.0)),
+            };
+            let (mut next, mut bookmark) = (None, Bookmark::new(self, keeper, &name, &task));
             loop {
                 let list = Transfer::YieldSeats { version, seats: seats.clone(), resume: next };
                 let Transferred::Claims { rows, resume } = self.transfer(donor, list).await? else {
@@ -142,10 +149,8 @@ impl Worker {
                 };
                 let open = if resume.is_none() { seats.clone() } else { Vec::new() };
                 self.transfer(recipient, Transfer::TakeSeats { version, rows, open }).await?;
-                next = resume;
-                if next.is_none() {
-                    return Ok(());
-                }
+                let Some(resume) = resume else { return Ok(()) };
+                next = Some(bookmark.reach(resume).await);
             }
         };
         join_all(seating.in_transit().into_iter().map(carry)).await.into_iter().collect()

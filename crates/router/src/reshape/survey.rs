@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use waybill_catalog::{CollectionEntry, Run};
-use waybill_protocol::{CollectionId, GroupId, KeySpan, Sample, Transfer, Transferred};
+use waybill_protocol::{CollectionId, GroupId, Instant, KeySpan, Sample, Transfer, Transferred};
 
 use crate::Worker;
 use crate::error::{Cause, unexpected_reply};
@@ -20,12 +20,26 @@ pub(super) struct Survey<'a> {
     samples: Vec<Sample>,
     /// How much it has covered.
     bytes: u64,
+    deadline: Option<Instant>,
 }
 
 impl<'a> Survey<'a> {
     /// For about `bytes` of documents.
     pub(super) fn new(worker: &'a Worker, collection: CollectionId, group: GroupId, bytes: u64) -> Self {
-        Self { worker, collection, group, bytes_per_sample: bytes / SAMPLES_WANTED, samples: Vec::new(), bytes: 0 }
+        Self {
+            worker,
+            collection,
+            group,
+            bytes_per_sample: bytes / SAMPLES_WANTED,
+            samples: Vec::new(),
+            bytes: 0,
+            deadline: None,
+        }
+    }
+
+    /// `of_runs` then stops at that time, too.
+    pub(super) fn until(self, deadline: Option<Instant>) -> Self {
+        Self { deadline, ..self }
     }
 
     /// Covers the runs in order until it has passed `bytes_max`, and leaves only those that it reached.
@@ -57,7 +71,7 @@ impl<'a> Survey<'a> {
             };
             self.samples.extend(samples);
             (self.bytes, last_took) = (self.bytes.saturating_add(bytes), worker.now().instant - began);
-            if resume.is_none() || self.bytes > bytes_max {
+            if resume.is_none() || self.bytes > bytes_max || self.deadline.is_some_and(|it| worker.now().instant > it) {
                 return Ok(resume.is_none());
             } else if busy {
                 worker.rest_after(began).await;

@@ -177,7 +177,7 @@ impl Worker {
                 if next.disturbs_moves() {
                     self.call_off_moves(route.entry(), &|_| true).await?;
                 } else {
-                    self.settle_turn(route.entry(), None).await?;
+                    Box::pin(self.cut_turn_short(route.entry())).await?;
                 }
             }
             return Ok(false);

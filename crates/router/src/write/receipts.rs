@@ -13,6 +13,7 @@ use waybill_document::Code;
 use waybill_protocol::{GroupId, NameHash, Reply, Request, SessionCursor, Timestamp, TransactionId};
 
 use crate::error::{Cause, unexpected_reply};
+use crate::reshape::Bookmark;
 use crate::runtime::lock;
 use crate::worker::Chore;
 use crate::{Operation, Worker};
@@ -30,15 +31,16 @@ impl Worker {
     ) -> Result<Timestamp, Cause> {
         // A name that had no entry is given one that names the catalog's group, which has no clients' receipts.
         let (donors, name) = (from.iter().filter(|&&donor| donor != GroupId::CATALOG), namespace.map(NameHash::of));
-        let times = try_join_all(donors.map(|&donor| self.pass_on_receipts_of(donor, name, to))).await?;
+        let times = try_join_all(donors.map(|&donor| self.pass_on_receipts_of(donor, name, to, None))).await?;
         Ok(times.into_iter().max().unwrap_or(Timestamp::ZERO))
     }
 
-    async fn pass_on_receipts_of(
+    pub(crate) async fn pass_on_receipts_of(
         &self,
         donor: GroupId,
         name: Option<NameHash>,
         to: &[GroupId],
+        mut bookmark: Option<Bookmark<'_>>,
     ) -> Result<Timestamp, Cause> {
         let recipients: Vec<_> = to.iter().copied().filter(|&group| group != donor).collect();
         let (mut next, mut retries_after) =
@@ -52,6 +54,9 @@ impl Worker {
                 self.call_each(&recipients, |_| Request::AdoptSessions(page.sessions.clone())).all().await?;
             }
             (next, retries_after) = (page.next, retries_after.max(page.complete_from));
+            if let Some((bookmark, place)) = bookmark.as_mut().zip(next) {
+                next = Some(Box::pin(bookmark.reach(place)).await);
+            }
         }
         Ok(retries_after)
     }

@@ -11,6 +11,7 @@ mod copies;
 mod crossings;
 mod dates;
 mod definitions;
+mod drains;
 mod erasures;
 mod figures;
 mod foundings;

@@ -100,7 +100,7 @@ impl CollectionState {
         self.custody.spare_ranges().find(|keys| keys.contains(&key))
     }
 
-    pub(super) fn is_arriving(&self, body: &[u8]) -> bool {
+    pub(crate) fn is_arriving(&self, body: &[u8]) -> bool {
         self.custody.inbound.iter().any(|inbound| inbound.keys.contains(&self.shard_key_of(body)))
     }
 

@@ -1,11 +1,12 @@
-//! The donor's side of the copy: one pass over the range and the live sessions, then whatever has changed since.
+//! The donor's side of the copy: one pass over the range, then whatever has changed since. `feeding` adds the live sessions.
 //!
 //! Changes are noted where every write ends up, in `stage_edit`, so shared increments and inherited prepares are among them.
 
+use std::time::Duration;
+
 use waybill_document::Code;
 use waybill_protocol::{
-    Backlog, CollectionId, Document, GroupId, KeySpan, Leg, NameHash, Parcel, RouterId, Rule, SessionId, Step,
-    Timestamp, Transferred,
+    Backlog, CollectionId, Document, KeySpan, Leg, Parcel, Recipient, RouterId, Rule, Step, Timestamp, Transferred,
 };
 use waybill_storage::Store;
 
@@ -27,6 +28,8 @@ const CHANGES_AMPLE: usize = 10_000;
 /// After the first pass, parcels are this much larger, so that they outrun the writes.
 const CATCH_UP_HASTE: usize = 8;
 const PARCEL_BYTES_PER_ROW: usize = 4 << 10;
+/// For a move whose sessions another is sending.
+const FEED_PAUSE: Duration = Duration::from_millis(20);
 
 impl Shard {
     pub(super) fn offer_range(
@@ -34,24 +37,16 @@ impl Shard {
         leg: Leg,
         keys: &KeySpan,
         mover: RouterId,
-        recipient: GroupId,
+        recipient: Recipient,
     ) -> Result<Transferred> {
         let (collection, name, now) = (self.moving(leg)?, (leg.collection, leg.of), self.now.instant);
-        // One copy of all the sessions serves the moves that follow it. A copy for each of those beside it would be waste.
-        let others = self.moves.outbound.iter().filter(|(other, _)| **other != name);
-        let mut carriers = others.filter_map(|(_, outbound)| outbound.carrier.as_ref());
-        let are_on_their_way = carriers.any(|it| it.recipient == recipient && it.only_under.is_none());
-        let only_under = are_on_their_way.then(|| NameHash::of(&collection.definition.namespace));
         let outbound = self.moves.outbound.entry(name).or_insert_with(|| {
             Outbound::begin(&mut self.overlay, name, keys.clone(), Walk::over(&collection, keys), now)
         });
         match &mut outbound.carrier {
             Some(carrier) if carrier.leg > leg.number => return Err(cut_short()),
             Some(carrier) if carrier.leg == leg.number => carrier.asked_at = now,
-            _ => {
-                let sessions = self.sessions.passed_on.begin(recipient);
-                outbound.change_carrier(Some(Carrier::new(leg.number, mover, recipient, sessions, only_under, now)));
-            }
+            _ => outbound.change_carrier(Some(Carrier::new(leg.number, mover, recipient, now))),
         }
         Ok(Transferred::Offered(self.term))
     }
@@ -88,37 +83,31 @@ impl Shard {
     }
 
     /// Called whenever a write to the collection leaves a receipt.
-    pub(crate) fn note_receipt(&mut self, collection: CollectionId, session: SessionId) {
-        for carrier in self.moves.outbound_of(collection).filter_map(|outbound| outbound.carrier.as_mut()) {
-            carrier.changed_sessions.insert(session);
-        }
+    pub(crate) fn note_receipt(&mut self, collection: CollectionId) {
+        require_latest_sessions(self.moves.outbound_of(collection));
     }
 
     /// Called once a transaction's edits are staged. Its number follows them, in the moves that have them to send.
-    pub(crate) fn note_commit(&mut self, session: SessionId) {
-        self.moves.outbound.values_mut().for_each(|outbound| outbound.note_writer(session));
+    pub(crate) fn note_commit(&mut self) {
+        self.moves.outbound.values_mut().for_each(Outbound::note_writer);
     }
 
     /// As `note_commit`, if some of the edits were staged in earlier turns, so that any move of their collections may have
     /// sent them. No other move may wait for it, since its pause does not stop such commits.
     pub(crate) fn note_late_commit(&mut self, ending: &Ending) {
-        ending.collections.iter().for_each(|&collection| self.note_receipt(collection, ending.id.session));
+        ending.collections.iter().for_each(|&collection| self.note_receipt(collection));
     }
 
     /// A move that is ending does not wait for refusals, since they need never stop coming.
-    pub(crate) fn note_refusal(&mut self, session: SessionId) {
+    pub(crate) fn note_refusal(&mut self) {
         let now = self.now.instant;
         let copying = self.moves.outbound.values_mut().filter(|it| it.pause.is_none_or(|(_, until)| until <= now));
-        for carrier in copying.filter_map(|outbound| outbound.carrier.as_mut()) {
-            carrier.changed_sessions.insert(session);
-        }
+        require_latest_sessions(copying);
     }
 
     /// A move to this group may bring it a share of the keyless writes, which a move from it then passes on.
-    pub(crate) fn note_adoption(&mut self, session: SessionId) {
-        for carrier in self.moves.outbound.values_mut().filter_map(|outbound| outbound.carrier.as_mut()) {
-            carrier.changed_sessions.insert(session);
-        }
+    pub(crate) fn note_adoption(&mut self) {
+        require_latest_sessions(self.moves.outbound.values_mut());
     }
 
     /// The export that `step` belongs to, if this primary has had its leg from the start.
@@ -138,10 +127,14 @@ impl Shard {
         let name = (step.leg.collection, step.leg.of);
         let mut outbound = self.moves.outbound.remove(&name).expect("it was just found");
         outbound.acknowledge(&mut self.overlay);
+        outbound.carrier.iter().for_each(|carrier| self.advance_feed(carrier.recipient, &carrier.feeding));
         let packed =
             self.pack(store, &collection, &mut outbound, step.sequence, first_pass_rows).map_err(Halt::contained);
-        let answer =
-            packed.map(|parcel| Transferred::Parcel { rest: self.rest_after(&parcel), parcel, left: outbound.left() });
+        let wait = outbound.carrier.as_ref().is_some_and(|it| it.feeding.is_waiting()).then_some(FEED_PAUSE);
+        let answer = packed.map(|parcel| {
+            let rest = self.rest_after(&parcel).max(wait);
+            Transferred::Parcel { rest, parcel, left: outbound.left() }
+        });
         match (&answer, &mut outbound.carrier) {
             (Ok(answer), Some(carrier)) => (carrier.parcels, carrier.last) = (step.sequence + 1, Some(answer.clone())),
             (Err(Halt::Wait(_)), _) => {}
@@ -215,33 +208,10 @@ impl Shard {
         self.effort += parcel.documents.len() + parcel.departed.len();
         Ok(())
     }
+}
 
-    fn pack_sessions(
-        &mut self,
-        store: &dyn Store,
-        carrier: &mut Carrier,
-        rows: usize,
-        parcel: &mut Parcel,
-    ) -> Result<()> {
-        if let Some(from) = carrier.next_session {
-            let page = self.session_page(store, from, carrier.only_under)?;
-            (parcel.sessions, carrier.next_session) = (page.sessions, page.next);
-            return Ok(());
-        }
-        let mut room = PAGE_BYTES;
-        while parcel.sessions.len() < rows
-            && room > 0
-            && let Some(from) = carrier.next_changed_session()
-        {
-            let session = self.sessions.take(self.overlay.view(store), from.session)?;
-            let (summary, rest) = session.summary(self.overlay.view(store), from, &mut room)?;
-            parcel.sessions.push(summary);
-            carrier.unfinished_session = rest;
-            self.sessions.put_back(session);
-        }
-        self.effort += parcel.sessions.len();
-        Ok(())
-    }
+fn require_latest_sessions<'a>(moves: impl Iterator<Item = &'a mut Outbound>) {
+    moves.filter_map(|outbound| outbound.carrier.as_mut()).for_each(|carrier| carrier.feeding.require_latest());
 }
 
 pub(super) fn cut_short() -> Halt {

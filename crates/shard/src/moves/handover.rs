@@ -115,7 +115,7 @@ impl Shard {
         let Some(carrier) = outbound.carrier.as_ref().filter(|it| is_sent && it.parcels == step.sequence) else {
             return Ok(None);
         };
-        let all_sessions_sent = carrier.only_under.is_none().then_some((carrier.recipient, carrier.offered_at));
+        let (recipient, feeding) = (carrier.recipient, carrier.feeding);
         let keys = outbound.keys().clone();
         if !self.holders(store, &collection, &keys)?.is_empty() {
             return Ok(None);
@@ -127,9 +127,7 @@ impl Shard {
         self.redefine(next.clone())?;
         self.change_custody(next.id, |custody| custody.sweeps.push(Sweep::new(&collection, keys.clone())));
         self.moves.sizes.disown(&mut self.overlay, next.id, &keys, size);
-        if let Some((recipient, offered_at)) = all_sessions_sent {
-            self.sessions.passed_on.note_sent(recipient, offered_at);
-        }
+        self.advance_feed(recipient, &feeding);
         self.counters.ranges_handed_over += 1;
         Ok(Some(self.placement(next)))
     }

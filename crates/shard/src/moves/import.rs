@@ -28,8 +28,24 @@ use crate::waiting::Wait;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
 
+impl CollectionState {
+    /// Fails if a build has. Writes do not keep such an index, so it would not be unique here, whatever the catalog says of it.
+    pub(super) fn has_built_indexes(&self) -> Result<bool> {
+        if let Some(index) = self.indexes.iter().find(|index| matches!(index.state.build, Build::Failed(_))) {
+            let name = index.spec.name();
+            let message = format!("the recipient could not build the index {name}: drop it, and make it again");
+            return Err(fail(Code::IndexBuildAborted, message));
+        }
+        Ok(!self.is_building())
+    }
+
+    pub(super) fn is_building(&self) -> bool {
+        self.indexes.iter().any(|index| matches!(index.state.build, Build::Running { .. }))
+    }
+}
+
 impl Shard {
-    /// How much of the range is here. `None` until any orphans among these keys are gone, and every index is built.
+    /// How much of the range is here. `None` until any orphans among these keys are gone.
     pub(super) fn receive(&mut self, leg: Leg, keys: &KeySpan) -> Result<Option<Tally>> {
         self.check_not_closed()?;
         let held = self.moving(leg)?;
@@ -38,14 +54,8 @@ impl Shard {
             Some(inbound) if inbound.leg == leg.number => {}
             Some(_) => self.change_inbound(leg, |inbound| (inbound.leg, inbound.parcels) = (leg.number, 0)),
             None => {
-                // Writes do not keep such an index, so it would not be unique here, whatever the catalog says of it.
-                if let Some(index) = held.indexes.iter().find(|index| matches!(index.state.build, Build::Failed(_))) {
-                    let name = index.spec.name();
-                    let message = format!("the recipient could not build the index {name}: drop it, and make it again");
-                    return Err(fail(Code::IndexBuildAborted, message));
-                }
-                let building = held.indexes.iter().any(|index| matches!(index.state.build, Build::Running { .. }));
-                if building || held.custody.sweeps.iter().any(|sweep| sweep.keys.meets(keys)) {
+                held.has_built_indexes()?;
+                if held.custody.sweeps.iter().any(|sweep| sweep.keys.meets(keys)) {
                     return Ok(None);
                 }
                 let inbound = Inbound { id: leg.of, keys: keys.clone(), leg: leg.number, parcels: 0 };

@@ -6,6 +6,7 @@
 mod closing;
 mod custody;
 mod export;
+mod feeding;
 mod growth;
 mod handover;
 mod import;
@@ -117,6 +118,7 @@ impl Shard {
         let answer = match transfer {
             Transfer::Offer { leg, keys, mover, recipient } => self.offer_range(*leg, keys, *mover, *recipient)?,
             Transfer::Receive { leg, keys } => Transferred::Receiving(self.receive(*leg, keys)?),
+            Transfer::CheckIndexes { leg } => Transferred::Ready(self.moving(*leg)?.has_built_indexes()?),
             Transfer::Export { step, gentle, last_took } => {
                 self.export(store, *step, self.rows_per_step(*gentle, *last_took))?
             }
@@ -209,6 +211,7 @@ impl Shard {
                 owns_keys: held.definition.ownership.includes(self.group),
                 orphan_bytes: held.custody.sweeps.iter().map(|sweep| spare_bytes(&sweep.keys)).sum(),
                 sweeping: !held.custody.sweeps.is_empty(),
+                is_building: held.is_building(),
                 is_suspended: held.definition.is_suspended(),
                 receiving: held
                     .custody

@@ -9,16 +9,15 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{
-    Backlog, CollectionId, GroupId, Instant, KeySpan, MoveId, NameHash, RouterId, Rule, Sending, SessionCursor,
-    SessionId, Transferred, encode,
+    Backlog, CollectionId, Instant, KeySpan, MoveId, Recipient, RouterId, Rule, Sending, Transferred, encode,
 };
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
 
+use super::feeding::Feeding;
 use super::walk::Walk;
 use crate::halt::{damaged, decode_row};
 use crate::keys::{self, DocumentKey, prefix_end};
 use crate::overlay::Overlay;
-use crate::passed_on::ChangeCount;
 
 /// A mover that has asked for nothing in this long has given up.
 const IDLE_MAX: Duration = Duration::from_secs(15);
@@ -58,52 +57,21 @@ struct InFlight {
     first_pass: Option<Option<Walk>>,
 }
 
-/// One leg, as this primary has seen it. Each leg sends sessions afresh.
+/// One leg, as this primary has seen it.
 pub(super) struct Carrier {
     pub(super) leg: u32,
     mover: RouterId,
-    pub(super) recipient: GroupId,
-    pub(super) offered_at: ChangeCount,
+    pub(super) recipient: Recipient,
     pub(super) asked_at: Instant,
     /// How many parcels have been made, and the last, for a repeated request.
     pub(super) parcels: u64,
     pub(super) last: Option<Transferred>,
-    /// Where the pass over the live sessions has got to, until it is over.
-    pub(super) next_session: Option<SessionCursor>,
-    /// That pass takes only the sessions that have written under this name. They are enough for this move, but spare no later one its own.
-    pub(super) only_under: Option<NameHash>,
-    pub(super) changed_sessions: BTreeSet<SessionId>,
-    /// The rest of a changed session whose receipts did not fit in the last parcel.
-    pub(super) unfinished_session: Option<SessionCursor>,
+    pub(super) feeding: Feeding,
 }
 
 impl Carrier {
-    /// `news` is the sessions that the recipient lacks, if that is known. If not, `only_under` may narrow the pass.
-    pub(super) fn new(
-        leg: u32,
-        mover: RouterId,
-        recipient: GroupId,
-        (offered_at, news): (ChangeCount, Option<BTreeSet<SessionId>>),
-        only_under: Option<NameHash>,
-        now: Instant,
-    ) -> Self {
-        Self {
-            leg,
-            mover,
-            recipient,
-            offered_at,
-            asked_at: now,
-            parcels: 0,
-            last: None,
-            next_session: news.is_none().then_some(SessionCursor::FIRST),
-            only_under: only_under.filter(|_| news.is_none()),
-            changed_sessions: news.unwrap_or_default(),
-            unfinished_session: None,
-        }
-    }
-
-    pub(super) fn next_changed_session(&mut self) -> Option<SessionCursor> {
-        self.unfinished_session.take().or_else(|| self.changed_sessions.pop_first().map(SessionCursor::start_of))
+    pub(super) fn new(leg: u32, mover: RouterId, recipient: Recipient, now: Instant) -> Self {
+        Self { leg, mover, recipient, asked_at: now, parcels: 0, last: None, feeding: Feeding::new() }
     }
 }
 
@@ -165,11 +133,11 @@ impl Outbound {
     }
 
     /// A transaction has just committed. If it may have written to the range, its session is sent again.
-    pub(super) fn note_writer(&mut self, session: SessionId) {
+    pub(super) fn note_writer(&mut self) {
         if std::mem::take(&mut self.is_newly_written)
             && let Some(carrier) = &mut self.carrier
         {
-            carrier.changed_sessions.insert(session);
+            carrier.feeding.require_latest();
         }
     }
 
@@ -212,10 +180,9 @@ impl Outbound {
 
     /// Beyond what is in flight.
     pub(super) fn left(&self) -> Backlog {
-        match &self.carrier {
-            _ if self.first_pass().is_some() => Backlog::FirstPass,
-            Some(Carrier { next_session: None, changed_sessions, unfinished_session, .. }) => {
-                Backlog::Changes(self.changed.len() + changed_sessions.len() + unfinished_session.iter().len())
+        match self.carrier.as_ref().map(|carrier| carrier.feeding.left()) {
+            Some(Backlog::Changes(sessions)) if self.first_pass().is_none() => {
+                Backlog::Changes(self.changed.len() + sessions)
             }
             _ => Backlog::FirstPass,
         }

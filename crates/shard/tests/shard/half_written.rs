@@ -193,7 +193,12 @@ fn a_range_is_handed_over_only_with_all_of_the_commit() {
     primary.fail_over();
 
     let leg = Leg { collection: primary.collection.id, of: MoveId(1), number: 0 };
-    let offer = Transfer::Offer { leg, keys: KeySpan::default(), mover: ROUTER, recipient: GroupId(1) };
+    let offer = Transfer::Offer {
+        leg,
+        keys: KeySpan::default(),
+        mover: ROUTER,
+        recipient: Recipient { group: GroupId(1), founding: Default::default() },
+    };
     let Ok(Reply::Transferred(Transferred::Offered(term))) = primary.call(Request::Transfer(offer.into())) else {
         panic!("no offer")
     };

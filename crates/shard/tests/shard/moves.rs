@@ -108,7 +108,12 @@ fn send_range(primary: &mut Primary) -> (Step, KeySpan) {
     let start = KeyPattern::parse(&rawdoc! { "site": 1 }).unwrap().shard_key(&rawdoc! { "site": 1 }).unwrap();
     let keys = KeySpan { start: start.into(), end: None };
     let leg = Leg { collection: primary.collection.id, of: MoveId(1), number: 0 };
-    let offer = Transfer::Offer { leg, keys: keys.clone(), mover: ROUTER, recipient: GroupId(1) };
+    let offer = Transfer::Offer {
+        leg,
+        keys: keys.clone(),
+        mover: ROUTER,
+        recipient: Recipient { group: GroupId(1), founding: Default::default() },
+    };
     let Reply::Transferred(Transferred::Offered(term)) = transfer(primary, offer) else { panic!("no offer") };
     let mut step = Step { leg, term, sequence: 0 };
     loop {
@@ -269,7 +274,12 @@ fn a_closed_group_refuses_to_hand_over() {
     // It has not heard that the catalog gives it these keys.
     let mut primary = sharded(GroupId(9));
     let leg = Leg { collection: primary.collection.id, of: MoveId(1), number: 0 };
-    let offer = Transfer::Offer { leg, keys: KeySpan::default(), mover: ROUTER, recipient: GroupId(1) };
+    let offer = Transfer::Offer {
+        leg,
+        keys: KeySpan::default(),
+        mover: ROUTER,
+        recipient: Recipient { group: GroupId(1), founding: Default::default() },
+    };
     let Reply::Transferred(Transferred::Offered(term)) = transfer(&mut primary, offer) else { panic!("no offer") };
     let mut step = Step { leg, term, sequence: 0 };
     loop {
