@@ -1,10 +1,9 @@
-"""Commands that MongoDB 6.0.5 has answered, put to a cluster in each layout. `make differential` finds more."""
+"""Commands that MongoDB 8.3 has answered, put to a cluster in each layout. `make differential` finds more."""
 
 import json
 from pathlib import Path
 
 import pytest
-from bson import Decimal128, Int64
 from differential import arguments, compare, known
 from differential.layouts import LAYOUTS, Subject
 
@@ -36,13 +35,16 @@ def test_arguments_that_mongodb_refuses_are_refused_and_change_nothing(client):
     client.drop_database(arguments.DATABASE)
 
 
-def test_what_follows_8_excuses_no_other_order_type_or_zone():
-    is_excused = lambda expected, answer: known.is_widened({"v": expected}, {"v": answer}, may_be_double=True, loose=False)
-    assert is_excused([1, Decimal128("1.100000000000000005551115123125783")], [1.0, Decimal128("1.100000000000000")])
-    assert not any(is_excused(*pair) for pair in [([1, 2], [2, 1]), (1, Int64(1)), (1.0, 1), (1, 2.0), (True, 1.0)])
-    assert known.lacks_format_and_utc({"timezone": "+02:00"})
-    others = [{}, {"timezone": {"$literal": "UTC"}}, {"timezone": "+00:00"}, {"timezone": "+02:00", "format": "%LZ"}]
-    assert not any(map(known.lacks_format_and_utc, others))
+def test_an_order_of_fields_is_excused_only_in_what_an_upsert_took_from_its_filter():
+    def is_excused(filter, made, old):
+        expected = {"upserted": [{"_id": 9}], "main": [{"_id": 1, "a": 1, "b": 2}, {"_id": 9, "b": 2, "a": 1}]}
+        answer = {**expected, "main": [{"_id": 1, **old}, {"_id": 9, **made}]}
+        return known.differs_in_order_of_seed({"updates": [{"q": filter, "upsert": True}]}, expected, answer)
+
+    both, swapped = {"a": 1, "b": 2}, {"b": 2, "a": 1}
+    assert is_excused(both, both, both)
+    assert not is_excused({"_id": 9, "a": 1}, both, both)
+    assert not is_excused(both, both, swapped) and not is_excused(both, {"a": 1, "b": 2.0}, both)
 
 
 def test_twins_are_excused_only_for_an_upsert_that_was_sent_to_one_group():

@@ -15,7 +15,9 @@ from pymongo import UpdateOne
 from pymongo.errors import OperationFailure
 from raw import Connection, new_session
 
-UNSUPPORTED = 238
+BAD_VALUE, UNSUPPORTED = 2, 238
+# A stand-in of the same size, since pymongo cannot write BSON's `undefined`.
+UNDEFINED = bson.MaxKey()
 
 
 def answer_or_refusal(ask, expected):
@@ -158,7 +160,7 @@ def test_it_is_refused_though_a_global_one_of_them_points_to_no_group(sharded):
 
 
 @pytest.mark.waybill_only
-def test_null_in_a_list_of_shard_keys_finds_undefined_in_another_group(db):
+def test_null_in_a_list_of_shard_keys_passes_over_undefined_in_any_group(db):
     admin, name = db.client.admin, db.things.full_name
     admin.command("shardCollection", name, key={"depot": 1})
     for middle in (None, 0):
@@ -167,7 +169,70 @@ def test_null_in_a_list_of_shard_keys_finds_undefined_in_another_group(db):
         admin.command("moveChunk", name, find={"depot": key}, to=group)
     undefined = bson.encode({"_id": 1, "depot": None}).replace(b"\x0adepot", b"\x06depot")
     db.things.insert_many([RawBSONDocument(undefined), {"_id": 2}, {"_id": 3, "depot": 7}])
-    assert db.things.count_documents({"depot": {"$in": [None, 7]}}) == 3
+    assert db.things.distinct("_id", {"depot": {"$in": [None, 7]}}) == [2, 3]
+    assert db.things.distinct("_id", {"depot": {"$nin": [None, 7]}}) == [1]
+
+
+def with_undefined(document):
+    """Makes `UNDEFINED` what it says, as an owner or a first item."""
+    encoded = bson.encode(document)
+    for name in (b"owner", b"0"):
+        encoded = encoded.replace(b"\x7f" + name + b"\0", b"\x06" + name + b"\0")
+    return RawBSONDocument(encoded)
+
+
+@pytest.mark.parametrize("options", [None, {}, {"sparse": True}, {"partialFilterExpression": {"owner": None}}], ids=str)
+def test_null_matches_no_undefined_with_any_index(db, options):
+    things = shard(db.things)
+    if options is not None:
+        things.create_index("owner", **options)
+    owners = [UNDEFINED, [UNDEFINED], [], None, [1, None], "x"]
+    things.insert_many([*(with_undefined({"_id": id, "owner": owner}) for id, owner in enumerate(owners)), {"_id": 6}])
+    found = lambda test: sorted(things.distinct("_id", {"owner": test}))
+    for test in (None, {"$gte": None}, {"$in": [None, 5]}, {"$all": [None] * 20}):
+        assert found(test) == [3, 4, 6]
+    assert found({"$ne": None}) == found({"$nin": [None, 5]}) == [0, 1, 2, 5]
+    assert found({"$elemMatch": {"$eq": None}}) == [4]
+    join = {"$lookup": {"from": "things", "localField": "owner", "foreignField": "owner", "as": "same"}}
+    [joined] = things.aggregate([{"$match": {"_id": 3}}, join])
+    assert sorted(same["_id"] for same in joined["same"]) == [3, 4, 6]
+
+
+def test_a_partial_index_on_null_leaves_undefined_out_and_is_listed_as_it_was_asked_for(db):
+    options = {"unique": True, "partialFilterExpression": {"owner": None}}
+    db.things.create_index("code", **options)
+    db.command("collMod", "things", index={"name": "code_1", "hidden": True})
+    db.things.insert_many([with_undefined({"_id": 1, "code": 1, "owner": UNDEFINED}), {"_id": 2, "code": 1}])
+    assert db.things.index_information()["code_1"] == {"v": 2, "key": [("code", 1)], "hidden": True, **options}
+
+
+@pytest.mark.parametrize("key", [None, {"depot": "hashed"}], ids=str)
+def test_only_the_match_of_a_bare_id_is_not_sorted(db, key):
+    things, sort = shard(db.things, key) if key else db.things, [("a", 1), ("b", 1)]
+    parallel = {"_id": 0, "depot": 0, "a": [3, 3], "b": [1, 2]}
+    things.insert_one(parallel)
+    for bare in ({"_id": 0}, {"_id": {"$in": [0]}}, {"$and": [{"_id": {"$eq": 0}}]}):
+        assert list(things.find(bare, sort=sort)) == [parallel]
+        assert things.find_one_and_update(bare, {"$set": {"depot": 0}}, sort=sort) == parallel
+        with fails(BAD_VALUE):
+            list(things.find(bare, sort=sort, hint="_id_"))
+    for more in ({"_id": 0, "a": 3}, {"_id": 0, "depot": 0}):
+        with fails(BAD_VALUE):
+            list(things.find(more, sort=sort))
+        with fails(BAD_VALUE):
+            things.find_one_and_delete(more, sort=sort)
+    assert not list(things.find({"_id": 0, "a": 4}, sort=sort))
+
+
+def test_merge_matches_on_null_unless_the_index_is_sparse(db):
+    db.source.insert_many([{"_id": 1, "port": None, "n": 1}, {"_id": 2, "m": 2}])
+    merge = lambda into: db.source.aggregate([{"$sort": {"_id": 1}}, {"$unset": "_id"}, {"$merge": {"into": into, "on": "port"}}])
+    db.dense.create_index("port", unique=True)
+    merge("dense")
+    assert list(db.dense.find(projection={"_id": 0})) == [{"port": None, "n": 1, "m": 2}]
+    db.sparse.create_index("port", unique=True, sparse=True)
+    with fails(51132):
+        merge("sparse")
 
 
 def test_pointing_a_view_elsewhere_does_not_drop_its_pipeline(db):
@@ -188,9 +253,7 @@ def test_the_list_of_views_is_never_read_as_empty(db):
     answer_or_refusal(lambda: len(list(db.things.aggregate([{"$unionWith": views.name}]))), 2)
 
 
-@pytest.mark.waybill_only
 def test_a_validator_knows_the_time(db):
-    """MongoDB 6.0.5 refuses every document."""
     db.create_collection("events", validator={"$expr": {"$lte": ["$at", "$$NOW"]}}, validationLevel="moderate")
     db.events.insert_one({"_id": 1, "at": datetime(2020, 1, 1)})
     with fails(121):
@@ -211,7 +274,8 @@ def with_repeats(*fields):
 def test_the_first_of_two_arguments_of_one_name_is_not_heeded(db):
     db.things.insert_many([{"_id": 1, "a": 1}, {"_id": 2, "a": 2}])
     first = lambda *stages: next(db.things.aggregate(list(stages)))["a"]
-    answer_or_refusal(lambda: first({"$sort": with_repeats(("a", 1), ("a", -1))}), 2)
+    with fails(7472500):
+        first({"$sort": with_repeats(("a", 1), ("a", -1))})
     choice = with_repeats(("if", True), ("then", 1), ("then", 2), ("else", 3))
     answer_or_refusal(lambda: first({"$set": {"a": {"$cond": choice}}}), 2)
     with fails(15948):
@@ -238,7 +302,7 @@ def test_natural_order_is_never_that_of_the_ids(db):
     answer_or_refusal(lambda: db.events.find_one_and_delete({}, sort=[("$natural", 1)]), {"_id": "loaded"})
 
 
-@pytest.mark.parametrize(("mode", "filled"), [("replace", 2), ("merge", 0), ([{"$set": {"seen": True}}], 1)], ids=str)
+@pytest.mark.parametrize(("mode", "filled"), [("replace", 2), ("merge", 1), ([{"$set": {"seen": True}}], 1)], ids=str)
 def test_merge_gives_the_time_to_empty_timestamps_in_whole_documents(db, mode, filled):
     db.source.insert_many([{"_id": 1}, {"_id": 2}])
     db.target.insert_one({"_id": 1})

@@ -1,4 +1,5 @@
-"""In an aggregation, a field that one stage removes and a later one sets goes last. MongoDB returns it to its old place.
+"""In an aggregation, a field that one stage removes and a later one sets goes last. MongoDB returns it to its old place,
+unless only exclusions had touched the stored document.
 
 `$out` and `$merge` store that order, and equality of documents heeds it. The last case is what is left of it in updates.
 
@@ -9,7 +10,7 @@ from _answers import Case, aggregate, compare, find, find_ids, ids, update
 from _cluster import run
 
 CRATE = [{"_id": 1, "size": {"width": 1, "height": 2}}]
-REMOVE, SET = {"$unset": "size.width"}, {"$set": {"size.width": 5}}
+REMOVE, SET = {"$set": {"size.width": "$$REMOVE"}}, {"$set": {"size.width": 5}}
 
 run(compare([
     Case("what $out stores", CRATE, [aggregate(REMOVE, SET, {"$out": "c"}), find_ids({"size": {"width": 5, "height": 2}})], ids(1)),

@@ -1,5 +1,5 @@
 """A field that one stage removed and a later one set went last, if an expression, `$facet` or an inclusion had copied its document in
-between, or if `$setField` set it. MongoDB 6.0.5, on one server, returns it to its old place.
+between, or if `$setField` set it. MongoDB 8.3, on one server, returns it to its old place.
 
 Cause: those did not pass on the holes that removed fields leave (crates/document/src/pipeline/holes.rs). After `$group`, MongoDB
 itself gives either order, so either is right. See journal/bug-copied_document_forgets_a_removed_fields_place.md.
@@ -8,7 +8,7 @@ from _answers import Case, aggregate, compare
 from _cluster import run
 
 CRATE = [{"_id": 1, "size": {"width": 1, "height": 2}}]
-REMOVE, SET = {"$unset": "size.width"}, {"$set": {"size.width": 5}}
+REMOVE, SET = {"$set": {"size.width": "$$REMOVE"}}, {"$set": {"size.width": 5}}
 IN_PLACE = [{"_id": 1, "size": {"width": 5, "height": 2}}]
 
 run(compare([

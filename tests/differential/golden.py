@@ -108,7 +108,7 @@ def answer(database, case, documents):
             raise pymongo.errors.OperationFailure(error["errmsg"], error["code"])
         return list(collection.find())
     if "index" in case:
-        database.command("createIndexes", collection.name, indexes=[case["index"]], commitQuorum=0)
+        database.command("createIndexes", collection.name, indexes=[case["index"]])
         collection.drop_indexes()
         return []
     if "expression" in case:
@@ -146,7 +146,7 @@ def main():
     options = parser.parse_args()
     client = pymongo.MongoClient(options.uri, w=1, datetime_conversion=DatetimeConversion.DATETIME_MS)
     # MongoDB has two query engines, which give some errors different codes.
-    client.admin.command("setParameter", 1, internalQueryForceClassicEngine=True)
+    client.admin.command("setParameter", 1, internalQueryFrameworkControl="forceClassicEngine")
     database = client[f"oracle{options.seed}"]
     options.directory.mkdir(parents=True, exist_ok=True)
     for make, count, size in KINDS:

@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import re
 
-from bson import Decimal128, Regex
+from bson import Regex
 
 from .compare import agrees, canonical, dumps
 from .layouts import INVALID_TEXT
@@ -57,10 +57,6 @@ def reason(case, layout, answer, peer):
         return "MongoDB's $graphLookup answers otherwise from its cache than for the first document"
     if mentions("$zip") and "error" not in expected and would_agree(with_null_defaults(command)):
         return "MongoDB's $zip shortens a row whose default is missing"
-    if mentions("$dateAdd", "$dateSubtract") and '{"$date":{"$numberLong":"-1"}}' in text:
-        return "MongoDB's $dateAdd is a second out before 1970"
-    if mentions("$toString", "$convert") and re.search(r'"-?\d\.\d{1,5}e\+\d\d"', dumps(expected)):
-        return "MongoDB's $toString keeps six digits of a double"
     if mentions("$floor", "$ceil") and ('"$numberDecimal":"-Infinity"' in text or "1E+400" in text):
         return "MongoDB's $floor of a huge or infinite decimal is NaN"
     if mentions("$round", "$trunc") and "1E+400" in text and canonical(expected, True) == canonical(answer, True):
@@ -75,22 +71,13 @@ def reason(case, layout, answer, peer):
         return "MongoDB's decimal logarithm of infinity is positive to any base"
     if mentions("$sum", "$avg") and dumps(expected) == dumps(answer) and '"$numberDecimal":"NaN"' in dumps(answer):
         return "a decimal NaN that a sum makes has no sign"
-    if mentions("$add", "$mod") and is_widened(expected, answer, may_be_double=mentions("$mod"), loose=case.get("loose")):
-        return "$add rounds at each step, and $mod has the wider type, as in 8.0"
-    if any(map(lacks_format_and_utc, operands(command, "$dateToString"))):
-        if re.sub(r'(\.\d{3})Z"', r'\1"', dumps(expected)) == dumps(answer):
-            return "a date in another zone does not end in Z, as in 8.0"
-    if mentions("$add", "$subtract") and mentions("$date") and answer == {"error": 15} and "error" not in expected:
-        return "a date that overflows is an error"
     unchanged = dumps(expected.get("main")) == dumps(case["collections"]["main"])
     if unchanged and answer.get("nModified") == 0 and dumps({**expected, "nModified": 0}) == dumps(answer):
         return "MongoDB counts some updates that change nothing as modifications"
     if expected == {"error": 2} and "error" not in answer and re.search(r'sort":\{[^}]*\.[01][."]', text):
         return "a sort may name two positions in one array, though both hold arrays"
-    filter = "query" if "findAndModify" in command else "filter"
-    if answer == {"error": 2} and "sort" in command and list(command.get(filter, {})) == ["_id"]:
-        if would_agree({**command, filter: {"$expr": True, **command[filter]}}):
-            return "MongoDB does not sort the one result of a find by _id, so its parallel arrays go unnoticed"
+    if differs_in_order_of_seed(command, expected, answer):
+        return "MongoDB adds an upsert's equalities in the order of a hash table"
     if (expected.get("error"), answer.get("error")) in OTHER_CODES:
         return "MongoDB has a second code for the same fault, when an argument is constant or of one type"
     if expected == INVALID_TEXT:
@@ -172,28 +159,21 @@ def equalities(filter):
     return given
 
 
-def is_widened(expected, answer, may_be_double, loose):
-    """Whether all that differs is a decimal's last digits, or an integer that has become the same double."""
-    if isinstance(expected, dict) and isinstance(answer, dict) and list(expected) == list(answer):
-        return is_widened(list(expected.values()), list(answer.values()), may_be_double, loose)
-    if canonical(expected, loose) == canonical(answer, loose):
-        return True
-    if isinstance(expected, list) and isinstance(answer, list) and len(expected) == len(answer):
-        return all(is_widened(*pair, may_be_double, loose) for pair in zip(expected, answer))
-    may_differ = type(expected) is type(answer) is Decimal128 or may_be_double and isinstance(expected, int) and type(answer) is float
-    return may_differ and canonical(expected, True) == canonical(answer, True)
+def with_fields_sorted(item):
+    if isinstance(item, dict):
+        return {name: with_fields_sorted(item[name]) for name in sorted(item)}
+    return list(map(with_fields_sorted, item)) if isinstance(item, list) else item
 
 
-def operands(item, operator):
-    if isinstance(item, dict) and operator in item:
-        yield item[operator]
-    for inner in item.values() if isinstance(item, dict) else item if isinstance(item, list) else []:
-        yield from operands(inner, operator)
-
-
-def lacks_format_and_utc(operand):
-    is_utc = lambda zone: re.fullmatch(r'(\{"\$literal":)?"(UTC|[+-]00:?(00)?)"\}?', dumps(zone))
-    return isinstance(operand, dict) and "format" not in operand and not is_utc(operand.get("timezone", "UTC"))
+def differs_in_order_of_seed(command, expected, answer):
+    """Whether all that differs is the order of fields in documents that upserts made from several equalities."""
+    filters = [statement["q"] for statement in command.get("updates", []) if statement.get("upsert")]
+    if not any(len(equalities(filter).keys() - {"_id"}) > 1 for filter in filters):
+        return False
+    made = [upserted["_id"] for upserted in expected.get("upserted", [])]
+    settle = lambda document: with_fields_sorted(document) if document["_id"] in made else document
+    settled = lambda result: canonical({**result, "main": list(map(settle, result.get("main", [])))}, False)
+    return settled(expected) == settled(answer)
 
 
 def is_small(case):

@@ -188,7 +188,7 @@ def stages(facets=True):
         1, lambda: [{"$sortByCount": {"$type": field()}}, {"$sort": {"count": -1, "_id": 1}}],
         1, lambda: [{"$bucket": named(groupBy=lambda: choice([field(), "$_id"]), boundaries=lambda: [0, 2, 5],
                                       default_=lambda: "other", output_=outputs)()}],
-        facets, lambda: [{"$facet": {"x": stages(False) or [by_id], "y": [{"$limit": 1}]}}],
+        facets, lambda: [{"$facet": {"x": stages(False) or [{"$skip": 0}], "y": [{"$limit": 1}]}}],
     )
     start = [{"$sort": queries.sort()}] if facets and chance(0.25) else []
     return start + some(streaming, 0, 2) + ending()

@@ -42,10 +42,9 @@ def test(depth=2):
 
 
 def bit_test():
-    """MongoDB 6.0 rounds decimals here, against its own documentation, so they are kept out."""
     name = choice(["$bitsAllSet", "$bitsAnySet", "$bitsAllClear", "$bitsAnyClear"])
     bits = choice([randint(-1, 5), some(lambda: choice([0, 1, 2, 9, 70])), Binary(b"\x03", 0), scalar()])
-    return {choice(NAMES): {name: bits, "$not": {"$type": "decimal"}}}
+    return {choice(NAMES): {name: bits}}
 
 
 def condition(depth=2):

@@ -56,14 +56,8 @@ impl Route {
         for value in condition.get_array("$in").ok().filter(|_| condition.iter().count() == 1)? {
             // A pattern matches many keys.
             let value = value.ok().filter(|value| value.as_regex().is_none())?;
-            let owner_of = |key| self.owner(&RawDocumentBuf::from_iter([(name, key)])).ok();
-            let owner = owner_of(value)?;
+            let owner = self.owner(&RawDocumentBuf::from_iter([(name, value)])).ok()?;
             lists.entry(owner).or_default().push(value);
-            // Null matches undefined too, which is another key.
-            if value == RawBsonRef::Null {
-                let other = Some(owner_of(RawBsonRef::Undefined)?).filter(|&other| other != owner);
-                other.into_iter().for_each(|other| lists.entry(other).or_default().push(value));
-            }
         }
         Some(lists.into_iter().map(|(group, list)| (group, rawdoc! { "$in": list }.into())).collect())
     }

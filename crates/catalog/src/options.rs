@@ -57,7 +57,8 @@ impl CollectionEntry {
         let Some(index) = next.indexes.iter_mut().find(|index| index.id == id) else {
             return Err(Error::new(Code::BadValue, "the _id index cannot be hidden, and cannot expire documents"));
         };
-        let spec = IndexSpec::parse(&overlaid(trusted(&index.spec), trusted(changes)))?;
+        let changed = shared(&overlaid(trusted(&index.spec), trusted(changes)));
+        let spec = IndexSpec::stored(&changed, &FilterCache::default())?;
         let before = std::mem::replace(&mut index.spec, shared(&spec.to_document()));
         Ok((next, Some(before)))
     }

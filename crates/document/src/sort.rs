@@ -13,6 +13,8 @@ use crate::{
 #[derive(Clone, Debug)]
 pub struct Sort {
     pub(crate) fields: Vec<Field>,
+    /// See `of_query`.
+    is_of_lookup: bool,
 }
 
 pub(crate) const FIELDS_MAX: usize = 32;
@@ -32,7 +34,18 @@ impl Sort {
             path::check(path)?;
             fields.push(Field { path: path.into(), order });
         }
-        Ok(Self { fields })
+        Ok(Self { fields, is_of_lookup: false })
+    }
+
+    /// MongoDB does not sort the match of a bare `_id` with no hint, so no document fails such a query's sort. Here it must
+    /// still order twins.
+    pub fn of_query(sort: &RawDocument, filter: &RawDocument, has_hint: bool) -> Result<Self> {
+        Ok(Self { is_of_lookup: !has_hint && is_bare_id(filter.into()), ..Self::parse(sort)? })
+    }
+
+    /// For a match that needs no sorting, being the only one: fails as sorting it would.
+    pub fn check(&self, document: &RawDocument) -> Result<()> {
+        if self.is_of_lookup { Ok(()) } else { self.key(document).map(drop) }
     }
 
     /// The paths that `key` reads.
@@ -40,16 +53,27 @@ impl Sort {
         self.fields.iter().map(|field| &*field.path)
     }
 
-    /// As `key`, for `$top` and its kin, to which a path means what it does in an expression. They take an array whole, but
-    /// put an empty one first.
-    pub(crate) fn key_of_whole_values(&self, document: Value) -> Vec<u8> {
-        let mut key = Vec::new();
+    /// As `key`, for `$top` and its kin, to which a path means what it does in an expression.
+    pub(crate) fn key_of_expressions(&self, document: Value) -> Result<Vec<u8>> {
+        let (key, arrays) = self.key_field_by_field(document);
+        ensure!(arrays <= 1, BadValue, "cannot sort with keys that are parallel arrays");
+        Ok(key)
+    }
+
+    /// Also counts the fields that gave arrays.
+    fn key_field_by_field(&self, document: Value) -> (Vec<u8>, usize) {
+        let (mut key, mut arrays) = (Vec::new(), 0);
         for field in &self.fields {
             let value = crate::expression::follow(document, Some(&field.path));
-            let value = value.view();
-            field.append(if value.is_array() && value.is_empty() { Value::UNDEFINED } else { value }, &mut key);
+            let items = value.view().items_or_self();
+            let first = match field.order {
+                Order::Descending => items.max_by(|a, b| a.compare(*b)),
+                _ => items.min_by(|a, b| a.compare(*b)),
+            };
+            field.append(first.unwrap_or(Value::UNDEFINED), &mut key);
+            arrays += usize::from(value.view().is_array());
         }
-        key
+        (key, arrays)
     }
 
     /// Bytes that order documents as this sort does. An array counts as whichever of its items comes first.
@@ -71,12 +95,31 @@ impl Sort {
                 }
             });
             match listed {
+                Err(_) if self.is_of_lookup => Ok(self.key_field_by_field(document.into()).0),
                 Err(error) if error.code == Code::CannotIndexParallelArrays => {
                     bail!(BadValue, "cannot sort with keys that are parallel arrays")
                 }
                 listed => listed.map(|_| least),
             }
         })
+    }
+}
+
+/// Whether the filter is an equality on `_id`, and no more.
+fn is_bare_id(filter: Value) -> bool {
+    fn only(container: Value<'_>) -> Option<(&str, Value<'_>)> {
+        let mut fields = container.fields();
+        fields.next().filter(|_| fields.next().is_none())
+    }
+    let is_value = |value: Value| !value.is_operator() && value.regex().is_none();
+    match only(filter) {
+        Some(("$and" | "$or", clauses)) => only(clauses).is_some_and(|(_, clause)| is_bare_id(clause)),
+        Some(("_id", test)) => match only(test) {
+            Some(("$eq", _)) => true,
+            Some(("$in", list)) => only(list).is_some_and(|(_, value)| is_value(value)),
+            _ => is_value(test),
+        },
+        _ => false,
     }
 }
 

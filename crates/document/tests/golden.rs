@@ -1,11 +1,11 @@
-//! Replays questions that were put to MongoDB 6.0.5, and expects its answers: the same types, field order and error
+//! Replays questions that were put to MongoDB 8.3, and expects its answers: the same types, field order and error
 //! codes. A case marked `differs` says why Waybill's answer is another, and must not agree.
 //!
 //! `tests/differential/golden.py` writes them; set `WAYBILL_CASES` to a directory of them to replay a larger run.
 
 mod memory_host;
 
-use std::{fs, path::PathBuf};
+use std::{collections::BTreeMap, fs, path::PathBuf};
 
 use bson::{Bson, DateTime, Document, RawDocument, RawDocumentBuf, Timestamp, doc, oid::ObjectId, rawdoc};
 use waybill_document::{Filter, IndexSpec, Result, Update, UpdateContext};
@@ -26,6 +26,9 @@ fn answers_match_mongodb() {
             let input = case.get_i32("on").map_or(&documents[..], |on| &documents[on as usize..][..1]);
             let answer = replay(&raw(&case), input);
             let agrees = match (&answer, case.get("result")) {
+                (Ok(results), Some(expected)) if seeds_in_any_order(&case) => {
+                    same(&sorted(&Bson::Array(results.clone())), &sorted(expected))
+                }
                 (Ok(results), Some(expected)) => same(&Bson::Array(results.clone()), expected),
                 (Err(error), None) => Some(error.code.0) == case.get_i32("error").ok(),
                 _ => false,
@@ -45,6 +48,24 @@ fn answers_match_mongodb() {
     }
     assert!(cases > 0);
     assert_eq!(differences, 0, "of {cases} cases");
+}
+
+/// MongoDB adds an upsert's equalities in the order of a hash table, which differs from one run of it to the next.
+fn seeds_in_any_order(case: &Document) -> bool {
+    let Ok(statement) = case.get_document("update") else { return false };
+    let filter = statement.get_document("q").unwrap();
+    statement.contains_key("upsert") && filter.keys().filter(|path| *path != "_id").count() > 1
+}
+
+fn sorted(value: &Bson) -> Bson {
+    match value {
+        Bson::Array(items) => items.iter().map(sorted).collect(),
+        Bson::Document(fields) => {
+            let by_name: BTreeMap<_, _> = fields.iter().map(|(name, field)| (name.clone(), sorted(field))).collect();
+            Document::from_iter(by_name).into()
+        }
+        other => other.clone(),
+    }
 }
 
 fn replay(case: &RawDocument, input: &[RawDocumentBuf]) -> Result<Vec<Bson>> {

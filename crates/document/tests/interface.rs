@@ -117,7 +117,6 @@ fn filters_groups_and_short_sorts_are_handed_to_the_groups() {
     assert_eq!(handed(&[&sort, &group]), 0);
 }
 
-/// MongoDB 6.0.5 lacks these, so they are checked against the examples in a later manual.
 #[test]
 fn bitwise_expressions_keep_the_wider_type() {
     let bits = rawdoc! { "_id": 0, "a": { "$bitAnd": [0, 127] }, "o": { "$bitOr": [3, 5_i64] }, "x": { "$bitXor": [2, 3] }, "n": { "$bitNot": 2 } };
@@ -177,7 +176,6 @@ fn parsed_forms_can_cross_threads() {
     crosses::<(Filter, Sort, Projection, Update, Pipeline, IndexSpec, Plan)>();
 }
 
-/// Waybill presents itself as 8.0, and these changed after 6.0.5. They are checked against the later manual and source.
 #[test]
 fn sums_remainders_and_zoned_dates_are_as_in_mongodb_8() {
     let (decimal, date) = (|text: &str| text.parse::<bson::Decimal128>().unwrap(), bson::DateTime::from_millis);
@@ -196,5 +194,40 @@ fn sums_remainders_and_zoned_dates_are_as_in_mongodb_8() {
     ] {
         let projection = Projection::parse(&rawdoc! { "v": expression.clone() }).unwrap();
         assert_eq!(projection.apply(&rawdoc! {}, &Filter::default()), Ok(expected), "{expression:?}");
+    }
+}
+
+#[test]
+fn a_partial_index_keeps_the_rule_for_null_that_it_was_built_by() {
+    let stored = |spec: RawDocumentBuf| IndexSpec::stored(&spec.into_bytes().into(), &FilterCache::default()).unwrap();
+    for test in [rawdoc! { "$eq": null }, rawdoc! { "$in": [null, 1] }, rawdoc! { "$gte": null }] {
+        let filter = rawdoc! { "$or": [{ "owner": test, "kg": { "$gt": 0 } }, { "kg": 7 }] };
+        let spec = rawdoc! { "v": 2, "key": { "kg": 1 }, "name": "i", "partialFilterExpression": filter };
+        let new = IndexSpec::parse(&spec).unwrap().to_document();
+        assert_eq!(IndexSpec::listed(&new), spec);
+        let (old, new) = (stored(stored(spec).to_document()), stored(new));
+        let entries = |document| [&old, &new].map(|index| index.keys(document).unwrap().keys.len());
+        let documents = [
+            (rawdoc! { "kg": 1, "owner": bson::RawBson::Undefined }, [1, 0]),
+            (rawdoc! { "kg": 1, "owner": [bson::RawBson::Undefined] }, [1, 0]),
+            (rawdoc! { "kg": 0, "owner": bson::RawBson::Undefined }, [0, 0]),
+            (rawdoc! { "kg": 1, "owner": [] }, [0, 0]),
+            (rawdoc! { "kg": 1 }, [1, 1]),
+        ];
+        for (document, expected) in &documents {
+            assert_eq!(entries(document), *expected, "{document:?}");
+        }
+    }
+}
+
+#[test]
+fn on_error_does_not_catch_a_conversion_that_is_missing() {
+    for conversion in [
+        rawdoc! { "input": "[1]", "to": "array", "onError": null },
+        rawdoc! { "input": [1], "to": "binData", "onError": null },
+        rawdoc! { "input": "ff", "to": "int", "base": 16, "onError": null },
+    ] {
+        let projection = Projection::parse(&rawdoc! { "v": { "$convert": conversion } }).unwrap();
+        assert_eq!(projection.apply(&rawdoc! {}, &Filter::default()).unwrap_err().code, Code::NotImplemented);
     }
 }

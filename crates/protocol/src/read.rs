@@ -3,7 +3,7 @@
 use bson::rawdoc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_document::trusted;
+use waybill_document::{Sort, trusted};
 
 use crate::{CollectionRef, Document, GroupId, IndexId, Participation, Timestamp};
 
@@ -17,6 +17,13 @@ pub struct Query {
     /// that index, to leave out the matches beyond them. Or else it is an `Expiry`.
     #[serde(deserialize_with = "crate::well_formed")]
     pub hint: Option<Document>,
+}
+
+impl Query {
+    pub fn parsed_sort(&self) -> waybill_document::Result<Option<Sort>> {
+        let parse = |sort| Sort::of_query(trusted(sort), trusted(&self.filter), self.hint.is_some());
+        self.sort.as_deref().map(parse).transpose()
+    }
 }
 
 /// Marks a query that a router makes to expire documents, and that no client waits for.

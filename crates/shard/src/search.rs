@@ -135,7 +135,7 @@ impl Search {
         bookmark: Option<&Bookmark>,
     ) -> Result<Self> {
         let filter = Arc::new(Filter::parse(trusted(&query.filter))?);
-        let sort = query.sort.as_ref().map(|sort| Sort::parse(trusted(sort))).transpose()?;
+        let sort = query.parsed_sort()?;
         let [hint, min, max] = ["hint", "min", "max"].map(|name| field(trusted(query.hint.as_ref()?), name));
         let expiring = Expiry::of(query).map(|expiry| expiry.index);
         let usable: SmallVec<[(&Index, bool); 4]> = match bookmark {
@@ -284,6 +284,10 @@ impl Search {
             Access::Point(key) => Some(key),
             Access::Ranges { .. } => None,
         }
+    }
+
+    fn is_by_one_id(&self) -> bool {
+        self.legs().iter().all(|leg| leg.plan.point.is_some())
     }
 
     pub(crate) fn is_ordered(&self) -> bool {
@@ -690,6 +694,9 @@ impl Run<'_, '_, '_> {
         let (meter, bytes) = (WorkMeter::start(), body.len());
         let matches =
             self.search.filter.matches(trusted(&body))? && belongs_here(&body)? && self.is_of_this_leg(&body)?;
+        if let Some(sort) = self.search.sort.as_ref().filter(|_| matches && self.search.is_by_one_id()) {
+            sort.check(trusted(&body))?;
+        }
         let flow = if matches { (self.visit)(key, body)? } else { ControlFlow::Continue(()) };
         self.searched.rows = self.searched.rows.max(rows_before + rows_in(bytes + meter.read()));
         Ok(flow)

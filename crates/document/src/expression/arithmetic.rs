@@ -57,7 +57,7 @@ fn add(call: &Call) -> Result<ValueBuf> {
             date = Some(later(millis, sum)?);
             continue;
         }
-        let number = call.expect(value.view().number(), "numbers or a date", value.view(), 16554)?;
+        let number = call.expect(value.view().number(), "numbers or a date", value.view(), Code::TypeMismatch.0)?;
         has_long |= matches!(number, Number::Long(_));
         match date {
             Some(millis) => date = Some(later(millis, number)?),
@@ -72,12 +72,16 @@ fn add(call: &Call) -> Result<ValueBuf> {
 }
 
 fn later(date: i64, millis: Number) -> Result<i64> {
-    let millis = match millis {
-        Number::Double(double) => Number::Double(double.round()),
-        Number::Decimal(decimal) => Number::Decimal(decimal.quantize(0, Rounding::HalfEven)),
-        whole => whole,
-    };
-    millis.exact().and_then(|millis| date.checked_add(millis)).ok_or_else(|| error!(Overflow, "date overflow in $add"))
+    let later = whole_millis(millis).and_then(|millis| date.checked_add(millis));
+    later.ok_or_else(|| error!(Overflow, "date overflow in $add"))
+}
+
+fn whole_millis(millis: Number) -> Option<i64> {
+    match millis {
+        Number::Double(double) => Number::Double(double.round()).exact(),
+        Number::Decimal(decimal) => Number::Decimal(decimal.quantize(0, Rounding::HalfEven)).exact(),
+        whole => whole.exact(),
+    }
 }
 
 fn subtract(call: &Call) -> Result<ValueBuf> {
@@ -87,12 +91,7 @@ fn subtract(call: &Call) -> Result<ValueBuf> {
     Ok(match (a.date(), b.date(), a.number(), b.number()) {
         (Some(a), Some(b), ..) => a.checked_sub(b).ok_or_else(overflow)?.into(),
         (Some(date), .., Some(millis)) => {
-            // MongoDB rounds a decimal here, and cuts a double off.
-            let millis = match millis {
-                Number::Decimal(decimal) => Number::Decimal(decimal.quantize(0, Rounding::HalfEven)),
-                other => other,
-            };
-            ValueBuf::date(millis.truncated().and_then(|millis| date.checked_sub(millis)).ok_or_else(overflow)?)
+            ValueBuf::date(whole_millis(millis).and_then(|millis| date.checked_sub(millis)).ok_or_else(overflow)?)
         }
         (.., Some(a), Some(b)) => match a.widen(b) {
             Pair::Ints(a, b) => ValueBuf::integer(a - b),

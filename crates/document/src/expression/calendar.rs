@@ -19,15 +19,10 @@ use crate::{
 impl Call<'_> {
     /// UTC if the argument was left out, and nothing if it is null or missing.
     pub(super) fn zone(&self, index: usize) -> Result<Option<TimeZone>> {
-        self.zone_or(index, 40517)
-    }
-
-    /// The same, with another code for a name that is no string.
-    pub(super) fn zone_or(&self, index: usize, code: i32) -> Result<Option<TimeZone>> {
         match self.optional(index)? {
             None => Ok(Some(TimeZone::UTC)),
             Some(name) if name.view().is_nullish() => Ok(None),
-            Some(name) => zone(self.str(&name, code)?).map(Some),
+            Some(name) => zone(self.str(&name, 40517)?).map(Some),
         }
     }
 

@@ -1,16 +1,20 @@
 //! Asking a value's type, and changing it.
+//!
+//! Invariant: a conversion is a `ConversionFailure` only if it fails in MongoDB too, since `onError` would put something else
+//! in the place of a good value. One that is missing here is a missing feature, which `onError` lets through.
 
 use bson::{RawBsonRef, oid::ObjectId};
 
 use super::{
     Call,
     Form::{Exactly, Named},
-    Names, OPTIONAL, Operator, calendar, date_text,
+    Names, OPTIONAL, Operator,
+    binary::{self, Format},
+    calendar, date_text, text,
 };
 use crate::{
-    Code, Result,
+    Code, Error, Result,
     value::{Decimal, Kind, Number, Value, ValueBuf},
-    work,
 };
 
 pub(super) const OPERATORS: &[Operator] = &[
@@ -24,54 +28,121 @@ pub(super) const OPERATORS: &[Operator] = &[
     Operator::new("$toString", Exactly(1), |call| to(call, Kind::String)),
     Operator::new("$toDate", Exactly(1), |call| to(call, Kind::Date)),
     Operator::new("$toObjectId", Exactly(1), |call| to(call, Kind::ObjectId)),
-    Operator::new(
-        "$convert",
-        Named(Names::new(&[("input", 9), ("to", 9), ("onError", OPTIONAL), ("onNull", OPTIONAL)], 9, 9)),
-        general,
-    ),
+    Operator::new("$toUUID", Exactly(1), |call| {
+        let conversion =
+            Conversion { subtype: binary::UUID, format: Some(Format::Uuid), ..Conversion::to(Kind::Binary) };
+        conversion.apply(or_null!(call.non_null(0)?).view())
+    }),
+    Operator::new("$convert", Named(ARGUMENTS), general),
 ];
 
+const ARGUMENTS: Names = Names::new(
+    &[
+        ("input", 9),
+        ("to", 9),
+        ("onError", OPTIONAL),
+        ("onNull", OPTIONAL),
+        ("format", OPTIONAL),
+        ("byteOrder", OPTIONAL),
+        ("base", OPTIONAL),
+    ],
+    9,
+    9,
+);
+
+struct Conversion {
+    kind: Kind,
+    /// If the kind is binary data.
+    subtype: u8,
+    format: Option<Format>,
+    is_big_endian: bool,
+}
+
 fn to(call: &Call, kind: Kind) -> Result<ValueBuf> {
-    convert(or_null!(call.non_null(0)?).view(), kind)
+    Conversion { format: Some(Format::Auto), ..Conversion::to(kind) }.apply(or_null!(call.non_null(0)?).view())
 }
 
 fn general(call: &Call) -> Result<ValueBuf> {
-    let kind = call.non_null(1)?.map(|name| target(name.view())).transpose()?;
+    let target = call.non_null(1)?.map(|target| Conversion::parse(target.view())).transpose()?;
     let Some(input) = call.non_null(0)? else { return Ok(or_null!(call.optional(3)?)) };
-    match convert(input.view(), or_null!(kind)) {
+    let mut conversion = or_null!(target);
+    if let Some(format) = call.non_null(4)? {
+        conversion.format = Some(Format::parse(call.str(&format, 4341114)?)?);
+    }
+    if let Some(order) = call.non_null(5)? {
+        let order = call.str(&order, 9130001)?;
+        ensure!(matches!(order, "big" | "little"), 9130002, "Invalid 'byteOrder' argument for $convert: {order}");
+        conversion.is_big_endian = order == "big";
+    }
+    if call.non_null(6)?.is_some() {
+        return Err(Error::unsupported("the 'base' of $convert"));
+    }
+    match conversion.apply(input.view()) {
         Err(error) if error.code == Code::ConversionFailure => call.optional(2)?.ok_or(error),
         result => result,
     }
 }
 
-fn target(name: Value) -> Result<Kind> {
-    match name.str() {
-        Some(name) => Kind::from_name(name).ok_or_else(|| error!(BadValue, "Unknown type name: {name}")),
-        None => name
-            .integer()
-            .and_then(Kind::from_number)
-            .ok_or_else(|| error!(FailedToParse, "$convert's 'to' argument names no type: {name}")),
+impl Conversion {
+    fn to(kind: Kind) -> Self {
+        Self { kind, subtype: 0, format: None, is_big_endian: false }
     }
-}
 
-fn convert(value: Value, kind: Kind) -> Result<ValueBuf> {
-    let converted = match kind {
-        Kind::Bool => Some(value.is_true().into()),
-        Kind::String => to_text(value)?.map(ValueBuf::from),
-        Kind::Int | Kind::Long | Kind::Double | Kind::Decimal => to_number(value, kind).map(ValueBuf::from),
-        Kind::Date => to_date(value)?.map(ValueBuf::date),
-        Kind::ObjectId if value.kind == kind => Some(value.into()),
-        Kind::ObjectId => {
-            value.str().and_then(|hex| ObjectId::parse_str(hex).ok()).map(|id| RawBsonRef::ObjectId(id).into())
-        }
-        _ => None,
-    };
-    converted.ok_or_else(|| {
-        error!(
-            ConversionFailure,
-            "Failed to convert {value} from {} to {kind} in $convert with no onError value", value.kind
-        )
-    })
+    /// A type, or a document of a type and a subtype.
+    fn parse(target: Value) -> Result<Self> {
+        let name = if target.is_document() { target.get("type") } else { target };
+        let kind = match name.str() {
+            Some(name) => Kind::from_name(name).ok_or_else(|| error!(BadValue, "Unknown type name: {name}")),
+            None => name
+                .integer()
+                .and_then(Kind::from_number)
+                .ok_or_else(|| error!(FailedToParse, "$convert's 'to' argument names no type: {name}")),
+        }?;
+        let subtype = target.get("subtype").present().filter(|_| kind == Kind::Binary);
+        Ok(Self { subtype: subtype.map_or(Ok(0), binary::subtype)?, ..Self::to(kind) })
+    }
+
+    fn apply(&self, value: Value) -> Result<ValueBuf> {
+        let kind = self.kind;
+        let format = || {
+            let missing = || error!(4341115, "a format must be given to convert from {} to {kind}", value.kind);
+            self.format.ok_or_else(missing)
+        };
+        let converted = match (value.kind, kind) {
+            (_, Kind::Bool) => Some(value.is_true().into()),
+            (Kind::Binary, Kind::String) => format()?.encode(value)?.map(ValueBuf::from),
+            (Kind::Binary, Kind::Int | Kind::Long | Kind::Double) => binary::to_number(value, kind, self.is_big_endian),
+            (Kind::Binary, Kind::Binary) => value.binary().filter(|it| it.0 == self.subtype).map(|_| value.into()),
+            (Kind::String, Kind::Binary) => format()?.decode(value, self.subtype),
+            (Kind::Int | Kind::Long | Kind::Double, Kind::Binary) => {
+                Some(binary::of_number(value, self.subtype, self.is_big_endian))
+            }
+            (Kind::Array, Kind::Binary) | (Kind::Binary, Kind::Array)
+                if value.binary().is_none_or(|(subtype, _)| subtype == binary::VECTOR) =>
+            {
+                return Err(Error::unsupported("converting between arrays and binary vectors"));
+            }
+            (Kind::String, Kind::Array | Kind::Document)
+                if value.text().trim_ascii_start().first().is_some_and(|first| b"[{".contains(first)) =>
+            {
+                return Err(Error::unsupported("converting JSON text to an array or an object"));
+            }
+            (_, Kind::String) => Some(text::of_any(value)?.into()),
+            (_, Kind::Int | Kind::Long | Kind::Double | Kind::Decimal) => to_number(value, kind).map(ValueBuf::from),
+            (_, Kind::Date) => to_date(value)?.map(ValueBuf::date),
+            (Kind::ObjectId, Kind::ObjectId) => Some(value.into()),
+            (_, Kind::ObjectId) => {
+                value.str().and_then(|hex| ObjectId::parse_str(hex).ok()).map(|id| RawBsonRef::ObjectId(id).into())
+            }
+            _ => None,
+        };
+        converted.ok_or_else(|| {
+            error!(
+                ConversionFailure,
+                "Failed to convert {value} from {} to {kind} in $convert with no onError value", value.kind
+            )
+        })
+    }
 }
 
 fn to_number(value: Value, kind: Kind) -> Option<Number> {
@@ -102,27 +173,4 @@ fn to_date(value: Value) -> Result<Option<i64>> {
         (_, Some(number)) => number.truncated(),
         _ => calendar::instant(value),
     })
-}
-
-/// Nothing for a type that has no text.
-pub(super) fn to_text(value: Value) -> Result<Option<String>> {
-    work::charge(2 * work::ENTRY_WORK);
-    Ok(match value.kind {
-        Kind::String => value.str().map(str::to_owned),
-        Kind::Double => value.number().map(|number| double_text(number.to_double())),
-        Kind::Int | Kind::Long | Kind::Decimal | Kind::Bool => Some(value.to_string()),
-        Kind::ObjectId => Some(ObjectId::from_bytes(value.leading()).to_hex()),
-        Kind::Date => value.date().map(date_text::iso).transpose()?,
-        _ => None,
-    })
-}
-
-/// The shortest text that reads back as the same double, with C's form of exponent for the very large and small.
-fn double_text(double: f64) -> String {
-    let scientific = format!("{double:e}");
-    match scientific.split_once('e').and_then(|(digits, exponent)| Some((digits, exponent.parse::<i32>().ok()?))) {
-        Some((_, -4..16)) => double.to_string(),
-        Some((digits, exponent)) => format!("{digits}e{exponent:+03}"),
-        None => scientific.replace("inf", "Infinity"),
-    }
 }

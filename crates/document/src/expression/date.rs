@@ -79,7 +79,7 @@ fn parse_part(parser: &mut Parser, operand: Value) -> Result<Vec<Expression>> {
 
 fn part(call: &Call) -> Result<ValueBuf> {
     let date = or_null!(call.non_null(0)?);
-    let zone = or_null!(call.zone_or(1, 40533)?);
+    let zone = or_null!(call.zone(1)?);
     let part = part_of(call.zoned(date.view(), zone, NOT_A_DATE)?.local, &call.name[1..]);
     Ok(if call.name == "$isoWeekYear" { i64::from(part).into() } else { part.into() })
 }

@@ -57,8 +57,7 @@ const REFERENCE: Date = date(2000, 1, 1);
 
 impl Unit {
     fn parse(call: &Call, name: &ValueBuf) -> Result<Self> {
-        let is_addition = matches!(call.name, "$dateAdd" | "$dateSubtract");
-        Ok(match call.str(name, if is_addition { 5166404 } else { 5439013 })? {
+        Ok(match call.str(name, 5439013)? {
             "millisecond" => Self::Millis(1),
             "second" => Self::Millis(1000),
             "minute" => Self::Millis(60_000),
@@ -69,7 +68,7 @@ impl Unit {
             "quarter" => Self::Months(3),
             "year" => Self::Months(12),
             other => bail!(
-                if is_addition { crate::Code::FailedToParse.0 } else { 5439014 },
+                FailedToParse,
                 "{} parameter 'unit' value cannot be recognized as a time unit: {other}",
                 call.name
             ),
@@ -169,7 +168,7 @@ fn truncate(call: &Call) -> Result<ValueBuf> {
     let [date, unit] = or_null!(call.all_non_null()?);
     let size = or_null!(call.non_null_or(2, 1)?);
     let grid = or_null!(Grid::new(call, &unit)?);
-    let index = grid.index(&call.zoned(date.view(), grid.zone.clone(), 5439012)?)?;
+    let index = grid.index(&call.zoned(date.view(), grid.zone.clone(), 5166307)?)?;
     let size = call.expect(size.view().integer(), "a 64-bit integer as 'binSize'", size.view(), 5439017)?;
     ensure!(size > 0, 5439018, "$dateTrunc requires 'binSize' to be greater than 0, but got value {size}");
     grid.start(index - index.rem_euclid(size)).map(ValueBuf::date)

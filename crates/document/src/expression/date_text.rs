@@ -37,7 +37,7 @@ const FROM_STRING: Names = Names::new(
 const ISO: &str = "%Y-%m-%dT%H:%M:%S.%LZ";
 
 /// Each numeric specifier, with the part that it stands for and its width.
-const SPECIFIERS: [(char, &str, usize); 13] = [
+const SPECIFIERS: [(char, &str, usize); 12] = [
     ('Y', "year", 4),
     ('m', "month", 2),
     ('d', "day", 2),
@@ -48,17 +48,37 @@ const SPECIFIERS: [(char, &str, usize); 13] = [
     ('G', "isoWeekYear", 4),
     ('V', "isoWeek", 2),
     ('u', "isoDayOfWeek", 1),
-    ('j', "dayOfYear", 3),
     ('w', "dayOfWeek", 1),
     ('U', "week", 2),
 ];
 /// How many of them can be read as well as written.
 const READABLE: usize = 10;
 
+const MONTHS: [&str; 12] = [
+    "January",
+    "February",
+    "March",
+    "April",
+    "May",
+    "June",
+    "July",
+    "August",
+    "September",
+    "October",
+    "November",
+    "December",
+];
+const ROMAN_MONTHS: [&str; 12] = ["I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII"];
+
 enum Piece {
     Literal(char),
     /// A position in `SPECIFIERS`.
     Number(usize),
+    /// Its first three letters, or else all.
+    MonthName {
+        is_short: bool,
+    },
+    DayOfYear,
     Offset,
     OffsetMinutes,
 }
@@ -71,6 +91,8 @@ fn pieces(format: &str, specifiers: usize) -> Result<Vec<Piece>> {
         pieces.push(match (character == '%').then(|| characters.next()) {
             None | Some(Some('%')) => Piece::Literal(character),
             Some(None) => bail!(18535, "Unmatched '%' at end of format string"),
+            Some(Some(letter @ ('b' | 'B'))) => Piece::MonthName { is_short: letter == 'b' },
+            Some(Some('j')) => Piece::DayOfYear,
             Some(Some('z')) => Piece::Offset,
             Some(Some('Z')) => Piece::OffsetMinutes,
             Some(Some(letter)) => match SPECIFIERS[..specifiers].iter().position(|(known, ..)| *known == letter) {
@@ -102,6 +124,11 @@ fn format(date: &Zoned, pieces: &[Piece]) -> Result<String> {
                 );
                 write!(text, "{part:0width$}")
             }
+            Piece::MonthName { is_short } => {
+                let name = MONTHS[date.local.month() as usize - 1];
+                text.write_str(if is_short { &name[..3] } else { name })
+            }
+            Piece::DayOfYear => write!(text, "{:03}", date.local.day_of_year()),
             Piece::Offset => write!(
                 text,
                 "{}{:02}{:02}",
@@ -124,13 +151,17 @@ fn format_argument(call: &Call, specifiers: usize, code: i32) -> Result<Option<O
     call.optional(1)?.map(read).transpose()
 }
 
+/// As MongoDB means it, by which a zone such as `GMT` is not.
+fn is_utc(zone: &TimeZone) -> bool {
+    zone.to_fixed_offset().is_ok_and(|offset| offset.is_zero())
+}
+
 fn to_string(call: &Call) -> Result<ValueBuf> {
     let (date, given, zone) = (call.non_null(0)?, format_argument(call, SPECIFIERS.len(), 18533)?, call.zone(2)?);
     let Some(date) = date else { return Ok(or_null!(call.optional(3)?)) };
     let zone = or_null!(zone);
     // `Z` would say that another zone's time is UTC's.
-    let is_utc = zone.to_fixed_offset().is_ok_and(|offset| offset.is_zero());
-    let default = if is_utc { ISO } else { ISO.trim_end_matches('Z') };
+    let default = if is_utc(&zone) { ISO } else { ISO.trim_end_matches('Z') };
     let pieces = or_null!(given.unwrap_or(Some(pieces(default, SPECIFIERS.len())?)));
     format(&call.zoned(date.view(), zone, NOT_A_DATE)?, &pieces).map(ValueBuf::from)
 }
@@ -140,7 +171,7 @@ fn from_string(call: &Call) -> Result<ValueBuf> {
     let Some(text) = text else { return Ok(or_null!(call.optional(3)?)) };
     let read = || {
         let text = call.str(&text, Code::ConversionFailure.0)?;
-        let zone = Some(or_null!(zone)).filter(|_| call.is_given(2));
+        let zone = Some(or_null!(zone)).filter(|zone| !is_utc(zone));
         match given {
             None => parse(text, zone),
             Some(pieces) => parse_by_format(text, &or_null!(pieces), zone),
@@ -183,7 +214,6 @@ fn parse_by_format(text: &str, pieces: &[Piece], zone: Option<TimeZone>) -> Resu
 
 /// Whether the text has what MongoDB needs in any form, which is a year and a month, and nothing that is in none.
 fn may_be_a_date(text: &str) -> bool {
-    const MONTHS: [&str; 12] = ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
     // Between slashes the month comes first.
     if let [a, b, b'/', c, d, b'/', e, f, g, h] = *text.as_bytes()
         && [a, b, c, d, e, f, g, h].iter().all(u8::is_ascii_digit)
@@ -193,7 +223,8 @@ fn may_be_a_date(text: &str) -> bool {
     let numbers = text.split(|character: char| !character.is_ascii_digit()).filter(|digits| !digits.is_empty());
     let (count, digits) = numbers.fold((0, 0), |(count, digits), number| (count + 1, digits + number.len()));
     let lowered = text.to_ascii_lowercase();
-    let names_month = MONTHS.iter().any(|month| lowered.contains(month)) || text.contains(['I', 'V', 'X']);
+    let names_month =
+        MONTHS.iter().any(|month| lowered.contains(&month[..3].to_ascii_lowercase())) || text.contains(['I', 'V', 'X']);
     let is_known = |byte: u8| byte.is_ascii_alphanumeric() || b" \t\n\x0b\x0c\r\0+-/.,:@()_".contains(&byte);
     count > 0 && (count >= 3 || digits >= 5 || names_month || text.contains('@')) && text.bytes().all(is_known)
 }
@@ -239,6 +270,8 @@ impl<'a> Reader<'a> {
             Piece::Literal(character) => self.skip(&[character]),
             Piece::Number(MINUTE | SECOND) if self.digits_ahead() < 2 => None,
             Piece::Number(position) => self.number(position),
+            Piece::MonthName { .. } => self.month_name(),
+            Piece::DayOfYear => self.day_of_year(),
             Piece::Offset => self.offset(),
             Piece::OffsetMinutes => {
                 let minutes: i16 = Some(self.signed()).filter(|text| text.starts_with(['+', '-']))?.parse().ok()?;
@@ -246,6 +279,28 @@ impl<'a> Reader<'a> {
                 Some(())
             }
         }
+    }
+
+    /// MongoDB takes any of a month's names for either specifier.
+    fn month_name(&mut self) -> Option<()> {
+        let (word, rest) = self.rest.split_at(self.rest.bytes().take_while(u8::is_ascii_alphabetic).count());
+        let is_named = |(name, roman): (&str, &str)| {
+            let other = if name == "September" { "Sept" } else { name };
+            [name, &name[..3], other, roman].iter().any(|name| name.eq_ignore_ascii_case(word))
+        };
+        let month = MONTHS.into_iter().zip(ROMAN_MONTHS).position(is_named)?;
+        (self.parts[MONTH], self.rest) = (Some(month as i16 + 1), rest);
+        Some(())
+    }
+
+    /// MongoDB reads it as counted from zero, though it writes it from one, and lets it run on into later years.
+    fn day_of_year(&mut self) -> Option<()> {
+        let (digits, rest) = self.rest.split_at(self.digits_ahead().min(3));
+        let days = Span::new().days(digits.parse::<i16>().ok()?);
+        let date = Date::new(self.parts[YEAR]?, 1, 1).ok()?.checked_add(days).ok()?;
+        self.parts[..=DAY].copy_from_slice(&[date.year(), date.month().into(), date.day().into()].map(Some));
+        self.rest = rest;
+        Some(())
     }
 
     fn by_iso(&mut self) -> Option<()> {

@@ -35,7 +35,6 @@ impl Expression {
                         let first = parts.iter().position(|part| value(part).is_none_or(|it| !it.is_nullish()));
                         parts.swap_remove(first.unwrap_or(parts.len() - 1))
                     }
-                    "$let" if parts.len() > 1 => None,
                     // MongoDB works these out only for a document.
                     "$map" | "$filter" | "$reduce" => None,
                     _ => all(parts).map(|parts| Self::Call(operator, parts)),

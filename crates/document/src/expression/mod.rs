@@ -17,6 +17,7 @@ macro_rules! or_null {
 
 mod arithmetic;
 mod array;
+mod binary;
 mod calendar;
 mod call;
 mod convert;
@@ -33,6 +34,7 @@ mod pattern;
 mod set;
 mod string;
 mod summary;
+mod text;
 mod traversal;
 
 use self::{

@@ -24,8 +24,9 @@ pub(super) const OPERATORS: &[Operator] = &[
     }),
     Operator::new("$getField", Custom(parse_get), |call| {
         let (name, input) = (call.get(0)?, call.get(1)?);
+        let name = call.str(&name, 3041704)?;
         Ok(match input.view() {
-            input if input.is_document() => input.get(name.view().text()).into(),
+            input if input.is_document() => input.get(name).into(),
             input if input.is_nullish() && !input.is_missing() => ValueBuf::null(),
             _ => ValueBuf::missing(),
         })
@@ -72,31 +73,27 @@ fn from_pairs(call: &Call) -> Result<ValueBuf> {
     Ok(merged.finish())
 }
 
-/// The codes are for a path, for any other expression, and for a constant that is no string.
-fn constant_name(parser: &mut Parser, name: Value, codes: [i32; 3]) -> Result<Expression> {
+fn constant_name(parser: &mut Parser, name: Value) -> Result<Expression> {
     match parser.expression(name)? {
         Expression::Constant(name) if name.view().str().is_some_and(|name| !name.contains('\0')) => {
             Ok(Expression::Constant(name))
         }
-        Expression::Path(..) => bail!(codes[0], "'field' must be a constant; write {{$literal: {name}}} for that name"),
-        Expression::Constant(_) => bail!(codes[2], "'field' must be a string, but got {name}"),
-        _ => bail!(codes[1], "'field' must be a constant, but got {name}"),
+        Expression::Path(..) => bail!(4161108, "'field' must be a constant; write {{$literal: {name}}} for that name"),
+        Expression::Constant(_) => bail!(4161107, "'field' must be a string, but got {name}"),
+        _ => bail!(4161106, "'field' must be a constant, but got {name}"),
     }
 }
 
 fn parse_get(parser: &mut Parser, operand: Value) -> Result<Vec<Expression>> {
     const NAMES: Names = Names::new(&[("field", 3041702), ("input", 3041703)], OPTIONAL, 3041701);
-    const CODES: [i32; 3] = [5654600, 5654601, 5654602];
     if !operand.is_document() || operand.is_operator() {
-        let name = constant_name(parser, operand, CODES)?;
-        return Ok(vec![name, parser.expression(ValueBuf::from("$$CURRENT").view())?]);
+        return parser.each([operand, ValueBuf::from("$$CURRENT").view()]);
     }
-    let given = NAMES.read("$getField", operand)?;
-    Ok(vec![constant_name(parser, given[0], CODES)?, parser.expression(given[1])?])
+    parser.each(NAMES.read("$getField", operand)?)
 }
 
 fn parse_set(parser: &mut Parser, given: Vec<Value>) -> Result<Vec<Expression>> {
-    let name = constant_name(parser, given[0], [4161108, 4161106, 4161107])?;
+    let name = constant_name(parser, given[0])?;
     Ok(vec![name, parser.expression(given[1])?, parser.expression(given.get(2).copied().unwrap_or(Value::MISSING))?])
 }
 

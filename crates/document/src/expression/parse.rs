@@ -14,7 +14,8 @@ pub(super) struct Parser {
 }
 
 /// MongoDB's operators that Waybill lacks, so that they are not called misspellings.
-const UNSUPPORTED: &[&str] = &["$function", "$accumulator", "$meta", "$rand", "$toHashedIndexKey"];
+const UNSUPPORTED: &[&str] =
+    &["$function", "$accumulator", "$meta", "$rand", "$toHashedIndexKey", "$median", "$percentile"];
 
 impl Parser {
     pub(super) fn expression(&mut self, value: Value) -> Result<Expression> {

@@ -3,8 +3,7 @@
 use super::{
     Call,
     Form::{Any, Between, Exactly, Named},
-    Names, OPTIONAL, Operator, check_size, collect,
-    convert::to_text,
+    Names, OPTIONAL, Operator, check_size, collect, text,
 };
 use crate::{
     Result,
@@ -51,10 +50,11 @@ impl Call<'_> {
 
     /// The optional third and fourth arguments of a search: where to start and where to stop.
     pub(super) fn search_range(&self) -> Result<std::ops::Range<usize>> {
+        let [not_whole, negative] = if self.name == "$indexOfArray" { [9711600, 9711601] } else { [40096, 40097] };
         let bound = |index, default| {
             let Some(value) = self.optional(index)? else { return Ok(default) };
-            let bound = self.integer(value.view(), [40096; 2])?;
-            self.expect(usize::try_from(bound).ok(), "a nonnegative index", value.view(), 40097)
+            let bound = self.integer(value.view(), [not_whole; 2])?;
+            self.expect(usize::try_from(bound).ok(), "a nonnegative index", value.view(), negative)
         };
         Ok(bound(2, 0)?..bound(3, usize::MAX)?)
     }
@@ -67,10 +67,8 @@ fn coerced(call: &Call, index: usize) -> Result<String> {
         _ if value.view().is_nullish() => Ok(String::new()),
         Kind::Symbol | Kind::Code => Ok(String::from_utf8_lossy(value.view().text()).into_owned()),
         Kind::Double if let Some(number) = value.view().number() => Ok(six_digits(number.to_double())),
-        kind => {
-            let text = if matches!(kind, Kind::Bool | Kind::ObjectId) { None } else { to_text(value.view())? };
-            text.ok_or_else(|| error!(16007, "can't convert from BSON type {kind} to String"))
-        }
+        Kind::String | Kind::Int | Kind::Long | Kind::Decimal | Kind::Date => text::of_any(value.view()),
+        kind => bail!(16007, "can't convert from BSON type {kind} to String"),
     }
 }
 
@@ -178,7 +176,7 @@ fn trim(call: &Call, trim: for<'t> fn(&'t str, &dyn Fn(char) -> bool) -> &'t str
 fn replace(call: &Call, times: usize) -> Result<ValueBuf> {
     let values = [call.non_null(0)?, call.non_null(1)?, call.non_null(2)?];
     let text = |index: usize, code| values[index].as_ref().map(|value| call.str(value, code)).transpose();
-    let (input, sought, replacement) = (text(0, 51746)?, text(1, 51745)?, text(2, 51744)?);
+    let (input, sought, replacement) = (text(0, 10503904)?, text(1, 10503903)?, text(2, 10503902)?);
     let (input, sought, replacement) = (or_null!(input), or_null!(sought), or_null!(replacement));
     let found = input.matches(sought).take(times).inspect(|_| work::charge(work::STEP_WORK)).count();
     check_size(found.saturating_mul(replacement.len()))?;

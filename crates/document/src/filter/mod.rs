@@ -19,7 +19,6 @@ pub use self::kept::{FilterCache, KeptFilter};
 use self::test::Tally;
 pub(crate) use self::{
     parse::Parser,
-    position::Positional,
     test::{Comparison, Test},
 };
 use crate::{
@@ -97,8 +96,8 @@ impl Filter {
     }
 
     /// The index of the array item that made the document match, which is what `$` stands for in a path.
-    pub(crate) fn position(&self, document: Value, positional: Positional) -> Result<Option<usize>> {
-        position::find(&self.root, &Scope::new(document, None), positional)
+    pub(crate) fn position(&self, document: Value) -> Result<Option<usize>> {
+        position::find(&self.root, &Scope::new(document, None))
     }
 }
 

@@ -1,28 +1,19 @@
 //! Which array item the positional operator `$` stands for.
 //!
 //! When several conditions each match an item, MongoDB's answer is a by-product of how it runs a filter: the last one
-//! to run wins. For an update it first sorts them by kind and then by path, so `{$gt: 1, $lt: 5}` means the first item
-//! above 1, in whichever order it is written. For a projection it does not sort them. Applications rest on both, so
-//! this does the same. Nothing under an `$or` or a negation has a position, unless the `$or` is simplified away first.
+//! to run wins. It first sorts them by kind and then by path, so `{$gt: 1, $lt: 5}` means the first item above 1, in
+//! whichever order it is written. Applications rest on that, so this does the same, for updates and projections alike.
+//! Nothing under an `$or` or a negation has a position, unless the `$or` is simplified away first.
 
 use std::cmp::Ordering;
 
 use super::{Comparison, Condition, Test};
 use crate::{Result, expression::Scope, work};
 
-/// Where a `$` stands.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Positional {
-    InUpdate,
-    InProjection,
-}
-
 /// `None` unless the document matches.
-pub(super) fn find(filter: &Condition, scope: &Scope, positional: Positional) -> Result<Option<usize>> {
+pub(super) fn find(filter: &Condition, scope: &Scope) -> Result<Option<usize>> {
     let mut simplified = simplify(filter);
-    if positional == Positional::InUpdate {
-        sort(&mut simplified);
-    }
+    sort(&mut simplified);
     let mut position = None;
     let matched = simplified.evaluate(scope, &mut position)?;
     Ok(position.filter(|_| matched))
@@ -38,6 +29,9 @@ fn simplify(condition: &Condition) -> Condition {
         },
         Condition::Or(conditions) => simplify_or(conditions),
         Condition::Not(condition) => simplify(condition).negated(),
+        Condition::Path(_, Test::In(values, regexes)) if values.is_empty() && regexes.is_empty() => {
+            Condition::Or(Vec::new())
+        }
         Condition::Path(path, test) => {
             work::charge_copy(path.len());
             Condition::Path(path.clone(), simplify_test(test))

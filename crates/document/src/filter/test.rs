@@ -92,8 +92,7 @@ impl Test {
         Ok(match self {
             Self::Compare(comparison, operand) => comparison.holds(value, operand.view()),
             Self::In(values, regexes) => {
-                let sought = if value.is_nullish() { Value::NULL } else { value };
-                values.binary_search_by(|listed| listed.view().compare(sought)).is_ok()
+                values.binary_search_by(|listed| listed.view().compare(value.or_null())).is_ok()
                     || any(regexes, |regex| matches_regex(regex, value))?
             }
             Self::All(values) => values.iter().all(|listed| listed.view().equals(value)),
@@ -115,11 +114,12 @@ impl Test {
 }
 
 impl Comparison {
-    /// Only values of one rank compare, except with MinKey and MaxKey. Absence equals null, and NaN only itself.
+    /// Only values of one rank compare, except with MinKey and MaxKey. Absence equals null, as undefined does not, and
+    /// NaN equals only itself.
     fn holds(self, value: Value, operand: Value) -> bool {
         if value.kind.rank() != operand.kind.rank() {
             return match operand.kind {
-                Kind::Null => value.is_nullish() && self.accepts(Ordering::Equal),
+                Kind::Null => value.is_missing() && self.accepts(Ordering::Equal),
                 Kind::MinKey | Kind::MaxKey => self.accepts(value.compare(operand)),
                 _ => false,
             };

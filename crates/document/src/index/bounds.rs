@@ -176,9 +176,7 @@ fn of_test(test: &Test, multikey: bool) -> Option<Vec<Interval>> {
 
 fn equal_to(value: Value, multikey: bool, intervals: &mut Vec<Interval>) {
     intervals.push(Interval::point(value));
-    if value.kind == Kind::Null {
-        intervals.push(Interval::point(Value::UNDEFINED));
-    } else if value.is_array() && multikey {
+    if value.is_array() && multikey {
         // A whole array is found by its first item.
         intervals.push(Interval::point(value.item(0).present().unwrap_or(Value::UNDEFINED)));
     }

@@ -6,6 +6,7 @@
 mod bounds;
 mod implication;
 mod long;
+mod old_null;
 mod pattern;
 mod plan;
 mod range;

@@ -6,7 +6,7 @@ use bson::{RawDocument, RawDocumentBuf, rawdoc};
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use super::{KeyPattern, KeyRange, bounds, for_each_tuple, implication::implies, long};
+use super::{KeyPattern, KeyRange, bounds, for_each_tuple, implication::implies, long, old_null};
 use crate::{
     Error, FilterCache, KeptFilter, Result,
     filter::{Condition, Test},
@@ -28,6 +28,8 @@ pub struct IndexSpec {
     background: Option<bool>,
     expire_after_seconds: Option<i32>,
     partial: Option<KeptFilter>,
+    /// Set if the partial filter tests for null, unless the index is older than this rule: see `old_null`.
+    null_excludes_undefined: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -51,14 +53,18 @@ impl PartialEq for IndexKeys {
 
 /// Bounds one document's keys, which a long string beside a long array would otherwise multiply.
 const KEY_BYTES_MAX: usize = 64 << 20;
+/// An option that is stored and never listed.
+const NULL_EXCLUDES_UNDEFINED: &str = "nullExcludesUndefined";
 
 impl IndexSpec {
     /// From an entry of `createIndexes`.
     pub fn parse(spec: &RawDocument) -> Result<Self> {
-        let index = Self::stored(&Bytes::copy_from_slice(spec.as_bytes()), &FilterCache::default())?;
+        let mut index = Self::stored(&Bytes::copy_from_slice(spec.as_bytes()), &FilterCache::default())?;
         if let Some(filter) = &index.partial {
+            let compiled = filter.compiled()?;
+            index.null_excludes_undefined = old_null::tests_for_null(&compiled.root);
             ensure!(
-                suits_partial_index(&filter.compiled()?.root),
+                suits_partial_index(&compiled.root),
                 CannotCreateIndex,
                 "Expression not supported in partial index: {}",
                 Value::from(filter.source())
@@ -76,8 +82,18 @@ impl IndexSpec {
         let pattern = KeyPattern::parse(key)?;
         let (unique, sparse, hidden, global, background, expire_after_seconds, partial) = Default::default();
         let name = default_name(key);
-        let mut index =
-            Self { name, pattern, unique, sparse, hidden, global, background, expire_after_seconds, partial };
+        let mut index = Self {
+            name,
+            pattern,
+            unique,
+            sparse,
+            hidden,
+            global,
+            background,
+            expire_after_seconds,
+            partial,
+            null_excludes_undefined: false,
+        };
         for (option, value) in spec.fields() {
             if option == "partialFilterExpression" {
                 let filter =
@@ -136,6 +152,7 @@ impl IndexSpec {
             "global" if value.str() == Some("auto") => self.global = None,
             "global" => self.global = Some(flag()?),
             "background" => self.background = Some(flag()?),
+            NULL_EXCLUDES_UNDEFINED => self.null_excludes_undefined = flag()?,
             "dropDups" => drop(flag()?),
             "expireAfterSeconds" => {
                 let seconds = value.number().filter(|number| !number.is_nan() && !number.is_negative());
@@ -227,7 +244,7 @@ impl IndexSpec {
         })
     }
 
-    /// The form that `listIndexes` shows, which `parse` reads back.
+    /// The form that is stored, which `stored` reads back.
     pub fn to_document(&self) -> RawDocumentBuf {
         let mut spec = Writer::new();
         spec.field("v", ValueBuf::from(2).view());
@@ -249,7 +266,18 @@ impl IndexSpec {
         if let Some(document) = self.partial_filter() {
             spec.field("partialFilterExpression", document.into());
         }
+        if self.null_excludes_undefined {
+            spec.field(NULL_EXCLUDES_UNDEFINED, ValueBuf::from(true).view());
+        }
         spec.finish()
+    }
+
+    /// What `listIndexes` shows of a stored specification, which MongoDB would take too.
+    pub fn listed(stored: &RawDocument) -> RawDocumentBuf {
+        let mut listed = Writer::new();
+        let shown = Value::from(stored).elements().filter(|option| option.name != NULL_EXCLUDES_UNDEFINED.as_bytes());
+        shown.for_each(|option| listed.raw(option.raw));
+        listed.finish()
     }
 
     /// As they are stored.
@@ -277,7 +305,11 @@ impl IndexSpec {
                 crate::faults::strike_if_marked(document.into());
             }
             if let Some(filter) = &partial
-                && !filter.matches(document)?
+                && !if self.null_excludes_undefined {
+                    filter.matches(document)?
+                } else {
+                    old_null::matches(&filter.root, document.into())?
+                }
             {
                 return Ok(IndexKeys { work: meter.read(), ..IndexKeys::default() });
             }

@@ -4,7 +4,7 @@ use bson::{RawDocument, RawDocumentBuf};
 
 use super::{Reshape, namespaces::named_by, stages::Spec};
 use crate::{
-    Code, Result, Update, UpdateContext,
+    Code, Result,
     expression::Scope,
     path,
     value::{Value, ValueBuf, Writer},
@@ -69,10 +69,18 @@ impl Merge {
         for path in on {
             let (value, _) = path::descend(result.into(), path);
             ensure!(!value.is_array(), 51185, "$merge write error: 'on' field '{path}' is an array");
-            ensure!(!value.is_nullish(), 51132, "$merge write error: 'on' field '{path}' cannot be missing or null");
-            filter.field(path, ValueBuf::document([("$eq", value)]).view());
+            ensure!(value != Value::UNDEFINED, 51132, "$merge write error: 'on' field '{path}' is undefined");
+            filter.field(path, ValueBuf::document([("$eq", value.or_null())]).view());
         }
         Ok(filter.finish())
+    }
+
+    /// For fields that only a sparse index keeps unique, so that many documents could match a null.
+    pub fn check_present(result: &RawDocument, on: &[String]) -> Result<()> {
+        let absent = on.iter().find(|path| path::descend(result.into(), path).0.is_nullish());
+        absent.map_or(Ok(()), |path| {
+            bail!(51132, "$merge write error: 'on' field '{path}' cannot be missing or null, since its index is sparse")
+        })
     }
 
     /// What to do to that document, as `Update::parse` takes it. Nothing if there must be no such document.
@@ -90,22 +98,6 @@ impl Merge {
         let mut statement = Writer::new();
         statement.field("u", update.view());
         Ok(Some(statement.finish()))
-    }
-
-    /// Whether a result is stored by setting its fields one by one, and not whole.
-    pub fn sets_fields(&self) -> bool {
-        matches!(self.matched, Matched::Keep | Matched::Merge)
-    }
-
-    /// What is inserted for a result that matched nothing. Where MongoDB sets its fields one by one, they are in order
-    /// of their names, and a name is a path.
-    pub fn insertion(&self, result: &RawDocument, context: &UpdateContext) -> Result<RawDocumentBuf> {
-        if !self.sets_fields() {
-            return Ok(result.to_owned());
-        }
-        let mut statement = Writer::new();
-        statement.field("u", ValueBuf::document([("$set", result.into())]).view());
-        Update::parse(&statement.finish())?.apply_to_nothing(context)
     }
 
     fn parse(namespace: String, operand: Value) -> Result<Self> {

@@ -1,5 +1,5 @@
-//! As in MongoDB, a field that one stage removes and a later one sets returns to its old place. Between the two, documents
-//! have a *hole* there: see `Writer::leaving_holes`.
+//! As in MongoDB, a field that one stage removes and a later one sets returns to its old place, if the first or an earlier
+//! stage computed anything. Between the two, documents have a *hole* there: see `Writer::leaving_holes`.
 //!
 //! Invariant: a document with holes is not BSON, so it goes only to stages that expect it, and never leaves its process.
 //! No filter sees a hole, and a hole decides nothing but the order of fields: see also `expression/holes.rs`.

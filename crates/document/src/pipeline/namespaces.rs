@@ -54,7 +54,11 @@ pub(super) fn named_by(database: &str, stage: &str, operand: Value) -> Result<Op
         _ if name.is_missing() => return Ok(None),
         (other, collection) if name.is_document() && matches!(stage, "$merge" | "$out") => {
             ensure!(name.fields().all(|(name, _)| matches!(name, "db" | "coll")), 40415, "{stage} takes db and coll");
-            ensure!(stage != "$out" || !other.is_missing(), 16994, "an object that is given to $out needs db and coll");
+            ensure!(
+                stage != "$out" || !other.is_missing() && !collection.is_missing(),
+                40414,
+                "an object that is given to $out needs db and coll"
+            );
             (other.present().map_or(Some(database), Value::str), collection.str())
         }
         _ => (Some(database), name.str()),
@@ -63,7 +67,7 @@ pub(super) fn named_by(database: &str, stage: &str, operand: Value) -> Result<Op
         let code = match stage {
             "$merge" if name.is_document() => 5786801,
             "$merge" => 51178,
-            "$out" => 16994,
+            "$out" => Code::TypeMismatch.0,
             _ => Code::FailedToParse.0,
         };
         bail!({ code }, "{stage} must name its collection with a string, but found {name}")

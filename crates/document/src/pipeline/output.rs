@@ -119,7 +119,7 @@ impl Output {
         };
         let mut key = match &self.order {
             Order::Arrival => Vec::new(),
-            Order::By(sort) => sort.key_of_whole_values(scope.root),
+            Order::By(sort) => sort.key_of_expressions(scope.root)?,
             _ if value.view().is_nullish() => return Ok(0),
             Order::Ascending | Order::Descending => key::of(value.view()),
         };

@@ -78,7 +78,7 @@ impl Reshape {
     /// Whether MongoDB's result is no longer stored BSON, or a part of that.
     pub(super) fn rewrites(&self) -> bool {
         match self {
-            Self::Project(projection) => !projection.is_bare_inclusion(),
+            Self::Project(projection) => !projection.is_bare(),
             Self::Replace(expression) => !matches!(expression, Expression::Path(..)),
         }
     }
@@ -90,7 +90,7 @@ impl Reshape {
         }
     }
 
-    /// An update's stages. As in MongoDB, a field that one removes and a later one sets returns to its old place.
+    /// An update's stages. As in MongoDB, a field that one removes and a later one sets may return to its old place.
     pub(crate) fn apply_all(stages: &[Self], document: Value, now: bson::DateTime) -> Result<RawDocumentBuf> {
         let (mut current, mut with_holes) = (crate::trusted(document.bytes).to_owned(), None);
         for stage in stages {

@@ -41,7 +41,10 @@ fn spec(stage: Value<'_>) -> Result<Spec<'_>> {
     if takes_names && operand.is_document() {
         let ids = operand.fields().filter(|(field, _)| name == "$group" && *field == "_id");
         ensure!(ids.count() <= 1, 15948, "a group's _id may only be specified once");
-        check_distinct_names(name, operand)?;
+        check_distinct_names(name, operand).map_err(|error| match name {
+            "$sort" => error!(7472500, "$sort key must not contain duplicate keys"),
+            _ => error,
+        })?;
     }
     Ok((name, operand))
 }

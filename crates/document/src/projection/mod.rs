@@ -13,7 +13,6 @@ pub(crate) use self::parse::Dialect;
 use crate::{
     Filter, Result, Sort,
     expression::{Expression, Scope, check_size},
-    filter::Positional,
     path,
     validate::check_computed_depth,
     value::{IndexName, Kind, Value, ValueBuf, Writer},
@@ -27,6 +26,8 @@ pub struct Projection {
     keeps_others: bool,
     /// An included path, whose first array is cut down to the item that the filter matched.
     positional: Option<Box<str>>,
+    /// See `follow_rewriting`.
+    follows_rewriting: bool,
 }
 
 /// The rules for the fields of one document.
@@ -89,7 +90,7 @@ impl Projection {
             .as_ref()
             .map(|path| {
                 let mut narrowed = Writer::new();
-                let position = filter.position(scope.root, Positional::InProjection)?;
+                let position = filter.position(scope.root)?;
                 narrow(scope.root, path, position, &mut narrowed).map(|()| narrowed.finish())
             })
             .transpose()?;
@@ -101,13 +102,23 @@ impl Projection {
         self.reshape(document, &Input { scope, with_holes: Some(document) })
     }
 
-    pub(crate) fn is_bare_inclusion(&self) -> bool {
-        !self.keeps_others && !self.root.computes
+    /// Whether it only keeps and drops fields.
+    pub(crate) fn is_bare(&self) -> bool {
+        !self.root.computes
     }
 
-    /// MongoDB runs a bare inclusion on stored BSON, which can have no hole, unless an earlier stage has rewritten the document.
+    fn is_bare_inclusion(&self) -> bool {
+        !self.keeps_others && self.is_bare()
+    }
+
+    fn excludes_without_holes(&self) -> bool {
+        self.is_bare() && !(self.keeps_others && self.follows_rewriting)
+    }
+
+    /// MongoDB runs a bare projection on stored BSON, which can have no hole, unless an earlier stage has rewritten the document.
     /// Even then, what that stage had no need of is gone already. `whole` gives the paths that it did need, unless that is all.
     pub(crate) fn follow_rewriting(&mut self, whole: impl FnOnce() -> Option<Vec<String>>) {
+        self.follows_rewriting = true;
         if !self.keeps_others && self.root.rules.iter().any(|(_, rule)| matches!(rule, Rule::Nested(_))) {
             let mut whole = whole();
             whole.take_if(|whole| !self.root.computed_paths(&mut |path| whole.push(path.to_owned())));
@@ -128,7 +139,7 @@ impl Projection {
             Rule::Include => false,
             Rule::Computed(Expression::Constant(value)) => value.view().is_missing(),
             Rule::Nested(level) if self.is_bare_inclusion() => level.marks_any_place(),
-            _ => !self.is_bare_inclusion(),
+            _ => !self.excludes_without_holes(),
         };
         self.root.rules.iter().filter(move |(_, rule)| may_remove(rule)).map(|(name, _)| &**name)
     }
@@ -201,7 +212,7 @@ impl Projection {
             match level.rule(element.name) {
                 None | Some(Rule::Computed(_) | Rule::ItemMatch(_)) if self.keeps_others => out.raw(element.raw),
                 None | Some(Rule::Computed(_) | Rule::ItemMatch(_)) => {}
-                Some(Rule::Exclude) if self.is_bare_inclusion() => {}
+                Some(Rule::Exclude) if self.excludes_without_holes() => {}
                 Some(Rule::Exclude) => out.field(element.name, Value::MISSING),
                 Some(Rule::Include) => out.raw(element.raw),
                 Some(Rule::Nested(level)) => {
@@ -333,7 +344,7 @@ impl Rule {
             Self::Nested(level) => level.compute(name, value, input, out)?,
             Self::Computed(expression) => out.field(name, input.evaluate(expression)?.view()),
             Self::ItemMatch(filter) => {
-                if let Some(position) = filter.position(input.scope.root, Positional::InProjection)? {
+                if let Some(position) = filter.position(input.scope.root)? {
                     out.field(name, ValueBuf::array([input.scope.root.get(name).item(position)]).view());
                 }
             }

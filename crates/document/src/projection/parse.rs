@@ -54,7 +54,7 @@ impl Projection {
         if !keeps_others && root.rule(b"_id").is_none() {
             root.rules.push(("_id".into(), Rule::Include));
         }
-        Ok(Self { root, keeps_others, positional })
+        Ok(Self { root, keeps_others, positional, follows_rewriting: false })
     }
 }
 

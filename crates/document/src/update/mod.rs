@@ -110,7 +110,11 @@ impl Update {
             // MongoDB has simplified such a filter to `false` by now, and so finds no equalities in it.
             let is_false =
                 filter.root.conjuncts().iter().any(|part| matches!(part, Condition::Or(it) if it.is_empty()));
-            let wanted = |path: &str| !is_false && (!self.is_replacement() || crate::path::is_within(path, "_id"));
+            let part = filter.equalities().find(|(path, _)| crate::path::beneath(path, "_id").is_some());
+            if let Some((path, _)) = part.filter(|_| !is_false && self.is_replacement()) {
+                bail!(111, "field at '_id' must be exactly specified, but the filter gives the part '{path}'");
+            }
+            let wanted = |path: &str| !is_false && (!self.is_replacement() || path == "_id");
             let seed = Modifications::seed(filter.equalities().filter(|(path, _)| wanted(path)), context)?;
             let created = self.run((&seed).into(), None, context)?;
             let new_id = ValueBuf::from(RawBsonRef::ObjectId(new_id));
@@ -118,11 +122,6 @@ impl Update {
             check_id(id)?;
             check_size(with_id(id, (&created).into()))
         })
-    }
-
-    /// As `upsert` with an empty filter, but it gives the document no `_id`.
-    pub(crate) fn apply_to_nothing(&self, context: &UpdateContext) -> Result<RawDocumentBuf> {
-        work::bounded(|| self.run(Value::EMPTY_DOCUMENT, None, context))
     }
 
     /// There is no filter when inserting.

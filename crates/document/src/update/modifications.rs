@@ -209,8 +209,13 @@ fn path_order(a: &str, b: &str) -> Ordering {
     })
 }
 
-/// The order in which new fields are added: numbers by value, and other names by their bytes.
+/// Numbers by value, and then other names by their bytes.
 pub(super) fn name_order(a: &str, b: &str) -> Ordering {
-    let key = |name| path::index(name).map_or((name, 0), |index| ("0", index));
+    let key = |name| if is_number(name) { (false, name.len(), name) } else { (true, 0, name) };
     key(a).cmp(&key(b))
+}
+
+/// Of any size, with no sign or leading zero.
+pub(super) fn is_number(name: &str) -> bool {
+    matches!(name.as_bytes(), [b'0'] | [b'1'..=b'9', ..]) && name.bytes().all(|byte| byte.is_ascii_digit())
 }

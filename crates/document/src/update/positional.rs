@@ -3,7 +3,7 @@
 
 use crate::{
     Filter, Result,
-    filter::{Condition, Parser, Positional},
+    filter::{Condition, Parser},
     path,
     value::{Value, ValueBuf},
     work,
@@ -130,7 +130,7 @@ pub(super) fn expand(
                     }
                 }
             } else if name == "$" {
-                let position = filter.map(|filter| filter.position(document, Positional::InUpdate));
+                let position = filter.map(|filter| filter.position(document));
                 let Some(position) = position.transpose()?.flatten() else {
                     bail!(BadValue, "The positional operator did not find the match needed from the query.")
                 };

@@ -6,7 +6,12 @@ use std::borrow::Cow;
 use bson::RawDocumentBuf;
 use smallvec::SmallVec;
 
-use super::{UpdateContext, modifications::name_order, operators::Operation, too_large};
+use super::{
+    UpdateContext,
+    modifications::{is_number, name_order},
+    operators::Operation,
+    too_large,
+};
 use crate::{
     DOCUMENT_BYTES_MAX, Result, path,
     value::{IndexName, Kind, Value, Writer},
@@ -86,7 +91,7 @@ impl Splicer<'_> {
             self.branch(branch, element.value, container.is_array(), offset)?;
         }
         self.out.raw(uncopied);
-        for branch in branches.iter().filter(|branch| !branch.found && branch.creates()) {
+        for branch in in_order_of_adding(&branches).filter(|branch| !branch.found && branch.creates()) {
             if container.is_array() {
                 let index = path::index(branch.name).ok_or_else(|| not_viable(branch.name, container))?;
                 ensure!(
@@ -123,6 +128,16 @@ impl Splicer<'_> {
         }
         if self.out.len() > DOCUMENT_BYTES_MAX { Err(too_large()) } else { Ok(()) }
     }
+}
+
+/// MongoDB compares two numbers by value, and any other two names by their bytes. That is no total order, as "9", "10" and
+/// "1a" show, so nothing can be sorted by it. Merging the numbers with the rest follows it wherever it is consistent.
+fn in_order_of_adding<'a>(branches: &'a [Branch<'a>]) -> impl Iterator<Item = &'a Branch<'a>> {
+    let (mut numbers, mut others) = branches.split_at(branches.partition_point(|branch| is_number(branch.name)));
+    std::iter::from_fn(move || match (numbers.first(), others.first()) {
+        (Some(number), other) if other.is_none_or(|other| number.name < other.name) => numbers.split_off_first(),
+        _ => others.split_off_first(),
+    })
 }
 
 fn name_at<'a>(edit: &'a Edit, offset: usize) -> &'a str {

@@ -210,7 +210,7 @@ impl Scan {
     }
 
     fn new(route: Arc<Route>, plan: ScanPlan, groups: &[GroupId]) -> Result<Self, Cause> {
-        let sort = plan.query.sort.as_ref().map(|sort| Sort::parse(trusted(sort))).transpose()?;
+        let sort = plan.query.parsed_sort()?;
         let streams = groups.iter().map(|&group| Stream::new(group, plan.limit)).collect();
         Ok(Self { route, plan, sort, sorted: None, time: Timestamp::ZERO, streams, narrowed_by: None, _pin: None })
     }

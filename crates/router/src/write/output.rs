@@ -107,8 +107,8 @@ impl Operation {
     }
 
     async fn merge_into(&mut self, mut results: Aggregation, merge: &Merge) -> Result<(), Cause> {
-        self.fills_timestamps &= !merge.sets_fields();
-        let on = identifying_fields(self.worker.load_ready(&merge.namespace).await?.as_deref(), merge.on.as_deref())?;
+        let (on, is_sparse) =
+            identifying_fields(self.worker.load_ready(&merge.namespace).await?.as_deref(), merge.on.as_deref())?;
         while let Some(mut batch) = self.gather(&mut results).await? {
             for result in batch.iter_mut().filter(|result| field(trusted(result), "_id").is_none()) {
                 if on.iter().any(|path| path == "_id") {
@@ -116,6 +116,9 @@ impl Operation {
                         storable(trusted(result), || ObjectId::from_bytes(self.worker.object_id()))?.into_owned(),
                     );
                 }
+            }
+            if is_sparse {
+                batch.iter().try_for_each(|result| Merge::check_present(trusted(result), &on))?;
             }
             self.merge_batch(merge, &on, batch).await?;
         }
@@ -134,13 +137,7 @@ impl Operation {
                 }
                 Unmatched::Insert => batch = Vec::new(),
             }
-            let (mut inserts, mut pacer) = (Vec::new(), self.worker.pacer());
-            for result in &unmatched {
-                inserts.push(WriteOp::Insert(shared(merge.insertion(trusted(result), &self.time())?)));
-                if pacer.is_due() {
-                    pacer.pause().await;
-                }
-            }
+            let inserts = unmatched.iter().cloned().map(WriteOp::Insert).collect();
             for outcome in self.write(&merge.namespace, inserts, false).await? {
                 match outcome.result {
                     Err(cause) if cause.code == Code::DuplicateKey && may_match && tries < MERGE_TRIES => {
@@ -197,8 +194,9 @@ fn temporary_id(namespace: &str) -> Option<ObjectId> {
     ObjectId::parse_str(namespace.split_once('.')?.1.strip_prefix(TEMPORARY)?).ok()
 }
 
-/// The fields that `$merge` matches on, which something must keep unique. By default, `_id` and the shard key.
-fn identifying_fields(route: Option<&Route>, asked: Option<&[String]>) -> Result<Vec<String>, Cause> {
+/// The fields that `$merge` matches on, which something must keep unique. By default, `_id` and the shard key. Also
+/// whether only a sparse index does.
+fn identifying_fields(route: Option<&Route>, asked: Option<&[String]>) -> Result<(Vec<String>, bool), Cause> {
     let sorted = |mut paths: Vec<String>| {
         paths.sort();
         paths.dedup();
@@ -206,15 +204,19 @@ fn identifying_fields(route: Option<&Route>, asked: Option<&[String]>) -> Result
     };
     let shard_key = route.and_then(Route::shard_key).into_iter().flat_map(|key| key.paths());
     let default = sorted(shard_key.chain(["_id"]).map(str::to_owned).collect());
-    let Some(asked) = asked.filter(|asked| **asked != default) else { return Ok(default) };
+    let Some(asked) = asked.filter(|asked| **asked != default) else { return Ok((default, false)) };
+    let mut sparse = None;
     for index in route.iter().flat_map(|route| &route.entry().indexes).filter(|index| !index.building) {
         let spec = index.parsed()?;
         let paths = sorted(spec.pattern().paths().map(str::to_owned).collect());
         if spec.is_unique() && spec.partial_filter().is_none() && paths == asked {
-            return Ok(paths);
+            if !spec.is_sparse() {
+                return Ok((paths, false));
+            }
+            sparse = Some((paths, true));
         }
     }
-    Err(Cause::new(Code(51183), "Cannot find index to verify that join fields will be unique"))
+    sparse.ok_or_else(|| Cause::new(Code(51183), "Cannot find index to verify that join fields will be unique"))
 }
 
 impl Drop for Temporary {
