@@ -11,6 +11,7 @@ from harness import ROOT, WAYBILL, Cluster, eventually, fails, ids, shard, statu
 from pymongo import MongoClient
 from pymongo.errors import OperationFailure
 from test_identity import form_again, members
+from test_restored_outcomes import OUTCOME_UNKNOWN
 from tools import relay, waybill
 
 pytestmark = pytest.mark.waybill_only
@@ -57,6 +58,12 @@ def own():
         yield cluster, client
 
 
+def commit(client, work):
+    with client.start_session() as session:
+        session.with_transaction(work)
+        return transaction_id(session)
+
+
 def move(client, collection, low, high, group):
     key = next(iter(client.config.collections.find_one({"_id": collection.full_name})["key"]))
     client.admin.command("moveRange", collection.full_name, min={key: low}, max={key: high}, toShard=group)
@@ -80,9 +87,8 @@ def test_the_runbook_for_a_lost_group_puts_back_its_ranges_and_nothing_else(own,
     move(client, crates, 20, 30, "g1")
     move(client, crates, 30, 40, "g0")
     crates.delete_many({"_id": {"$in": [1, 31, 41]}})
-    with client.start_session() as session:
-        session.with_transaction(lambda it: crates.update_many({"_id": {"$in": [2, 12]}}, {"$set": {"day": "tuesday"}}, session=it))
-        across_groups = transaction_id(session)
+    across_groups = commit(client, lambda it: crates.update_many({"_id": {"$in": [2, 12]}}, {"$set": {"day": "tuesday"}}, session=it))
+    lost_whole = commit(client, lambda it: crates.delete_one({"_id": 15}, session=it))
     with losing(cluster, client, "g1"):
         move(client, crates, 40, 50, "g1")
         move(client, crates, 50, 60, "g0")
@@ -92,6 +98,8 @@ def test_the_runbook_for_a_lost_group_puts_back_its_ranges_and_nothing_else(own,
         days = {id: "monday" for id in range(60) if id not in (1, 31, 41)} | {2: "tuesday", 13: "wednesday"}
         assert {crate["_id"]: crate["day"] for crate in crates.find()} == days
         assert status(client, across_groups) == "committed"
+        with fails(OUTCOME_UNKNOWN):
+            status(client, lost_whole)
 
         crates.delete_one({"_id": 14})
         assert "Restored 0 documents" in follow(commands_under("After the loss of a group"), cluster, tmp_path)
@@ -175,13 +183,22 @@ def test_the_runbook_for_one_collection_leaves_all_else_alone(own, tmp_path):
     cluster, client = own
     shop = client.shop
     shard(shop.invoices).insert_many({"_id": id} for id in range(20))
-    shop.scans.insert_one({"_id": "monday"})
+    monday = commit(client, lambda session: shop.scans.insert_one({"_id": "monday"}, session=session))
     shop.command("createUser", "ada", pwd="secret", roles=["read"])
     follow(commands_under("Backups"), cluster, tmp_path)
     shop.scans.insert_one({"_id": "tuesday"})
     shop.command("dropUser", "ada")
     before = state(client)
-    shop.invoices.delete_many({"_id": {"$lt": 10}})
+    mistake = commit(client, lambda session: shop.invoices.delete_many({"_id": {"$lt": 10}}, session=session))
     follow(commands_under("Chosen collections"), cluster, tmp_path)
     assert state(client) == before
+    assert status(client, monday) == "committed"
+    with fails(OUTCOME_UNKNOWN, mentioning="erased"):
+        status(client, mistake)
+    with Cluster.running(groups=1) as other, MongoClient(other.uri) as elsewhere:
+        follow(commands_under("Chosen collections"), other, tmp_path)
+        with fails(OUTCOME_UNKNOWN, mentioning="were not restored"):
+            status(elsewhere, monday)
+        waybill("restore", "--uri", other.uri, "--from", tmp_path / "monday", "--drop")
+        assert status(elsewhere, monday) == "committed"
     assert "has no shop.invoice" in waybill("restore", "--uri", cluster.uri, "--from", tmp_path / "monday", "-c", "shop.invoice", succeeds=False)

@@ -238,7 +238,7 @@ impl Worker {
             Some(Finding::Certain) => Ok(Status::Committed),
             Some(Finding::Possible) => refuse(
                 "it was committing just as the backup that was restored here was taken, or may have committed in a group \
-                 that had been lost by then",
+                 that had been lost by then, or wrote to collections of that backup which were not restored",
             ),
             None => refuse("in the backup that was restored here, its session may be another user's"),
             Some(Finding::Absent) if inquiry.ran_here => Ok(Status::Aborted),

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bson::{Document, RawArrayBuf, RawDocumentBuf, cstr, rawdoc};
 
 use super::checksums::Sums;
@@ -12,7 +12,15 @@ use crate::client::{ADMIN, Batch, Client};
 
 pub(super) const OUTCOMES: &str = "outcomes.bson.zst";
 
-pub(super) fn restore_outcomes(client: &mut Client, directory: &Path, sums: &Sums, manifest: &Manifest) -> Result<()> {
+/// If `is_partial`, only some collections are restored. Another cluster's commits may then have none of their writes here, so
+/// they are restored as possible, and not as certain.
+pub(super) fn restore_outcomes(
+    client: &mut Client,
+    directory: &Path,
+    sums: &Sums,
+    manifest: &Manifest,
+    is_partial: bool,
+) -> Result<()> {
     let Some(file) = &manifest.outcomes else {
         eprintln!(
             "warning: this backup has no outcomes of transactions, so transactionStatus will refuse to call one aborted \
@@ -20,6 +28,7 @@ pub(super) fn restore_outcomes(client: &mut Client, directory: &Path, sums: &Sum
         );
         return client.change(ADMIN, &rawdoc! {"restoreOutcomes": [], "unknown": true});
     };
+    let are_in_doubt = is_partial && !is_of_this_cluster(client, manifest)?;
     let mut send = |batch: Batch| {
         client.run(ADMIN, &rawdoc! {"restoreOutcomes": batch.documents.iter().collect::<RawArrayBuf>()}).map(drop)
     };
@@ -27,6 +36,11 @@ pub(super) fn restore_outcomes(client: &mut Client, directory: &Path, sums: &Sum
     read_file(directory, sums, file, |document| {
         let mut outcome = Document::try_from(document)?;
         outcome.insert("backup", &name);
+        if are_in_doubt && outcome.get_bool("certain").unwrap_or(false) {
+            // Under an `_id` of its own, lest it replace what a whole restore has made certain.
+            outcome.insert("_id", format!("{}.partial", outcome.get_str("_id")?));
+            outcome.insert("certain", false);
+        }
         let document = RawDocumentBuf::try_from(&outcome)?;
         if !batch.has_room_for(&document) {
             send(std::mem::take(&mut batch))?;
@@ -49,8 +63,13 @@ pub(super) fn mark_erased_outcomes(client: &mut Client, sums: &Sums, manifest: &
     Ok(())
 }
 
+fn is_of_this_cluster(client: &mut Client, manifest: &Manifest) -> Result<bool> {
+    let version = client.all("config", &rawdoc! {"find": "version"})?;
+    let cluster = version.first().context("a malformed reply")?.get_object_id("clusterId")?.to_hex();
+    Ok(manifest.collections.iter().filter_map(|it| it.identity.as_ref()).any(|identity| identity.starts_with(&cluster)))
+}
+
 /// As errors will give it.
 fn name_of(sums: &Sums, manifest: &Manifest) -> String {
-    let time = bson::DateTime::from_millis(i64::from(manifest.time.0) * 1000).try_to_rfc3339_string();
-    format!("backup {} of {}", &sums.0[MANIFEST][..16], time.unwrap_or_default())
+    format!("backup {} of {}", &sums.0[MANIFEST][..16], manifest.date())
 }

@@ -267,8 +267,14 @@ impl<'a> Restore<'a> {
     }
 
     fn publish(&mut self, loaded: &Loaded) -> Result<()> {
-        restore_outcomes(&mut self.client, &self.args.from, &self.sums, self.manifest)
-            .context("cannot restore the outcomes of transactions")?;
+        restore_outcomes(
+            &mut self.client,
+            &self.args.from,
+            &self.sums,
+            self.manifest,
+            !self.args.collection.is_empty(),
+        )
+        .context("cannot restore the outcomes of transactions")?;
         let (definitions, staging) = (self.definitions(), self.holdings()?);
         let replaces = self.args.drop && definitions.iter().any(|definition| staging.get(definition).is_some());
         self.mark_erased_if(replaces)?;

@@ -6,6 +6,7 @@
 //! The layouts are read twice. Before the successor is listed, it cannot have given a range away. While it is joining, it
 //! has been given none, but each handover to its predecessor has been settled.
 
+use bson::oid::ObjectId;
 use bson::raw::CString;
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_catalog::SystemCollection::{Collections, Counters};
@@ -72,7 +73,14 @@ impl Operation {
 
     /// The same through renames, and different for every other collection of any cluster: `CLUSTER.ID`.
     pub fn identity_of(&self, collection: CollectionId) -> Result<String, Cause> {
-        Ok(format!("{:x}.{}", self.worker.cluster()?.0, collection.0))
+        Ok(format!("{}.{}", self.cluster_id()?, collection.0))
+    }
+
+    /// Known once the catalog has been read.
+    pub fn cluster_id(&self) -> Result<ObjectId, Cause> {
+        let mut bytes = [0; 12];
+        bytes[4..].copy_from_slice(&self.worker.cluster()?.0.to_be_bytes());
+        Ok(ObjectId::from_bytes(bytes))
     }
 }
 

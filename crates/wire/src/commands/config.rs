@@ -49,7 +49,10 @@ async fn documents(operation: &mut Operation, namespace: &str) -> Result<Vec<Raw
     operation.check_reads_the_present("the config database")?;
     Ok(match namespace {
         "config.shards" => shards(operation).await?,
-        "config.version" => vec![rawdoc! { "_id": 1 }],
+        "config.version" => {
+            operation.list_groups().await?;
+            vec![rawdoc! { "_id": 1, "clusterId": operation.cluster_id()? }]
+        }
         "config.settings" => {
             let BalancerSettings { stopped, range_mib } = operation.balancer_settings().await?;
             vec![
