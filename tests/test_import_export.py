@@ -73,6 +73,9 @@ def test_each_bad_line_is_reported_with_its_position(uri, db, tmp_path):
     assert "E11000" in said and "5 items" in said and sorted(db.things.distinct("_id")) == [1, 3]
 
     said = waybill("import", "--uri", uri, "--from", path, "--db", db.name, "--drop", "--stop-on-error", succeeds=False)
+    assert "line 2 (byte 11)" in said and sorted(db.things.distinct("_id")) == [1, 3]
+    db.things.drop()
+    said = waybill("import", "--uri", uri, "--from", path, "--db", db.name, "--stop-on-error", succeeds=False)
     assert "line 2 (byte 11)" in said and db.things.distinct("_id") == [1]
 
 

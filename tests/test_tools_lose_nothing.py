@@ -295,13 +295,19 @@ def test_an_export_fails_if_its_collection_is_renamed_under_it(own, client, tmp_
         assert "renamed" in waybill("export", "--uri", uri, "--out", tmp_path, succeeds=False)
 
 
+@pytest.mark.parametrize("replaces", [False, True])
 @pytest.mark.parametrize("moment", ["insert", "createIndexes"])
-def test_an_import_fails_if_its_collection_is_dropped_under_it(own, client, tmp_path, moment):
+def test_an_import_fails_if_its_collection_is_dropped_under_it(own, client, tmp_path, moment, replaces):
+    """A replacement is loaded under another name, so the command says which to drop."""
     client.shop.create_collection("a", validator={"n": {"$exists": False}}).create_index("at")
     client.shop.a.insert_one({})
     waybill("export", "--uri", own.uri, "--out", tmp_path)
-    with relay(own, lambda name, *_: name == moment and client.shop.a.drop()) as uri:
+    before = state(client)
+    if not replaces:
+        client.shop.a.drop()
+    with relay(own, lambda name, command, _: name == moment and client.shop[command[name]].drop()) as uri:
         assert "changed it" in waybill("import", "--uri", uri, "--from", tmp_path, "--drop", succeeds=False)
+    assert not replaces or state(client) == before
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")

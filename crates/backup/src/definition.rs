@@ -196,6 +196,15 @@ impl Definition {
         Ok(())
     }
 
+    /// For one that has been listed. A rename whose reply was lost fails when it is repeated, and is then told by its id.
+    pub(crate) fn rename(&self, client: &mut Client, to: &Self, replaces: bool) -> Result<()> {
+        let command = doc! {"renameCollection": self.namespace(), "to": to.namespace(), "dropTarget": replaces};
+        change(client, ADMIN, command).or_else(|error| match to.look_up(client)? {
+            Some(found) if found.uuid == self.uuid => Ok(()),
+            _ => Err(error),
+        })
+    }
+
     /// Frees the name, if the cluster has a view under it. A rename replaces only a collection.
     pub(crate) fn drop_if_view(&self, client: &mut Client) -> Result<()> {
         let filter = rawdoc! {"name": self.name.as_str(), "type": "view"};

@@ -1,10 +1,10 @@
 //! MongoDB's Extended JSON. It is written in the canonical form, which keeps every type, and read in either form.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bson::{Bson, Document, RawDocument, RawDocumentBuf};
 use serde::de::{Error as _, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
-use serde_json::{Map, Value};
+use serde_json::{Map, Value, json};
 
 /// Room for the deepest document, with the wrappers around its values. It bounds the parser's stack.
 const DEPTH_MAX: usize = 210;
@@ -13,11 +13,36 @@ pub(crate) fn of(document: Document) -> Value {
     Bson::Document(document).into_canonical_extjson()
 }
 
-pub(crate) fn to_document(value: Value) -> Result<Document> {
-    match value.try_into()? {
+pub(crate) fn to_document(mut value: Value) -> Result<Document> {
+    modernise(&mut value)?;
+    let plainly = |error: bson::error::Error| {
+        anyhow!("a value is not valid Extended JSON: {}", error.message.clone().unwrap_or_else(|| error.to_string()))
+    };
+    match value.try_into().map_err(plainly)? {
         Bson::Document(document) => Ok(document),
         _ => bail!("it is not a document"),
     }
+}
+
+/// Rewrites the dates and binary values of the first version of Extended JSON. Its `$regex` is left as a document, since
+/// that is also a filter's operator.
+fn modernise(value: &mut Value) -> Result<()> {
+    let fields = match value {
+        Value::Object(fields) => fields,
+        Value::Array(items) => return items.iter_mut().try_for_each(modernise),
+        _ => return Ok(()),
+    };
+    let date = |millis: i64| json!({"$date": {"$numberLong": millis.to_string()}});
+    *value = match (fields.len(), fields.get("$date"), fields.get("$binary"), fields.get("$type")) {
+        (1, Some(Value::Number(millis)), ..) => date(millis.as_i64().context("a $date must be whole milliseconds")?),
+        (1, Some(Value::String(text)), ..) if bson::DateTime::parse_rfc3339_str(text).is_err() => {
+            let advice = || format!("the $date {text:?} needs a time and an offset, as in 2024-03-04T10:00:00Z");
+            date(text.parse::<jiff::Timestamp>().ok().with_context(advice)?.as_millisecond())
+        }
+        (2, _, Some(Value::String(bytes)), Some(kind)) => json!({"$binary": {"base64": bytes, "subType": kind}}),
+        _ => return fields.values_mut().try_for_each(modernise),
+    };
+    Ok(())
 }
 
 pub(crate) fn parse(text: &[u8]) -> Result<Value> {

@@ -314,15 +314,8 @@ impl<'a> Restore<'a> {
         marked.context("cannot mark the transactions that the restore erases")
     }
 
-    /// A rename whose reply was lost fails when it is repeated, and is then told by the collection's id.
     fn rename(&mut self, staging: &Holdings, from: &Definition, to: &Definition) -> Result<()> {
-        let id = &staging.get(from).context("it is missing")?.uuid;
-        let command =
-            rawdoc! {"renameCollection": from.namespace(), "to": to.namespace(), "dropTarget": self.args.drop};
-        self.client.change(ADMIN, &command).or_else(|error| match to.look_up(&mut self.client)? {
-            Some(found) if found.uuid == *id => Ok(()),
-            _ => Err(error),
-        })
+        staging.get(from).context("it is missing")?.rename(&mut self.client, to, self.args.drop)
     }
 
     /// Of the staging database, and of every database in the backup.

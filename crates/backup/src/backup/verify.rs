@@ -9,7 +9,7 @@ use bson::RawDocumentBuf;
 use super::checksums::{Summed, Sums};
 use super::manifest::{DataFile, Manifest};
 use crate::progress::Progress;
-use crate::records::{Format, Records};
+use crate::records::Records;
 use crate::threads::share;
 
 /// Reads every byte.
@@ -36,7 +36,7 @@ pub(super) fn read_file(
     let is_inside = Path::new(&file.path).components().all(|part| matches!(part, Component::Normal(_)));
     ensure!(is_inside, "{} is outside the backup", file.path);
     let mut input = Summed::open(&directory.join(&file.path)).with_context(damaged)?;
-    let mut records = Records::new(BufReader::new(zstd::Decoder::new(&mut input)?), Format::Bson).storable_or_not();
+    let mut records = Records::new(BufReader::new(zstd::Decoder::new(&mut input)?)).storable_or_not();
     let mut count = 0;
     for (position, document) in &mut records {
         let document = document.with_context(|| position.to_string()).with_context(damaged)?;

@@ -4,11 +4,12 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bson::{RawDocument, RawDocumentBuf, rawdoc};
 use flate2::Compression;
 use flate2::write::GzEncoder;
 
+use super::input;
 use super::layout::{METADATA, Name, STANDARD_STREAM, is_internal, stem_of, write_metadata};
 use crate::client::{Client, Target, code_of};
 use crate::definition::{Definition, STAGING, ShardKeys, UNAUTHORIZED, list_databases};
@@ -17,7 +18,6 @@ use crate::json;
 use crate::local_path::local_path;
 use crate::problems::Problems;
 use crate::progress::Progress;
-use crate::records::Format;
 use crate::threads::{Failure, share};
 
 #[derive(clap::Args)]
@@ -48,6 +48,15 @@ pub struct ExportArgs {
     jobs: u16,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Format {
+    /// Documents back to back, as mongodump writes them
+    Bson,
+    /// One document on each line, in Extended JSON, as mongoexport writes them
+    #[value(alias = "jsonl")]
+    Json,
+}
+
 struct Export<'a> {
     args: &'a ExportArgs,
     is_from_waybill: bool,
@@ -62,6 +71,12 @@ impl ExportArgs {
         let (name, is_stream) = (Name::of(&self.out).filter(|_| !self.out.is_dir()), self.out == *STANDARD_STREAM);
         let is_single = is_stream || name.is_some();
         ensure!(!is_single || self.collection.is_some(), "one file holds one collection: give --db and --collection");
+        let named = match name.as_ref().and_then(|name| name.format) {
+            Some(input::Format::Bson) => Some(Format::Bson),
+            Some(input::Format::Json) => Some(Format::Json),
+            Some(input::Format::Csv | input::Format::Tsv) => bail!("an export is BSON or JSON, which keep every type"),
+            None => None,
+        };
         let deployment = self.target.connect()?;
         let mut client = Client::new(&deployment, 0)?;
         let mut definitions = self.list(&mut client)?;
@@ -76,7 +91,7 @@ impl ExportArgs {
         let export = Export {
             args: &self,
             is_from_waybill,
-            format: self.format.or(name.as_ref().and_then(|name| name.format)).unwrap_or(usual),
+            format: self.format.or(named).unwrap_or(usual),
             is_compressed: self.gzip || name.is_some_and(|name| name.is_compressed),
             progress: Progress::new(0, None),
             problems: Problems::default(),

@@ -1,27 +1,35 @@
 //! mongodump's names and metadata: `DATABASE/COLLECTION.bson`, beside `COLLECTION.metadata.json`, either with `.gz`.
 
-use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
 use bson::{Bson, RawDocumentBuf, doc};
-use flate2::bufread::MultiGzDecoder;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 
-use crate::definition::Definition;
-use crate::records::Format;
+use super::input::{Format, Input};
+use crate::definition::{Definition, without};
 use crate::{hex, json};
 
 pub(super) const METADATA: &str = ".metadata.json";
 pub(super) const STANDARD_STREAM: &str = "-";
 
+const ENDINGS: [(&str, Option<Format>); 7] = [
+    (METADATA, None),
+    (".bson", Some(Format::Bson)),
+    (".json", Some(Format::Json)),
+    (".jsonl", Some(Format::Json)),
+    (".ndjson", Some(Format::Json)),
+    (".csv", Some(Format::Csv)),
+    (".tsv", Some(Format::Tsv)),
+];
 const IS_ORDINARY: &str = "isOrdinary";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~').remove(b' ');
 /// A longer name is cut to exactly this, which tells mongorestore to take it from the metadata.
 const STEM_BYTES_MAX: usize = 238;
-/// With deflate's number. No BSON file begins so, unless its first document has 559,903 bytes or more.
-const GZIP_MAGIC: [u8; 3] = [0x1f, 0x8b, 8];
+/// Of a collection or an index. They say how MongoDB lays it out on disk, and change no answer.
+const STORAGE_OPTIONS: [&str; 6] =
+    ["storageEngine", "indexOptionDefaults", "flags", "usePowerOf2Sizes", "noPadding", "recordIdsReplicated"];
 
 /// What a file's name says of it.
 pub(super) struct Name {
@@ -34,10 +42,9 @@ pub(super) struct Name {
 impl Name {
     pub(super) fn of(path: &Path) -> Option<Self> {
         let whole = path.file_name()?.to_str()?;
-        let name = whole.strip_suffix(".gz").unwrap_or(whole);
-        let (bson, json) = (Some(Format::Bson), Some(Format::Json));
-        let endings = [(METADATA, None), (".bson", bson), (".json", json), (".jsonl", json), (".ndjson", json)];
-        let (stem, format) = endings.iter().find_map(|(ending, format)| Some((name.strip_suffix(ending)?, *format)))?;
+        let name = strip_ending(whole, ".gz").unwrap_or(whole);
+        let (stem, format) =
+            ENDINGS.iter().find_map(|&(ending, format)| Some((strip_ending(name, ending)?, format)))?;
         Some(Self { stem: stem.to_owned(), format, is_compressed: name != whole })
     }
 
@@ -61,24 +68,16 @@ pub(super) fn stem_of(collection: &str) -> String {
     format!("{}%24{}", &stem[..cut], &hex(sum.as_ref())[..STEM_BYTES_MAX - cut - 3])
 }
 
-/// Decompresses it if need be.
-pub(super) fn open(path: &Path) -> Result<Box<dyn BufRead>> {
-    let input: Box<dyn Read> = match path.to_str() {
-        Some(STANDARD_STREAM) => Box::new(io::stdin()),
-        _ => Box::new(File::open(path).with_context(|| format!("cannot open {}", path.display()))?),
-    };
-    let mut input = BufReader::with_capacity(1 << 16, input);
-    let is_compressed = match Name::of(path) {
-        Some(Name { format: Some(Format::Bson), is_compressed, .. }) => is_compressed,
-        _ => input.fill_buf()?.starts_with(&GZIP_MAGIC),
-    };
-    Ok(if is_compressed { Box::new(BufReader::new(MultiGzDecoder::new(input))) } else { Box::new(input) })
+/// In any case.
+fn strip_ending<'a>(name: &'a str, ending: &str) -> Option<&'a str> {
+    let (stem, own) = name.split_at_checked(name.len().checked_sub(ending.len())?)?;
+    own.eq_ignore_ascii_case(ending).then_some(stem)
 }
 
-/// If there are two, the one that was written with this file.
-pub(super) fn find_metadata(directory: &Path, name: &Name) -> Option<PathBuf> {
-    let endings = if name.is_compressed { [".gz", ""] } else { ["", ".gz"] };
-    endings.iter().map(|ending| directory.join(format!("{}{METADATA}{ending}", name.stem))).find(|path| path.exists())
+/// Among a directory's files. If there are two, the one that was written with this file.
+pub(super) fn find_metadata<'a>(files: &'a [(Name, PathBuf)], name: &Name) -> Option<&'a PathBuf> {
+    let own = files.iter().filter(|(other, _)| other.format.is_none() && other.stem == name.stem);
+    own.min_by_key(|(other, _)| other.is_compressed != name.is_compressed).map(|(_, path)| path)
 }
 
 /// `shardKey` and `isOrdinary` are our own additions, which mongorestore ignores.
@@ -100,13 +99,16 @@ pub(super) fn write_metadata(definition: &Definition, is_from_waybill: bool) -> 
 
 /// Fills in what the file's name does not say. Returns whether it holds a user's documents, whatever its name.
 pub(super) fn read_metadata(path: &Path, name: &Name, definition: &mut Definition) -> Result<bool> {
-    let mut text = Vec::new();
-    open(path)?.read_to_end(&mut text)?;
+    let text = std::io::read_to_string(Input::open(path)?.text(None))?;
+    apply_metadata(&text, name.is_cut_short(), definition)
+}
+
+pub(super) fn apply_metadata(text: &str, gives_name: bool, definition: &mut Definition) -> Result<bool> {
     if text.is_empty() {
         return Ok(false);
     }
-    let metadata = json::to_document(json::parse(&text)?)?;
-    if name.is_cut_short() {
+    let metadata = json::to_document(json::parse(text.as_bytes())?)?;
+    if gives_name {
         metadata.get_str("collectionName")?.clone_into(&mut definition.name);
     }
     let has = |field| metadata.get(field).is_some_and(|value| *value != Bson::Null);
@@ -122,11 +124,24 @@ pub(super) fn read_metadata(path: &Path, name: &Name, definition: &mut Definitio
     Ok(metadata.get_bool(IS_ORDINARY).unwrap_or(false))
 }
 
+/// Says so, if it has any.
+pub(super) fn remove_storage_options(definition: &mut Definition) {
+    let namespace = definition.namespace();
+    for name in STORAGE_OPTIONS {
+        let parts = definition.indexes.iter_mut().chain([&mut definition.options]);
+        let mut parts = parts.filter(|part| waybill_document::field(part, name).is_some()).peekable();
+        if parts.peek().is_some() {
+            eprintln!("Ignoring {name} in {namespace}, which is about MongoDB's storage.");
+        }
+        parts.for_each(|part| *part = without(part, name));
+    }
+}
+
 /// Whether it is mongodump's note of the server's version, and not a collection of that name.
 pub(super) fn is_prelude(path: &Path) -> bool {
     let is_note = || {
         let mut text = Vec::new();
-        open(path)?.take(1 << 16).read_to_end(&mut text)?;
+        Input::open(path)?.bytes.take(1 << 16).read_to_end(&mut text)?;
         let note = json::parse(&text)?;
         anyhow::Ok(note.get("ServerVersion").is_some() && note.get("_id").is_none())
     };
@@ -136,5 +151,6 @@ pub(super) fn is_prelude(path: &Path) -> bool {
 
 /// MongoDB's users, sessions, views and log, which are not data. In Waybill these names are like any other.
 pub(super) fn is_internal(definition: &Definition) -> bool {
-    matches!(&definition.database[..], "config" | "local") || definition.name.starts_with("system.")
+    matches!(&definition.database[..], "config" | "local")
+        || ["system.", "$admin.system."].iter().any(|prefix| definition.name.starts_with(prefix))
 }

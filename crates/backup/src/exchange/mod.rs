@@ -1,9 +1,18 @@
-//! MongoDB's own formats: mongodump's directories and BSON files, and mongoexport's JSON lines.
+//! What MongoDB's tools read and write: mongodump's directories and archives, BSON, JSON, CSV and TSV.
 
+mod archive;
+mod columns;
+mod dry_run;
+mod dumped_keys;
 mod export;
 mod import;
+mod input;
+mod json_records;
 mod layout;
+mod load;
+mod replacement;
 mod sources;
+mod table;
 
 pub use export::ExportArgs;
 pub use import::ImportArgs;

@@ -7,20 +7,43 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
 
-use super::layout::{Name, STANDARD_STREAM, find_metadata, is_internal, is_prelude, open, read_metadata};
+use super::archive::Archive;
+use super::dumped_keys::DumpedKeys;
+use super::input::{Format, Input, TextOptions};
+use super::layout::{Name, STANDARD_STREAM, apply_metadata, find_metadata, is_internal, is_prelude, read_metadata};
 use crate::definition::Definition;
 use crate::problems::Problems;
-use crate::records::{Format, Records};
+use crate::records::Record;
+
+const OPLOG: &str = "Waybill cannot replay an oplog; make the dump while nothing is writing";
 
 /// One collection's files.
 pub(super) struct Source {
     pub(super) definition: Definition,
     pub(super) path: PathBuf,
-    /// Absent if there is only metadata, as for a view.
-    pub(super) format: Option<Format>,
+    pub(super) contents: Contents,
+    /// A pipe can be opened only once.
+    pub(super) opened: Mutex<Option<Input>>,
     /// Its name is one that MongoDB keeps for itself, and nothing says that it holds a user's documents.
     pub(super) is_mongodbs_own: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Contents {
+    /// There is only metadata, as for a view.
+    Nothing,
+    File(Format),
+    /// By its place in an archive.
+    Member(usize),
+}
+
+/// The files of one directory whose names say what they hold.
+struct Folder {
+    database: String,
+    files: Vec<(Name, PathBuf)>,
+    keys: DumpedKeys,
 }
 
 /// What the command line says.
@@ -33,32 +56,62 @@ pub(super) struct Choice<'a> {
 
 impl Source {
     pub(super) fn of_file(path: &Path, choice: Choice) -> Result<Self> {
-        ensure!(path == STANDARD_STREAM || path.exists(), "{} does not exist", path.display());
         let mut source = match Name::of(path) {
             Some(Name { format: None, .. }) => bail!("{} is metadata: name the file of documents", path.display()),
-            Some(name) => Self::describe(path, &name)?,
-            None if choice.database.is_some() && choice.collection.is_some() => {
-                Self { definition: Definition::default(), path: path.into(), format: None, is_mongodbs_own: false }
+            Some(name) => {
+                Folder::read(std::path::absolute(path)?.parent().unwrap_or(Path::new("/")))?.describe(path, &name)?
             }
-            None => bail!("say where the documents go, with --db and --collection"),
+            None if choice.database.is_some() && choice.collection.is_some() => {
+                Self::new(Definition::default(), path, Contents::File(Format::Json), true)
+            }
+            None => {
+                bail!("say where the documents go, with --db and --collection, and give --format unless they are JSON")
+            }
         };
-        source.format = choice.format.or(source.format).or(Some(Format::Json));
+        source.contents = choice.format.map_or(source.contents, Contents::File);
         choice.database.into_iter().for_each(|database| source.move_to(database));
         choice.collection.into_iter().for_each(|name| name.clone_into(&mut source.definition.name));
         source.is_mongodbs_own &= choice.collection.is_none();
         Ok(source)
     }
 
+    pub(super) fn of_archive(path: &Path, archive: &Archive, choice: Choice, problems: &Problems) -> Result<Vec<Self>> {
+        // Keys may come after their documents. Those in a pipe are applied once it has been read.
+        let is_file = path != STANDARD_STREAM && path.is_file();
+        let keys = is_file.then(|| DumpedKeys::in_archive(Archive::open(Input::open(path)?.bytes)?));
+        let (keys, mut sources) = (keys.transpose()?.unwrap_or_default(), Vec::new());
+        for (place, member) in archive.members().iter().enumerate() {
+            let (database, name) = (member.database.clone(), member.name.clone());
+            let mut definition = Definition { database, name, ..Definition::default() };
+            if member.database.is_empty() {
+                problems.report(path.display(), OPLOG);
+            } else if choice.includes(&definition) {
+                apply_metadata(&member.metadata, false, &mut definition).with_context(|| member.namespace())?;
+                definition.shard_key = keys.of(&definition);
+                sources.push(Self::new(definition, path, Contents::Member(place), false));
+            }
+        }
+        Ok(sources)
+    }
+
     /// Of a whole dump, or of one database's directory in it.
     pub(super) fn of_directory(directory: &Path, choice: Choice, problems: &Problems) -> Result<Vec<Self>> {
-        let (mut sources, mut outermost) = (Vec::new(), Self::all_in(directory)?);
-        for inner in entries(directory)?.iter().filter(|entry| entry.is_dir()) {
-            sources.extend(Self::all_in(inner)?);
+        let (mut sources, mut outermost) = (Vec::new(), Folder::read(directory)?.sources()?);
+        for entry in entries(directory)? {
+            if !entry.is_dir() || is_hidden(&entry) {
+                name_if_skipped(&entry, choice, problems);
+                continue;
+            }
+            sources.extend(Folder::read(&entry)?.sources()?);
+            if choice.database.is_none_or(|it| entry.ends_with(it)) || !outermost.is_empty() {
+                entries(&entry)?.iter().for_each(|inner| name_if_skipped(inner, choice, problems));
+            }
         }
         // A collection of this name would have its metadata.
         let is_log = |source: &mut Self| source.definition.name == "oplog" && source.definition.kind.is_empty();
-        for log in outermost.extract_if(.., |source| is_log(source) && source.format == Some(Format::Bson)) {
-            problems.report(log.path.display(), "Waybill cannot replay it; make the dump while nothing is writing");
+        for log in outermost.extract_if(.., |source| is_log(source) && source.contents == Contents::File(Format::Bson))
+        {
+            problems.report(log.path.display(), OPLOG);
         }
         if sources.is_empty() {
             sources = outermost;
@@ -67,10 +120,7 @@ impl Source {
             let problem = "it is beside the directories of databases, and in none; import it by itself";
             outermost.iter().for_each(|source| problems.report(source.path.display(), problem));
         }
-        sources.retain(|Self { definition, .. }| {
-            choice.database.is_none_or(|it| it == definition.database)
-                && choice.collection.is_none_or(|it| it == definition.name)
-        });
+        sources.retain(|source| choice.includes(&source.definition));
         let mut paths = BTreeMap::new();
         for Self { definition, path, .. } in &sources {
             if let Some(other) = paths.insert(definition.namespace(), path) {
@@ -84,44 +134,88 @@ impl Source {
         Ok(sources)
     }
 
-    /// Fails if the file cannot be opened, or has records of which none can be read. A pipe can be read only once.
-    pub(super) fn check_readable(&self) -> Result<()> {
-        let is_pipe = self.path == *STANDARD_STREAM || fs::metadata(&self.path).is_ok_and(|it| !it.is_file());
-        let Some(format) = self.format.filter(|_| !is_pipe) else { return Ok(()) };
-        let mut records = Records::new(open(&self.path)?, format);
-        match records.next() {
-            Some((position, Err(problem))) if records.all(|(_, record)| record.is_err()) => {
-                Err(problem.context(format!("nothing in {} can be read; {position}", self.path.display())))
-            }
-            _ => Ok(()),
-        }
+    /// None, unless it has a file of its own.
+    pub(super) fn records<'a>(
+        &self,
+        options: &'a TextOptions,
+        replaces: bool,
+    ) -> Result<Box<dyn Iterator<Item = Record> + 'a>> {
+        let Contents::File(format) = self.contents else { return Ok(Box::new(std::iter::empty())) };
+        let input = self.opened.lock().take().map_or_else(|| Input::open(&self.path), Ok)?;
+        let is_suspect = replaces && input.is_empty && self.definition.kind.is_empty();
+        ensure!(!is_suspect, "{} is empty, as a failed export leaves a file, and has no metadata", self.path.display());
+        input.records(format, options).with_context(|| format!("cannot read {}", self.path.display()))
     }
 
-    fn all_in(directory: &Path) -> Result<Vec<Self>> {
-        let mut files: Vec<_> = entries(directory)?.into_iter().filter_map(|it| Some((Name::of(&it)?, it))).collect();
-        files.retain(|(_, path)| !path.is_dir() && !is_prelude(path));
-        let has_data = |stem: &str| files.iter().any(|(name, _)| name.stem == stem && name.format.is_some());
-        let files = files.iter().filter(|(name, _)| name.format.is_some() || !has_data(&name.stem));
-        files.map(|(name, path)| Self::describe(path, name)).collect()
-    }
-
-    fn describe(path: &Path, name: &Name) -> Result<Self> {
-        let directory = std::path::absolute(path)?.parent().unwrap_or(Path::new("/")).canonicalize()?;
-        let database = directory.file_name().unwrap_or_default().to_string_lossy().into_owned();
-        let mut definition = Definition { database, name: name.collection(), ..Definition::default() };
-        let mut is_ordinary = false;
-        if let Some(path) = find_metadata(&directory, name) {
-            is_ordinary = read_metadata(&path, name, &mut definition)
-                .with_context(|| format!("cannot read {}", path.display()))?;
-        }
+    fn new(definition: Definition, path: &Path, contents: Contents, is_ordinary: bool) -> Self {
         let is_mongodbs_own = !is_ordinary && is_internal(&definition);
-        Ok(Self { definition, path: path.into(), format: name.format, is_mongodbs_own })
+        Self { definition, path: path.into(), contents, opened: Mutex::new(None), is_mongodbs_own }
     }
 
     fn move_to(&mut self, database: &str) {
         database.clone_into(&mut self.definition.database);
         self.is_mongodbs_own &= is_internal(&self.definition);
     }
+}
+
+impl Choice<'_> {
+    fn includes(&self, definition: &Definition) -> bool {
+        self.database.is_none_or(|it| it == definition.database)
+            && self.collection.is_none_or(|it| it == definition.name)
+    }
+}
+
+impl Folder {
+    fn read(directory: &Path) -> Result<Self> {
+        let database = directory.canonicalize()?.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        let files = entries(directory)?.into_iter().filter_map(|path| Some((name_of_readable(&path)?, path)));
+        Ok(Self { database, files: files.collect(), keys: DumpedKeys::beside(directory)? })
+    }
+
+    fn sources(&self) -> Result<Vec<Source>> {
+        let files = Vec::from_iter(self.files.iter().filter(|(_, path)| !is_prelude(path)));
+        let has_data = |stem: &str| files.iter().any(|(name, _)| name.stem == stem && name.format.is_some());
+        let files = files.iter().filter(|(name, _)| name.format.is_some() || !has_data(&name.stem));
+        files.map(|(name, path)| self.describe(path, name)).collect()
+    }
+
+    fn describe(&self, path: &Path, name: &Name) -> Result<Source> {
+        let mut definition =
+            Definition { database: self.database.clone(), name: name.collection(), ..Definition::default() };
+        let mut is_ordinary = false;
+        if let Some(path) = find_metadata(&self.files, name) {
+            is_ordinary = read_metadata(path, name, &mut definition)
+                .with_context(|| format!("cannot read {}", path.display()))?;
+        }
+        definition.shard_key = definition.shard_key.take().or_else(|| self.keys.of(&definition));
+        Ok(Source::new(definition, path, name.format.map_or(Contents::Nothing, Contents::File), is_ordinary))
+    }
+}
+
+/// macOS puts a `._NAME` beside each file that it copies to another kind of disk.
+fn name_of_readable(path: &Path) -> Option<Name> {
+    Name::of(path).filter(|name| !name.stem.starts_with("._") && !path.is_dir())
+}
+
+fn name_if_skipped(path: &Path, choice: Choice, problems: &Problems) {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    if name_of_readable(path).is_some() || choice.collection.is_some_and(|it| !name.starts_with(it)) {
+        // It is imported, or was not asked for.
+    } else if is_hidden(path) {
+        eprintln!("Skipping {}, which is hidden.", path.display());
+    } else if path.is_dir() {
+        problems.report(path.display(), "it is a directory inside a database's; import it by itself");
+    } else {
+        let advice = "import it by itself, with --db, --collection and --format";
+        problems.report(
+            path.display(),
+            format_args!("its name does not end in .bson, .json, .jsonl, .csv or .tsv; {advice}"),
+        );
+    }
+}
+
+fn is_hidden(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."))
 }
 
 fn entries(directory: &Path) -> Result<Vec<PathBuf>> {

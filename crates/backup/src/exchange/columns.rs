@@ -1,0 +1,222 @@
+//! A table's column: the field that it fills, and how its text becomes a value.
+
+use std::cell::Cell;
+
+use anyhow::{Context, Result, bail, ensure};
+use bson::spec::BinarySubtype;
+use bson::{Binary, Bson, DateTime, Document};
+use data_encoding::{BASE32, BASE64, Encoding, HEXLOWER_PERMISSIVE};
+use jiff::tz::Offset;
+
+/// Deeper than any document may be.
+const DEPTH_MAX: usize = 200;
+
+/// The parts of each kind of date layout, as `strptime` has them. Of two that begin alike, the longer is first.
+#[rustfmt::skip]
+const GO: &[(&str, &str)] = &[
+    ("January", "%B"), ("Jan", "%b"), ("Monday", "%A"), ("Mon", "%a"), ("2006", "%Y"), ("Z07:00", "%:z"), ("Z0700", "%z"),
+    ("-07:00", "%:z"), ("-0700", "%z"), (".000000000", ""), (".000000", ""), (".000", ""), (".999999999", ""), (".999", ""),
+    ("01", "%m"), ("02", "%d"), ("_2", "%e"), ("03", "%I"), ("04", "%M"), ("05", "%S%.f"), ("06", "%y"), ("15", "%H"),
+    ("PM", "%p"), ("pm", "%p"), ("1", "%m"), ("2", "%d"), ("3", "%I"), ("4", "%M"), ("5", "%S%.f"),
+];
+#[rustfmt::skip]
+const MICROSOFT: &[(&str, &str)] = &[
+    ("dddd", "%A"), ("ddd", "%a"), ("dd", "%d"), ("d", "%d"), ("MMMM", "%B"), ("MMM", "%b"), ("MM", "%m"), ("M", "%m"),
+    ("yyyy", "%Y"), ("yy", "%y"), ("HH", "%H"), ("H", "%H"), ("hh", "%I"), ("h", "%I"), ("mm", "%M"), ("m", "%M"),
+    ("ss", "%S%.f"), ("s", "%S%.f"), (".fff", ""), ("tt", "%p"), ("zzz", "%:z"),
+];
+#[rustfmt::skip]
+const ORACLE: &[(&str, &str)] = &[
+    ("MONTH", "%B"), ("MON", "%b"), ("MM", "%m"), ("DAY", "%A"), ("DY", "%a"), ("DD", "%d"), ("YYYY", "%Y"), ("YY", "%y"),
+    ("HH24", "%H"), ("HH12", "%I"), ("HH", "%I"), ("MI", "%M"), ("SS", "%S%.f"), ("AM", "%p"), ("PM", "%p"),
+    ("TZH:TZM", "%:z"), ("TZHTZM", "%z"),
+];
+
+pub(super) struct Column {
+    /// Its dots make embedded documents.
+    name: String,
+    kind: Kind,
+    /// Whether its last value was text. Absent until it has had one.
+    had_text: Cell<Option<bool>>,
+    has_warned: Cell<bool>,
+}
+
+enum Kind {
+    Auto,
+    String,
+    Int32,
+    Int64,
+    Double,
+    Decimal,
+    Boolean,
+    Binary(Encoding),
+    /// With its format for `strptime`.
+    Date(String),
+}
+
+impl Column {
+    /// A blank name gives none. Fails if one column would overwrite another.
+    pub(super) fn all(names: &[String], have_types: bool) -> Result<Vec<Option<Self>>> {
+        let read = |name: &str| Self::read(name, have_types).with_context(|| format!("the column {name:?}"));
+        let columns = names.iter().map(|name| Some(name.trim()).filter(|it| !it.is_empty()).map(read).transpose());
+        let columns = columns.collect::<Result<Vec<_>>>()?;
+        let mut paths = Vec::from_iter(columns.iter().flatten().map(|it| format!("{}.", it.name)));
+        paths.sort();
+        if let Some(pair) = paths.windows(2).find(|pair| pair[1].starts_with(&pair[0])) {
+            bail!("two columns are for the field {}", pair[0].trim_end_matches('.'));
+        }
+        Ok(columns)
+    }
+
+    fn read(heading: &str, has_type: bool) -> Result<Self> {
+        let (name, kind) = if has_type {
+            let parts = heading.strip_suffix(')').and_then(|it| it.split_once('('));
+            let parts = parts.and_then(|(front, argument)| Some((front.rsplit_once('.')?, argument)));
+            let ((name, kind), argument) = parts.context("it must end in a type, such as .string()")?;
+            (name, Kind::read(kind, argument)?)
+        } else {
+            (heading, Kind::Auto)
+        };
+        ensure!(
+            !name.split('.').any(str::is_empty),
+            "a dot makes an embedded document, so it must be between two names"
+        );
+        ensure!(name.split('.').count() <= DEPTH_MAX, "it is nested too deep");
+        Ok(Self { name: name.to_owned(), kind, had_text: Cell::new(None), has_warned: Cell::new(false) })
+    }
+
+    pub(super) fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub(super) fn set(&self, mut document: &mut Document, value: Bson) {
+        let mut path = self.name.split('.');
+        let last = path.next_back().expect("a split gives at least one part");
+        for name in path {
+            let inner = document.entry(name.to_owned()).or_insert_with(|| Document::new().into());
+            document = inner.as_document_mut().expect("no column is inside another");
+        }
+        document.insert(last, value);
+    }
+
+    pub(super) fn parse(&self, text: &str) -> Result<Bson> {
+        let bare = text.trim();
+        Ok(match &self.kind {
+            Kind::Auto => Self::guess(text),
+            Kind::String => text.into(),
+            Kind::Int32 => Bson::Int32(bare.parse()?),
+            Kind::Int64 => Bson::Int64(bare.parse()?),
+            Kind::Double => Bson::Double(bare.parse()?),
+            Kind::Decimal => Bson::Decimal128(bare.parse().ok().context("it is no decimal of 34 digits or fewer")?),
+            Kind::Boolean => match bare.to_ascii_lowercase().as_str() {
+                "true" | "1" => true.into(),
+                "false" | "0" => false.into(),
+                _ => bail!("it is not true, false, 1 or 0"),
+            },
+            Kind::Binary(code) => {
+                Binary { subtype: BinarySubtype::Generic, bytes: code.decode(bare.as_bytes())? }.into()
+            }
+            Kind::Date(format) => date(bare, format)?.into(),
+        })
+    }
+
+    /// Once, for a column whose type is guessed. `1,200` or a row of totals is stored as it is, which may not be what was meant.
+    pub(super) fn warn_of_surprises(&self, text: &str, value: &Bson) {
+        if !matches!(self.kind, Kind::Auto) || text.is_empty() || self.has_warned.get() {
+            return;
+        }
+        let is_text = value.as_str().is_some();
+        let surprise = if self.had_text.replace(Some(is_text)).is_some_and(|was_text| was_text != is_text) {
+            "has both numbers and text; --columns-have-types gives it one type"
+        } else if is_text && text.starts_with(' ') {
+            "has values that begin with a space; --trim removes it"
+        } else {
+            return;
+        };
+        self.has_warned.set(true);
+        eprintln!("warning: at {text:?}, the column {} {surprise}", self.name);
+    }
+
+    /// A number, if it is written as JSON writes one. So `007`, `+4930` and a whole number too long to keep stay text.
+    pub(super) fn guess(text: &str) -> Bson {
+        let bare = text.trim();
+        let number = serde_json::from_str::<serde_json::Number>(bare).ok();
+        let value = number.and_then(|number| match number.as_i64() {
+            Some(whole) => Some(i32::try_from(whole).map_or(Bson::Int64(whole), Bson::Int32)),
+            None => number.as_f64().filter(|_| bare.contains(['.', 'e', 'E'])).map(Bson::Double),
+        });
+        value.unwrap_or_else(|| text.into())
+    }
+}
+
+impl Kind {
+    fn read(name: &str, argument: &str) -> Result<Self> {
+        Ok(match (name, argument) {
+            ("auto", "") => Self::Auto,
+            ("string", "") => Self::String,
+            ("int32", "") => Self::Int32,
+            ("int64", "") => Self::Int64,
+            ("double", "") => Self::Double,
+            ("decimal", "") => Self::Decimal,
+            ("boolean", "") => Self::Boolean,
+            ("binary", "base64") => Self::Binary(BASE64),
+            ("binary", "base32") => Self::Binary(BASE32),
+            ("binary", "hex") => Self::Binary(HEXLOWER_PERMISSIVE),
+            ("date" | "date_go", layout) => Self::Date(translate(layout, GO)),
+            ("date_ms", layout) => Self::Date(translate(layout, MICROSOFT)),
+            ("date_oracle", layout) => Self::Date(translate(&layout.to_uppercase(), ORACLE)),
+            _ => bail!("there is no type {name}({argument})"),
+        })
+    }
+}
+
+fn translate(mut layout: &str, parts: &[(&str, &str)]) -> String {
+    let mut format = String::new();
+    while let Some(letter) = layout.chars().next() {
+        let own = &layout[..letter.len_utf8()];
+        let literal = (own, if letter == '%' { "%%" } else { own });
+        let (part, meaning) = parts.iter().copied().find(|(part, _)| layout.starts_with(part)).unwrap_or(literal);
+        format += meaning;
+        layout = &layout[part.len()..];
+    }
+    format
+}
+
+/// In UTC, unless the text has an offset.
+fn date(text: &str, format: &str) -> Result<DateTime> {
+    let zoned = text.strip_suffix('Z').filter(|_| format.ends_with('z'));
+    let zoned = zoned.map(|time| format!("{time}{}", if format.ends_with(":z") { "+00:00" } else { "+0000" }));
+    let parsed = jiff::fmt::strtime::parse(format, zoned.as_deref().unwrap_or(text))?;
+    let time = parsed.offset().unwrap_or(Offset::UTC).to_timestamp(parsed.to_datetime()?)?;
+    Ok(DateTime::from_millis(time.as_millisecond()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_a_number_would_keep_becomes_one() {
+        let numbers =
+            [("7", Bson::Int32(7)), (" -5000000000", Bson::Int64(-5_000_000_000)), ("2.50", Bson::Double(2.5))];
+        numbers.into_iter().for_each(|(text, number)| assert_eq!(Column::guess(text), number));
+        for text in ["007", "+4930", "1,5", "NaN", "inf", "12345678901234567890", "1e999", "", "true"] {
+            assert_eq!(Column::guess(text), Bson::from(text));
+        }
+    }
+
+    #[test]
+    fn each_kind_of_layout_reads_a_date() {
+        let wanted = DateTime::parse_rfc3339_str("2024-03-04T08:05:06Z").unwrap();
+        for (heading, text) in [
+            ("a.date(2006-01-02T15:04:05.000Z07:00)", "2024-03-04T08:05:06.000Z"),
+            ("a.date_go(Jan 2 2006 3:04:05 PM -0700)", "Mar 4 2024 10:05:06 AM +0200"),
+            ("a.date_ms(dd.MM.yyyy H:mm:ss)", "04.03.2024 8:05:06"),
+            ("a.date_oracle(dd-mon-yyyy hh24:mi:ss)", "04-MAR-2024 08:05:06"),
+        ] {
+            let column = Column::read(heading, true).unwrap();
+            assert_eq!(column.parse(text).unwrap(), wanted.into(), "{heading}");
+            assert!(column.parse("2024").is_err());
+        }
+    }
+}

@@ -1,0 +1,154 @@
+"""`waybill import` reads files as MongoDB's tools and people save them, and replaces nothing with a part of one.
+
+In `from_mongodb`, version 100.13 of those tools wrote `sharded`, its archive and the three small exports, from a sharded MongoDB 8.3.
+"""
+
+import datetime
+import gzip
+import json
+import shutil
+import subprocess
+from pathlib import Path
+
+import bson
+import pytest
+from harness import WAYBILL, eventually, ids, locate
+from test_tools_lose_nothing import client, own  # noqa: F401
+from tools import relay, started, waybill
+
+# ruff: noqa: F811
+pytestmark = pytest.mark.waybill_only
+
+FROM_MONGODB = Path(__file__).parent / "from_mongodb"
+ARCHIVE = gzip.decompress((FROM_MONGODB / "sharded.archive.gz").read_bytes())
+AT = datetime.datetime(2024, 3, 4, 8)
+PORTS = [{"_id": 1, "name": "Malmö", "zip": "0211"}, {"_id": 2, "name": 'Köln, "Süd"', "zip": 50667}]
+LINES = "".join(json.dumps(port, ensure_ascii=False) + "\n" for port in PORTS)
+TABLE = '_id,name,zip\n1,Malmö,0211\n2,"Köln, ""Süd""",50667\n'
+
+
+@pytest.fixture
+def load(own, tmp_path):
+    def load(name, content, *flags, succeeds=True):
+        (tmp_path / name).write_bytes(content if isinstance(content, bytes) else content.encode())
+        return waybill("import", "--uri", own.uri, "--from", tmp_path / name, "--db", "yard", *flags, succeeds=succeeds)
+
+    return load
+
+
+def found(collection):
+    return list(collection.find(sort=[("_id", 1)]))
+
+
+SAVED = [
+    ("ports.JSONL", "\ufeff" + LINES.replace("\n", "\r\n\r\n"), []),
+    ("ports.json", LINES.encode("utf-16"), []),
+    ("ports.json", LINES.encode("cp1252"), ["--encoding", "windows-1252"]),
+    ("ports.Json.GZ", gzip.compress(json.dumps(PORTS, indent=2).encode()), []),
+    ("ports.json", json.dumps(PORTS[0]) + "\n" + json.dumps(PORTS[1], indent=0), []),
+    ("ports.CSV", "\ufeff" + TABLE.replace("\n", ",\r\n") + ",,,\r\n", []),
+    ("ports.csv", '_id;name;zip\n1;Malmö;0211\n2;"Köln, ""Süd""";50667', ["--delimiter", ";"]),
+    ("ports.txt", TABLE.split("\n", 1)[1], ["-c", "ports", "--type", "csv", "--fields", "_id,name,zip"]),
+    ("ports.tsv", '_id\tname\tzip\n1\tMalmö\t0211\n2\tKöln, "Süd"\t50667\n'.encode("utf-16"), ["--headerline"]),
+]
+
+
+def test_a_file_gives_the_same_documents_however_it_was_saved(client, load):
+    for name, content, flags in SAVED:
+        load(name, content, "--drop", *flags)
+        assert found(client.yard.ports) == PORTS, (name, flags)
+        assert client.yard.list_collection_names() == ["ports"]
+        client.yard.ports.delete_many({})
+
+
+def test_columns_have_types_and_dates_have_older_forms(client, load):
+    header = "_id.int64(),to.zip.string(),tags.0.auto(),tags.1.auto(),at.date(2006-01-02 15:04),ok.boolean(),seal.binary(hex),due.decimal()"
+    flags = ["--columnsHaveTypes", "--ignoreBlanks", "--useArrayIndexFields"]
+    said = load("typed.csv", f"{header}\n1,12,a,,2024-03-04 08:00,TRUE,01ff,1.10\nx,,,,,,,\n", *flags, succeeds=False)
+    wanted = {"to": {"zip": "12"}, "tags": ["a"], "at": AT, "ok": True, "seal": b"\1\xff", "due": bson.Decimal128("1.10")}
+    assert found(client.yard.typed) == [{"_id": 1, **wanted}] and "row 3 (" in said and '"x" does not suit the column _id' in said
+
+    assert "column n has both numbers and text" in load("mixed.csv", 'n, m\n7, a\n"1,200", b', "--trim")
+    assert list(client.yard.mixed.find({}, {"_id": 0}, sort=[("n", 1)])) == [{"n": 7, "m": "a"}, {"n": "1,200", "m": "b"}]
+
+    old = [{"$date": "2024-03-04T10:00:00.000+0200"}, {"$date": 1709539200000}, {"$binary": "AQID", "$type": "00"}]
+    load("old.json", json.dumps({"_id": 1, "v": old}))
+    assert client.yard.old.find_one()["v"] == [AT, AT, b"\1\2\3"]
+
+
+def test_what_mongoexport_wrote_is_read(own, client):
+    for name, at in [("pretty.json", AT), ("array.json", AT), ("table.csv", "2024-03-04T08:00:00.000Z")]:
+        waybill("import", "--uri", own.uri, "--from", FROM_MONGODB / name, "-d", "yard", "-c", "pallets", "--drop")
+        assert found(client.yard.pallets) == [{"_id": id, "site": f"S{id}", "at": at} for id in range(3)]
+
+
+@pytest.mark.parametrize("source", ["sharded", "sharded/yard", "sharded.archive.gz", "-"])
+def test_a_dump_of_a_sharded_mongodb_keeps_its_keys_whatever_its_storage(own, client, source):
+    command = [WAYBILL, "import", "--uri", own.uri, "--drop", "--from", source if source == "-" else FROM_MONGODB / source]
+    for _ in range(2):
+        said = subprocess.run(command, input=ARCHIVE, capture_output=True, check=True, timeout=300).stderr.decode()
+        yard = client.yard
+        assert sorted(yard.list_collection_names()) == ["dear", "empty", "pallets", "tariffs"] and "Ignoring storageEngine" in said
+        assert found(yard.pallets) == [{"_id": id, "site": f"S{id}", "at": AT} for id in range(20)]
+        assert set(yard.pallets.index_information()) == {"_id_", "site_hashed", "at_1"}
+        assert ids(yard.dear.find()) == [2] and yard.tariffs.options()["validator"] == {"cents": {"$gte": 0}}
+        assert [(it["_id"], it["key"]) for it in client.config.collections.find()] == [("yard.pallets", {"site": "hashed"})]
+    assert source == "-" or len(set(locate(yard.pallets, ({"site": f"S{id}"} for id in range(20))))) > 1
+
+
+BSON = b"".join(bson.encode({"_id": id, "cents": id * 7919}) for id in range(5000))
+UNREADABLE = [
+    ("tariffs.bson.gz", gzip.compress(BSON)[:9000], "cannot be read"),
+    ("tariffs.json.gz", gzip.compress(LINES.encode())[:-4], "cannot be read"),
+    ("tariffs.json", json.dumps(PORTS)[:-1], "not closed"),
+    ("tariffs.json", LINES + LINES, "E11000"),
+    ("tariffs.json", LINES.encode("cp1252"), "--encoding"),
+    ("tariffs.json", '{\n  "_id": 1,\n  "a": oops,\n  "b": [\n    {"_id": 2}\n  ]\n}', "at line 3 column"),
+    ("tariffs.json", '{"at": {"$date": "2024-03-04 08:00"}}', "needs a time and an offset"),
+    ("tariffs.csv", TABLE + '3,Oslo,"01', "quotation is not closed"),
+    ("tariffs.csv", TABLE + "3,Os", "2 of the 3 columns"),
+    ("tariffs.csv", TABLE.replace(",", ";"), "--delimiter"),
+    ("tariffs.csv", "Tariffs,,\n" + TABLE, "no title"),
+    ("tariffs.jsonl", "", "is empty"),
+    ("tariffs.csv", "a,a.b\n1,2", "two columns"),
+    ("dump", ARCHIVE[:-40], "cut short"),
+    ("dump", ARCHIVE.replace(b"S19", b"S91"), "checksum"),
+]
+
+
+def test_nothing_is_replaced_by_a_file_that_is_not_whole(own, client, load):
+    client.yard.tariffs.insert_one({"_id": "live"})
+    for name, content, cause in UNREADABLE:
+        assert cause in load(name, content, "--drop", succeeds=False)
+        assert cause == "E11000" or cause in load(name, content, "--dry-run", "--drop", succeeds=False)
+        assert ids(client.yard.tariffs.find()) == ["live"], cause
+    waybill("import", "--uri", own.uri, "--from", "-", "-d", "yard", "-c", "tariffs", "--drop", given=LINES[:-9], succeeds=False)
+    assert ids(client.yard.tariffs.find()) == ["live"]
+    assert not [name for name in client.yard.list_collection_names() if name.startswith("tmp.")]
+
+
+def test_a_killed_import_replaces_nothing_and_the_next_clears_up(own, client, load, tmp_path):
+    load("ports.json", '{"_id": "live"}')
+    (tmp_path / "ports.json").write_text(LINES)
+    held = []
+    with (
+        relay(own, lambda name, *_: name == "insert" and not held.append(name)) as uri,
+        started("import", "--uri", uri, "--from", tmp_path / "ports.json", "--db", "yard", "--drop"),
+    ):
+        eventually(lambda: held, "the import sends its documents")
+    assert ids(client.yard.ports.find()) == ["live"]
+    load("ports.json", LINES, "--drop")
+    assert client.yard.list_collection_names() == ["ports"] and found(client.yard.ports) == PORTS
+
+
+def test_each_file_of_a_directory_is_loaded_or_named(own, client, tmp_path):
+    (tmp_path / "dump/yard/2023").mkdir(parents=True)
+    for name, text in {"A.JSON": LINES, "b.csv": TABLE, "c.txt": LINES, "2023/d.json": LINES, "._b.csv": "\0"}.items():
+        (tmp_path / "dump/yard" / name).write_text(text)
+    (tmp_path / "dump/yard/A.METADATA.JSON").write_text('{"options": {"flags": 1, "validator": {"zip": {"$exists": true}}}}')
+    shutil.copy(FROM_MONGODB / "sharded.archive.gz", tmp_path / "dump")
+    for flags, names in [(["--dry-run"], []), ([], ["A", "b"])]:
+        said = waybill("import", "--uri", own.uri, "--from", tmp_path / "dump", *flags, succeeds=False)
+        assert all(name in said for name in ["c.txt", "2023", "._b.csv", "sharded.archive.gz", "yard.A", "yard.b", "3 items"])
+        assert sorted(client.yard.list_collection_names()) == names
+    assert found(client.yard.A) == found(client.yard.b) == PORTS and "validator" in client.yard.A.options()
