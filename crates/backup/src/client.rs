@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bson::{Binary, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
-use waybill_bench::{Caller, Deployment, NoServer};
+use waybill_client::{Caller, Deployment, NoServer};
 use waybill_document::Code;
 
 pub(crate) const ADMIN: &str = "admin";

@@ -9,7 +9,6 @@ use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
 use crate::check::{self, Observed};
-use crate::client::{ClusterTime, Command, Error, Pool, ReadConcern, Sequence, Session, Writer};
 use crate::failure::{Failure, Violation, ViolationKind, Violations, require};
 use crate::job::Job;
 use crate::job::load::SETUP_TIMEOUT;
@@ -17,6 +16,7 @@ use crate::job::network::item_and_warehouse;
 use crate::job::pallet_move::Move;
 use crate::job::schema::{Collection, Schema};
 use crate::ledger::Ledger;
+use waybill_client::{ClusterTime, Command, Error, Pool, ReadConcern, Sequence, Session, Writer};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Audit {

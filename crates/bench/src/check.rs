@@ -4,12 +4,12 @@ use std::cell::RefCell;
 
 use bson::{RawArray, RawBsonRef, RawDocument};
 
-use crate::client::Sequence;
 use crate::failure::{Violation, ViolationKind, require};
 use crate::job::network::item_and_warehouse;
 use crate::job::pallet_move::InvoiceLine;
 use crate::job::schema::{Collection, DocumentId, Schema};
 use crate::ledger::Floor;
+use waybill_client::Sequence;
 
 /// The fields that are checked, taken from a document in one pass.
 #[derive(Clone, Copy)]

@@ -6,7 +6,6 @@ use crate::ViolationKind::{self, *};
 use crate::Workload;
 use crate::audit::Inspection;
 use crate::check::{self, Observed};
-use crate::client::{ClusterTime, Sequence};
 use crate::failure::Violation;
 use crate::job::network::{self, units_on};
 use crate::job::pages::{Page, Pages};
@@ -14,6 +13,7 @@ use crate::job::pallet_move::{InvoiceLine, Move};
 use crate::job::schema::Collection::{self, *};
 use crate::job::schema::{DocumentId, Schema};
 use crate::ledger::{Floor, Ledger};
+use waybill_client::{ClusterTime, Sequence};
 
 /// A ledger, beside the documents of a server that has done exactly what it acknowledged.
 struct Books {

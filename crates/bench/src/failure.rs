@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::client::Error;
+use waybill_client::{BodyFailure, Error};
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Failure {
@@ -10,6 +10,15 @@ pub(crate) enum Failure {
     Error(#[from] Error),
     #[error(transparent)]
     Wrong(#[from] Violation),
+}
+
+impl BodyFailure for Failure {
+    fn as_error(&self) -> Option<&Error> {
+        match self {
+            Self::Error(error) => Some(error),
+            Self::Wrong(_) => None,
+        }
+    }
 }
 
 /// An answer, or a document in the audit, that no correct server could have given.

@@ -12,10 +12,10 @@ use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 
 use crate::check::Observed;
-use crate::client::ClusterTime;
 use crate::failure::{Violation, require};
 use crate::job::pallet_move::Move;
 use crate::job::schema::{Collection, DocumentId, Schema};
+use waybill_client::ClusterTime;
 
 pub(crate) struct Ledger {
     /// Many small maps, so that threads rarely meet and growing one never causes a pause that looks like latency.

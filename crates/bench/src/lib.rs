@@ -1,7 +1,7 @@
 //! The load generator and its audit, for any MongoDB-compatible server.
 //!
 //! It shares no code with Waybill but SCRAM, so that a misreading of the protocol on one side is not repeated on the
-//! other, and it treats every server alike. `job` makes the requests, through `client`; `check` and `ledger` judge each answer;
+//! other, and it treats every server alike. `job` makes the requests, through `waybill_client`; `check` and `ledger` judge each answer;
 //! `audit` judges the data afterwards; `worker`, `schedule` and `record` pace and time it all.
 //! Several generators can share one job: `part` divides it, and `team` adds up what they found.
 
@@ -10,7 +10,6 @@ mod audit;
 mod check;
 #[cfg(test)]
 mod checker_tests;
-mod client;
 mod cpu;
 mod failure;
 mod job;
@@ -27,7 +26,6 @@ mod worker;
 
 pub use args::{Args, Workload};
 pub use audit::Audit;
-pub use client::{Caller, Deployment, NoServer};
 pub use failure::{Violation, ViolationKind, Violations};
 pub use part::Part;
 pub use record::ErrorCount;
@@ -43,20 +41,6 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
 /// As [`run`], calling `observer` as each phase begins. It must return promptly.
 pub fn run_observed(args: Args, mut observer: impl FnMut(Phase)) -> anyhow::Result<Report> {
     run::run(&args, &mut observer)
-}
-
-/// Runs one command on `admin`, for the tools that ship beside the generator and need no other client.
-pub fn run_on_admin(uri: &str, command: &bson::RawDocument) -> anyhow::Result<bson::RawDocumentBuf> {
-    client::block_on(async {
-        let pool = client::Pool::new(client::Topology::discover(uri, None).await?, 1);
-        let mut session = client::Session::new(pool, "admin".into());
-        Ok(session.begin_operation(std::time::Duration::from_secs(20)).run(command).await?.to_owned())
-    })
-}
-
-/// Like `run_on_admin`, for a command that a router can answer even when it is cut off from the nodes.
-pub fn ask_any_router(uri: &str, command: &bson::RawDocument) -> anyhow::Result<bson::RawDocumentBuf> {
-    client::block_on(client::ask_any(uri, command))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -241,7 +241,7 @@ mod tests {
     fn work_that_fails_quickly_or_never_starts_counts_as_late() {
         let mut record = Record::new(Duration::from_secs(120));
         (0..98).for_each(|i| record.add(finished(i, i + 2, Ending::Acknowledged), END));
-        record.add(finished(0, 1, Ending::Failed(crate::client::Error::NoServer.into())), END);
+        record.add(finished(0, 1, Ending::Failed(waybill_client::Error::NoServer.into())), END);
         record.add(finished(0, 1, Ending::NeverStarted), END);
         assert_eq!(percentile_ms(&record.moves, 0.98), Some(2.0));
         assert_eq!(percentile_ms(&record.moves, 0.99), Some(120_000.0));

@@ -13,7 +13,6 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::audit::{Audit, audit};
-use crate::client::{ClusterTime, Pool, Session, Topology, block_on};
 use crate::cpu::CpuMeter;
 use crate::job::load::{self, Loader, SETUP_TIMEOUT};
 use crate::job::pages::Pages;
@@ -29,6 +28,7 @@ use crate::silence::Silences;
 use crate::team::Team;
 use crate::worker::{Share, Stage, Worker};
 use crate::{Args, Phase};
+use waybill_client::{ClusterTime, Pool, Session, Topology, block_on};
 
 /// Coordinates from the calling thread, which has nothing else to do and so may block.
 struct Run<'a> {

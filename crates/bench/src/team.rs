@@ -12,10 +12,10 @@ use anyhow::{Context, bail, ensure};
 use bson::spec::BinarySubtype;
 use bson::{Binary, RawDocument, RawDocumentBuf, rawdoc};
 
-use crate::client::{Command, Error, Pool, ReadConcern, Sequence, Session, Topology, block_on};
 use crate::job::load::SETUP_TIMEOUT;
 use crate::report::Findings;
 use crate::{Part, check};
+use waybill_client::{Command, Error, Pool, ReadConcern, Sequence, Session, Topology, block_on};
 
 pub(crate) struct Team {
     pub(crate) part: Part,

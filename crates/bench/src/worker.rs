@@ -11,11 +11,11 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::Notify;
 
-use crate::client::{ClusterTime, Pool, Session, Topology};
 use crate::job::{Clerk, Job, Operation};
 use crate::record::{Details, Ending, Finished, Record};
 use crate::schedule::{Alarm, Arrivals, Clock};
 use crate::silence::Silences;
+use waybill_client::{ClusterTime, Pool, Session, Topology};
 
 /// One thread's part of the load.
 pub(crate) struct Share {

@@ -12,8 +12,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use anyhow::{Context, Result, ensure};
 use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, rawdoc};
 use parking_lot::Mutex;
-use waybill_bench::Deployment;
 use waybill_catalog::LostRanges;
+use waybill_client::Deployment;
 use waybill_document::{KeyPattern, field, show};
 
 use super::checksums::Sums;

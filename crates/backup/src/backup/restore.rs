@@ -13,7 +13,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use aws_lc_rs::digest::{self, SHA256};
 use bson::rawdoc;
-use waybill_bench::Deployment;
+use waybill_client::Deployment;
 use waybill_document::Digest;
 
 use super::checksums::Sums;

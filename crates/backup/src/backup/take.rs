@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bson::{Document, RawBsonRef, RawDocument, RawDocumentBuf, Timestamp, cstr, rawdoc};
-use waybill_bench::Deployment;
+use waybill_client::Deployment;
 
 use super::checksums::{Summed, Sums};
 use super::manifest::{Balancer, Collection, DataFile, MANIFEST, Manifest};

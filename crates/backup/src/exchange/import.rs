@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use bson::Document;
 use parking_lot::Mutex;
-use waybill_bench::Deployment;
+use waybill_client::Deployment;
 
 use super::archive::Archive;
 use super::dry_run;

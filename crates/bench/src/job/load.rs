@@ -10,7 +10,7 @@ use bson::rawdoc;
 
 use super::schema::{Collection, Schema};
 use crate::check;
-use crate::client::{ClusterTime, Command, Pool, Sequence, Session, Topology, block_on};
+use waybill_client::{ClusterTime, Command, Pool, Sequence, Session, Topology, block_on};
 
 pub(crate) const SETUP_TIMEOUT: Duration = Duration::from_secs(120);
 const SESSIONS_PER_THREAD: usize = 4;

@@ -23,8 +23,8 @@ use self::placement::Placement;
 use self::read::Read;
 use self::schema::{Collection, DocumentId, Schema};
 use crate::Workload;
-use crate::client::{ClusterTime, Pool, Session};
 use crate::ledger::Ledger;
+use waybill_client::{ClusterTime, Pool, Session};
 
 /// What every thread shares during a run.
 pub(crate) struct Job {

@@ -9,9 +9,9 @@ use parking_lot::Mutex;
 use super::network::WAREHOUSES;
 use super::schema::{Collection, DocumentId, Schema};
 use crate::check::Observed;
-use crate::client::ClusterTime;
 use crate::failure::{Violation, require};
 use crate::ledger::{Floor, Ledger};
+use waybill_client::ClusterTime;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Page {

@@ -12,11 +12,11 @@ use super::read::write_find_one;
 use super::schema::{CAPACITY_UNITS, Collection, DocumentId, write_receipt};
 use super::write::write_small_change;
 use super::{Clerk, Job, scramble, unix_ms};
-use crate::client::{Command, Error, Outcome, Sequence, Session, Writer};
 use crate::failure::{Failure, require};
 use crate::ledger::Floor;
 use crate::record::Details;
 use crate::{Workload, check};
+use waybill_client::{Command, Error, Outcome, Sequence, Session, Writer};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Move {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::load::SETUP_TIMEOUT;
 use super::network::WAREHOUSES;
 use super::schema::{Collection, DocumentId, Schema};
-use crate::client::{Error, Session};
+use waybill_client::{Error, Session};
 
 #[derive(Default)]
 pub(crate) struct Placement {

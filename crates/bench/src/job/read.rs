@@ -11,9 +11,9 @@ use super::pages::{PAGE_ROWS, Page};
 use super::schema::{Collection, DocumentId};
 use super::{Clerk, Job};
 use crate::check::{self, Observed};
-use crate::client::{Command, Outcome, ReadConcern, Session, Writer};
 use crate::failure::Failure;
 use crate::ledger::Floor;
+use waybill_client::{Command, Outcome, ReadConcern, Session, Writer};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Read {

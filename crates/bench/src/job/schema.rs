@@ -11,8 +11,8 @@ use rand::{Rng, RngCore, SeedableRng};
 
 use super::network::{self, Network};
 use super::{MOVES_PERCENT, scramble, zipf};
-use crate::client::Writer;
 use crate::{Part, Workload};
+use waybill_client::Writer;
 
 pub(crate) struct Schema {
     seed: u64,
@@ -320,7 +320,7 @@ pub(crate) fn write_receipt(w: &mut Writer, token: u32) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::client::Sequence;
+    use waybill_client::Sequence;
 
     /// The moves a second of item 0, which is the first generator's.
     fn busiest_rate(rate: f64, count: u32, share: Option<f64>) -> f64 {

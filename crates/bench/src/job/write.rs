@@ -5,8 +5,8 @@ use rand::Rng;
 use super::schema::{Collection, DocumentId, STATUSES, Schema, write_receipt};
 use super::{Clerk, Job, unix_ms};
 use crate::check;
-use crate::client::{Command, Error, Sequence, Writer};
 use crate::failure::{Failure, require};
+use waybill_client::{Command, Error, Sequence, Writer};
 
 impl Clerk {
     /// Returns the document written.

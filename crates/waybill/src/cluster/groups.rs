@@ -160,7 +160,7 @@ impl Target {
     fn run(&self, command: Document) -> anyhow::Result<Document> {
         let Some(dir) = &self.dir else {
             let uri = self.uri.as_deref().context("give --dir or --uri")?;
-            return Ok(waybill_bench::run_on_admin(uri, &RawDocumentBuf::try_from(&command)?)?.try_into()?);
+            return Ok(waybill_client::run_on_admin(uri, &RawDocumentBuf::try_from(&command)?)?.try_into()?);
         };
         let (layout, began) = (Layout::load(dir)?, Instant::now());
         for port in layout.router_ports().cycle() {

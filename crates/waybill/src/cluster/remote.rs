@@ -24,7 +24,7 @@ struct Member {
 }
 
 pub(super) fn status(uri: &str, json: bool) -> anyhow::Result<String> {
-    let reply = waybill_bench::ask_any_router(uri, &rawdoc! { "clusterStatus": 1 })?;
+    let reply = waybill_client::ask_any_router(uri, &rawdoc! { "clusterStatus": 1 })?;
     let mut reply = Document::try_from(reply)?;
     for generic in ["ok", "$clusterTime", "operationTime"] {
         reply.remove(generic);

@@ -6,18 +6,18 @@ use std::pin::Pin;
 use bson::{RawDocument, rawdoc};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::dialer::{Dialer, Socket};
-use super::writer::length_prefixed;
-use super::{Sequence, Writer};
+use crate::dialer::{Dialer, Socket};
+use crate::writer::length_prefixed;
+use crate::{Sequence, Writer};
 
 /// Holds no buffer: with one request at a time, nothing is left over after a reply.
-pub(super) struct Connection {
+pub(crate) struct Connection {
     stream: Pin<Box<dyn Socket>>,
     request_id: u32,
 }
 
 /// A named run of documents sent beside the command, as drivers send inserts and updates.
-pub(super) type Documents<'a> = (&'static str, &'a dyn Fn(&mut Sequence));
+pub(crate) type Documents<'a> = (&'static str, &'a dyn Fn(&mut Sequence));
 
 const OP_MSG: u32 = 2013;
 /// The message header, the flags, and the kind of the first section.
@@ -28,7 +28,7 @@ const FIRST_READ_BYTES: usize = 8192;
 
 impl Connection {
     /// Connects, shakes hands and logs in, leaving the server's `hello` in `reply`.
-    pub(super) async fn open(dialer: &Dialer, address: &str, reply: &mut Vec<u8>) -> io::Result<Self> {
+    pub(crate) async fn open(dialer: &Dialer, address: &str, reply: &mut Vec<u8>) -> io::Result<Self> {
         let stream = dialer.connect(address).await?;
         let mut connection = Self { stream, request_id: 0 };
         let client = rawdoc! {
@@ -40,14 +40,14 @@ impl Connection {
         Ok(connection)
     }
 
-    pub(super) async fn hello(&mut self, extra: &RawDocument, reply: &mut Vec<u8>) -> io::Result<()> {
+    pub(crate) async fn hello(&mut self, extra: &RawDocument, reply: &mut Vec<u8>) -> io::Result<()> {
         let mut request = Vec::new();
         frame(&mut request, |w| _ = w.int("hello", 1).fields_of(extra).str("$db", "admin"), None);
         self.round_trip(&mut request, reply).await
     }
 
     /// After an error, or if this future is dropped, the connection must not be used again.
-    pub(super) async fn round_trip(&mut self, request: &mut [u8], reply: &mut Vec<u8>) -> io::Result<()> {
+    pub(crate) async fn round_trip(&mut self, request: &mut [u8], reply: &mut Vec<u8>) -> io::Result<()> {
         self.request_id = self.request_id.wrapping_add(1);
         request[4..8].copy_from_slice(&self.request_id.to_le_bytes());
         self.stream.write_all(request).await?;
@@ -77,7 +77,7 @@ impl Connection {
 }
 
 /// Replaces `request` with a message. [`Connection::round_trip`] numbers it.
-pub(super) fn frame(request: &mut Vec<u8>, body: impl FnOnce(&mut Writer), documents: Option<Documents>) {
+pub(crate) fn frame(request: &mut Vec<u8>, body: impl FnOnce(&mut Writer), documents: Option<Documents>) {
     request.clear();
     length_prefixed(request, |request| {
         request.extend([0, 0, OP_MSG, 0].into_iter().flat_map(u32::to_le_bytes));
@@ -94,7 +94,7 @@ pub(super) fn frame(request: &mut Vec<u8>, body: impl FnOnce(&mut Writer), docum
     });
 }
 
-pub(super) fn body(reply: &[u8]) -> bson::error::Result<&RawDocument> {
+pub(crate) fn body(reply: &[u8]) -> bson::error::Result<&RawDocument> {
     RawDocument::from_bytes(reply.get(BODY_OFFSET..).unwrap_or_default())
 }
 

@@ -2,21 +2,21 @@
 
 use anyhow::{Context, bail, ensure};
 
-pub(super) struct Uri {
+pub(crate) struct Uri {
     /// Each as `host:port`.
-    pub(super) hosts: Vec<String>,
+    pub(crate) hosts: Vec<String>,
     /// Use the hosts as given, without asking them for the rest of their replica set.
-    pub(super) direct: bool,
-    pub(super) user: Option<String>,
-    pub(super) password: Option<String>,
-    pub(super) auth_source: String,
+    pub(crate) direct: bool,
+    pub(crate) user: Option<String>,
+    pub(crate) password: Option<String>,
+    pub(crate) auth_source: String,
     /// Present if TLS is to be used.
-    pub(super) ca_file: Option<String>,
+    pub(crate) ca_file: Option<String>,
 }
 
 impl Uri {
     /// Options that choose concerns, pool sizes or timeouts are ignored, because the workload fixes those.
-    pub(super) fn parse(text: &str) -> anyhow::Result<Self> {
+    pub(crate) fn parse(text: &str) -> anyhow::Result<Self> {
         let rest = text.strip_prefix("mongodb://").context("--uri must begin with mongodb://")?;
         let (rest, options) = rest.split_once('?').unwrap_or((rest, ""));
         let (authority, database) = rest.split_once('/').unwrap_or((rest, ""));

@@ -2,24 +2,28 @@
 
 use std::time::{Duration, Instant};
 
-use super::session::Role;
-use super::{Command, Error, Session};
-use crate::failure::Failure;
+use crate::session::Role;
+use crate::{Command, Error, Session};
 
-pub(crate) enum Outcome {
+/// Why a transaction's body failed: a command's error, or a reason of its own.
+pub trait BodyFailure: From<Error> {
+    fn as_error(&self) -> Option<&Error>;
+}
+
+pub enum Outcome<F> {
     Committed,
     /// No commit was sent, or the server said that it can never succeed.
-    Aborted(Failure),
+    Aborted(F),
     Unknown(Error),
 }
 
 impl Session {
     /// Runs `body` again after a transient error, and repeats only the commit while its result is unknown.
     /// Returns how many times `body` ran, too.
-    pub(crate) async fn with_transaction(
+    pub async fn with_transaction<F: BodyFailure>(
         &mut self,
-        mut body: impl AsyncFnMut(&mut Session) -> Result<(), Failure>,
-    ) -> (Outcome, u32) {
+        mut body: impl AsyncFnMut(&mut Session) -> Result<(), F>,
+    ) -> (Outcome<F>, u32) {
         let mut attempts = 0;
         loop {
             attempts += 1;
@@ -30,13 +34,13 @@ impl Session {
             let transient = match body(self).await {
                 Ok(()) => match self.commit().await {
                     Ok(()) => return (Outcome::Committed, attempts),
-                    Err(error) if error.is_labelled_transient() && !error.allows_commit_retry() => error,
+                    Err(error) if error.is_labelled_transient() && !error.allows_commit_retry() => error.into(),
                     Err(error) => return (Outcome::Unknown(error), attempts),
                 },
-                Err(Failure::Error(error)) if error.allows_transaction_retry() => {
+                Err(failure) if failure.as_error().is_some_and(Error::allows_transaction_retry) => {
                     self.pinned = None;
                     self.abort().await;
-                    error
+                    failure
                 }
                 Err(failure) => {
                     self.abort().await;
@@ -44,14 +48,14 @@ impl Session {
                 }
             };
             if Instant::now() >= self.deadline {
-                return (Outcome::Aborted(transient.into()), attempts);
+                return (Outcome::Aborted(transient), attempts);
             }
             self.back_off(backoff_limit(attempts)).await;
         }
     }
 
     /// Runs a command inside the open transaction.
-    pub(crate) async fn statement(&mut self, command: Command<'_>) -> Result<(), Error> {
+    pub async fn statement(&mut self, command: Command<'_>) -> Result<(), Error> {
         let has_started = std::mem::replace(&mut self.has_started, true);
         self.execute(command, if has_started { Role::Statement } else { Role::FirstStatement }).await
     }

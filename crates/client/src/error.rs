@@ -3,7 +3,7 @@
 use bson::{RawBsonRef, RawDocument};
 
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum Error {
+pub enum Error {
     #[error("network error: {0}")]
     Network(#[from] std::io::Error),
     #[error("no router or primary is available")]
@@ -15,7 +15,7 @@ pub(crate) enum Error {
 }
 
 #[derive(Debug)]
-pub(crate) struct ServerError {
+pub struct ServerError {
     code: i32,
     message: String,
     labels: Vec<String>,
@@ -34,11 +34,11 @@ impl From<bson::error::Error> for Error {
 }
 
 impl Error {
-    pub(crate) const COMMAND_NOT_FOUND: i32 = 59;
-    pub(crate) const DUPLICATE_KEY: i32 = 11000;
+    pub const COMMAND_NOT_FOUND: i32 = 59;
+    pub const DUPLICATE_KEY: i32 = 11000;
 
     /// The error in a reply that has `ok: 0`, `writeErrors` or `writeConcernError`.
-    pub(super) fn from_reply(reply: &RawDocument) -> Self {
+    pub(crate) fn from_reply(reply: &RawDocument) -> Self {
         let write_error = reply.get_array("writeErrors").ok().and_then(|errors| errors.get_document(0).ok());
         let concern_error = reply.get_document("writeConcernError").ok();
         let detail = if reply.get_i32("code").is_ok() { reply } else { write_error.or(concern_error).unwrap_or(reply) };
@@ -51,7 +51,7 @@ impl Error {
         })
     }
 
-    pub(crate) fn code(&self) -> Option<i32> {
+    pub fn code(&self) -> Option<i32> {
         match self {
             Self::Server(error) => Some(error.code),
             _ => None,
@@ -59,7 +59,7 @@ impl Error {
     }
 
     /// A few words that errors with one cause share, for counting them.
-    pub(crate) fn cause(&self) -> String {
+    pub fn cause(&self) -> String {
         match self {
             Self::Network(_) => "network error".to_owned(),
             Self::Server(error) => format!("error {}", error.code),
@@ -75,35 +75,35 @@ impl Error {
         self.code().is_some_and(|code| codes.contains(&code))
     }
 
-    pub(super) fn disqualifies_server(&self) -> bool {
+    pub(crate) fn disqualifies_server(&self) -> bool {
         matches!(self, Self::Network(_)) || self.has_code_in(&NOT_PRIMARY)
     }
 
-    pub(super) fn allows_read_retry(&self) -> bool {
+    pub(crate) fn allows_read_retry(&self) -> bool {
         matches!(self, Self::Network(_)) || self.has_code_in(&RETRYABLE_READ)
     }
 
-    pub(super) fn allows_write_retry(&self) -> bool {
+    pub(crate) fn allows_write_retry(&self) -> bool {
         matches!(self, Self::Network(_)) || self.has_label("RetryableWriteError")
     }
 
     /// The server shed the command without running any of it.
-    pub(super) fn asks_for_backoff(&self) -> bool {
+    pub(crate) fn asks_for_backoff(&self) -> bool {
         self.has_label("SystemOverloadedError") && self.has_label("RetryableError")
     }
 
     /// The server says that the transaction can never commit, and is worth running again.
-    pub(super) fn is_labelled_transient(&self) -> bool {
+    pub(crate) fn is_labelled_transient(&self) -> bool {
         self.has_label("TransientTransactionError")
     }
 
     /// As the answer to a statement, before any commit is sent.
-    pub(super) fn allows_transaction_retry(&self) -> bool {
+    pub(crate) fn allows_transaction_retry(&self) -> bool {
         matches!(self, Self::Network(_) | Self::NoServer) || self.is_labelled_transient()
     }
 
     /// As the answer to a commit: its result is unknown, and asking again may tell.
-    pub(super) fn allows_commit_retry(&self) -> bool {
+    pub(crate) fn allows_commit_retry(&self) -> bool {
         let Self::Server(error) = self else { return !matches!(self, Self::TimedOut) };
         let concern_unmet = error.is_write_concern && !IMPOSSIBLE_WRITE_CONCERN.contains(&error.code);
         let unknown = concern_unmet || self.allows_write_retry() || self.has_label("UnknownTransactionCommitResult");

@@ -10,26 +10,26 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use super::connection::{Connection, body, frame};
-use super::dialer::Dialer;
-use super::uri::Uri;
-use super::{ClusterTime, block_on};
+use crate::connection::{Connection, body, frame};
+use crate::dialer::Dialer;
+use crate::uri::Uri;
+use crate::{ClusterTime, block_on};
 
-pub(crate) struct Topology {
-    pub(super) servers: Vec<Server>,
+pub struct Topology {
+    pub(crate) servers: Vec<Server>,
     /// The servers are routers, not members of a replica set.
-    pub(crate) is_sharded: bool,
-    pub(super) became_available: Notify,
+    pub is_sharded: bool,
+    pub(crate) became_available: Notify,
     /// The time inside `signed_time`, readable without its lock.
     cluster_time: AtomicU64,
     signed_time: Mutex<Vec<u8>>,
 }
 
-pub(super) struct Server {
-    pub(super) address: String,
-    pub(super) dialer: Arc<Dialer>,
+pub(crate) struct Server {
+    pub(crate) address: String,
+    pub(crate) dialer: Arc<Dialer>,
     /// It is preferred to all others, as by a driver whose `localThresholdMS` is 0.
-    pub(super) is_near: bool,
+    pub(crate) is_near: bool,
     /// It answers, and is a router or the primary.
     available: AtomicBool,
     /// Its last heartbeat was slow. Drivers avoid such a server, and a router that is about to stop relies on that.
@@ -40,11 +40,11 @@ pub(super) struct Server {
 
 const HEARTBEAT: Duration = Duration::from_millis(500);
 const SLOW_HEARTBEAT: Duration = Duration::from_millis(450);
-pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Topology {
     /// Finds the servers, and watches them from a thread of their own for as long as the result lives.
-    pub(crate) async fn discover(uri: &str, near: Option<&str>) -> anyhow::Result<Arc<Self>> {
+    pub async fn discover(uri: &str, near: Option<&str>) -> anyhow::Result<Arc<Self>> {
         let uri = Uri::parse(uri)?;
         let dialer = Arc::new(Dialer::new(&uri)?);
         let Uri { mut hosts, direct, .. } = uri;
@@ -78,7 +78,7 @@ impl Topology {
     }
 
     /// Notes a reply's `$clusterTime`.
-    pub(super) fn advance_cluster_time(&self, time: ClusterTime, signed: &RawDocument) {
+    pub(crate) fn advance_cluster_time(&self, time: ClusterTime, signed: &RawDocument) {
         if time.0 > self.cluster_time.load(Relaxed) {
             let mut latest = self.signed_time.lock();
             if time.0 > self.cluster_time.fetch_max(time.0, Relaxed) {
@@ -88,7 +88,7 @@ impl Topology {
     }
 
     /// Calls `send` with the latest `$clusterTime` that any session has seen.
-    pub(super) fn gossip(&self, send: impl FnOnce(&RawDocument)) {
+    pub(crate) fn gossip(&self, send: impl FnOnce(&RawDocument)) {
         if let Ok(signed) = RawDocument::from_bytes(&*self.signed_time.lock()) {
             send(signed);
         }
@@ -96,25 +96,25 @@ impl Topology {
 }
 
 impl Server {
-    pub(super) fn is_available(&self) -> bool {
+    pub(crate) fn is_available(&self) -> bool {
         self.available.load(Relaxed)
     }
 
-    pub(super) fn is_slow(&self) -> bool {
+    pub(crate) fn is_slow(&self) -> bool {
         self.is_slow.load(Relaxed)
     }
 
-    pub(super) fn generation(&self) -> u64 {
+    pub(crate) fn generation(&self) -> u64 {
         self.generation.load(Relaxed)
     }
 
     /// Takes the server out of selection until its next good heartbeat, and leaves its connections open.
-    pub(super) fn mark_not_primary(&self) {
+    pub(crate) fn mark_not_primary(&self) {
         self.available.store(false, Relaxed);
     }
 
     /// An error on a connection from an earlier `generation` is old news, and changes nothing.
-    pub(super) fn mark_lost(&self, generation: u64) {
+    pub(crate) fn mark_lost(&self, generation: u64) {
         if self.generation.compare_exchange(generation, generation + 1, Relaxed, Relaxed).is_ok() {
             self.available.store(false, Relaxed);
         }

@@ -14,24 +14,24 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use waybill_scram::MECHANISM;
 
-use super::connection::{Connection, body, frame};
-use super::uri::Uri;
+use crate::connection::{Connection, body, frame};
+use crate::uri::Uri;
 
 /// For a connection string that names a user alone: a command line is no place for a password.
 const PASSWORD_VARIABLE: &str = "WAYBILL_PASSWORD";
 
-pub(super) struct Dialer {
+pub(crate) struct Dialer {
     tls: Option<TlsConnector>,
     /// With the database that the user is of.
     login: Option<(waybill_scram::Client, String)>,
 }
 
-pub(super) trait Socket: AsyncRead + AsyncWrite + Send {}
+pub(crate) trait Socket: AsyncRead + AsyncWrite + Send {}
 
 impl<T: AsyncRead + AsyncWrite + Send> Socket for T {}
 
 impl Dialer {
-    pub(super) fn new(uri: &Uri) -> anyhow::Result<Self> {
+    pub(crate) fn new(uri: &Uri) -> anyhow::Result<Self> {
         let login = uri.user.as_ref().map(|user| {
             let password = uri.password.clone().or_else(|| std::env::var(PASSWORD_VARIABLE).ok());
             let password = password.with_context(|| format!("put the password of {user} in {PASSWORD_VARIABLE}"))?;
@@ -41,7 +41,7 @@ impl Dialer {
         Ok(Self { tls: tls.transpose()?, login: login.transpose()? })
     }
 
-    pub(super) async fn connect(&self, address: &str) -> io::Result<Pin<Box<dyn Socket>>> {
+    pub(crate) async fn connect(&self, address: &str) -> io::Result<Pin<Box<dyn Socket>>> {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
         let Some(tls) = &self.tls else { return Ok(Box::pin(socket)) };
@@ -50,7 +50,7 @@ impl Dialer {
         Ok(Box::pin(tls.connect(name, socket).await?))
     }
 
-    pub(super) async fn log_in(&self, connection: &mut Connection) -> anyhow::Result<()> {
+    pub(crate) async fn log_in(&self, connection: &mut Connection) -> anyhow::Result<()> {
         let Some((client, database)) = &self.login else { return Ok(()) };
         let mut nonce = [0; 24];
         getrandom::fill(&mut nonce)?;

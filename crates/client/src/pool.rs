@@ -10,12 +10,12 @@ use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
 use tokio::time::{timeout, timeout_at};
 
-use super::connection::Connection;
-use super::topology::{CONNECT_TIMEOUT, Server};
-use super::{Error, Topology};
+use crate::connection::Connection;
+use crate::topology::{CONNECT_TIMEOUT, Server};
+use crate::{Error, Topology};
 
-pub(crate) struct Pool {
-    pub(super) topology: Arc<Topology>,
+pub struct Pool {
+    pub(crate) topology: Arc<Topology>,
     /// In the order of the topology's servers.
     lanes: Vec<Lane>,
     connections_max: usize,
@@ -39,14 +39,14 @@ const SELECTION_TIMEOUT: Duration = Duration::from_secs(30);
 const PATIENCE_CHECK: Duration = Duration::from_secs(1);
 
 impl Pool {
-    pub(crate) fn new(topology: Arc<Topology>, connections_max: usize) -> Rc<Self> {
+    pub fn new(topology: Arc<Topology>, connections_max: usize) -> Rc<Self> {
         let lane = |_| Lane { idle: RefCell::default(), in_flight: 0.into(), connecting: Semaphore::new(2) };
         let lanes = topology.servers.iter().map(lane).collect();
         Rc::new(Self { topology, lanes, connections_max, turn: 0.into(), connection_waits: 0.into() })
     }
 
     /// Opens about `count` connections ahead of need, as drivers' `minPoolSize` does.
-    pub(crate) async fn warm(&self, count: usize) {
+    pub async fn warm(&self, count: usize) {
         for _ in 0..count {
             let Some(index) = self.least_busy(None) else { return };
             let server = &self.topology.servers[index];
@@ -56,12 +56,12 @@ impl Pool {
     }
 
     /// How many requests have had a long wait for a connection since the last call.
-    pub(crate) fn take_connection_waits(&self) -> u64 {
+    pub fn take_connection_waits(&self) -> u64 {
         self.connection_waits.take()
     }
 
     /// Waits for a server that takes writes, and prefers any other to `avoid`.
-    pub(super) async fn select(&self, avoid: Option<usize>, deadline: Instant) -> Result<usize, Error> {
+    pub(crate) async fn select(&self, avoid: Option<usize>, deadline: Instant) -> Result<usize, Error> {
         if let Some(index) = self.least_busy(avoid) {
             return Ok(index);
         }
@@ -86,7 +86,7 @@ impl Pool {
             })
     }
 
-    pub(super) async fn round_trip(
+    pub(crate) async fn round_trip(
         &self,
         index: usize,
         request: &mut [u8],

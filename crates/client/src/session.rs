@@ -8,25 +8,25 @@ use bson::{RawBsonRef, RawDocument};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use super::connection::{Documents, body, frame};
-use super::{Error, Pool, Sequence, Writer};
+use crate::connection::{Documents, body, frame};
+use crate::{Error, Pool, Sequence, Writer};
 
 /// Runs one command at a time, and keeps its reply until the next.
-pub(crate) struct Session {
+pub struct Session {
     pool: Rc<Pool>,
     database: Arc<str>,
     id: [u8; 16],
     /// It met a network error, so the server may still be using its ID. A new one is drawn for the next operation.
     is_dirty: bool,
-    pub(super) txn_number: i64,
+    pub(crate) txn_number: i64,
     operation_time: ClusterTime,
-    pub(super) deadline: Instant,
+    pub(crate) deadline: Instant,
     /// The server that must get the next command: a transaction's router, or the one that holds a cursor.
-    pub(super) pinned: Option<usize>,
+    pub(crate) pinned: Option<usize>,
     last_server: Option<usize>,
-    pub(super) recovery_token: Vec<u8>,
+    pub(crate) recovery_token: Vec<u8>,
     /// Whether the open transaction has sent a statement.
-    pub(super) has_started: bool,
+    pub(crate) has_started: bool,
     jitter: SmallRng,
     request: Vec<u8>,
     reply: Vec<u8>,
@@ -34,10 +34,10 @@ pub(crate) struct Session {
 
 /// A BSON Timestamp, as the integer that sorts as it does. Zero is "none yet".
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct ClusterTime(pub(crate) u64);
+pub struct ClusterTime(pub u64);
 
 #[derive(Clone, Copy)]
-pub(crate) enum Command<'a> {
+pub enum Command<'a> {
     /// A collection, and the fields after the first.
     Find(&'a str, &'a dyn Fn(&mut Writer)),
     Insert(&'a str, &'a dyn Fn(&mut Sequence)),
@@ -48,14 +48,14 @@ pub(crate) enum Command<'a> {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum ReadConcern {
+pub enum ReadConcern {
     Majority,
     Snapshot,
 }
 
 /// Decides which session fields a command carries, and whether it is retried.
 #[derive(Clone, Copy)]
-pub(super) enum Role {
+pub(crate) enum Role {
     Plain,
     Read(ReadConcern),
     Write,
@@ -71,7 +71,7 @@ const OVERLOAD_RETRIES: u32 = 2;
 const OVERLOAD_BACKOFF: Duration = Duration::from_millis(100);
 
 impl Session {
-    pub(crate) fn new(pool: Rc<Pool>, database: Arc<str>) -> Self {
+    pub fn new(pool: Rc<Pool>, database: Arc<str>) -> Self {
         // Never from the run's seed: a second run would then be taken for a retry of the first.
         let id = bson::Uuid::new().bytes();
         Self {
@@ -93,7 +93,7 @@ impl Session {
     }
 
     /// Must come before each operation, whose commands and retries then share `timeout`.
-    pub(crate) fn begin_operation(&mut self, timeout: Duration) -> &mut Self {
+    pub fn begin_operation(&mut self, timeout: Duration) -> &mut Self {
         self.deadline = Instant::now() + timeout;
         self.pinned = None;
         if std::mem::take(&mut self.is_dirty) {
@@ -102,49 +102,49 @@ impl Session {
         self
     }
 
-    pub(crate) fn operation_time(&self) -> ClusterTime {
+    pub fn operation_time(&self) -> ClusterTime {
         self.operation_time
     }
 
     /// As drivers' `advanceOperationTime`: later commands must see everything up to `time`.
-    pub(crate) fn advance_to(&mut self, time: ClusterTime) {
+    pub fn advance_to(&mut self, time: ClusterTime) {
         self.operation_time = self.operation_time.max(time);
     }
 
     /// As drivers' `runCommand`, which is not retried.
-    pub(crate) async fn run(&mut self, command: &RawDocument) -> Result<&RawDocument, Error> {
+    pub async fn run(&mut self, command: &RawDocument) -> Result<&RawDocument, Error> {
         self.execute(Command::Database(&|w| _ = w.fields_of(command)), Role::Plain).await?;
         self.reply()
     }
 
-    pub(crate) async fn run_on_admin(&mut self, command: &RawDocument) -> Result<(), Error> {
+    pub async fn run_on_admin(&mut self, command: &RawDocument) -> Result<(), Error> {
         self.execute(Command::Admin(&|w| _ = w.fields_of(command)), Role::Plain).await
     }
 
-    pub(crate) async fn read(&mut self, concern: ReadConcern, command: Command<'_>) -> Result<(), Error> {
+    pub async fn read(&mut self, concern: ReadConcern, command: Command<'_>) -> Result<(), Error> {
         self.execute(command, Role::Read(concern)).await
     }
 
     /// The next batch of the cursor that the last command returned.
-    pub(crate) async fn get_more(&mut self, collection: &str, cursor: i64) -> Result<(), Error> {
+    pub async fn get_more(&mut self, collection: &str, cursor: i64) -> Result<(), Error> {
         self.pinned = self.last_server;
         let fields = |w: &mut Writer| _ = w.long("getMore", cursor).str("collection", collection);
         self.execute(Command::Database(&fields), Role::Plain).await
     }
 
     /// A retryable write, acknowledged by a majority.
-    pub(crate) async fn write(&mut self, command: Command<'_>) -> Result<(), Error> {
+    pub async fn write(&mut self, command: Command<'_>) -> Result<(), Error> {
         self.txn_number += 1;
         self.execute(command, Role::Write).await
     }
 
     /// The reply to the last command.
-    pub(crate) fn reply(&self) -> Result<&RawDocument, Error> {
+    pub fn reply(&self) -> Result<&RawDocument, Error> {
         Ok(body(&self.reply)?)
     }
 
     /// Lets the server forget these sessions. Best effort, as they expire anyway.
-    pub(crate) async fn end_all(mut sessions: Vec<Session>) {
+    pub async fn end_all(mut sessions: Vec<Session>) {
         let ids: Vec<_> = sessions.iter().map(|session| session.id).collect();
         let Some(session) = sessions.first_mut() else { return };
         for ids in ids.chunks(10_000) {
@@ -158,7 +158,7 @@ impl Session {
         }
     }
 
-    pub(super) async fn execute(&mut self, command: Command<'_>, mut role: Role) -> Result<(), Error> {
+    pub(crate) async fn execute(&mut self, command: Command<'_>, mut role: Role) -> Result<(), Error> {
         let (mut has_retried, mut backoffs, mut avoid) = (false, 0, None);
         loop {
             let server = match self.pinned {
@@ -191,7 +191,7 @@ impl Session {
     }
 
     /// Sleeps for a random part of `limit`.
-    pub(super) async fn back_off(&mut self, limit: Duration) {
+    pub(crate) async fn back_off(&mut self, limit: Duration) {
         tokio::time::sleep(limit.mul_f64(self.jitter.random())).await;
     }
 

@@ -6,13 +6,13 @@ use bson::RawDocument;
 use bson::spec::{BinarySubtype, ElementType};
 
 /// Appends fields to a document or array that is open at the end of a buffer.
-pub(crate) struct Writer<'a>(&'a mut Vec<u8>);
+pub struct Writer<'a>(&'a mut Vec<u8>);
 
 /// Appends whole documents one after another, as in an OP_MSG document sequence.
-pub(crate) struct Sequence<'a>(pub(crate) &'a mut Vec<u8>);
+pub struct Sequence<'a>(pub &'a mut Vec<u8>);
 
 /// A field's name, or a position in an array.
-pub(crate) trait Key {
+pub trait Key {
     fn write(self, buffer: &mut Vec<u8>);
 }
 
@@ -32,7 +32,7 @@ impl Key for usize {
 }
 
 impl Sequence<'_> {
-    pub(crate) fn push(&mut self, fields: impl FnOnce(&mut Writer)) {
+    pub fn push(&mut self, fields: impl FnOnce(&mut Writer)) {
         length_prefixed(self.0, |buffer| {
             fields(&mut Writer(buffer));
             buffer.push(0);
@@ -41,7 +41,7 @@ impl Sequence<'_> {
 }
 
 /// Writes `content` after a 32-bit length that counts itself.
-pub(super) fn length_prefixed(buffer: &mut Vec<u8>, content: impl FnOnce(&mut Vec<u8>)) {
+pub(crate) fn length_prefixed(buffer: &mut Vec<u8>, content: impl FnOnce(&mut Vec<u8>)) {
     let start = buffer.len();
     buffer.extend_from_slice(&[0; 4]);
     content(buffer);
@@ -58,19 +58,19 @@ impl Writer<'_> {
         self
     }
 
-    pub(crate) fn bool(&mut self, key: impl Key, value: bool) -> &mut Self {
+    pub fn bool(&mut self, key: impl Key, value: bool) -> &mut Self {
         self.element(ElementType::Boolean, key, &[u8::from(value)])
     }
 
-    pub(crate) fn int(&mut self, key: impl Key, value: i32) -> &mut Self {
+    pub fn int(&mut self, key: impl Key, value: i32) -> &mut Self {
         self.element(ElementType::Int32, key, &value.to_le_bytes())
     }
 
-    pub(crate) fn long(&mut self, key: impl Key, value: i64) -> &mut Self {
+    pub fn long(&mut self, key: impl Key, value: i64) -> &mut Self {
         self.element(ElementType::Int64, key, &value.to_le_bytes())
     }
 
-    pub(crate) fn date(&mut self, key: impl Key, unix_ms: u64) -> &mut Self {
+    pub fn date(&mut self, key: impl Key, unix_ms: u64) -> &mut Self {
         self.element(ElementType::DateTime, key, &unix_ms.to_le_bytes())
     }
 
@@ -85,16 +85,16 @@ impl Writer<'_> {
         self
     }
 
-    pub(crate) fn str(&mut self, key: impl Key, value: &str) -> &mut Self {
+    pub fn str(&mut self, key: impl Key, value: &str) -> &mut Self {
         self.text(key, |buffer| buffer.extend_from_slice(value.as_bytes()))
     }
 
-    pub(crate) fn formatted(&mut self, key: impl Key, value: std::fmt::Arguments) -> &mut Self {
+    pub fn formatted(&mut self, key: impl Key, value: std::fmt::Arguments) -> &mut Self {
         self.text(key, |buffer| buffer.write_fmt(value).expect("a Vec accepts every write"))
     }
 
     /// A string whose bytes, which must be UTF-8, are appended by `content`.
-    pub(crate) fn text(&mut self, key: impl Key, content: impl FnOnce(&mut Vec<u8>)) -> &mut Self {
+    pub fn text(&mut self, key: impl Key, content: impl FnOnce(&mut Vec<u8>)) -> &mut Self {
         self.element(ElementType::String, key, &[0; 4]);
         let start = self.0.len();
         content(self.0);
@@ -104,24 +104,24 @@ impl Writer<'_> {
         self
     }
 
-    pub(crate) fn raw(&mut self, key: impl Key, value: &RawDocument) -> &mut Self {
+    pub fn raw(&mut self, key: impl Key, value: &RawDocument) -> &mut Self {
         self.element(ElementType::EmbeddedDocument, key, value.as_bytes())
     }
 
-    pub(crate) fn document(&mut self, key: impl Key, fields: impl FnOnce(&mut Writer)) -> &mut Self {
+    pub fn document(&mut self, key: impl Key, fields: impl FnOnce(&mut Writer)) -> &mut Self {
         self.element(ElementType::EmbeddedDocument, key, &[]);
         Sequence(self.0).push(fields);
         self
     }
 
-    pub(crate) fn array(&mut self, key: impl Key, elements: impl FnOnce(&mut Writer)) -> &mut Self {
+    pub fn array(&mut self, key: impl Key, elements: impl FnOnce(&mut Writer)) -> &mut Self {
         self.element(ElementType::Array, key, &[]);
         Sequence(self.0).push(elements);
         self
     }
 
     /// Copies in every field of `document`.
-    pub(crate) fn fields_of(&mut self, document: &RawDocument) -> &mut Self {
+    pub fn fields_of(&mut self, document: &RawDocument) -> &mut Self {
         let bytes = document.as_bytes();
         self.0.extend_from_slice(&bytes[4..bytes.len() - 1]);
         self

@@ -1,4 +1,4 @@
-//! The client as plain blocking calls, for the tools that ship beside the generator.
+//! The client as plain blocking calls, for tools such as backup.
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use bson::{RawDocument, RawDocumentBuf};
 use tokio::runtime::{Builder, Runtime};
 
-use super::connection::{body, frame};
-use super::{Pool, Sequence, Topology, block_on};
+use crate::connection::{body, frame};
+use crate::{Pool, Sequence, Topology, block_on};
 
 /// The servers of one connection string. Clone it for each thread.
 #[derive(Clone)]
