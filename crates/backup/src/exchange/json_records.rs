@@ -105,7 +105,9 @@ impl<R: Read> JsonRecords<R> {
         loop {
             let mut values = serde_json::Deserializer::from_slice(self.rest()).into_iter::<IgnoredAny>();
             let length = values.next().expect("a value begins here").map(|_| values.byte_offset());
-            if !length.as_ref().is_err_and(serde_json::Error::is_eof) || !self.read_more()? {
+            // The parser calls a number that is cut here invalid, and not unfinished.
+            let may_end_in_number = matches!(self.rest(), [.., b'-' | b'+' | b'.' | b'e' | b'E']);
+            if !length.as_ref().is_err_and(|error| error.is_eof() || may_end_in_number) || !self.read_more()? {
                 return Ok(length);
             }
         }
@@ -197,6 +199,14 @@ mod tests {
             loose.into_iter().chain([format!(" [{}]\n", compact.join(",")), format!("[\n{}\n]", pretty.join(",\n"))])
         {
             assert!(read(&text).into_iter().eq(0..9000));
+        }
+    }
+
+    #[test]
+    fn a_record_may_cross_from_one_chunk_to_the_next_at_any_byte() {
+        let record = r#"{"_id": 1, "a": [-10.5e+7, 2E-1, true, false, null, "é\n\ud83d\ude9a", {}]}"#;
+        for before in 0..=record.len() {
+            assert_eq!(read(&format!("[{}{record}]", " ".repeat(CHUNK_BYTES - 1 - before))), [1], "{before}");
         }
     }
 
