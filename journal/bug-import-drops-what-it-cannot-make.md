@@ -5,7 +5,7 @@ collection, and was then refused its `create`. It exited 1, with neither the old
 
 **Cause.** The import first tries to make the collection under another name, but did so only for one with options.
 
-**Fix.** It does so for every collection that it would replace.
+**Fix.** It does so for every collection that it would replace. That trial has since become [the replacement itself](importing-whole-or-not-at-all.md).
 
 **Test.** `test_an_import_drops_nothing_where_no_collection_can_be_made`, in `tests/test_tools_lose_nothing.py`. A fail point stands in for the limit.
 

@@ -24,6 +24,8 @@ Lines can go on after a bad record and a stream of values cannot, but only a str
 write, where short documents take one line and long ones many. So every file is read as a stream, with `serde_json` finding each value's end. Only after bad
 syntax does it fall back to lines, and it gives up at the first that is indented or is a lone brace. Each record is parsed twice; that cost was not measured.
 
+A wrong guess: that the parser always says "unfinished" of a value that is cut at the end of the buffer. For `-1.` it says "invalid number", which a test of 9,000 records met by chance.
+
 ## CSV
 
 - The `csv` crate ends an open quotation at the end of the file without an error, so a cut file would have replaced a collection. A last row is appended,

@@ -179,6 +179,15 @@ def test_the_runbook_for_a_new_cluster_brings_back_everything_and_the_balancers_
         assert (settings["mode"], settings["chunkSize"]) == ("off", 9)
 
 
+def test_a_backup_of_format_2_is_restored(own):
+    """f7cc7526 made it."""
+    cluster, client = own
+    waybill("restore", "--uri", cluster.uri, "--from", ROOT / "tests/backup_f7cc7526")
+    assert sorted(ids(client.shop.invoices.find())) == list(range(20)) and len(ids(client.shop.few.find())) == 2
+    assert client.config.collections.find_one()["key"] == {"_id": "hashed"}
+    assert client.shop.command("usersInfo", "ada")["users"] and client.admin.command("balancerStatus")["mode"] == "off"
+
+
 def test_the_runbook_for_one_collection_leaves_all_else_alone(own, tmp_path):
     cluster, client = own
     shop = client.shop
