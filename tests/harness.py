@@ -134,6 +134,11 @@ def shard(collection, key=None):
     return collection
 
 
+def as_a_tool(database, command):
+    """With a permit, as a restore sends it. That can still make what only an earlier release let anyone make."""
+    return database.command({**command, "permit": database.command("getPermit")["permit"]})
+
+
 def locate(collection, keys):
     return collection.database.command("locate", collection.name, keys=list(keys))["groups"]
 

@@ -14,7 +14,7 @@ from unittest import mock
 import pytest
 import raw
 from bson import Int64, Timestamp
-from harness import TRANSIENT, WAYBILL, Cluster, eventually, fails, shard, status, transaction_id
+from harness import TRANSIENT, WAYBILL, Cluster, as_a_tool, eventually, fails, shard, status, transaction_id
 from pymongo import InsertOne
 
 ADMIN_PASSWORD, PASSWORD = "admin-s3cret", "user-s3cret"
@@ -571,6 +571,7 @@ def test_a_strangers_command_is_not_recorded(cluster, client):
 
 @pytest.mark.parametrize("role", ["read", "readAnyDatabase@admin"])
 def test_a_reader_can_export_all_but_keys_and_reserved_collections(cluster, db, user, tmp_path, role):
+    as_a_tool(db, {"create": "system.secrets"})
     for name in ("things", "system.secrets"):
         db[name].insert_one({})
     uri = cluster.uri.replace("//", f"//{user(role).user_name}@") + f"?authSource={db.name}"

@@ -14,7 +14,7 @@ import bson
 import pytest
 from bson.raw_bson import RawBSONDocument
 from commotion import Commotion, nested, state
-from harness import Cluster, eventually, fails, locate, shard
+from harness import Cluster, as_a_tool, eventually, fails, locate, shard
 from pymongo import MongoClient
 from pymongo.errors import OperationFailure
 from tools import finish, started, wait_for, waybill
@@ -231,8 +231,17 @@ def test_a_cycle_of_views_comes_back(old, round_trip):
 def test_the_shard_keys_index_may_be_gone_and_its_name_taken(old, round_trip):
     for name in ["gone", "taken"]:
         shard(old.shop[name], {"site": 1}).insert_one({"site": 1})
-        old.shop[name].drop_index("site_1")
+        as_a_tool(old.shop, {"dropIndexes": name, "index": "site_1"})
     old.shop.taken.create_index("site", partialFilterExpression={"site": {"$gt": 5}})
+    round_trip()
+
+
+def test_names_that_are_now_reserved_come_back(old, round_trip):
+    for collection in (old.shop.things, old.shop["system.notes"], old.Shop.things, old.local.rates):
+        old.shop.new.insert_one({"_id": collection.full_name})
+        as_a_tool(old.admin, {"renameCollection": "shop.new", "to": collection.full_name})
+        as_a_tool(collection.database, {"create": "system.view", "viewOn": "things"})
+    old.Shop.more.insert_one({})
     round_trip()
 
 

@@ -143,3 +143,49 @@ def test_a_long_array_is_judged_once_however_many_of_its_keys_are_in_range(db):
         found = db.things.find({"site": {"$lt": 5}, "_id": {"$ne": 2}}, {"_id": 1}, batch_size=1, max_time_ms=60_000)
         found = found.hint([("site", 1), ("tags", 1)]).sort("site", direction)
         assert sorted(document["_id"] for document in found) == [0, 1]
+
+
+def test_the_shard_keys_last_index_cannot_be_dropped_or_hidden(client, db):
+    if not client.is_mongos:
+        pytest.skip("needs sharding")
+    client.admin.command("shardCollection", db.boxes.full_name, key={"code": 1}, unique=True)
+    db.boxes.insert_one({"code": "A"})
+    db.boxes.create_index([("code", -1)])
+    db.boxes.create_index(["code", "at"], name="wider", hidden=True)
+    db.boxes.create_index(["code", "port"], sparse=True)
+    for index in ("code_1", {"code": 1}, ["wider", "code_1"]):
+        with fails(370):
+            db.command("dropIndexes", "boxes", index=index)
+    with fails(72):
+        db.command("collMod", "boxes", index={"name": "code_1", "hidden": True})
+    db.command("collMod", "boxes", index={"name": "wider", "hidden": False})
+    db.boxes.drop_indexes()
+    assert sorted(db.boxes.index_information()) == ["_id_", "code_1", "wider"]
+    db.boxes.drop_index("code_1")
+    with fails(370):
+        db.boxes.drop_index("wider")
+
+    db.wider_first.create_index(["code", "at"])
+    client.admin.command("shardCollection", db.wider_first.full_name, key={"code": 1}, unique=True)
+    db.wider_first.drop_indexes()
+    with pytest.raises(DuplicateKeyError):
+        [db.wider_first.insert_one({"code": "A"}) for _ in range(2)]
+
+    db.unseen.create_index("code", hidden=True)
+    with fails(72):
+        shard(db.unseen, {"code": 1})
+    shard(db.hashed, {"code": "hashed"}).drop_index("code_hashed")
+
+
+@pytest.mark.parametrize("hidden", [True, False])
+def test_an_index_is_not_taken_for_one_that_differs_in_being_hidden(db, hidden):
+    db.things.create_index("port", hidden=hidden)
+    with fails(85):
+        db.things.create_index("port", hidden=not hidden)
+
+
+def test_a_stage_of_statistics_takes_no_second_key(db):
+    db.things.insert_one({})
+    for name in ("$indexStats", "$collStats"):
+        with fails(40323):
+            db.things.aggregate([{name: {}, "$match": {"name": "x"}}])

@@ -16,7 +16,7 @@ import pytest
 from backports import zstd
 from bson.raw_bson import RawBSONDocument
 from commotion import state
-from harness import WAYBILL, Cluster, eventually, fails
+from harness import WAYBILL, Cluster, as_a_tool, eventually, fails
 from pymongo import MongoClient
 from pymongo.errors import OperationFailure
 from tools import contents, exchange, relay, started, waybill
@@ -271,6 +271,7 @@ def test_an_import_drops_nothing_where_no_collection_can_be_made(own, client, tm
 @pytest.mark.parametrize("format", ["bson", "json"])
 def test_no_name_and_no_empty_timestamp_is_lost_on_the_way(own, client, tmp_path, format):
     for collection in (client.shop.prelude, client.shop.oplog, client.local.rates, client.shop["system.notes"]):
+        as_a_tool(collection.database, {"create": collection.name})
         collection.insert_one({"_id": 1, "ServerVersion": "6"})
         collection.update_one({}, {"$set": {"at": bson.Timestamp(0, 0)}})
     before = state(client)

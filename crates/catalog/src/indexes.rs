@@ -6,7 +6,7 @@
 //! The indexes that one command adds are one *build*. They are marked built together, or removed together.
 
 use bson::{RawBsonRef, RawDocumentBuf, cstr, rawdoc};
-use waybill_document::{Code, Error, Filter, FilterCache, IndexSpec, KeyPattern, Result, WorkMeter, trusted};
+use waybill_document::{Code, Error, Filter, FilterCache, IndexSpec, KeyPattern, Result, WorkMeter, compare, trusted};
 use waybill_protocol::{Document, IndexId};
 
 use crate::collection::same_pattern;
@@ -29,10 +29,19 @@ pub struct IndexEntry {
 
 #[derive(Clone, Debug)]
 pub enum IndexChoice {
-    /// `"*"`: all but `_id_` and the one that supports the shard key.
+    /// `"*"`: all but `_id_` and those that support the shard key.
     All,
     Names(Vec<String>),
     Key(Document),
+}
+
+/// How well an index finds documents by their shard key.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Support {
+    None,
+    /// It begins with the key's fields, but orders or hashes them otherwise.
+    SameFields,
+    Exact,
 }
 
 impl IndexEntry {
@@ -157,8 +166,9 @@ impl CollectionEntry {
         Ok(match choice {
             IndexChoice::All => {
                 let key = self.layout.pattern()?;
-                let kept = key.and_then(|key| specs.iter().find(|(_, spec)| supports(spec, &key))).map(|(id, _)| *id);
-                return Ok(self.indexes.iter().map(|index| index.id).filter(|&id| Some(id) != kept).collect());
+                let kept = self.best_support(|spec| !spec.is_hidden())?.max(Support::SameFields);
+                let is_kept = |spec| key.as_ref().is_some_and(|key| support(spec, key) >= kept);
+                specs[1..].iter().filter(|(_, spec)| !is_kept(spec)).map(|(id, _)| *id).collect()
             }
             IndexChoice::Names(names) => {
                 let named = |name: &String| {
@@ -180,6 +190,26 @@ impl CollectionEntry {
         })
     }
 
+    /// Whether `next` has dropped or hidden the last index that serves the shard key as well as one does now. As in
+    /// MongoDB, a hashed key may do without.
+    pub fn loses_key_index(&self, next: &Self) -> Result<bool> {
+        if self.layout.pattern()?.is_none_or(|key| key.is_hashed()) {
+            return Ok(false);
+        }
+        // A hidden index still keeps the key unique.
+        let is_visible = |spec: &IndexSpec| !spec.is_hidden();
+        Ok(next.best_support(is_visible)? < self.best_support(is_visible)?
+            || next.best_support(|_| true)? < self.best_support(|_| true)?)
+    }
+
+    /// An index that is being built does not count, since its build may fail.
+    fn best_support(&self, counts: impl Fn(&IndexSpec) -> bool) -> Result<Support> {
+        let Some(key) = self.layout.pattern()? else { return Ok(Support::None) };
+        let (specs, building) = (self.specs()?, self.building());
+        let counted = specs.iter().filter(|(id, spec)| !building.contains(id) && counts(spec));
+        Ok(counted.map(|(_, spec)| support(spec, &key)).max().unwrap_or(Support::None))
+    }
+
     /// The index that must be made in order to shard by `key`, if one must.
     pub fn index_for_shard_key(&self, key: &KeyPattern, unique: bool) -> Result<Option<IndexEntry>> {
         let specs = self.specs()?;
@@ -192,7 +222,15 @@ impl CollectionEntry {
         let enforces = |id: IndexId, spec: &IndexSpec| {
             (spec.is_unique() || id == IndexId::PRIMARY) && spec.pattern().paths().eq(key.paths())
         };
-        if specs.iter().any(|(id, spec)| supports(spec, key) && (!unique || enforces(*id, spec))) {
+        let fits =
+            |id: IndexId, spec: &IndexSpec| support(spec, key) > Support::None && (!unique || enforces(id, spec));
+        let fitting: Vec<_> = specs.iter().filter(|(id, spec)| fits(*id, spec)).map(|(_, spec)| spec).collect();
+        if let Some(first) = fitting.first() {
+            let needs_visible = self.layout.shard_key.is_none() && !key.is_hashed();
+            if needs_visible && fitting.iter().all(|spec| spec.is_hidden()) {
+                let message = format!("the index {} would serve the shard key, but it is hidden", first.name());
+                return Err(Error::new(Code::InvalidOptions, message));
+            }
             return Ok(None);
         }
         let mut name = Vec::new();
@@ -234,6 +272,10 @@ fn find_equivalent(spec: &IndexSpec, present: &[(IndexId, IndexSpec)], meter: &W
                 let message = format!("The index {} already exists: change its 'global' with collMod", other.name());
                 return Err(Error::new(Code::IndexOptionsConflict, message));
             }
+            (true, true) if spec.is_hidden() != other.is_hidden() => {
+                let message = format!("The index {} already exists: change its 'hidden' with collMod", other.name());
+                return Err(Error::new(Code::IndexOptionsConflict, message));
+            }
             (true, true) if spec.lifetime() == other.lifetime() => return Ok(Some(*id)),
             (true, true) => {
                 let message = format!("The index {} already exists with a different expireAfterSeconds", other.name());
@@ -258,9 +300,13 @@ fn begins_with(spec: &IndexSpec, key: &KeyPattern) -> bool {
     key.paths().all(|path| paths.next() == Some(path))
 }
 
-/// Whether the index finds every document by its shard key.
-fn supports(spec: &IndexSpec, key: &KeyPattern) -> bool {
-    begins_with(spec, key) && !spec.is_sparse() && spec.partial_filter().is_none()
+fn support(spec: &IndexSpec, key: &KeyPattern) -> Support {
+    if !begins_with(spec, key) || spec.is_sparse() || spec.partial_filter().is_some() {
+        return Support::None;
+    }
+    let mut kinds = key.as_document().iter().flatten().zip(spec.pattern().as_document().iter().flatten());
+    let is_exact = kinds.all(|((_, wanted), (_, kind))| compare(wanted, kind).is_ok_and(|order| order.is_eq()));
+    if is_exact { Support::Exact } else { Support::SameFields }
 }
 
 fn may_be_sharded_by(spec: &IndexSpec, key: &KeyPattern) -> bool {

@@ -37,7 +37,7 @@ pub use layout::{Layout, Range, RangeChoice};
 pub use lookup::LookupFields;
 pub use lost::LostRanges;
 pub use moves::{Move, Moves, Turn};
-pub use namespace::{check_namespace, database_of};
+pub use namespace::{LOCAL_DATABASE, check_namespace, check_unreserved, database_of, next_spelling};
 pub use options::Modification;
 pub use rename::{Arrival, Departure, Replaced};
 pub use role::{ADMIN_DATABASE, Action, Role};

@@ -60,6 +60,10 @@ impl CollectionEntry {
         let changed = shared(&overlaid(trusted(&index.spec), trusted(changes)));
         let spec = IndexSpec::stored(&changed, &FilterCache::default())?;
         let before = std::mem::replace(&mut index.spec, shared(&spec.to_document()));
+        if self.loses_key_index(&next)? {
+            let message = "Can't hide the only compatible index for this collection's shard key";
+            return Err(Error::new(Code::InvalidOptions, message));
+        }
         Ok((next, Some(before)))
     }
 }

@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+const UNSUPPORTED: &str = "Waybill does not support ";
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,9 +29,16 @@ impl Error {
         Self { code, message, details: None }
     }
 
-    /// For a MongoDB feature that Waybill lacks, which must never be silently ignored.
+    /// For a MongoDB feature that Waybill lacks, which must never be silently ignored. Routers log and count `feature`
+    /// as far as its first semicolon, so advice, and anything from a document, comes after one.
     pub fn unsupported(feature: impl fmt::Display) -> Self {
-        Self::new(Code::NotImplemented, format!("Waybill does not support {feature}"))
+        Self::new(Code::NotImplemented, format!("{UNSUPPORTED}{feature}"))
+    }
+
+    /// The name that `unsupported` was given.
+    pub fn missing_feature(&self) -> Option<&str> {
+        let (_, feature) = self.message.split_once(UNSUPPORTED).filter(|_| self.code == Code::NotImplemented)?;
+        feature.split(';').next()
     }
 
     pub fn with_details(mut self, details: bson::RawDocumentBuf) -> Self {
@@ -169,11 +178,14 @@ named_codes! {
     IndexBuildAborted = 276,
     QueryExceededMemoryLimitNoDiskUseAllowed = 292,
     CursorInUse = 303,
+    APIStrictError = 323,
     MechanismUnavailable = 334,
+    CannotDropShardKeyIndex = 370,
     IngressRequestRateLimitExceeded = 462,
     BSONObjectTooLarge = 10334,
     DuplicateKey = 11000,
     Interrupted = 11601,
+    DatabaseDifferCase = 13297,
     OutOfDiskSpace = 14031,
     // Our own. MongoDB's codes for a lost primary would make a driver send the request again.
     RequestStoppedPrimary = 900_001,

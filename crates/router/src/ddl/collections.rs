@@ -120,6 +120,7 @@ impl Worker {
     ) -> Result<Option<CollectionEntry>, Cause> {
         let namespace = &dropped.namespace;
         self.finish_drops_of(database_of(namespace)).await?;
+        self.admit_new_collection(namespace).await?;
         let groups = self.active_groups().await?;
         let id = self.new_collection_id().await?;
         // A late copy of a write to the dropped collection would come to this one.

@@ -38,7 +38,7 @@ impl Operation {
         self.change(namespace, async move |worker, namespace| {
             loop {
                 let route = worker.load_existing(namespace).await?;
-                let chosen = match route.entry().choose_indexes(&which) {
+                let chosen = match worker.choose_droppable(route.entry(), &which) {
                     Err(refusal) => return worker.tell_rules(route.entry()).await.and(Err(refusal)),
                     Ok(chosen) => chosen,
                 };
@@ -56,6 +56,16 @@ impl Operation {
 }
 
 impl Worker {
+    fn choose_droppable(&self, entry: &CollectionEntry, which: &IndexChoice) -> Result<Vec<IndexId>, Cause> {
+        let chosen = entry.choose_indexes(which)?;
+        // A restore replaces the index that sharding has made by the backup's own.
+        if !self.is_tool() && entry.loses_key_index(&entry.without_indexes(&chosen))? {
+            let message = "Cannot drop the only compatible index for this collection's shard key";
+            return Err(Cause::new(Code::CannotDropShardKeyIndex, message));
+        }
+        Ok(chosen)
+    }
+
     /// In case the router that began them has died.
     pub(crate) fn resume_index_builds(&self, entry: &CollectionEntry) {
         let builds = entry.builds();

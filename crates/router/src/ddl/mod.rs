@@ -12,6 +12,7 @@ mod forget;
 mod groups;
 mod indexes;
 mod lost_ranges;
+mod names;
 mod provisional;
 mod quota;
 mod ranges;

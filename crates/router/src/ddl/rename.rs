@@ -54,6 +54,7 @@ impl Worker {
             if from == to {
                 return Err(Cause::new(Code::IllegalOperation, "Can't rename a collection to itself"));
             }
+            self.admit_new_name(to).await?;
             let (drain, waited) = (self.drain_of(source).await?, self.now().instant - began);
             let must_wait = drain.is_some_and(|(_, earlier_renames)| waited < time_for_drain(earlier_renames));
             // One that waits may yet be refused, so it aborts no transaction that is making its target.

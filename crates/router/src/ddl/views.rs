@@ -85,6 +85,9 @@ impl Operation {
                 if replace && entry.view().is_none() {
                     return Err(Cause::new(Code::NamespaceNotFound, format!("ns not found: {namespace}")));
                 }
+                if entry.view().is_none() {
+                    worker.admit_new_name(namespace).await?;
+                }
                 if entry.view().as_ref() == Some(&view) || worker.store_view(entry, Some(&view)).await? {
                     return Ok(());
                 }

@@ -60,6 +60,12 @@ impl Operation {
 }
 
 impl Worker {
+    /// Whether this is the work of a restore or an import, which alone take permits. They put back what a cluster once
+    /// held, even if today's rules would not let it be made.
+    pub(crate) fn is_tool(&self) -> bool {
+        self.permit().is_some()
+    }
+
     pub(crate) async fn check_permit(&self) -> Result<(), Cause> {
         match self.permit() {
             Some(permit) if self.permit_number(&permit.database).await? != permit.number => {

@@ -1,7 +1,7 @@
 //! Queries, and the cursors that they leave.
 
 use bson::{RawBsonRef, RawDocument, RawDocumentBuf, cstr};
-use waybill_catalog::Action;
+use waybill_catalog::{Action, LOCAL_DATABASE};
 use waybill_document::{Access, Code, Error, field, namespaces, trusted};
 use waybill_protocol::{Document, Query, Timestamp};
 use waybill_router::{Batching, CursorId, Find, NO_COLLECTION, Operation, Result};
@@ -31,19 +31,23 @@ pub(super) async fn find(call: &mut Call<'_>, operation: &mut Operation) -> Resu
     Ok(())
 }
 
-/// MongoDB keeps views, users and roles in collections that Waybill lacks. Read as empty, they would say that there are none.
+/// MongoDB keeps its log, views, users and roles in collections that Waybill lacks. Read as empty, they would say that
+/// there are none.
 async fn check_kept(operation: &mut Operation, namespace: &str) -> Result<()> {
-    let command = match namespace.split_once('.') {
-        Some((_, "system.views")) => "listCollections",
-        Some(("admin", "system.users")) => "usersInfo",
-        Some(("admin", "system.roles")) => "rolesInfo",
+    let use_instead = |command| Error::unsupported(format_args!("reading {namespace}; use {command}"));
+    let refusal = match namespace.split_once('.') {
+        Some((LOCAL_DATABASE, _)) => {
+            Error::new(Code::IllegalOperation, "Can't use 'local' database through mongos: Waybill has no oplog")
+        }
+        Some((_, "system.views")) => use_instead("listCollections"),
+        Some(("admin", "system.users")) => use_instead("usersInfo"),
+        Some(("admin", "system.roles")) => use_instead("rolesInfo"),
         _ => return Ok(()),
     };
-    // One that a client has made under such a name is an ordinary collection.
-    match Box::pin(operation.describe_collection(namespace)).await? {
-        Some(_) => Ok(()),
-        None => Err(Error::unsupported(format_args!("reading {namespace}; use {command}")).into()),
-    }
+    // What was stored under such a name before it was reserved is read as anything else is.
+    let is_stored = Box::pin(operation.describe_view(namespace)).await?.is_some()
+        || Box::pin(operation.describe_collection(namespace)).await?.is_some();
+    if is_stored { Ok(()) } else { Err(refusal.into()) }
 }
 
 pub(super) fn read_find(arguments: &mut Arguments) -> Result<(Find, Batching), Error> {

@@ -27,6 +27,10 @@ pub(super) async fn documents(
         "$listLocalSessions" => has_collection.then_some("with {aggregate: 1}"),
         _ => return Ok(None),
     };
+    if trusted(stage).iter().nth(1).is_some() {
+        let message = "A pipeline stage specification object must contain exactly one field.";
+        return Err(Error::new(Code(40323), message).into());
+    }
     if let Some(place) = misplaced {
         return Err(Error::new(Code::InvalidNamespace, format!("{name} must be run {place}")).into());
     }

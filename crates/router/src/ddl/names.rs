@@ -1,0 +1,61 @@
+//! Which databases a new collection or view may be put in: not one whose name differs from another's only in case.
+//!
+//! Only what is new is checked, so whatever a cluster already holds stays in use under its name. Two databases that are
+//! both begun at one moment can both pass. That spares every new database a lock, and they then work as any others do.
+
+use bson::{cstr, rawdoc};
+use waybill_catalog::{ADMIN_DATABASE, LOCAL_DATABASE, SystemCollection, check_unreserved, database_of, next_spelling};
+use waybill_document::{Code, trusted};
+
+use super::describe::{in_use, within};
+use crate::Worker;
+use crate::error::Cause;
+
+const MONGODB_DATABASES: [&str; 3] = [ADMIN_DATABASE, "config", LOCAL_DATABASE];
+
+impl Worker {
+    /// For a collection that is being made. An import may bring a reserved name back, but its database is the operator's
+    /// choice, and so may be mistyped.
+    pub(super) async fn admit_new_collection(&self, namespace: &str) -> Result<(), Cause> {
+        if !self.is_tool() {
+            check_unreserved(namespace)?;
+        }
+        Box::pin(self.check_spelling(database_of(namespace))).await
+    }
+
+    /// For a new view, or the target of a rename. Those are how a restore puts everything in place.
+    pub(super) async fn admit_new_name(&self, namespace: &str) -> Result<(), Cause> {
+        if self.is_tool() { Ok(()) } else { self.admit_new_collection(namespace).await }
+    }
+
+    async fn check_spelling(&self, database: &str) -> Result<(), Cause> {
+        if self.first_name(within(Some(database), in_use())).await?.is_some() {
+            return Ok(());
+        }
+        let differs = |other: &str| {
+            let message =
+                format!("can't have 2 databases that just differ on case: have {other}, want to add {database}");
+            Err(Cause::new(Code::DatabaseDifferCase, message))
+        };
+        if let Some(other) = MONGODB_DATABASES.iter().find(|it| **it != database && it.eq_ignore_ascii_case(database)) {
+            return differs(other);
+        }
+        let (prefix, mut reached) = (format!("{database}."), String::new());
+        while let Some(spelling) = next_spelling(&prefix, &reached) {
+            if reached.starts_with(&spelling) {
+                // Its own name has come into use since the first look.
+                return if spelling == prefix { Ok(()) } else { differs(database_of(&reached)) };
+            }
+            let mut filter = in_use();
+            filter.append(cstr!("_id"), rawdoc! { "$gte": spelling });
+            let Some(next) = self.first_name(filter).await? else { break };
+            reached = next;
+        }
+        Ok(())
+    }
+
+    async fn first_name(&self, filter: bson::RawDocumentBuf) -> Result<Option<String>, Cause> {
+        let found = self.read_catalog_page(SystemCollection::Collections, filter, 1).await?;
+        found.first().map(|entry| Ok(trusted(entry).get_str("_id")?.to_owned())).transpose()
+    }
+}
