@@ -130,6 +130,9 @@ impl Worker {
     /// Starts one command. Inside a transaction it waits for any other statement of that transaction to end.
     pub async fn begin(&self, context: Context) -> Result<Operation> {
         let limit = self.time_limit(context.time_limit);
+        if let Some(session) = context.session {
+            self.process().kept_sessions.note_use(session, self.now().instant);
+        }
         let id = |number| match context.session {
             Some(session) => Ok(TransactionId { session, number }),
             None => Err(Cause::new(Code::InvalidOptions, "a transaction number requires a session")),

@@ -13,7 +13,7 @@ use crate::Worker;
 use crate::access::{AccessConfig, Accounts, Secrets};
 use crate::global::{Misses, Steward};
 use crate::memory::{Shares, Transit};
-use crate::read::{Cursors, Pins};
+use crate::read::{Cursors, KeptSessions, Pins};
 use crate::reshape::{KnownSeating, Sparing};
 use crate::routing::{Directory, Foundings, Rosters, Routes};
 use crate::runtime::{SharedClock, lock};
@@ -112,6 +112,7 @@ pub(crate) struct Process {
     pub(crate) turned_away: crate::transaction::TurnedAway,
     pub(crate) habits: Habits,
     pub(crate) cursors: Cursors,
+    pub(crate) kept_sessions: KeptSessions,
     pub(crate) shares: Shares,
     pub(crate) transit: Transit,
     pub(crate) pins: Pins,
@@ -201,6 +202,7 @@ impl Router {
             own_attempts: Default::default(),
             turned_away: Default::default(),
             cursors: Cursors::default(),
+            kept_sessions: KeptSessions::default(),
             pins: Pins::default(),
             forgetting: Default::default(),
             copies_renewed_in: Default::default(),

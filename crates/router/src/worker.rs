@@ -75,6 +75,7 @@ pub(crate) enum Chore {
     ForgetDropped,
     RenewSponsors,
     RenewCopies,
+    LookForRefreshes,
     PublishExpired,
     SummarizeRestores,
     RefreshAccounts,
@@ -378,7 +379,8 @@ impl Worker {
         self.spread_primaries();
         self.tend_seats();
         self.renew_sponsors_if_due();
-        process.cursors.expire(now, &process.config);
+        process.cursors.expire(now, &process.config, &process.kept_sessions);
+        self.look_for_refreshes_if_due();
         process.shares.forget_unused();
         let mut expiry_due = lock(&process.expiry_due);
         if now >= *expiry_due {

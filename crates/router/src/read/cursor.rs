@@ -1,14 +1,21 @@
 //! Results that outlast their command. A cursor belongs to the session and the transaction that opened it, and
 //! `getMore` checks it out on whichever thread it arrives.
+//!
+//! The `maxTimeMS` of the command that opened it covers all its batches, but not the time between them.
 
+use std::pin::pin;
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
 use waybill_document::Code;
 use waybill_protocol::{Attempt, Document, Instant, SessionId};
 
+use super::KeptSessions;
 use super::results::Results;
 use crate::error::Cause;
 use crate::operation::perform_noted;
-use crate::runtime::Sharded;
-use crate::{Config, Grounds, Operation, Owner, Result, Tenant, Worker};
+use crate::runtime::{Sharded, TimeLimit};
+use crate::{Advice, Config, Grounds, Operation, Owner, Result, Tenant, Worker};
 
 const FIRST_BATCH_DOCUMENTS: u32 = 101;
 
@@ -43,6 +50,7 @@ struct Cursor {
     grounds: Grounds,
     keep_when_idle: bool,
     used: Instant,
+    time_left: Option<Duration>,
     /// Absent while a `getMore` has them.
     results: Option<Box<Results>>,
 }
@@ -56,16 +64,27 @@ impl Batching {
     }
 }
 
+impl Cursor {
+    /// The session that it lives as long as.
+    fn kept_by(&self) -> Option<SessionId> {
+        self.session.filter(|_| self.keep_when_idle)
+    }
+}
+
 impl Cursors {
     pub(crate) fn count(&self) -> u64 {
         self.0.shards().map(|shard| shard.len() as u64).sum()
     }
 
-    pub(crate) fn expire(&self, now: Instant, config: &Config) {
+    pub(crate) fn expire(&self, now: Instant, config: &Config, kept: &KeptSessions) {
+        let mut sessions = FxHashSet::default();
+        self.0.shards().for_each(|shard| sessions.extend(shard.values().filter_map(Cursor::kept_by)));
+        let idle = kept.review(&sessions, now, config);
         for mut shard in self.0.shards() {
             shard.retain(|_, cursor| {
                 let limit = if cursor.keep_when_idle { config.session_idle_limit } else { config.cursor_idle_limit };
-                cursor.results.is_none() || now - cursor.used < limit
+                let is_kept = cursor.kept_by().is_some_and(|session| !idle.contains(&session));
+                is_kept || cursor.results.is_none() || now - cursor.used < limit
             });
         }
     }
@@ -111,6 +130,10 @@ impl Worker {
         self.process().cursors.0.shard(&cursor).remove(&cursor).is_some()
     }
 
+    pub fn has_cursor(&self, cursor: CursorId) -> bool {
+        self.process().cursors.contains(cursor)
+    }
+
     /// Whether the cursor exists and is not this user's.
     pub fn is_foreign_cursor(&self, cursor: CursorId, owner: &Owner) -> bool {
         let shard = self.process().cursors.0.shard(&cursor);
@@ -119,6 +142,11 @@ impl Worker {
 }
 
 impl Operation {
+    /// The one that this command has left open.
+    pub fn opened_cursor(&self) -> Option<CursorId> {
+        self.opened_cursor
+    }
+
     /// A cursor over documents that the caller made, as for `listCollections` or `bulkWrite`'s results.
     pub async fn cursor_over(
         &mut self,
@@ -146,7 +174,14 @@ impl Operation {
     }
 
     pub async fn get_more(&mut self, namespace: &str, cursor: CursorId, size: Option<u32>) -> Result<Batch> {
-        perform_noted!(self, self.next_batch(namespace, cursor, size))
+        let mut batch = perform_noted!(self, self.next_batch(namespace, cursor, size));
+        // The failure has closed the cursor, so a driver that tried again would only hide the cause behind `CursorNotFound`.
+        if let Err(error) = &mut batch
+            && error.advice == Advice::BackOff
+        {
+            error.advice = Advice::None;
+        }
+        batch
     }
 
     pub(super) async fn first_batch(
@@ -169,6 +204,7 @@ impl Operation {
             grounds: Grounds::default(),
             keep_when_idle: batching.keep_when_idle,
             used: self.worker.now().instant,
+            time_left: self.limit.left(),
             results: Some(Box::new(results)),
         };
         let id = CursorId((self.worker.random() >> 1) as i64 | 1);
@@ -188,10 +224,14 @@ impl Operation {
     ) -> Result<Batch, Cause> {
         let worker = self.worker.clone();
         let cursors = &worker.process().cursors;
-        let mut results = self.check_out_cursor(namespace, id)?;
+        let (mut results, time_left) = self.check_out_cursor(namespace, id)?;
         let mut checked_out = CheckedOut(&worker, Some(id));
+        if time_left == Some(Duration::ZERO) {
+            return Err(TimeLimit::exceeded());
+        }
+        let limit = worker.time_limit(time_left);
         let size = size.filter(|&size| size > 0).map_or(usize::MAX, |size| size as usize);
-        let documents = results.batch(self, size, true).await?;
+        let documents = limit.clone().apply(pin!(results.batch(self, size, true))).await?;
         if results.is_exhausted() {
             drop(checked_out);
             if let Some(transaction) = self.transaction_mut() {
@@ -200,14 +240,18 @@ impl Operation {
             return Ok(Batch { documents, cursor: None });
         }
         results.put_aside(&self.share())?;
+        if time_left.is_some() {
+            // The clock stands still during a turn, so a batch that never waited would be free.
+            Box::pin(worker.pacer().pause()).await;
+        }
         checked_out.1 = None;
         let mut shard = cursors.0.shard(&id);
         let cursor = shard.get_mut(&id).ok_or_else(|| Cause::new(Code::CursorKilled, "the cursor was killed"))?;
-        (cursor.results, cursor.used) = (Some(results), worker.now().instant);
+        (cursor.results, cursor.used, cursor.time_left) = (Some(results), worker.now().instant, limit.left());
         Ok(Batch { documents, cursor: Some(id) })
     }
 
-    fn check_out_cursor(&self, namespace: &str, id: CursorId) -> Result<Box<Results>, Cause> {
+    fn check_out_cursor(&self, namespace: &str, id: CursorId) -> Result<(Box<Results>, Option<Duration>), Cause> {
         let refuse = |code, problem: &str| Cause::new(code, format!("cursor id {} {problem}", id.0));
         let mut shard = self.worker.process().cursors.0.shard(&id);
         let cursor = shard.get_mut(&id).ok_or_else(|| refuse(Code::CursorNotFound, "not found"))?;
@@ -220,7 +264,8 @@ impl Operation {
         if cursor.attempt != self.transaction().map(|transaction| transaction.attempt()) {
             return Err(refuse(Code(50741), "must be read in the transaction that opened it, and only there"));
         }
-        cursor.results.take().ok_or_else(|| refuse(Code::CursorInUse, "is already in use"))
+        let results = cursor.results.take().ok_or_else(|| refuse(Code::CursorInUse, "is already in use"))?;
+        Ok((results, cursor.time_left))
     }
 }
 

@@ -61,10 +61,17 @@ impl Worker {
 }
 
 impl TimeLimit {
+    pub(crate) fn left(&self) -> Option<Duration> {
+        self.0.as_ref().map(|(worker, until)| until.0.saturating_sub(worker.now().instant.0))
+    }
+
     pub(crate) async fn apply<T>(self, work: Pin<&mut impl Future<Output = Result<T, Cause>>>) -> Result<T, Cause> {
         let Some((worker, until)) = self.0 else { return work.await };
-        let expired = || Err(Cause::new(Code::MaxTimeMSExpired, "operation exceeded time limit"));
-        worker.until(until, work).await.unwrap_or_else(expired)
+        worker.until(until, work).await.unwrap_or_else(|| Err(Self::exceeded()))
+    }
+
+    pub(crate) fn exceeded() -> Cause {
+        Cause::new(Code::MaxTimeMSExpired, "operation exceeded time limit")
     }
 }
 

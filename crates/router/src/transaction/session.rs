@@ -368,7 +368,7 @@ impl Worker {
     }
 
     /// Does nothing to a transaction that has been told to commit.
-    pub(crate) fn abort_open(&self, id: TransactionId, reason: &str) {
+    pub fn abort_open(&self, id: TransactionId, reason: &str) {
         let mut shard = self.process().sessions.0.shard(&id.session);
         if let Some(session) = shard.get_mut(&id.session).filter(|session| session.number == id.number) {
             self.abort_session(session, reason);

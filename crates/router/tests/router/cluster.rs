@@ -26,6 +26,8 @@ pub(crate) enum Lose {
     Nothing,
     Request,
     Reply,
+    /// The group says that it is overloaded.
+    ToOverload,
 }
 
 pub(crate) struct Cluster {
@@ -369,6 +371,12 @@ impl Cluster {
                     match (self.loss)(to, request) {
                         Lose::Request => continue,
                         Lose::Reply => self.doomed_replies.push((router, *id)),
+                        Lose::ToOverload => {
+                            let (id, result) = (*id, Err(Failure::Overloaded));
+                            let refusal = NodeMessage::Reply { id, clock: Timestamp::ZERO, result };
+                            self.lagging.push((self.now.instant, router, to, refusal));
+                            continue;
+                        }
                         Lose::Nothing => {}
                     }
                     self.requests.extend((to != GroupId::CATALOG).then(|| (to, request.clone())));

@@ -9,6 +9,7 @@ mod client;
 mod cluster;
 mod copies;
 mod crossings;
+mod cursors;
 mod dates;
 mod definitions;
 mod drains;

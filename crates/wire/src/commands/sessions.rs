@@ -148,10 +148,12 @@ pub(super) async fn start_session(call: &mut Call<'_>) -> Result<()> {
     Ok(())
 }
 
-/// There is nothing to keep alive: transactions and cursors have limits of their own, and outcomes outlive sessions.
+/// This keeps `noCursorTimeout` cursors alive. Transactions have a limit of their own, and outcomes outlive sessions.
 pub(super) async fn refresh_sessions(call: &mut Call<'_>) -> Result<()> {
-    call.subject::<Vec<SessionId>>()?;
-    Ok(call.finish_arguments()?)
+    let given: Vec<SessionId> = call.subject()?;
+    call.finish_arguments()?;
+    let sessions: Vec<_> = given.into_iter().map(|id| call.connection.own_session(id)).collect();
+    call.worker().refresh_sessions(&sessions, call.options.time_limit).await
 }
 
 pub(super) async fn end_sessions(call: &mut Call<'_>) -> Result<()> {

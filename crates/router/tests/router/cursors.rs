@@ -1,0 +1,76 @@
+//! What ends a cursor, and what keeps it alive.
+
+use std::time::Duration;
+
+use bson::rawdoc;
+use waybill_document::Code;
+use waybill_protocol::{GroupId, SessionId};
+use waybill_router::*;
+
+use crate::client::*;
+use crate::cluster::{Cluster, Lose};
+
+const IDLE_LIMIT_MS: u64 = 30_000;
+const ONE_AT_A_TIME: Batching = Batching { size: Some(1), single_batch: false, keep_when_idle: true };
+
+fn with_many() -> Cluster {
+    let session_idle_limit = Duration::from_millis(IDLE_LIMIT_MS);
+    let mut cluster = Cluster::configured(3, |config| Config { session_idle_limit, ..config }).split_by_site();
+    let documents = (0..300).map(|id| insert(rawdoc! { "_id": id, "site": id % 3 }));
+    cluster.run(0, async |client| client.write_all(documents.collect(), false).await).unwrap();
+    cluster
+}
+
+fn open(cluster: &mut Cluster, session: SessionId, time_limit: Option<Duration>) -> CursorId {
+    let batch = cluster.run(0, async move |client| {
+        let context = Context { session: Some(session), time_limit, ..Context::default() };
+        client.worker.begin(context).await?.find(STOCK, find(rawdoc! {}), ONE_AT_A_TIME).await
+    });
+    batch.unwrap().cursor.unwrap()
+}
+
+fn get_more(cluster: &mut Cluster, session: SessionId, cursor: CursorId, size: Option<u32>) -> Result<Batch> {
+    cluster.run(0, async move |client| {
+        client.in_mode(session, Mode::Plain).begin().await?.get_more(STOCK, cursor, size).await
+    })
+}
+
+#[test]
+fn a_time_limit_covers_every_batch_but_not_the_time_between() {
+    let (mut cluster, session) = (with_many(), id(1).session);
+    let cursor = open(&mut cluster, session, Some(Duration::from_millis(500)));
+    cluster.pass(1000);
+    get_more(&mut cluster, session, cursor, Some(1)).unwrap();
+    // Each wait is well within the limit.
+    cluster.lags = (0..3).map(|group| (GroupId(group), Duration::from_millis(200))).collect();
+    let failure = (0..300).find_map(|_| get_more(&mut cluster, session, cursor, Some(1)).err());
+    assert_eq!(failure.unwrap().cause.code, Code::MaxTimeMSExpired);
+    assert!(!cluster.worker(0).has_cursor(cursor));
+}
+
+#[test]
+fn an_overloaded_get_more_invites_no_retry_of_a_closed_cursor() {
+    let (mut cluster, session) = (with_many(), id(1).session);
+    let cursor = open(&mut cluster, session, None);
+    cluster.lose(|group, _| if group == GroupId::CATALOG { Lose::Nothing } else { Lose::ToOverload });
+    let error = get_more(&mut cluster, session, cursor, None).unwrap_err();
+    assert_eq!((error.cause.code, error.advice), (Code::IngressRequestRateLimitExceeded, Advice::None));
+    assert!(!cluster.worker(0).has_cursor(cursor));
+}
+
+#[test]
+fn a_session_that_is_used_or_refreshed_on_any_router_keeps_its_cursor() {
+    let mut cluster = with_many();
+    let sessions @ [used, refreshed_here, refreshed_elsewhere, _idle] = [1, 2, 3, 4].map(|number| id(number).session);
+    let cursors = sessions.map(|session| open(&mut cluster, session, None));
+    for _ in 0..3 {
+        cluster.pass(IDLE_LIMIT_MS - 1000);
+        cluster.run(0, async move |client| client.in_mode(used, Mode::Plain).begin().await.map(drop)).unwrap();
+        for (router, session) in [(0, refreshed_here), (1, refreshed_elsewhere)] {
+            cluster.run(router, async move |client| client.worker.refresh_sessions(&[session], None).await).unwrap();
+        }
+    }
+    assert_eq!(cursors.map(|cursor| cluster.worker(0).has_cursor(cursor)), [true, true, true, false]);
+    cluster.pass(IDLE_LIMIT_MS + 6000);
+    assert_eq!(cursors.map(|cursor| cluster.worker(0).has_cursor(cursor)), [false; 4]);
+}
