@@ -114,6 +114,14 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Over 5% of the commands through {{ $labels.instance }} fail"}
 
+      # A feature's series begins at its first refusal, which increase() does not see.
+      - alert: WaybillFeatureRefused
+        expr: |
+          increase(waybill_refused_features_total[1h]) > 0
+            or (waybill_refused_features_total > 0 unless waybill_refused_features_total offset 1h)
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} refused {{ $labels.feature }}, and the client may not have noticed"}
+
       - alert: WaybillOverloaded
         expr: rate(waybill_overloaded_total[5m]) > 0 or rate(waybill_dropped_messages_total[5m]) > 0
         for: 5m

@@ -165,6 +165,24 @@ def test_a_large_collections_figures_are_right_too(db, sharded):
     assert stats["size"] / 10 < stats["storageSize"] < stats["size"] * 20
 
 
+def test_the_options_of_old_dumps_are_dropped_on_request(db):
+    db.command("create", "users", flags=1)
+    index = {"key": {"login": 1}, "name": "login", "safe": None, "unique": True, "partialFilterExpression": {"n": 1}}
+    with fails(197):
+        db.command("createIndexes", "users", indexes=[index])
+    db.command("createIndexes", "users", indexes=[index], ignoreUnknownIndexOptions=True)
+    assert db.users.index_information()["login"].keys() == {"v", "key", "unique", "partialFilterExpression"}
+
+
+@pytest.mark.waybill_only
+def test_what_is_only_missing_is_still_refused_by_name(client, db):
+    index = {"key": {"login": 1}, "name": "login", "collation": {"locale": "en"}}
+    with fails(238, mentioning="collation"):
+        db.command("createIndexes", "users", indexes=[index], ignoreUnknownIndexOptions=True)
+    with fails(238, mentioning="primaryShard"):
+        client.admin.command("enableSharding", db.name, primaryShard="g0")
+
+
 def test_the_options_that_mongorestore_sends_are_taken(db):
     db.command("create", "stock", idIndex={"v": 2, "key": {"_id": 1}, "name": "_id_"})
     db.command("createIndexes", "stock", indexes=[{"key": {"at": 1}, "name": "at"}], ignoreUnknownIndexOptions=True)

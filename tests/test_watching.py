@@ -88,6 +88,37 @@ def test_commands_are_counted_and_timed(watched):
     assert "invented" not in get(router, "/metrics")[1]
 
 
+def test_the_uptime_is_whole_as_mongostat_needs(watched):
+    with watched.router(0) as client:
+        assert client.admin.command("serverStatus")["uptime"].is_integer()
+
+
+def test_refused_features_are_counted_by_name_and_logged_sparingly(watched):
+    with watched.router(1, appname="shop") as client:
+        users = client.test.users
+        users.insert_one({"born": "hush 5 March 2024"})
+        for _ in range(3):
+            with fails(238):
+                users.create_index("login", unique=True, collation={"locale": "en", "strength": 2})
+        with fails(238):
+            users.update_one({"$where": "hush"}, {"$set": {"n": 1}})
+        with fails(238):
+            users.aggregate([{"$set": {"born": {"$toDate": "$born"}}}])
+        with fails(59):
+            client.test.command("mapReduce", "users")
+        counts = {it["feature"]: it["count"] for it in client.admin.command("serverStatus")["refusedFeatures"]}
+    assert counts == {"the index option collation": 3, "$where": 1, "dates in free form": 1, "the command mapReduce": 1}
+    for feature, count in counts.items():
+        assert value(watched.process("router-1"), "waybill_refused_features_total", feature=feature) == count
+
+    def warnings():
+        lines = map(json.loads, (watched.directory / "logs/router-1.log").read_text().splitlines())
+        found = [(line["feature"], line["database"], line["application"]) for line in lines if "feature" in line]
+        return len(found) >= len(counts) and found
+
+    assert sorted(eventually(warnings, "each is logged")) == sorted((feature, "test", "shop") for feature in counts)
+
+
 def test_logs_are_json_and_slow_commands_show_no_values(watched):
     def slow_finds():
         lines = [json.loads(line) for log in watched.directory.glob("logs/*") for line in log.read_text().splitlines()]

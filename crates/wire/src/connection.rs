@@ -19,6 +19,7 @@ use crate::dispatch::{self, Answer};
 use crate::finished::{Outcome, Running};
 use crate::frame::{self, MESSAGE_BYTES_MAX, Malformed};
 use crate::frontend::{ConnectionId, Effect, Host};
+use crate::pinned::Pinned;
 use crate::refusal::STRANGER_BYTES_MAX;
 use crate::writer::Writer;
 
@@ -43,6 +44,8 @@ pub(crate) struct Connection {
     /// Of its latest command.
     pub(crate) outcome: Cell<Outcome>,
     pub(crate) login: RefCell<Login>,
+    /// Only in load-balanced mode.
+    pub(crate) pinned: RefCell<Option<Pinned>>,
     /// Its latest command was not a `hello`.
     pub(crate) is_working: Cell<bool>,
     inbox: RefCell<Inbox>,
@@ -73,6 +76,7 @@ impl Connection {
             outcome,
             time_shown,
             login,
+            pinned: RefCell::default(),
             is_working,
             inbox,
             owes_reply,

@@ -21,8 +21,8 @@ use crate::connection::Connection;
 use crate::finished::Outcome;
 use crate::frame::{Invalid, Message};
 use crate::options::Options;
-use crate::reply;
 use crate::writer::Writer;
+use crate::{reply, stable_api};
 
 /// Room for a largest document and the command around it.
 const COMMAND_BYTES_MAX: usize = DOCUMENT_BYTES_MAX + (16 << 10);
@@ -56,6 +56,10 @@ pub(crate) async fn answer(
     if let Err(error) = &outcome {
         // An error that carries advice came from an operation, or from the end of a transaction.
         let body = message.as_ref().map_or_else(|invalid| &invalid.unchecked_body, |message| &message.body);
+        if let Ok(Message { body, .. }) = message {
+            let name = trusted(body).iter().flatten().next().map_or("", |(name, _)| name.as_str());
+            connection.note_if_missing(name, trusted(body).get_str("$db").unwrap_or(""), &error.cause);
+        }
         may_reply = match error.advice {
             Advice::None => connection.is_stranger() || Box::pin(abort_refused(connection, body, &error.cause)).await,
             advice => advice != Advice::HangUp,
@@ -128,6 +132,7 @@ async fn run(
     let (streams, grounds) = Default::default();
     let mut call =
         Call { connection, name, subject, database, options, arguments, sequences, reply, is_repeat, streams, grounds };
+    stable_api::check(&call)?;
 
     if connection.enforces_access() {
         if let Some(account) = call.stale_account(command) {
@@ -214,8 +219,11 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
     match command.handler {
         Handler::Direct(handler) => handler(call).await,
         Handler::Operation(handler) => {
-            if let (Some(session), Mode::Transaction { .. }) = (context.session, context.mode) {
+            if let (Some(session), Mode::Transaction { number, .. }) = (context.session, context.mode) {
                 pace_new_session(call.connection, session).await?;
+                if let Some(pinned) = &mut *call.connection.pinned.borrow_mut() {
+                    pinned.set_transaction(TransactionId { session, number });
+                }
             }
             let mut operation = worker.begin(context).await?;
             call.options.check(call.name, command.kind, context.mode)?;
@@ -230,6 +238,10 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
             }
             handler(call, &mut operation).await?;
             call.bind_to_rights(&operation);
+            if let (Some(cursor), Some(pinned)) = (operation.opened_cursor(), &mut *call.connection.pinned.borrow_mut())
+            {
+                pinned.add_cursor(cursor, worker);
+            }
             call.connection.reply_memory.set(operation.hold_reply(call.reply.written_bytes()));
             let token = operation.succeed();
             if let (Some(token), Mode::Transaction { .. }) = (token, context.mode) {

@@ -18,6 +18,7 @@ use crate::fail_point::FailPoints;
 use crate::finished::Finished;
 use crate::frame::Malformed;
 use crate::leaving::LeavingFlag;
+use crate::missing::MissingFeatures;
 use crate::refusal::{Refusal, STRANGER_BYTES_MAX};
 
 /// The client connections of one router thread. Commands run as tasks of that thread's `Worker`.
@@ -70,6 +71,7 @@ pub(crate) struct Shared {
     pub(crate) activities: Activities,
     pub(crate) fail_points: FailPoints,
     pub(crate) leaving: LeavingFlag,
+    pub(crate) missing_features: MissingFeatures,
     pub(crate) connections_opened: AtomicU64,
     pub(crate) connections_open: AtomicU64,
     pub(crate) logins: LoginThrottle,
@@ -164,6 +166,9 @@ impl Frontend {
             self.host.worker.cancel(task);
         } else {
             connection.close();
+        }
+        if let Some(pinned) = connection.pinned.take() {
+            pinned.end(&self.host.worker);
         }
     }
 

@@ -18,9 +18,12 @@ mod frame;
 mod frontend;
 mod leaving;
 mod local;
+mod missing;
 mod options;
+mod pinned;
 mod refusal;
 mod reply;
+mod stable_api;
 mod writer;
 
 pub use access::LoginAttempt;

@@ -12,6 +12,7 @@ use waybill_router::{Context, Mode, Owner, Permit, RecoveryToken};
 
 use crate::arguments::{Arguments, LooseBool};
 use crate::commands::Kind;
+use crate::stable_api::Declared;
 
 /// How many members are sure to have a write when it is acknowledged: a majority of three.
 const ACKNOWLEDGING_MEMBERS: u64 = 2;
@@ -37,6 +38,7 @@ pub(crate) struct Options<'a> {
     cluster_time: Option<(Timestamp, &'a RawDocument)>,
     recovery_token: Option<&'a RawDocument>,
     pub(crate) time_limit: Option<Duration>,
+    pub(crate) api: Declared,
     /// A database, and the number of its permit.
     permit: Option<(&'a str, u64)>,
 }
@@ -89,10 +91,14 @@ impl<'a> Options<'a> {
                 }
                 self.time_limit = (millis > 0).then(|| Duration::from_millis(millis));
             }
-            "apiVersion" if value.as_str() != Some("1") => {
+            "apiStrict" | "apiDeprecationErrors" if value == RawBsonRef::Null => {}
+            "apiVersion" if command.convert::<&str>(name, value)? != "1" => {
                 return Err(Error::new(API_VERSION_ERROR, "API version must be \"1\""));
             }
-            "apiVersion" | "apiStrict" | "apiDeprecationErrors" | "$readPreference" | "comment" => {}
+            "apiVersion" => self.api.has_version = true,
+            "apiStrict" => self.api.is_strict = Some(command.convert(name, value)?),
+            "apiDeprecationErrors" => self.api.refuses_deprecated = Some(command.convert(name, value)?),
+            "$readPreference" | "comment" => {}
             _ => return Ok(false),
         }
         Ok(true)

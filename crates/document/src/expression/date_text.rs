@@ -238,7 +238,7 @@ fn no_date(text: &str) -> Error {
 
 fn unknown_form(text: &str) -> Error {
     Error::unsupported(format_args!(
-        "dates in the form of '{text}'; use ISO 8601 or a format, and give a time zone as an offset"
+        "dates in free form; for '{text}', use ISO 8601 or a format, and give a time zone as an offset"
     ))
 }
 

@@ -126,6 +126,19 @@ impl IndexSpec {
         Ok(index)
     }
 
+    /// Leaves out what MongoDB does not know either. An option that only Waybill lacks stays, to be refused.
+    pub fn without_unknown_options(spec: &RawDocument) -> RawDocumentBuf {
+        let mut trial = Self::primary().clone();
+        let mut is_known = |option: &str, value: Value| {
+            option == "partialFilterExpression"
+                || !trial
+                    .set(option, value)
+                    .is_err_and(|error| error.code == crate::Code::InvalidIndexSpecificationOption)
+        };
+        let fields = spec.iter().flatten().zip(Value::from(spec).fields());
+        fields.filter(|(_, (option, value))| is_known(option, *value)).map(|(field, _)| field).collect()
+    }
+
     fn set(&mut self, option: &str, value: Value) -> Result<()> {
         let flag = || {
             let legal = value.kind == Kind::Bool || value.number().is_some();

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use serde::{Deserialize, Serialize};
 use waybill_router::{Reach, Router};
@@ -82,6 +84,11 @@ impl Admin {
                         groups_relayed as u64,
                     );
                 }
+                let refused = Family::<[(&str, String); 1], Counter>::default();
+                for (feature, count) in self.service.refused_features() {
+                    refused.get_or_create(&[("feature", feature)]).inc_by(count);
+                }
+                page.add("refused_features", "Requests for what MongoDB has and Waybill lacks", refused);
                 page.identity("router", vec![("cluster", self.console.cluster.clone())]);
                 self.console.traffic.write(&mut page);
                 page.into_response()

@@ -1,5 +1,6 @@
 //! `bulkWrite`: inserts, updates and deletes on any collections, with the results in a cursor.
 
+use waybill_catalog::database_of;
 use waybill_document::{Code, Error, Variables};
 use waybill_protocol::{Document, Query};
 use waybill_router::{Advice, Operation, Result, WriteOp, WriteOutcome};
@@ -66,6 +67,9 @@ pub(super) async fn bulk_write(call: &mut Call<'_>, operation: &mut Operation) -
         for outcome in outcomes {
             let verb = run.verbs[outcome.index];
             totals.add(verb, &outcome);
+            if let Err(error) = &outcome.result {
+                call.connection.note_if_missing(call.name, database_of(run.namespace), error);
+            }
             if !errors_only || outcome.result.is_err() {
                 results.push(describe(run.start + outcome.index, verb, &outcome));
             }

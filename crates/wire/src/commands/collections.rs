@@ -29,6 +29,8 @@ pub(super) async fn create(call: &mut Call<'_>, operation: &mut Operation) -> Re
     {
         return Err(Error::new(Code::BadValue, "idIndex must be the ordinary index on _id").into());
     }
+    // Old dumps have this. It tuned a storage engine that MongoDB has since dropped.
+    call.arguments.ignore::<i64>(&["flags"])?;
     let options = take_all(&mut call.arguments, &Validator::OPTIONS)?;
     call.finish_arguments()?;
     if checks_nesting {

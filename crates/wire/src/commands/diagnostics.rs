@@ -11,6 +11,8 @@ use waybill_router::{HoldPoint, Result};
 use super::{Kind, NAMES, named};
 use crate::activity::COUNTERS;
 use crate::call::Call;
+use crate::stable_api;
+use crate::writer::Writer;
 
 /// The MongoDB release whose behaviour drivers should expect.
 const COMPATIBLE_VERSION: &str = "8.0.0";
@@ -134,6 +136,7 @@ pub(super) async fn list_commands(call: &mut Call<'_>) -> Result<()> {
         for command in commands.filter(|command| test_commands || command.kind != Kind::Test) {
             list.object(command.name, |entry| {
                 entry.string("help", "").boolean("adminOnly", command.admin_only);
+                entry.array("apiVersions", stable_api::includes(command.name).then_some("1"), Writer::string);
             });
         }
     });
@@ -150,7 +153,8 @@ pub(super) async fn server_status(call: &mut Call<'_>) -> Result<()> {
         "process": "mongos",
         "cluster": machine.cluster.as_str(),
         "pid": i64::from(machine.pid),
-        "uptime": uptime.as_secs_f64(),
+        // A double, but mongostat fails on a fraction.
+        "uptime": uptime.as_secs() as f64,
         "uptimeMillis": uptime.as_millis() as i64,
         "uptimeEstimate": uptime.as_secs() as i64,
         "localTime": call.wall_clock(),
@@ -176,6 +180,12 @@ pub(super) async fn server_status(call: &mut Call<'_>) -> Result<()> {
         for (name, count) in COUNTERS.into_iter().zip(shared.activities.counts()) {
             counters.long(name, count as i64);
         }
+    });
+    let refused = shared.missing_features.counts().into_iter().filter(|(_, count)| *count > 0);
+    call.reply.array("refusedFeatures", refused, |array, place, (feature, count)| {
+        array.object(place, |entry| {
+            entry.string("feature", &feature).count("count", count);
+        })
     });
     if router.config().test_commands {
         call.reply.object("parked", |parked| {

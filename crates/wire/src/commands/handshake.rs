@@ -48,6 +48,11 @@ pub(super) async fn hello(call: &mut Call<'_>) -> Result<()> {
     if call.arguments.loose_flag("helloOk")? {
         call.reply.boolean("helloOk", true);
     }
+    if call.arguments.loose_flag("loadBalanced")? {
+        call.connection.pinned.borrow_mut().get_or_insert_default();
+        // After a network error, a driver drops only those of its connections that have this in common.
+        call.reply.fields(&rawdoc! { "serviceId": process_id });
+    }
     let mut compressors: Vec<&str> = call.arguments.optional("compression")?.unwrap_or_default();
     compressors.retain(|name| Compressor::NAMES.contains(name));
     if !compressors.is_empty() {

@@ -1,12 +1,11 @@
 //! Making, dropping and listing indexes.
 
 use bson::RawBsonRef;
-use waybill_document::{Code, Error, field, trusted};
+use waybill_document::{Code, Error, IndexSpec, field, trusted};
 use waybill_protocol::Document;
 use waybill_router::{IndexChoice, Operation, Result};
 
 use super::reads::listing_cursor_option;
-use crate::arguments::LooseBool;
 use crate::call::Call;
 use crate::reply;
 
@@ -14,7 +13,7 @@ const MEMBERS: u64 = 3;
 
 pub(super) async fn create_indexes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.writable_namespace()?;
-    let specs: Vec<Document> = call.arguments.required("indexes")?;
+    let mut specs: Vec<Document> = call.arguments.required("indexes")?;
     // An index is built through its group's log, so every member has it as it has any write.
     match call.arguments.optional("commitQuorum")? {
         None | Some(RawBsonRef::String("majority" | "votingMembers")) => {}
@@ -26,8 +25,12 @@ pub(super) async fn create_indexes(call: &mut Call<'_>, operation: &mut Operatio
         Some(count) if call.arguments.convert::<u64>("commitQuorum", count)? <= MEMBERS => {}
         Some(_) => return Err(Error::new(Code(278), format!("a group has only {MEMBERS} members")).into()),
     }
-    // Restoring tools send this. An unknown option is refused all the same, since it may be a constraint.
-    call.arguments.ignore::<LooseBool>(&["ignoreUnknownIndexOptions"])?;
+    // Restoring tools send this, since old versions of MongoDB stored whatever options they were given.
+    if call.arguments.loose_flag("ignoreUnknownIndexOptions")? {
+        for spec in &mut specs {
+            *spec = IndexSpec::without_unknown_options(trusted(spec)).into_bytes().into();
+        }
+    }
     call.finish_arguments()?;
     if specs.is_empty() {
         return Err(Error::new(Code::BadValue, "Must specify at least one index to create").into());

@@ -55,6 +55,11 @@ pub(super) async fn list_shards(call: &mut Call<'_>, operation: &mut Operation) 
 /// Any collection can be sharded without this, as in MongoDB since 6.0.
 pub(super) async fn enable_sharding(call: &mut Call<'_>) -> Result<()> {
     check_database(call.subject()?)?;
+    if call.arguments.optional::<&str>("primaryShard")?.is_some() {
+        let feature =
+            "primaryShard; each collection has a group of its own, and movePrimary gathers a database's in one";
+        return Err(Error::unsupported(feature).into());
+    }
     Ok(call.finish_arguments()?)
 }
 

@@ -113,6 +113,9 @@ async fn write_batch(
     call.reply.count("n", applied(&outcomes).map(|(_, applied)| affected(applied)).sum());
     if outcomes.iter().any(|outcome| outcome.result.is_err()) {
         write_errors(call.reply, &outcomes);
+        for error in outcomes.iter().filter_map(|outcome| outcome.result.as_ref().err()) {
+            call.connection.note_if_missing(call.name, call.database, error);
+        }
         if outcomes.iter().any(|outcome| outcome.result.as_ref().is_err_and(|it| it.code == Code::InternalError)) {
             call.connection.outcome.set(crate::Outcome::MetBug);
         }
