@@ -1,5 +1,6 @@
 //! What a MongoDB driver does for an application: sessions, cluster time, pinning, and the rules for retrying.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bson::spec::BinarySubtype;
@@ -30,6 +31,8 @@ pub(crate) struct Driver {
     /// What even a client that is not causal knows at the start of each operation.
     pub first_cluster_time: Option<ClusterTime>,
     operation_time: Option<Timestamp>,
+    /// Those that were opened with a `maxTimeMS`, which their later batches may run out of.
+    limited_cursors: BTreeSet<i64>,
 }
 
 /// A `$clusterTime`, after the time that it holds.
@@ -79,6 +82,7 @@ impl Driver {
             cluster_time: None,
             first_cluster_time: None,
             operation_time: None,
+            limited_cursors: BTreeSet::new(),
         }
     }
 
@@ -142,9 +146,14 @@ impl Driver {
         {
             self.cluster_time = Some((time, gossip.clone()));
         }
+        if command.contains_key("maxTimeMS") {
+            self.limited_cursors.extend(body.get_document("cursor").and_then(|cursor| cursor.get_i64("id")));
+        }
         let reply = Reply(Some(body));
+        let is_limited = command.get_i64("getMore").is_ok_and(|cursor| self.limited_cursors.contains(&cursor));
         ensure!(
             reply.is_expected(&command)
+                || is_limited && reply.error() == Some(Code::MaxTimeMSExpired)
                 || self.habits.strays && reply.is_rebuke()
                 || self.habits.meets_reshaping && reply.was_overtaken(&command),
             Promise::SaneReply,
