@@ -16,6 +16,8 @@ from tools import relay, waybill
 
 pytestmark = pytest.mark.waybill_only
 
+PASSWORD = "correct horse battery"
+
 
 def commands_under(heading):
     section = (ROOT / "docs/backups.md").read_text().split(f"# {heading}\n")[1]
@@ -136,6 +138,27 @@ def test_a_lost_document_is_not_doubled_and_its_collection_is_not_mistaken(own, 
         pallets.delete_one({"_id": "newcomer"})
         waybill(*restore, "--collection", "freight.replaced", "--collection", "freight.pallets")
         assert ids(freight.replaced.find()) == ["old"] and ids(pallets.find({"site": 13})) == ["ousted"]
+
+
+def test_the_roles_that_the_pages_name_suffice(tmp_path, monkeypatch):
+    monkeypatch.setenv("WAYBILL_ADMIN_PASSWORD", PASSWORD)
+    with Cluster.running(groups=2, settings={"auth": "true"}) as cluster, cluster.router(0, username="admin", password=PASSWORD) as client:
+        pallets = shard(client.freight.pallets, {"site": "hashed"})
+        pallets.insert_many({"site": site} for site in range(20))
+
+        def run_as(roles, verb, *arguments):
+            name = "-".join(roles)
+            client.admin.command("createUser", name, pwd=PASSWORD, roles=[{"role": it, "db": "freight" if it == "readWrite" else "admin"} for it in roles])
+            waybill(verb, "--uri", cluster.uri.replace("//", f"//{name}@"), *arguments, password=PASSWORD)
+
+        run_as(["backup"], "backup", "--out", tmp_path / "monday")
+        with losing(cluster, client, "g1"):
+            run_as(["restore", "readAnyDatabase"], "restore", "--from", tmp_path / "monday", "--lost-group", "g1")
+            assert pallets.count_documents({}) == 20
+            run_as(["restore"], "restore", "--from", tmp_path / "monday", "--collection", "freight.*", "--drop")
+            (tmp_path / "pallets.csv").write_text("site\n7")
+            run_as(["readWrite"], "import", "--from", tmp_path / "pallets.csv", "--db", "freight", "--drop")
+            assert pallets.distinct("site") == [7]
 
 
 def test_an_interrupted_repair_goes_on_where_it_stopped(own, tmp_path):
