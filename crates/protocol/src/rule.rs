@@ -102,6 +102,8 @@ pub enum Rule {
     MoveConflicts,
     /// An `updateMany` follows a document that changes its shard key.
     FollowDocuments,
+    /// A change of shard key is not sent beside its batch's earlier writes for other groups.
+    ChangeKeyInOrder,
     /// A removed group's ledger is kept.
     KeepLedger,
     /// A group gives a document a new key in a global index only if its entry is posted.
@@ -204,6 +206,7 @@ impl Rule {
         Rule::HideOrphans,
         Rule::MoveConflicts,
         Rule::FollowDocuments,
+        Rule::ChangeKeyInOrder,
         Rule::KeepLedger,
         Rule::DemandPostings,
         Rule::AbortForNewGeneration,

@@ -1,17 +1,15 @@
-//! A command's writes, sent in as few rounds as their order allows.
-//!
-//! Writes that must happen in order go one group at a time. Those of an unordered batch go to all groups at once, and
-//! so do a transaction's, where a failure undoes them all and nobody can see the order.
+//! A command's writes, sent in as few rounds as their `Order` allows.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use waybill_catalog::Route;
 use waybill_document::{Code, Origin, WorkMeter, field, trusted};
 use waybill_protocol::{Change, Statement, StatementResult, TransactionId};
 
 use super::Haul;
 use super::op::Path;
+use super::order::{Order, Strictness};
 use super::send::{Round, RunResult};
 use crate::error::{Cause, Fault, is_transient, unexpected_reply};
 use crate::operation::{Scope, perform_noted};
@@ -24,17 +22,11 @@ const POSTED_AHEAD: usize = 256;
 struct Batch {
     writes: Vec<WriteOp>,
     first_number: u32,
-    /// A failure ends it.
-    strict: bool,
-    /// The first write that has never been sent.
-    next: usize,
+    order: Order,
     /// The inserts before this have had their entries in global indexes posted.
     posted_until: usize,
-    /// Earlier writes that have not run after all, and whether each must be searched for.
-    again: BTreeMap<usize, bool>,
     outcomes: Vec<WriteOutcome>,
     haul: Haul,
-    stopped: bool,
     /// The catalog has been asked whether the route is current.
     route_checked: bool,
 }
@@ -72,16 +64,18 @@ impl Operation {
         let first_number = self.statements;
         self.statements += writes.len() as u32;
         self.read_only = false;
+        let strictness = match self.transaction() {
+            Some(_) => Strictness::Transaction,
+            None if ordered => Strictness::Ordered,
+            None => Strictness::Unordered,
+        };
         let mut batch = Batch {
+            order: Order::new(writes.len(), strictness),
             outcomes: Vec::with_capacity(writes.len()),
             haul: self.haul,
             writes,
             first_number,
-            strict: ordered || self.transaction().is_some(),
-            next: 0,
             posted_until: 0,
-            again: BTreeMap::new(),
-            stopped: false,
             route_checked: false,
         };
         // One id for every round, since a statement that is planned again may have run under its first plan.
@@ -91,7 +85,7 @@ impl Operation {
             self.sent_after = Some(self.worker.cluster_time());
         }
         let (mut routed_by, mut pacer) = (None, self.worker.pacer());
-        while let Some((index, _)) = batch.peek() {
+        while let Some((index, _)) = batch.order.peek() {
             if let Some(id) = self.old_number().await? {
                 let number = batch.first_number + index as u32;
                 let numbers = number..number + batch.run_from(index) as u32;
@@ -137,7 +131,7 @@ impl Operation {
                     if pacer.is_due() {
                         Box::pin(pacer.pause()).await;
                     }
-                    batch.take(index);
+                    batch.order.take(index);
                     batch.record(index, batch.writes[index].check().map(|()| Applied::default()))?;
                 }
             }
@@ -150,7 +144,7 @@ impl Operation {
         self.haul = batch.haul;
         let mut outcomes = batch.outcomes;
         outcomes.sort_by_key(|outcome| outcome.index);
-        if let Some(place) = outcomes.iter().position(|outcome| batch.strict && outcome.result.is_err()) {
+        if let Some(place) = outcomes.iter().position(|outcome| batch.order.is_strict() && outcome.result.is_err()) {
             outcomes.truncate(place + 1);
             if let Err(cause) = &outcomes[place].result {
                 self.abort(cause);
@@ -171,7 +165,7 @@ impl Operation {
         for write in &batch.writes[first..][..batch.run_from(first)] {
             // Even whether it is well formed can depend on its `$$NOW`.
             let verdict = self.check_bound(write).and_then(|()| write.check());
-            let stops = batch.strict && verdict.is_err();
+            let stops = batch.order.is_strict() && verdict.is_err();
             bytes += verdict.as_ref().err().map_or(0, |cause| cause.message.len());
             verdicts.push(verdict);
             if stops || pacer.is_due() || !Round::has_room(verdicts.len(), bytes) {
@@ -179,7 +173,7 @@ impl Operation {
             }
         }
         let number = batch.first_number + first as u32;
-        let results = self.settle_unplaced(namespace, id, number, verdicts, batch.strict).await?;
+        let results = self.settle_unplaced(namespace, id, number, verdicts, batch.order.is_strict()).await?;
         self.refuse_erased(&results).await?;
         batch.take_run(first, results)
     }
@@ -194,7 +188,8 @@ impl Operation {
         creates: bool,
     ) -> Result<(), Cause> {
         let (number, count) = (batch.first_number + first as u32, batch.run_from(first) as u32);
-        let results = self.recall_or_create(namespace, id, number..number + count, creates, batch.strict).await?;
+        let results =
+            self.recall_or_create(namespace, id, number..number + count, creates, batch.order.is_strict()).await?;
         self.refuse_erased(&results).await?;
         batch.take_run(first, results)
     }
@@ -218,18 +213,20 @@ impl Operation {
 
     /// Sends as many of the next writes as can go together, or runs the next one alone.
     async fn step(&mut self, batch: &mut Batch, route: &Arc<Route>, id: Option<TransactionId>) -> Result<(), Cause> {
-        let one_group = batch.strict && self.transaction().is_none();
-        let is_unposted = batch.writes.len() > 1 && batch.next >= batch.posted_until;
+        let one_group = !batch.order.may_span_groups(false);
+        let is_unposted = batch.writes.len() > 1 && batch.order.first_unsent() >= batch.posted_until;
         if one_group && is_unposted && !route.global_indexes().is_empty() {
             Box::pin(self.post_ahead(batch, route)).await?;
         }
         let (mut round, mut pacer) = (Round::default(), self.worker.pacer());
-        while let Some((index, search)) = batch.peek().filter(|_| !round.is_full()) {
+        let mut expects_departure = batch.writes.len() == 1;
+        while let Some((index, search)) = batch.order.peek().filter(|_| !round.is_full()) {
             if pacer.is_due() {
                 Box::pin(pacer.pause()).await;
             }
             let repeated = self.id_if_repeated(batch, index, id);
-            let has_followers = self.transaction().is_some() && index + 1 < batch.writes.len();
+            batch.check_not_overtaken(route, index)?;
+            let has_neighbours = self.transaction().is_some() && batch.writes.len() > 1;
             let (write, number) = (&mut batch.writes[index], batch.first_number + index as u32);
             if let (Some(transaction), Some(query)) = (self.transaction_mut(), write.query()) {
                 transaction.watched_reads.note_write(route.entry().id, query);
@@ -244,7 +241,7 @@ impl Operation {
             if checked.is_ok()
                 && let Some(applied) = self.defer(route, &round, write)
             {
-                batch.take(index);
+                batch.order.take(index);
                 batch.record(index, Ok(applied))?;
                 continue;
             }
@@ -274,12 +271,13 @@ impl Operation {
                 }
                 let change = Change::Fail(cause.clone());
                 round.push(group, Statement { number, change }, cause.message.len());
-                batch.take(index);
+                batch.order.take(index);
                 continue;
             }
+            let may_change_key = has_neighbours && write.may_change_key(route);
             let mut done = Applied::default();
             let result = match path {
-                Ok(Path::Direct(group)) if !one_group || round.is_only_for(group) => {
+                Ok(Path::Direct(group)) if batch.order.may_span_groups(may_change_key) || round.is_only_for(group) => {
                     if let WriteOp::Insert(document) = write {
                         self.worker.report_insert(route, trusted(document), group);
                     }
@@ -288,9 +286,9 @@ impl Operation {
                         change => change,
                     };
                     round.push(group, Statement { number, change }, write.bytes());
-                    let ends_round = has_followers && write.may_change_key(route);
-                    batch.take(index);
-                    if ends_round {
+                    batch.order.take(index);
+                    if may_change_key {
+                        expects_departure = true;
                         break;
                     }
                     continue;
@@ -301,8 +299,8 @@ impl Operation {
                     Box::pin(self.worker.refresh_route(route)).await?;
                     break;
                 }
-                Err(cause) if !batch.strict || round.is_empty() => {
-                    batch.take(index);
+                Err(cause) if !batch.order.is_strict() || round.is_empty() => {
+                    batch.order.take(index);
                     batch.record(index, Err(cause))?;
                     continue;
                 }
@@ -313,31 +311,35 @@ impl Operation {
             match result {
                 Err(Fault::Moved) | Ok(None) => {}
                 Err(Fault::Failed(cause)) => {
-                    batch.take(index);
+                    batch.order.take(index);
                     batch.record(index, Err(cause))?;
                     if let (Some(outcome), None) = (batch.outcomes.last_mut(), self.transaction()) {
                         outcome.before_failing = done;
                     }
                 }
                 Ok(Some(applied)) => {
-                    batch.take(index);
+                    batch.order.take(index);
                     batch.record(index, Ok(applied))?;
                 }
             }
             return Ok(());
         }
         if !round.is_empty() {
-            for run in self.send_round(route, round, id, batch.strict).await? {
-                batch.absorb(run)?;
+            let runs = self.send_round(route, round, id, batch.order.is_strict()).await?;
+            // Its document would have arrived out of order.
+            if !expects_departure && runs.iter().any(|run| run.has_departure) {
+                return Err(unexpected_reply());
             }
+            batch.absorb(runs)?;
         }
         Ok(())
     }
 
     /// An ordered batch goes to one group at a time, and would otherwise wait for a keeper before each.
     async fn post_ahead(&self, batch: &mut Batch, route: &Arc<Route>) -> Result<(), Cause> {
-        batch.posted_until = batch.writes.len().min(batch.next + POSTED_AHEAD);
-        let documents = batch.writes[batch.next..batch.posted_until].iter().filter_map(|write| match write {
+        let first = batch.order.first_unsent();
+        batch.posted_until = batch.writes.len().min(first + POSTED_AHEAD);
+        let documents = batch.writes[first..batch.posted_until].iter().filter_map(|write| match write {
             WriteOp::Insert(document) if field(trusted(document), "_id").is_some() => Some(trusted(document)),
             _ => None,
         });
@@ -348,7 +350,7 @@ impl Operation {
 
     /// The batch's `id`, if some copy of this write may have a receipt: its client can repeat it, or it has been sent before.
     fn id_if_repeated(&self, batch: &Batch, index: usize, id: Option<TransactionId>) -> Option<TransactionId> {
-        id.filter(|_| self.retryable_id().is_some() || index < batch.next)
+        id.filter(|_| self.retryable_id().is_some() || index < batch.order.first_unsent())
     }
 
     fn check_bound(&self, write: &WriteOp) -> Result<(), Cause> {
@@ -364,49 +366,55 @@ impl Operation {
 }
 
 impl Batch {
-    /// The next write to run, and whether it must be searched for.
-    fn peek(&self) -> Option<(usize, bool)> {
-        let again = self.again.first_key_value().map(|(&index, &search)| (index, search));
-        again.or((self.next < self.writes.len()).then_some((self.next, false))).filter(|_| !self.stopped)
-    }
-
-    fn take(&mut self, index: usize) {
-        if self.again.remove(&index).is_none() {
-            self.next += 1;
+    /// For a write whose range has moved to a group that has run a later one.
+    fn check_not_overtaken(&self, route: &Route, index: usize) -> Result<(), Cause> {
+        let may_reach = |group| match &self.writes[index] {
+            WriteOp::Insert(document) => route.owner(trusted(document)) == Ok(group),
+            WriteOp::Update { query, .. } | WriteOp::Delete { query, .. } => {
+                route.owners(trusted(&query.filter)).is_ok_and(|owners| owners.contains(&group))
+            }
+        };
+        match self.order.overtaken_in(index).any(may_reach) {
+            true => Err(Cause::new(Code::WriteConflict, "Write conflict: a range was moved during this batch")),
+            false => Ok(()),
         }
     }
 
     /// How many writes to a missing collection can be taken together, if `first` is the next.
     fn run_from(&self, first: usize) -> usize {
-        if first == self.next { (self.writes.len() - first).min(MISSES_AT_ONCE) } else { 1 }
+        if first == self.order.first_unsent() { (self.writes.len() - first).min(MISSES_AT_ONCE) } else { 1 }
     }
 
     fn take_run(&mut self, first: usize, results: Vec<StatementResult>) -> Result<(), Cause> {
         for (index, result) in (first..).zip(results) {
-            if !self.stopped {
-                self.take(index);
+            if self.order.peek().is_some() {
+                self.order.take(index);
                 self.record(index, Applied::from_result(result))?;
             }
         }
         Ok(())
     }
 
-    fn absorb(&mut self, run: RunResult) -> Result<(), Cause> {
-        if run.results.as_ref().is_some_and(Vec::is_empty) {
-            return Err(unexpected_reply());
-        }
-        let mut results = run.results.unwrap_or_default().into_iter();
-        for number in run.numbers {
-            let index = (number - self.first_number) as usize;
-            let result = match results.next() {
-                Some(result) if result != StatementResult::SearchTooLong => Applied::from_result(result),
-                unfinished => {
-                    self.again.insert(index, unfinished.is_some());
-                    continue;
+    fn absorb(&mut self, runs: SmallVec<[RunResult; 1]>) -> Result<(), Cause> {
+        let mut last_run = SmallVec::<[_; 4]>::new();
+        for run in runs {
+            if run.results.as_ref().is_some_and(Vec::is_empty) {
+                return Err(unexpected_reply());
+            }
+            let (mut results, mut last) = (run.results.unwrap_or_default().into_iter(), None);
+            for number in run.numbers {
+                let index = (number - self.first_number) as usize;
+                match results.next() {
+                    Some(result) if result != StatementResult::SearchTooLong => {
+                        self.record(index, Applied::from_result(result))?;
+                        last = Some((run.group, index));
+                    }
+                    unfinished => self.order.put_back(index, unfinished.is_some()),
                 }
-            };
-            self.record(index, result)?;
+            }
+            last_run.extend(last);
         }
+        last_run.into_iter().for_each(|(group, index)| self.order.note_last_run(group, index));
         Ok(())
     }
 
@@ -414,7 +422,7 @@ impl Batch {
     fn record(&mut self, index: usize, result: Result<Applied, Cause>) -> Result<(), Cause> {
         match result {
             Err(cause) if is_unsettled(cause.code) => return Err(cause),
-            Err(_) => self.stopped = self.strict,
+            Err(_) => self.order.note_failure(index),
             Ok(_) => {}
         }
         self.outcomes.push(WriteOutcome {

@@ -12,6 +12,7 @@ mod losses;
 mod many;
 mod missing;
 mod op;
+mod order;
 mod output;
 mod receipts;
 mod rekey;

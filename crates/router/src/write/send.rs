@@ -53,6 +53,8 @@ pub(super) struct RunResult {
     pub(super) numbers: SmallVec<[u32; 4]>,
     /// For as many as ran. Absent if the route was out of date.
     pub(super) results: Option<Vec<StatementResult>>,
+    /// One of them was `Departed`, before its document was delivered.
+    pub(super) has_departure: bool,
     /// As in `Written`. Only after a round of locks is the caller left to move the snapshot.
     advanced_to: Option<Timestamp>,
     /// The round was sent `Ahead`, and the snapshot may move there.
@@ -114,6 +116,7 @@ impl RunResult {
             group,
             numbers: statements.iter().map(|statement| statement.number).collect(),
             results: None,
+            has_departure: false,
             advanced_to: None,
             is_checked: false,
         }
@@ -283,16 +286,17 @@ impl Operation {
                 }
             }
         }
+        let is_departure = |result: &StatementResult| matches!(result, StatementResult::Departed { .. });
         let run = |RunReply { group, numbers, written, .. }| RunResult {
             group,
             numbers,
             advanced_to: written.as_ref().and_then(|written| written.advanced_to),
             is_checked,
+            has_departure: written.iter().flat_map(|written| &written.results).any(is_departure),
             results: written.map(|written| written.results),
         };
         let mut runs: SmallVec<[_; 1]> = answers.into_iter().map(run).collect();
-        let mut results = runs.iter().flat_map(|run| run.results.iter().flatten());
-        if results.any(|result| matches!(result, StatementResult::Departed { .. })) {
+        if runs.iter().any(|run| run.has_departure) {
             Box::pin(self.deliver(route, &mut runs)).await?;
         }
         Ok(runs)

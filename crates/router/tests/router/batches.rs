@@ -1,0 +1,88 @@
+//! A batch has the effect and the answers of its writes run one by one, whichever of them had to be sent again.
+
+use bson::{RawDocumentBuf, rawdoc};
+use waybill_document::Code;
+use waybill_router::*;
+
+use crate::client::*;
+use crate::cluster::Cluster;
+
+/// Why a write to site 0 does not run when it is first sent.
+#[derive(Clone, Copy, Debug)]
+enum Setback {
+    LongSearch,
+    StaleRoute,
+}
+
+/// Site 0 has only sound pallets, and site 1 has the damaged pallet 100. The setback awaits router 0.
+fn pallets_with(setback: Setback) -> Cluster {
+    let mut cluster = Cluster::with_sites();
+    let sound = (0..40).map(|id| insert(rawdoc! { "_id": id, "site": 0, "state": "sound" }));
+    let pallets = sound.chain([insert(rawdoc! { "_id": 100, "site": 1, "state": "damaged" })]).collect();
+    cluster.run(0, async |client| client.write_all(pallets, true).await).unwrap();
+    match setback {
+        Setback::LongSearch => cluster.elect_with_turns_of(G0, 8),
+        Setback::StaleRoute => {
+            let range = RangeChoice::Holding(bytes(rawdoc! { "site": 0 }));
+            cluster.run(1, async |client| client.begin().await?.move_range(STOCK, range, "g2").await).unwrap();
+        }
+    }
+    cluster
+}
+
+fn delete(filter: RawDocumentBuf) -> WriteOp {
+    WriteOp::Delete { query: query(filter), multi: false, image: false }
+}
+
+fn set(filter: RawDocumentBuf, fields: RawDocumentBuf, upsert: bool) -> WriteOp {
+    update(filter, rawdoc! { "$set": fields }, upsert, false)
+}
+
+fn matches(outcomes: Vec<WriteOutcome>) -> Vec<Result<u64, Code>> {
+    outcomes.into_iter().map(|it| it.result.map(|applied| applied.matched).map_err(|cause| cause.code)).collect()
+}
+
+#[test]
+fn an_earlier_write_never_meets_a_document_that_a_later_one_brings() {
+    let damaged = || rawdoc! { "site": 0, "state": "damaged" };
+    let earlier = [delete(damaged()), set(damaged(), rawdoc! { "state": "scrapped" }, false)];
+    let later = [
+        (set(rawdoc! { "site": 1, "_id": 100 }, rawdoc! { "site": 0 }, false), 1),
+        (set(rawdoc! { "site": 1, "_id": 101 }, damaged(), true), 0),
+    ];
+    for setback in [Setback::LongSearch, Setback::StaleRoute] {
+        for (earlier, (later, matched)) in earlier.iter().flat_map(|it| later.clone().map(|later| (it.clone(), later)))
+        {
+            for is_transaction in [true, false] {
+                let (mut cluster, writes) = (pallets_with(setback), vec![earlier.clone(), later.clone()]);
+                let outcomes = cluster.run(0, async move |client| match is_transaction {
+                    true => client.in_transaction(id(1)).write_all(writes, true).await,
+                    false => client.retryable(id(1)).write_all(writes, true).await,
+                });
+                assert_eq!(matches(outcomes.unwrap()), [Ok(0), Ok(matched)], "{setback:?}");
+                if is_transaction {
+                    cluster.commit(0, id(1), None).unwrap();
+                }
+                let arrived = find(damaged());
+                assert_eq!(cluster.run(2, async |client| client.find(arrived).await).unwrap().len(), 1, "{setback:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_transactions_batch_reports_its_first_failure_and_all_that_came_before() {
+    let last = || rawdoc! { "site": 0, "state": "sound", "$expr": { "$eq": [{ "$abs": "$_id" }, 39] } };
+    let earlier = [
+        (set(last(), rawdoc! { "seen": true }, false), vec![Ok(1), Err(Code::DuplicateKey)]),
+        (update(last(), rawdoc! { "$inc": { "state": 1 } }, false, false), vec![Err(Code::TypeMismatch)]),
+    ];
+    for setback in [Setback::LongSearch, Setback::StaleRoute] {
+        for (earlier, expected) in earlier.clone() {
+            let writes = vec![earlier, insert(rawdoc! { "_id": 100, "site": 1 }), add(0, 1)];
+            let outcomes =
+                pallets_with(setback).run(0, async |client| client.in_transaction(id(1)).write_all(writes, true).await);
+            assert_eq!(matches(outcomes.unwrap()), expected, "{setback:?}");
+        }
+    }
+}
