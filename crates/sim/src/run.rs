@@ -14,7 +14,9 @@ use crate::reshape::{Reshaping, Shift};
 use crate::scenes::{self, SCENE_SEEDS};
 use crate::twin::Twin;
 use crate::violation::{Promise, Violation, violation};
-use crate::workload::{Client, GlobalIndexes, Kind, LEASES, PALLETS, Sharding, Stories, TICKETS, Workload};
+use crate::workload::{
+    CLERKS, CRATES, Client, GlobalIndexes, Kind, LEASES, PALLETS, Sharding, Stories, TICKETS, Workload,
+};
 use crate::world::{ClientId, Shape, Stage, World};
 
 /// A run that kept every promise.
@@ -62,6 +64,9 @@ pub const STRAY_SEEDS: std::ops::Range<u64> = 100_000_000..200_000_000;
 /// In these, nobody asks about a transaction whose client has fallen silent. The even ones move ranges too.
 pub const SILENT_SEEDS: std::ops::Range<u64> = 90_000_000..100_000_000;
 
+/// These also send ordered batches that change shard keys and search at length. The even ones move ranges too.
+pub const MANIFEST_SEEDS: std::ops::Range<u64> = 80_000_000..90_000_000;
+
 /// The promised time for which a silent client may keep its locks.
 const SILENCE_LIMIT: Duration = seconds(60);
 /// The promised time for a group to take writes again.
@@ -97,9 +102,10 @@ fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violatio
     let has_heirs = HEIR_SEEDS.contains(&seed);
     let has_strays = STRAY_SEEDS.contains(&seed);
     let is_silent = SILENT_SEEDS.contains(&seed);
+    let has_manifests = MANIFEST_SEEDS.contains(&seed);
     let reshapes = RESHAPE_SEEDS.contains(&seed)
         || has_heirs
-        || (takes_stock || is_global || runs_pipelines || has_yards || has_strays || is_silent)
+        || (takes_stock || is_global || runs_pipelines || has_yards || has_strays || is_silent || has_manifests)
             && seed.is_multiple_of(2);
     if reshapes {
         Reshaping::adapt(&mut shape, &mut dice);
@@ -112,6 +118,9 @@ fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violatio
     }
     if has_strays {
         (shape.routers, shape.groups) = (shape.routers.max(2), shape.groups + dice.pick(&[0, 0, 1, 3]));
+    }
+    if has_manifests {
+        (shape.groups, shape.routers) = (shape.groups.max(2), shape.routers.max(2));
     }
     let mut workload = Workload::draw(&mut dice.fork(), shape.groups);
     if has_strays && reshapes {
@@ -164,6 +173,12 @@ fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violatio
         world.finish(&[installer], PROGRESS_LIMIT, "creating the pallets")?;
     }
 
+    let crates = has_manifests.then(|| dice.pick(&[Sharding::HashedSite, Sharding::RangedSite]));
+    if let Some(sharding) = crates {
+        let installer = spawn(&mut world, &workload, patient, |client| client.set_up_crates(sharding));
+        world.finish(&[installer], PROGRESS_LIMIT, "creating the crates")?;
+    }
+
     let mut yard_hands = Vec::new();
     if has_yards {
         let installer = spawn(&mut world, &workload, patient, Client::set_up_yards);
@@ -201,6 +216,10 @@ fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violatio
         clients.extend((0..3).map(|_| spawn(&mut world, &workload, habits, Client::shift_pallets)));
         clients.extend(is_global.then(|| spawn(&mut world, &workload, habits, Client::find_pallets)));
     }
+    for clerk in (0..CLERKS).filter(|_| has_manifests) {
+        let habits = Habits { timeout: seconds(3), ..patient };
+        clients.push(spawn(&mut world, &workload, habits, |client| client.send_manifests(clerk)));
+    }
     if runs_pipelines {
         let habits = Habits { timeout: seconds(1), causal: false, ..patient };
         clients.push(spawn(&mut world, &workload, habits, Client::copy_accounts));
@@ -233,6 +252,7 @@ fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violatio
     }
     let mut collections = vec![("accounts", workload.accounts_sharding), ("items", workload.items_sharding)];
     collections.extend(pallets.map(|sharding| (PALLETS, sharding)));
+    collections.extend(crates.map(|sharding| (CRATES, sharding)));
     collections.extend(runs_pipelines.then_some((LEASES, Sharding::HashedId)));
     collections.extend(has_strays.then_some((TICKETS, Sharding::HashedId)));
     let is_crowded = CROWDED_SEEDS.contains(&seed) || is_global && seed.is_multiple_of(8);

@@ -15,6 +15,8 @@ pub enum Promise {
     /// What was reported as aborted, or as matching nothing, never takes effect.
     AbortedIsInvisible,
     AppliedOnce,
+    /// An ordered batch does what its writes would, one by one.
+    InOrder,
     /// Every read returns versions that existed together, and no update is lost. A session's order is part of this.
     Snapshot,
     FreshRead,

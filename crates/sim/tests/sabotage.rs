@@ -2,8 +2,8 @@
 
 use waybill_protocol::Rule;
 use waybill_sim::{
-    COUNTER_SEEDS, CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, HEIR_SEEDS, MEMBERSHIP_SEEDS, PIPELINE_SEEDS, Promise,
-    RESHAPE_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS, Script, run,
+    COUNTER_SEEDS, CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, HEIR_SEEDS, MANIFEST_SEEDS, MEMBERSHIP_SEEDS, PIPELINE_SEEDS,
+    Promise, RESHAPE_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS, Script, run,
 };
 
 /// A rule that seeds catch only once in many hundreds needs a script, or chance would fail this test.
@@ -47,6 +47,7 @@ fn catch(rule: Rule) -> Option<String> {
         }
         Rule::ShutOutPredecessor => return catch_by_seed(rule, MEMBERSHIP_SEEDS.start),
         Rule::FollowDocuments => return catch_by_seed(rule, STOCKTAKE_SEEDS.start),
+        Rule::ChangeKeyInOrder => return catch_by_seed(rule, MANIFEST_SEEDS.start),
         Rule::LogChanges => return catch_by_seed(rule, CROWDED_SEEDS.start),
         Rule::CatchUp
         | Rule::DrainPrepared

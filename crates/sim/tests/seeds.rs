@@ -4,9 +4,9 @@ use std::num::NonZero;
 
 use waybill_sim::{
     BACKUP_SEEDS, Batch, CALM_SEEDS, COUNTER_SEEDS, CROWDED_SEEDS, DATED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS,
-    HASTY_COUNTER_SEEDS, HEIR_SEEDS, MEMBERSHIP_SEEDS, MOVING_COUNTER_SEEDS, PATIENT_SEEDS, PIPELINE_SEEDS, Path,
-    RESHAPE_SEEDS, SCENE_SEEDS, SILENT_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS, TYING_COUNTER_SEEDS, YARD_SEEDS, run,
-    run_batch,
+    HASTY_COUNTER_SEEDS, HEIR_SEEDS, MANIFEST_SEEDS, MEMBERSHIP_SEEDS, MOVING_COUNTER_SEEDS, PATIENT_SEEDS,
+    PIPELINE_SEEDS, Path, RESHAPE_SEEDS, SCENE_SEEDS, SILENT_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS, TYING_COUNTER_SEEDS,
+    YARD_SEEDS, run, run_batch,
 };
 
 fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
@@ -90,6 +90,11 @@ fn so_does_a_batch_whose_members_are_neither_well_nor_dead() {
 #[test]
 fn a_write_to_many_reaches_each_document_once_wherever_it_goes() {
     passing(STOCKTAKE_SEEDS.take(60));
+}
+
+#[test]
+fn an_ordered_batch_does_what_its_writes_would_one_by_one() {
+    passing(MANIFEST_SEEDS.take(40));
 }
 
 #[test]
