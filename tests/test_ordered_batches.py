@@ -1,0 +1,41 @@
+"""An ordered batch gets MongoDB's answers, although some of its writes have to be sent again."""
+
+import json
+from pathlib import Path
+
+import pytest
+from differential import batches
+
+CASES = [json.loads(line) for line in (Path(__file__).parent / "differential/cases/ordered_batches.jsonl").open()]
+
+
+def run(pallets, case, in_transaction):
+    with pallets.database.client.start_session() as session:
+        if in_transaction:
+            session.start_transaction()
+        results = batches.results(pallets, case["writes"], session)
+        is_undone = in_transaction and isinstance(results[-1], dict)
+        if in_transaction and not is_undone:
+            session.commit_transaction()
+    assert (results, batches.pallets(pallets)) == (case["results"], batches.PALLETS if is_undone else case["pallets"]), case
+
+
+@pytest.mark.parametrize("in_transaction", [True, False])
+@pytest.mark.parametrize("setback", ["long search", "stale route"])
+def test_writes_take_effect_in_order(cluster, db, setback, in_transaction):
+    with cluster.router(0) as client, cluster.router(1) as other:
+        pallets, namespace = client[db.name].pallets, f"{db.name}.pallets"
+        move = lambda site, group: other.admin.command("moveChunk", namespace, find={"site": site}, to=f"g{group}")
+        other.admin.command("shardCollection", namespace, key={"site": 1})
+        for site in range(1, batches.SITES):
+            other.admin.command("split", namespace, middle={"site": site})
+        for site in range(batches.SITES):
+            move(site, site)
+        pallets.insert_one(batches.FIXTURE)
+        if setback == "long search":
+            pallets.insert_many({"_id": -1 - number, "site": 0} for number in range(3000))
+        for number, case in enumerate(CASES):
+            batches.reset(pallets)
+            if setback == "stale route":
+                move(0, 3 + number % 2)
+            run(pallets, case, in_transaction)
