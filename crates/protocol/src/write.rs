@@ -120,6 +120,14 @@ pub enum Change {
     Miss,
     /// As `Miss`, but its answer is `Forestalled`. It is only for `CollectionId::NOTHING`.
     Forestall,
+    /// As `Insert`, for an upsert whose search by this filter has found nothing. It first waits for the transaction of any
+    /// other such statement whose document matches. It is sent only in a router's own transaction, as its one insert.
+    InsertUnmatched {
+        #[serde(deserialize_with = "crate::well_formed")]
+        document: Document,
+        #[serde(deserialize_with = "crate::well_formed")]
+        filter: Document,
+    },
 }
 
 impl Change {

@@ -29,7 +29,10 @@ pub(crate) fn note_uncached(documents: &Documents, request: &Request, keys: &mut
 
 fn naming(statement: &Statement) -> Option<&Document> {
     match &statement.change {
-        Change::Insert(document) | Change::InsertTwin(document) | Change::Reserve(document) => Some(document),
+        Change::Insert(document)
+        | Change::InsertTwin(document)
+        | Change::InsertUnmatched { document, .. }
+        | Change::Reserve(document) => Some(document),
         Change::Update { target, .. } | Change::Delete { target, .. } | Change::Lock { target, .. } => {
             Some(&target.query.filter)
         }

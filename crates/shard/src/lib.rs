@@ -84,6 +84,7 @@ mod trail;
 mod turns;
 mod twins;
 mod upkeep;
+mod upserts;
 mod waiting;
 mod windows;
 mod write;

@@ -54,6 +54,7 @@ use crate::successor::Successor;
 use crate::timeline::Timeline;
 use crate::turns::Turns;
 use crate::upkeep::{Marks, UPKEEP_PERIOD};
+use crate::upserts::PendingUpserts;
 use crate::waiting::{Wait, Waiting};
 use crate::windows::Need;
 use crate::write::Liberties;
@@ -84,6 +85,7 @@ pub struct Shard {
     pub(crate) sealed: SealedTransactions,
     pub(crate) locks: Locks,
     pub(crate) rights_of_way: RightsOfWay,
+    pub(crate) pending_upserts: PendingUpserts,
     pub(crate) leases: Leases,
     pub(crate) closing: Closing,
     pub(crate) escrow: Escrow,
@@ -222,6 +224,7 @@ impl Shard {
             sealed: SealedTransactions::default(),
             locks: Locks::default(),
             rights_of_way: RightsOfWay::default(),
+            pending_upserts: PendingUpserts::default(),
             leases: Leases::default(),
             closing: Closing::default(),
             escrow: Escrow::default(),

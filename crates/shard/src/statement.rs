@@ -125,7 +125,12 @@ impl Shard {
             ));
         }
         let (target, update) = match change {
-            Change::Insert(document) | Change::InsertTwin(document) => {
+            Change::Insert(document) | Change::InsertTwin(document) | Change::InsertUnmatched { document, .. } => {
+                if let Change::InsertUnmatched { filter, .. } = change {
+                    let (filter, effort) = self.filters.parse(filter)?;
+                    self.effort += effort;
+                    self.pending_upserts.await_matches(&self.locks, context.collection.id(), &filter)?;
+                }
                 let first = key_of(context.collection, document)?;
                 let edit = self.insert(context, &first, document.clone(), matches!(change, Change::InsertTwin(_)))?;
                 // Every insert of this `_id` claims its first place, so a lock on that makes them take turns.
@@ -177,6 +182,10 @@ impl Shard {
                 (done(true, true, image), Some(self.checked_edit(context, key, before, None)?))
             }
             (Located::Nothing, Change::Update { upsert: Some(new_id), image, .. }, Some(update)) => {
+                // A transaction's snapshot would not show the rival's document anyway.
+                if context.attempt.is_none() {
+                    self.pending_upserts.await_matches(&self.locks, context.collection.id(), &search.filter)?;
+                }
                 let new =
                     update.upsert(&search.filter, &self.update_context(&update), ObjectId::from_bytes(*new_id))?;
                 let new = Document::from(new.into_bytes());

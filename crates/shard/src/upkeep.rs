@@ -72,6 +72,7 @@ impl Shard {
     pub(crate) fn abort_abandoned(&mut self) {
         let alive = self.routers.alive();
         self.rights_of_way.forget_ended(self.now.instant, &alive);
+        self.pending_upserts.forget_ended(&self.locks);
         let abandoned = self.open.iter().filter_map(|(attempt, open)| {
             if alive.binary_search(&attempt.router).is_err() {
                 Some((attempt, "a group lost touch with its router"))

@@ -347,6 +347,9 @@ impl Shard {
                 open.locks.push(LockKey::Document(key));
             }
             if let Some(edit) = edit {
+                if let Change::InsertUnmatched { document, .. } = &statement.change {
+                    self.pending_upserts.add(attempt, edit.key.clone(), document.clone());
+                }
                 open.writes.insert(edit);
             }
             let departed = |result: &StatementResult| match result {

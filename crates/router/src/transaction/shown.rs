@@ -129,6 +129,7 @@ impl Shown {
             Change::Update { target, .. } | Change::Delete { target, .. } => target,
             Change::Insert(_)
             | Change::InsertTwin(_)
+            | Change::InsertUnmatched { .. }
             | Change::Lock { .. }
             | Change::Fail(_)
             | Change::Reserve(_)
@@ -172,7 +173,7 @@ impl Reading {
 /// Whether the statement, if it matches, would have the same result at any later time for as long as it has its lock.
 pub(crate) fn rests_on_its_lock(route: &Route, change: &Change) -> bool {
     match change {
-        Change::Insert(_) | Change::InsertTwin(_) | Change::Reserve(_) => true,
+        Change::Insert(_) | Change::InsertTwin(_) | Change::InsertUnmatched { .. } | Change::Reserve(_) => true,
         Change::Fail(_) | Change::Miss | Change::Forestall => false,
         Change::Update { target, .. } | Change::Delete { target, .. } | Change::Lock { target, .. } => {
             target.only.is_some() || route.names_one_document(trusted(&target.query.filter))

@@ -76,7 +76,7 @@ impl Operation {
             if let Some(transaction) = self.transaction_mut().filter(|_| found.is_some() && query.sort.is_none()) {
                 transaction.shown.note_found(noted, route.names_one_document(trusted(&query.filter)));
             }
-            if let Some(result) = self.write_found(route, write, found).await? {
+            if let Some(result) = self.write_found(route, write, found, None).await? {
                 return Ok(result);
             }
         }
@@ -187,7 +187,9 @@ impl Operation {
         let premise = write.query().filter(|query| found.is_none() || query.sort.is_some()).map(|_| found.clone());
         let mut inner = self.worker.operation(Scope::Transaction(transaction));
         inner.unvalidated = self.unvalidated;
-        let written = inner.write_found(route, write, found).await;
+        let absence = write.query().map(|query| &query.filter).filter(|_| found.is_none());
+        let absence = absence.filter(|filter| write.is_upsert() && may_race_in_one_group(route, filter));
+        let written = inner.write_found(route, write, found, absence).await;
         let is_an_answer = match &written {
             Ok(result) => result.is_some(),
             Err(Fault::Failed(cause)) => !is_transient(cause.code) && !is_outage(cause.code),
@@ -195,7 +197,10 @@ impl Operation {
         };
         if let Some(found) = premise.filter(|_| is_an_answer) {
             let transaction = inner.transaction().ok_or_else(unexpected_reply)?;
-            if !Box::pin(self.still_finds(route, write, found, transaction)).await? {
+            // A rival that inserted before this one's document was listed has done so by now.
+            let is_listed = absence.is_some() && matches!(written, Ok(Some(StatementResult::Done { .. })));
+            let time = if is_listed { self.worker.tick().max(transaction.snapshot) } else { transaction.snapshot };
+            if !Box::pin(self.still_finds(route, write, found, transaction, time)).await? {
                 return Ok(None);
             }
         }
@@ -211,7 +216,7 @@ impl Operation {
         }
     }
 
-    /// Whether the search gives the same document, or none again, at the snapshot that the write has moved to. The
+    /// Whether the search gives the same document, or none again, at the time that the write has moved to. The
     /// transaction has its locks by now, or its error, so other writes cannot overtake this search as they did the first.
     async fn still_finds(
         &self,
@@ -219,13 +224,14 @@ impl Operation {
         write: &WriteOp,
         found: Option<(GroupId, Document)>,
         transaction: &Transaction,
+        time: Timestamp,
     ) -> Result<bool, Fault> {
-        if transaction.snapshot == self.read_time {
+        if time == self.read_time {
             return Ok(true);
         }
         let _kept_open = self.worker.process().own_attempts.keep_open(transaction.attempt());
         // Outside the transaction, whose write may have changed the order.
-        let mut again = self.reading_at(transaction.snapshot);
+        let mut again = self.reading_at(time);
         again.watch = Some(transaction.watch_all());
         Ok(again.search(route, write).await? == found)
     }
@@ -294,12 +300,14 @@ impl Operation {
         Ok(Some((group, only.into_bytes().into())))
     }
 
-    /// `None` if the document had changed by the time that it was locked, and no longer matches.
+    /// `None` if the document had changed by the time that it was locked, and no longer matches. With the filter of
+    /// an `absence`, an upsert takes turns with its rivals; see `Change::InsertUnmatched`.
     async fn write_found(
         &mut self,
         route: &Arc<Route>,
         write: &WriteOp,
         found: Option<(GroupId, Document)>,
+        absence: Option<&Document>,
     ) -> Result<Option<StatementResult>, Fault> {
         if let Some((group, only)) = found {
             let change = write.change(Some(only), None);
@@ -320,7 +328,11 @@ impl Operation {
                 return Ok(Some(failed));
             }
         }
-        match self.write_one(route, group, Statement { number: 0, change: Change::Insert(document) }).await? {
+        let change = match absence {
+            Some(filter) => Change::InsertUnmatched { document, filter: filter.clone() },
+            None => Change::Insert(document),
+        };
+        match self.write_one(route, group, Statement { number: 0, change }).await? {
             StatementResult::Done { .. } => Ok(Some(upserted)),
             failed => Ok(Some(failed)),
         }
@@ -379,6 +391,11 @@ impl Operation {
         let run = self.worker.operation(Scope::Plain).send_round(route, round, Some(id), true).await?.pop();
         Ok(run.and_then(|run| run.results).ok_or(Fault::Moved)?.pop().ok_or_else(unexpected_reply)?)
     }
+}
+
+/// Whether an upsert's rivals all insert in one group, and no `_id` or unique key would make them meet there.
+fn may_race_in_one_group(route: &Route, filter: &Document) -> bool {
+    matches!(route.pinned_owner(trusted(filter)), Ok(Some(_))) && !route.names_one_document(trusted(filter))
 }
 
 fn besieged() -> Cause {

@@ -6,6 +6,7 @@ use waybill_router::*;
 
 use crate::client::*;
 use crate::cluster::Cluster;
+use crate::jitter::Jitter;
 
 /// Why a write to site 0 does not run when it is first sent.
 #[derive(Clone, Copy, Debug)]
@@ -84,5 +85,35 @@ fn a_transactions_batch_reports_its_first_failure_and_all_that_came_before() {
                 pallets_with(setback).run(0, async |client| client.in_transaction(id(1)).write_all(writes, true).await);
             assert_eq!(matches(outcomes.unwrap()), expected, "{setback:?}");
         }
+    }
+}
+
+/// `filters` are for site 0, which has 40 other documents. Gives the `count` of each document that they leave.
+fn race_upserts(filters: &[RawDocumentBuf], gap_ms: u64) -> Vec<i32> {
+    let mut cluster = pallets_with(Setback::LongSearch);
+    let index = bytes(rawdoc! { "key": { "code": 1 }, "name": "code_1" });
+    cluster.run(0, async |client| client.begin().await?.create_indexes(STOCK, vec![index]).await).unwrap();
+    cluster.jitter = Jitter::new(gap_ms, 100, 0);
+    let start = |(place, filter): (usize, &RawDocumentBuf)| {
+        let change = rawdoc! { "$inc": { "count": 1 }, "$set": { "sku": 7, "code": 7 } };
+        let upsert = update(filter.clone(), change, true, false);
+        cluster.pass(gap_ms);
+        cluster.start(place % 3, async move |client| match place % 2 {
+            0 => client.retryable(id(place as u32 + 1)).write(upsert).await,
+            _ => client.write(upsert).await,
+        })
+    };
+    for upsert in Vec::from_iter(filters.iter().enumerate().map(start)) {
+        cluster.finish(upsert).unwrap();
+    }
+    numbers(&cluster.run(0, async |client| client.find(find(rawdoc! { "sku": 7 })).await).unwrap(), "count")
+}
+
+#[test]
+fn racing_upserts_that_give_the_shard_key_make_one_document_however_long_their_searches() {
+    let (long, short) = (rawdoc! { "site": 0, "sku": 7 }, rawdoc! { "site": 0, "code": 7 });
+    for gap_ms in 0..40 {
+        assert_eq!(race_upserts(&[long.clone(), long.clone(), long.clone(), long.clone()], gap_ms), [4], "{gap_ms}");
+        assert_eq!(race_upserts(&[long.clone(), short.clone()], gap_ms), [2], "{gap_ms}");
     }
 }
