@@ -19,7 +19,7 @@ use crate::call::{Call, Subject};
 use crate::commands::{self, Command, Handler, Kind};
 use crate::connection::Connection;
 use crate::finished::Outcome;
-use crate::frame::{Invalid, Message};
+use crate::frame::{Invalid, MESSAGE_BYTES_MAX, Message};
 use crate::options::Options;
 use crate::writer::Writer;
 use crate::{reply, stable_api};
@@ -30,6 +30,8 @@ const COMMAND_BYTES_MAX: usize = DOCUMENT_BYTES_MAX + (16 << 10);
 /// How long past its `maxTimeMS` a statement may take to abort its transaction.
 const OVERTIME_MAX: Duration = Duration::from_secs(1);
 
+/// It leaves room for the frame, and for the fields that end every reply.
+const REPLY_BYTES_MAX: usize = MESSAGE_BYTES_MAX - (64 << 10);
 const UNSUPPORTED_OP_QUERY_COMMAND: Code = Code(352);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -169,6 +171,11 @@ async fn perform(command: &Command, call: &mut Call<'_>, test_commands: bool) ->
     if let Err(mut error) = execute(command, call).await {
         call.hide_values(command.name, &mut error.cause);
         return Err(error);
+    }
+    // A driver would drop the connection, and tell its application nothing.
+    if call.reply.bytes_written() > REPLY_BYTES_MAX {
+        let message = format!("{} has run, but its reply would take more than {REPLY_BYTES_MAX} bytes", call.name);
+        return Err(Error::new(Code::BSONObjectTooLarge, message).into());
     }
     if !fault.is_some_and(|fault| fault.spoil_write_concern(command, call))
         && let Some(unmet) = call.options.unmet_write_concern()

@@ -219,7 +219,7 @@ impl Operation {
             Box::pin(self.post_ahead(batch, route)).await?;
         }
         let (mut round, mut pacer) = (Round::default(), self.worker.pacer());
-        let mut expects_departure = batch.writes.len() == 1;
+        let (mut expects_departure, mut upserts) = (batch.writes.len() == 1, 0);
         while let Some((index, search)) = batch.order.peek().filter(|_| !round.is_full()) {
             if pacer.is_due() {
                 Box::pin(pacer.pause()).await;
@@ -228,6 +228,11 @@ impl Operation {
             batch.check_not_overtaken(route, index)?;
             let has_neighbours = self.transaction().is_some() && batch.writes.len() > 1;
             let (write, number) = (&mut batch.writes[index], batch.first_number + index as u32);
+            upserts += usize::from(write.is_upsert());
+            let room = if write.is_upsert() { batch.haul.check_room(upserts) } else { Ok(()) };
+            if room.is_err() && upserts > 1 {
+                break;
+            }
             if let (Some(transaction), Some(query)) = (self.transaction_mut(), write.query()) {
                 transaction.watched_reads.note_write(route.entry().id, query);
             }
@@ -237,7 +242,7 @@ impl Operation {
             let write = copy.as_mut().unwrap_or(write);
             let filled = if self.fills_timestamps { write.fill_timestamps(&self.worker, route) } else { Ok(()) };
             let is_key_unfit = filled.is_err();
-            let checked = self.check_bound(write).and(filled).and_then(|()| write.check_expressions());
+            let checked = self.check_bound(write).and(filled).and_then(|()| write.check_expressions()).and(room);
             if checked.is_ok()
                 && let Some(applied) = self.defer(route, &round, write)
             {

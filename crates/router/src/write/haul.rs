@@ -4,21 +4,40 @@
 
 use waybill_document::Code;
 
-use crate::Applied;
 use crate::error::Cause;
+use crate::{Applied, Operation};
 
 /// Later errors keep only their codes. A full batch of ordinary ones is about this large.
 const ERROR_BYTES_MAX: usize = 16 << 20;
 /// More than a message can carry, so only `_id`s that a command computes can come to this.
 const UPSERTED_BYTES_MAX: usize = 64 << 20;
+/// What is set aside for each upsert's `_id` before it is sent. It is the limit on an `_id`'s key.
+const ID_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Haul {
     error_bytes: usize,
     upserted_bytes: usize,
+    room_in_reply: Option<usize>,
+}
+
+impl Operation {
+    /// For a command whose one reply lists every upserted `_id`. An upsert that might not fit fails, and does not run.
+    pub fn limit_upserted_ids(&mut self, bytes: usize) {
+        self.haul.room_in_reply = Some(bytes);
+    }
 }
 
 impl Haul {
+    /// Whether this many more upserts may be sent.
+    pub(super) fn check_room(&self, upserts: usize) -> Result<(), Cause> {
+        if self.room_in_reply.is_some_and(|room| self.upserted_bytes + upserts * ID_BYTES > room) {
+            let message = "the _ids that this batch has upserted already fill a reply; send fewer at once";
+            return Err(Cause::new(Code::BSONObjectTooLarge, message));
+        }
+        Ok(())
+    }
+
     /// Counts a write's result, and gives as much of it as may be kept. An outer error is the whole command's.
     pub(super) fn admit(&mut self, result: Result<Applied, Cause>) -> Result<Result<Applied, Cause>, Cause> {
         match &result {

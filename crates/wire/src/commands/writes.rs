@@ -9,11 +9,14 @@ use super::reads::hint;
 use super::variables::{self, Binding};
 use crate::arguments::Arguments;
 use crate::call::Call;
+use crate::frame::MESSAGE_BYTES_MAX;
 use crate::reply;
 use crate::writer::Writer;
 
 /// Once a reply's errors have taken this much, the rest give only their codes, so that the reply fits in a document.
 const WRITE_ERRORS_BYTES_MAX: usize = 1 << 20;
+/// More than one write adds to a reply, besides an upserted `_id` or an error's text.
+const ENTRY_BYTES: usize = 64;
 
 pub(super) async fn insert(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let writes = call.batch("documents")?.into_iter().map(WriteOp::Insert).collect();
@@ -27,6 +30,9 @@ pub(super) async fn update(call: &mut Call<'_>, operation: &mut Operation) -> Re
         return Box::pin(super::balancing::update_settings(call, operation, &updates)).await;
     }
     let writes = updates.iter().map(read_update).collect::<Result<_, _>>()?;
+    // The error that passes the limit may be as large again.
+    let other_bytes = 2 * WRITE_ERRORS_BYTES_MAX + ENTRY_BYTES * updates.len();
+    operation.limit_upserted_ids(MESSAGE_BYTES_MAX.saturating_sub(other_bytes));
     let outcomes = write_batch(call, operation, writes).await?;
     call.reply.count("nModified", applied(&outcomes).map(|(_, applied)| applied.modified).sum());
     let upserts = applied(&outcomes).filter_map(|(index, applied)| Some((index, applied.upserted_id.as_ref()?)));
