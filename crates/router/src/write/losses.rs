@@ -1,4 +1,5 @@
-//! A write that must search may find that each document is taken, or put further down its order, before it can lock it.
+//! A write that must search may find that each document is taken, or put further down its order, before it can lock it. An
+//! `updateMany` or a `deleteMany` may find that each time the one that it follows has gone again.
 //! Once it has lost for long, it asks the groups for the right of way, so that the collection's later writers wait for it.
 //!
 //! It gives that back while it is held up itself, and a transaction may then lock its next document. So from then on it also
@@ -27,6 +28,14 @@ pub(super) struct Losses {
     quickest: Duration,
     spell: Option<Spell>,
     first_asked: Option<Timestamp>,
+}
+
+/// What a write's transactions carry, so that its right of way is theirs.
+#[derive(Clone, Copy)]
+pub(super) struct Seniority {
+    pub(super) age: Timestamp,
+    /// As in `WriteScope::Transaction`. It is present once the right has been asked for.
+    pub(super) wounds_from: Option<Timestamp>,
 }
 
 /// It is not much longer than a try has been, in case no word comes of what holds the next one up.
@@ -60,9 +69,8 @@ impl Losses {
         self.spell = Some(Spell { groups, lasts, until: now + lasts });
     }
 
-    /// As in `WriteScope::Transaction`.
-    pub(super) fn wounds_from(&self) -> Option<Timestamp> {
-        self.first_asked
+    pub(super) fn seniority(&self) -> Seniority {
+        Seniority { age: self.age, wounds_from: self.first_asked }
     }
 
     /// Waits for a try. The right is given back if one of the groups has no primary, or the write is behind an open
@@ -83,7 +91,7 @@ impl Losses {
         work.await
     }
 
-    fn give_back(&mut self) {
+    pub(super) fn give_back(&mut self) {
         if let Some(spell) = self.spell.take() {
             self.ask(&spell.groups, Duration::ZERO);
         }

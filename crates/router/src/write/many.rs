@@ -10,8 +10,11 @@
 //!
 //! An `_id` is all that a document keeps when it changes its shard key. So a twin can be followed only if all the other
 //! matches with its `_id` have stayed where they were.
+//!
+//! A document may have gone again each time that it is found. The write then gets the right of way; see `losses`.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::pin::pin;
 use std::sync::Arc;
 
 use bson::{RawArrayBuf, cstr, rawdoc};
@@ -23,6 +26,7 @@ use waybill_protocol::{
 
 use super::batch::is_unsettled;
 use super::families::{Families, Name, name_of};
+use super::losses::{Losses, Seniority};
 use super::send::Round;
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::operation::Scope;
@@ -47,7 +51,15 @@ struct ManyWrite<'a> {
     scanned_at: Timestamp,
     /// To be written before the scan goes on. Each is a `Target::only`.
     found: VecDeque<Document>,
+    /// Present while it follows documents with the right of way, which only its transactions can use.
+    seniority: Option<Seniority>,
     total: &'a mut Applied,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Source {
+    Found,
+    FoundOrScan,
 }
 
 impl Operation {
@@ -63,7 +75,7 @@ impl Operation {
         let query = Query { sort: None, ..write.query().ok_or_else(unexpected_reply)?.clone() };
         let scan = Scan::open(self, route.clone(), ScanPlan::whole(query, Yield::Ids)).await?;
         let (route, scanned_at, found) = (route.clone(), self.read_time, VecDeque::new());
-        ManyWrite { operation: self, write, route, scan, scanned_at, found, total }.run().await?;
+        ManyWrite { operation: self, write, route, scan, scanned_at, found, seniority: None, total }.run().await?;
         if let (0, WriteOp::Update { upsert: true, multi, .. }) = (total.matched, write) {
             *multi = false;
             return Ok(None);
@@ -83,20 +95,50 @@ impl ManyWrite<'_> {
                 return Err(Cause::new(Code::TransactionTooLarge, message));
             }
         }
+        // One for the whole write, or each round with a busy document would bear as many losses again.
+        let mut losses = Losses::new(&self.operation.worker, self.route.entry().id, self.scanned_at);
         loop {
-            let ids = self.next_round().await?;
+            let ids = self.next_round(Source::FoundOrScan).await?;
             if ids.is_empty() {
                 return Ok(());
             }
             let missed = self.write_each(&ids).await?;
             if !missed.is_empty() && self.follows() {
-                let (carried, missed) = self.cross_moves(self.filter()?, missed, Timestamp::MAX).await?;
-                self.found.extend(carried);
-                if !missed.is_empty() {
-                    self.follow(&missed).await?;
-                }
+                Box::pin(self.pursue(missed, &mut losses)).await?;
             }
         }
+    }
+
+    /// Goes on until each of the missed documents has been written, or no longer matches.
+    async fn pursue(&mut self, mut missed: Vec<Document>, losses: &mut Losses) -> Result<(), Cause> {
+        // The first try goes in bulk, and mostly wins.
+        loop {
+            let began = self.operation.worker.now().instant;
+            missed = losses.await_try(pin!(self.try_again(missed))).await?;
+            if missed.is_empty() {
+                break;
+            }
+            losses.note(began, self.route.targets(trusted(&self.filter()?))?);
+            self.seniority = Some(losses.seniority()).filter(|it| it.wounds_from.is_some());
+        }
+        self.seniority = None;
+        losses.give_back();
+        Ok(())
+    }
+
+    /// Returns those that it has missed again.
+    async fn try_again(&mut self, missed: Vec<Document>) -> Result<Vec<Document>, Cause> {
+        let (carried, missed) = self.cross_moves(self.filter()?, missed, Timestamp::MAX).await?;
+        self.found.extend(carried);
+        if !missed.is_empty() {
+            self.follow(&missed).await?;
+        }
+        let mut missed = Vec::new();
+        while !self.found.is_empty() {
+            let ids = self.next_round(Source::Found).await?;
+            missed.extend(self.write_each(&ids).await?);
+        }
+        Ok(missed)
     }
 
     /// To a transaction, a document that has left since its snapshot is a write conflict.
@@ -105,13 +147,13 @@ impl ManyWrite<'_> {
         may_travel && self.operation.transaction().is_none() && Rule::FollowDocuments.holds()
     }
 
-    async fn next_round(&mut self) -> Result<Vec<Document>, Cause> {
+    async fn next_round(&mut self, source: Source) -> Result<Vec<Document>, Cause> {
         // The filter and the update are sent once for all of a round's statements, so long ones get longer rounds.
         let stretch = self.write.bytes().div_ceil(BYTES_PER_STRETCH).clamp(1, STRETCH_MAX);
         let (mut ids, mut bytes) = (Vec::new(), 0);
         while Round::has_room(ids.len() / stretch, bytes) {
             let next = match self.found.pop_front() {
-                None => self.next_scanned().await?,
+                None if source == Source::FoundOrScan => self.next_scanned().await?,
                 found => found,
             };
             let Some(id) = next else { break };
@@ -183,7 +225,11 @@ impl ManyWrite<'_> {
                 let group = owner(&self.route, id).ok_or_else(|| self.scan.interrupted(self.operation))?;
                 round.push(group, Statement { number, change: self.write.change(Some(id.clone()), None) }, 0);
             }
-            for run in self.operation.send_round(&self.route, round, lent_id, true).await? {
+            let runs = match self.seniority {
+                Some(_) => round.into_unrun(),
+                None => self.operation.send_round(&self.route, round, lent_id, true).await?,
+            };
+            for run in runs {
                 let Some(mut results) = run.results.map(Vec::into_iter) else {
                     turned_away.extend(run.numbers.iter().map(|&number| (number, run.group)));
                     numbers.extend(run.numbers);
@@ -192,10 +238,16 @@ impl ManyWrite<'_> {
                 for number in run.numbers {
                     let id = &ids[number as usize];
                     let result = match (results.next(), lent_id) {
-                        // A change of shard key stopped the run here.
+                        // A change of shard key stopped the run here, or it was never sent.
                         (None | Some(StatementResult::SearchTooLong), Some(lent_id)) => {
                             let (name, found) = ((lent_id, number), (run.group, id.clone()));
-                            let writing = self.operation.write_as_transaction(&self.route, self.write, name, found);
+                            let writing = self.operation.write_as_transaction(
+                                &self.route,
+                                self.write,
+                                name,
+                                found,
+                                self.seniority,
+                            );
                             Fault::unless_moved(writing.await).unwrap_or_else(|it| Some(StatementResult::Failed(it)))
                         }
                         (result, _) => Some(result.ok_or_else(unexpected_reply)?),

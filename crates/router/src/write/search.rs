@@ -19,7 +19,7 @@ use waybill_protocol::{
     Vote, Yield,
 };
 
-use super::losses::Losses;
+use super::losses::{Losses, Seniority};
 use super::op::id_of;
 use super::send::{LentId, Round};
 use crate::error::{Cause, Fault, is_outage, is_transient, unexpected_reply};
@@ -41,13 +41,6 @@ struct Home<'a> {
     id: TransactionId,
     statement: u32,
     route: &'a Arc<Route>,
-}
-
-/// What a write's earlier tries have earned it.
-struct Standing {
-    age: Timestamp,
-    tries: u32,
-    wounds_from: Option<Timestamp>,
 }
 
 impl Operation {
@@ -95,18 +88,21 @@ impl Operation {
             let group = write.receipt_home(self, route, id.session, false).await;
             home = Some(Home { group, id, statement: number, route });
         }
-        self.write_alone(route, write, home, None).await
+        self.write_alone(route, write, home, None, None).await
     }
 
-    /// For one document of an `updateMany`, whose direct request was turned away. A late copy of that can still run.
+    /// For one document of an `updateMany`, whose direct request was turned away, or would wait for its own right of way.
+    /// A late copy of such a request can still run.
     pub(super) async fn write_as_transaction(
         &mut self,
         route: &Arc<Route>,
         write: &WriteOp,
         (id, statement): (TransactionId, u32),
         known: (GroupId, Document),
+        seniority: Option<Seniority>,
     ) -> Result<StatementResult, Fault> {
-        self.write_alone(route, write, Some(Home { group: known.0, id, statement, route }), Some(known)).await
+        let home = Home { group: known.0, id, statement, route };
+        self.write_alone(route, write, Some(home), Some(known), seniority).await
     }
 
     /// With a `known` document, there is no search and no upsert.
@@ -119,6 +115,7 @@ impl Operation {
         write: &WriteOp,
         home: Option<Home<'_>>,
         known: Option<(GroupId, Document)>,
+        inherited: Option<Seniority>,
     ) -> Result<StatementResult, Fault> {
         let (worker, age) = (self.worker.clone(), self.worker.tick());
         let contest = write.query().and_then(|query| Some((route.entry().id, query.sort.clone()?)));
@@ -129,8 +126,9 @@ impl Operation {
             {
                 turn = Some(worker.0.rivals.wait_for_turn(&worker, contest).await);
             }
-            let (began, standing) = (worker.now().instant, Standing { age, tries, wounds_from: losses.wounds_from() });
-            let result = losses.await_try(pin!(self.try_alone(route, write, home, known.as_ref(), standing))).await;
+            let (began, seniority) = (worker.now().instant, inherited.unwrap_or(losses.seniority()));
+            let result =
+                losses.await_try(pin!(self.try_alone(route, write, home, known.as_ref(), seniority, tries))).await;
             if let (Ok(None), Some(query)) = (&result, write.query()) {
                 losses.note(began, route.targets(trusted(&query.filter))?);
             }
@@ -170,7 +168,8 @@ impl Operation {
         write: &WriteOp,
         home: Option<Home<'_>>,
         known: Option<&(GroupId, Document)>,
-        Standing { age, tries, wounds_from }: Standing,
+        Seniority { age, wounds_from }: Seniority,
+        tries: u32,
     ) -> Result<Option<StatementResult>, Fault> {
         let found = match known {
             None if write.query().is_some() => self.search(route, write).await?,

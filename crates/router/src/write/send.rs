@@ -105,6 +105,13 @@ impl Round {
         self.runs.iter().any(|(other, _)| *other == group)
     }
 
+    /// As if each group had stopped before its first statement.
+    pub(super) fn into_unrun(self) -> SmallVec<[RunResult; 1]> {
+        let unrun =
+            |(group, run): (_, Vec<_>)| RunResult { results: Some(Vec::new()), ..RunResult::unsent(group, &run) };
+        self.runs.into_iter().map(unrun).collect()
+    }
+
     pub(super) fn is_only_for(&self, group: GroupId) -> bool {
         self.runs.iter().all(|(other, _)| *other == group)
     }

@@ -1,7 +1,10 @@
 //! A batch has the effect and the answers of its writes run one by one, whichever of them had to be sent again.
 
+use std::time::Duration;
+
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::Code;
+use waybill_protocol::TransactionId;
 use waybill_router::*;
 
 use crate::client::*;
@@ -116,4 +119,43 @@ fn racing_upserts_that_give_the_shard_key_make_one_document_however_long_their_s
         assert_eq!(race_upserts(&[long.clone(), long.clone(), long.clone(), long.clone()], gap_ms), [4], "{gap_ms}");
         assert_eq!(race_upserts(&[long.clone(), short.clone()], gap_ms), [2], "{gap_ms}");
     }
+}
+
+#[test]
+fn a_write_to_many_ends_though_one_of_its_documents_has_always_just_left() {
+    let stocktake = update(rawdoc! {}, rawdoc! { "$inc": { "count": 1 } }, false, true);
+    let clearance = WriteOp::Delete { query: query(rawdoc! {}), multi: true, image: false };
+    for (write, counts) in [(stocktake, vec![1, 1, 1]), (clearance, vec![])] {
+        for changes_key in [false, true] {
+            let mut cluster = Cluster::with_stock();
+            for rival in 0..4 {
+                cluster.start(1, async move |client| {
+                    for number in 1.. {
+                        let id = TransactionId { number, ..id(10 + rival) };
+                        take_away(&client.in_transaction(id), id, changes_key).await.ok();
+                    }
+                });
+            }
+            cluster.pass(200);
+            let write = write.clone();
+            let write = cluster.start(0, async |client| client.write(write).await);
+            cluster.pass_until(|_| write.is_done());
+            assert_eq!((cluster.finish(write).unwrap().matched, cluster.counts()), (3, counts.clone()));
+        }
+    }
+}
+
+/// Ends the tenure of document 1, and holds its lock for a while.
+async fn take_away(client: &Client, id: TransactionId, changes_key: bool) -> Result<()> {
+    let mut operation = client.begin().await?;
+    let taking = match changes_key {
+        true => update(rawdoc! { "_id": 1 }, rawdoc! { "$inc": { "site": 1 } }, false, false),
+        false => WriteOp::Delete { query: query(rawdoc! { "_id": 1, "site": 1 }), multi: false, image: true },
+    };
+    if let Some(document) = operation.write(STOCK, vec![taking], true).await?.remove(0).result?.image {
+        operation.write(STOCK, vec![WriteOp::Insert(document)], true).await?.remove(0).result?;
+    }
+    operation.succeed();
+    client.worker.sleep(Duration::from_millis(20)).await;
+    client.worker.commit_transaction(id, None, None).await
 }
