@@ -85,6 +85,18 @@ impl Operation {
         }
     }
 
+    /// The route, once one of its groups has found it current. It is for a plan that no later request would check.
+    pub(crate) async fn current_route(&mut self, namespace: &str) -> Result<Option<Arc<Route>>, Cause> {
+        while let Some(route) = self.route(namespace, false).await? {
+            let group = self.worker.any_that_answers(route.groups()).await;
+            let probe = Probe { route, group, is_answered: false };
+            if Fault::unless_moved(self.ask_probe(self.worker.floor(), &probe).await)?.is_some() {
+                return Ok(Some(probe.route));
+            }
+        }
+        Ok(None)
+    }
+
     /// An outage is reported only when the other groups have answered.
     async fn ask_probes(&self, floor: Timestamp, answers: &RefCell<Answers>) -> Result<(), Fault> {
         let ask = async |(place, probe)| (place, self.ask_probe(floor, &probe).await);

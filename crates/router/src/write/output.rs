@@ -107,8 +107,7 @@ impl Operation {
     }
 
     async fn merge_into(&mut self, mut results: Aggregation, merge: &Merge) -> Result<(), Cause> {
-        let (on, is_sparse) =
-            identifying_fields(self.worker.load_ready(&merge.namespace).await?.as_deref(), merge.on.as_deref())?;
+        let (on, is_sparse) = self.fields_to_match_on(merge).await?;
         while let Some(mut batch) = self.gather(&mut results).await? {
             for result in batch.iter_mut().filter(|result| field(trusted(result), "_id").is_none()) {
                 if on.iter().any(|path| path == "_id") {
@@ -123,6 +122,15 @@ impl Operation {
             self.merge_batch(merge, &on, batch).await?;
         }
         Ok(())
+    }
+
+    /// As `identifying_fields`. Only a refusal needs the catalog, which is the first to know that an index has been built.
+    async fn fields_to_match_on(&self, merge: &Merge) -> Result<(Vec<String>, bool), Cause> {
+        let (route, asked) = (self.part().current_route(&merge.namespace).await?, merge.on.as_deref());
+        match identifying_fields(route.as_deref(), asked) {
+            Err(_) => identifying_fields(self.worker.load_ready(&merge.namespace).await?.as_deref(), asked),
+            fields => fields,
+        }
     }
 
     async fn merge_batch(&mut self, merge: &Merge, on: &[String], mut batch: Vec<Document>) -> Result<(), Cause> {

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::Code;
-use waybill_protocol::TransactionId;
+use waybill_protocol::{GroupId, TransactionId};
 use waybill_router::*;
 
 use crate::client::*;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Pending};
 use crate::jitter::Jitter;
 
 /// Why a write to site 0 does not run when it is first sent.
@@ -158,4 +158,45 @@ async fn take_away(client: &Client, id: TransactionId, changes_key: bool) -> Res
     operation.succeed();
     client.worker.sleep(Duration::from_millis(20)).await;
     client.worker.commit_transaction(id, None, None).await
+}
+
+const TOTALS: &str = "freight.totals";
+
+/// Copies the stock through router 0, with `count` for each one's count.
+fn start_merge(cluster: &mut Cluster, count: i32) -> Pending<Result<Batch>> {
+    let stages = [rawdoc! { "$set": { "count": count } }, rawdoc! { "$merge": "totals" }].map(bytes);
+    cluster.start(0, async move |it| it.begin().await?.aggregate(STOCK, &stages, None, Batching::default()).await)
+}
+
+fn totals(cluster: &mut Cluster) -> Vec<i32> {
+    let read = async |it: Client| it.begin().await?.find(TOTALS, find(rawdoc! {}), Batching::default()).await;
+    numbers(&cluster.run(0, read).unwrap().documents, "count")
+}
+
+#[test]
+fn a_merge_into_a_known_collection_needs_no_catalog() {
+    let mut cluster = Cluster::with_stock();
+    for count in [1, 2] {
+        let merge = start_merge(&mut cluster, count);
+        cluster.finish(merge).unwrap();
+        cluster.lose_primary(GroupId::CATALOG);
+    }
+    assert_eq!(totals(&mut cluster), [2, 2, 2]);
+}
+
+#[test]
+fn and_yet_matches_on_the_shard_key_that_its_target_has_now() {
+    let mut cluster = Cluster::with_stock();
+    let merge = start_merge(&mut cluster, 1);
+    cluster.finish(merge).unwrap();
+    let replace = async |client: Client| {
+        let mut operation = client.begin().await?;
+        operation.drop_collection(TOTALS).await?;
+        operation.shard_collection(TOTALS, bytes(rawdoc! { "site": 1 }), false).await?;
+        operation.write(TOTALS, vec![insert(rawdoc! { "_id": 0, "site": 9, "count": 9 })], true).await
+    };
+    cluster.run(1, replace).unwrap();
+    let merge = start_merge(&mut cluster, 2);
+    cluster.finish(merge).ok();
+    assert!(totals(&mut cluster).contains(&9), "a document of another site was taken for a match");
 }
