@@ -17,7 +17,7 @@ usual path costs nothing more.
   updated a document twice. No test had caught it; one does now.
 
 A transaction's batch goes to all its groups at once, so a later statement could have run before the document arrived.
-A write that may change the key now ends its round.
+A write that may change the key now ends its round. That was only half of it: see [the order of a batch](order-of-a-batch.md).
 
 A key that changes within one group takes the same path. A shortcut there would need the group to be sure of its ranges,
 and we have not measured what it would save.
