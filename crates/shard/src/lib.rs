@@ -36,6 +36,7 @@ mod foresight;
 mod format_samples;
 mod global;
 mod halt;
+mod headroom;
 mod holders;
 mod hot;
 mod increment;

@@ -26,6 +26,7 @@ use crate::expiry::ExpiryShare;
 use crate::filters::ParsedFilters;
 use crate::global::{Newcomers, Traffic, keeper};
 use crate::halt::{Halt, Result, disk_full, fail};
+use crate::headroom::Headroom;
 use crate::index_build::{BUILD_PAUSE, Takeovers};
 use crate::kept_pages::KeptPages;
 use crate::keys::DocumentKey;
@@ -102,6 +103,7 @@ pub struct Shard {
     pub(crate) prefetches: Prefetches,
     sightings: Sightings,
     pub(crate) turns: Turns,
+    pub(crate) headroom: Headroom,
     expiry: ExpiryShare,
     pub(crate) routers: Routers,
     pub(crate) builds: Rota<(CollectionId, IndexId)>,
@@ -236,6 +238,7 @@ impl Shard {
             waiting: Waiting::default(),
             prefetches: Prefetches::new(term),
             sightings: Sightings::new(config.cache_bytes / 16),
+            headroom: Headroom::new(config.overlay_bytes_max),
             turns: Turns::new(config.rows_per_turn),
             expiry: ExpiryShare::default(),
             routers: Routers::default(),

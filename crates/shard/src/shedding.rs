@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use waybill_protocol::{Failure, Request, WriteScope};
+use waybill_protocol::{Failure, Request, Write, WriteScope};
 
 use crate::shard::Shard;
 
@@ -31,8 +31,15 @@ impl Shard {
             Request::Post(_) => (false, true),
             _ => return None,
         };
+        let overlay_bytes_max = match request {
+            // Transactions are spared, since they may hold locks.
+            Request::Write(Write { collection, scope: WriteScope::Alone { .. }, .. }) => {
+                self.headroom.bytes_max(collection.id, self.now.instant)
+            }
+            _ => self.config.overlay_bytes_max,
+        };
         if self.waiting.len() + self.outbox.held() >= REQUESTS_MAX
-            || is_write && self.overlay.bytes() >= self.config.overlay_bytes_max
+            || is_write && self.overlay.bytes() >= overlay_bytes_max
         {
             return Some(Failure::Overloaded);
         }

@@ -57,7 +57,7 @@ impl Shard {
         self.supersede_open(id);
         let session = self.sessions.take(self.overlay.view(cached), id.session);
         let mut session = session.map_err(|error| Halt::from(error).contained())?;
-        let mut receipts = Receipts::new();
+        let (mut receipts, bytes_before) = (Receipts::new(), self.overlay.bytes());
         let ran = self.run_alone(cached, write, id, &session, &mut receipts, progress).map_err(Halt::contained);
         // Also when the rest must wait: a statement and its receipt belong in one entry.
         if !receipts.is_empty() {
@@ -66,6 +66,8 @@ impl Shard {
             session.commit(store, &mut self.overlay, id.number, receipts, names, self.timeline.clock())?;
         }
         self.sessions.put_back_changed(&mut self.overlay, session);
+        let logged = self.overlay.bytes().saturating_sub(bytes_before);
+        self.headroom.note_logged(write.collection.id, logged, self.now.instant);
         ran.map(|unposted| Written {
             unposted,
             results: std::mem::take(&mut progress.results),
@@ -119,7 +121,7 @@ impl Shard {
                 return Err(Wait::Until(self.now.instant).into());
             }
             // A few bytes of statements can rewrite gigabytes, so a batch is held to the pace of replication too.
-            if self.overlay.bytes() >= self.config.overlay_bytes_max {
+            if self.overlay.bytes() >= self.headroom.bytes_max(collection.id(), self.now.instant) {
                 return Err(Wait::Until(self.now.instant + REPLICATION_PAUSE).into());
             }
             let receipt = session.receipt(id.number, statement.number).filter(|_| Rule::ReplayReceipts.holds());

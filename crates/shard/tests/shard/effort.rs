@@ -95,6 +95,24 @@ fn a_batch_of_large_updates_is_spread_over_small_entries_and_waits_for_replicati
 }
 
 #[test]
+fn a_crowd_on_one_large_document_leaves_room_for_another_collections_write() {
+    let mut primary = with_documents(1, 2 * MIB);
+    let mut change = update(rawdoc! { "_id": 0 }, rawdoc! { "$inc": { "count": 1 } });
+    if let Change::Update { image, .. } = &mut change {
+        *image = Some(Image::After);
+    }
+    let crowd = Vec::from_iter((0..50).map(|_| primary.alone(change.clone())));
+    (primary.collection.id, primary.collection.namespace) = (CollectionId(8), "freight.notes".into());
+    primary.install();
+    for request in crowd {
+        primary.send(request);
+        primary.shard.handle_timeout(&primary.store, primary.now).unwrap();
+    }
+    let small = primary.alone(Change::Insert(bytes(rawdoc! { "_id": 0 })));
+    assert!(matches!(primary.call(small), Ok(Reply::Written(_))));
+}
+
+#[test]
 fn an_index_on_large_documents_is_built_in_small_steps() {
     let mut primary = with_documents(20, MIB);
     let built = primary.add_index(rawdoc! { "key": { "site": 1 }, "name": "site" });
