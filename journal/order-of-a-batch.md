@@ -15,7 +15,7 @@ writes would see the document arrive. Nobody had asked what happens to an *earli
 | In a transaction: a long search or a stale route | Yes, in another group. | Only in the next three rows. Otherwise the two touch documents with different keys, under any later route too. |
 | … and the later one changes a key | | **Yes: the bug.** |
 | … and the later one fails | | **Yes.** The earlier one was never run, so the reply left it out of its counts, or named the wrong first error. Found by this reading. |
-| … and the range has gone to the later one's group | | In theory: two keys' `_id`s meet there. It takes a donor that has handed over, and a recipient that has not heard. It was not staged. |
+| … and the range has gone to the later one's group | | **Yes**, if both insert one `_id`: the earlier is blamed for the duplicate. Usually the move is a write conflict anyway, but not if the snapshot is later than it. |
 | A deferred write | It is answered at once, but only if the round has nothing for its group, and it changes no key. | No. |
 | A global index's entries, in a transaction | They are posted beside the round. Nothing runs again. | |
 | `updateMany`, and a write that searches | They run with no other write in flight. | |
@@ -31,14 +31,15 @@ writes would see the document arrive. Nobody had asked what happens to an *earli
 | A change of key shares a round only with its own group's earlier writes | One more round trip, before a write that may change a key and follows one for another group. | **Chosen.** |
 
 The costs are counted, not timed. `write/order.rs` now holds the rule and the queue. A failure ends the batch at its own place, so earlier
-writes still run. A write that would enter a group where a later one has run is a write conflict. If a document departs where the router
+writes still run. A duplicate in a group where a later write ran first becomes a write conflict. If a document departs where the router
 had ruled that out, the transaction fails, since the guess at which updates may change a key is all that the rule rests on.
 
-**A wrong guess.** An upsert whose filter can match no key seemed a way to depart without naming the key. It has no group, so it always
+**Wrong guesses.** At first any write that would enter such a group was a conflict, since that seemed all but unreachable. An older test of a lost
+reply reaches it, and rightly expects a commit. An upsert whose filter can match no key seemed a way to depart without naming the key. It has no group, so it always
 searches, alone. An upsert under a key such as `_id.a` is now counted as one that may depart, to be safe.
 
 ## Checks
 
 - `crates/router/tests/router/batches.rs`. Its first two tests failed before the fix.
 - `tests/test_ordered_batches.py` replays 80 batches that MongoDB 8.3 answered. The last release fails both of its runs in a transaction.
-- The simulator's `MANIFEST_SEEDS`. SIMRESULT
+- The simulator's `MANIFEST_SEEDS`. With `Rule::ChangeKeyInOrder` off, which is the old bug, 4 of the first 40 fail. With it on, the first 240 pass.

@@ -88,14 +88,6 @@ def test_upserted_ids_beyond_a_reply_are_refused_and_not_written(db):
     assert reply["nUpserted"] == db.long.count_documents({}) == 280
 
 
-def test_upserted_ids_from_many_groups_stop_short_of_the_largest_message(db):
-    things, long_id = shard(db.things, {"n": "hashed"}), {"$concat": [{"$toString": "$n"}, "$$padding"]}
-    updates = [{"q": {"n": n}, "u": [{"$set": {"_id": long_id}}], "upsert": True} for n in range(850)]
-    reply = db.command("update", "things", updates=updates, let={"padding": "x" * 60_000}, ordered=False)
-    assert {error["code"] for error in reply["writeErrors"]} == {10334}
-    assert len(reply["upserted"]) == 850 - len(reply["writeErrors"]) == things.count_documents({}) > 700
-
-
 def test_no_command_makes_keys_without_a_budget(db):
     tiny, things = [Decimal128("1.1E-300")] * 60_000, shard(db.things, {"key": 1})
     things.insert_one({"_id": 1, "key": 1, "list": tiny})

@@ -1,10 +1,11 @@
-"""An ordered batch gets MongoDB's answers, although some of its writes have to be sent again."""
+"""An ordered batch gets MongoDB's answers, although some of its writes have to be sent again. Its reply always fits."""
 
 import json
 from pathlib import Path
 
 import pytest
 from differential import batches
+from harness import shard
 
 CASES = [json.loads(line) for line in (Path(__file__).parent / "differential/cases/ordered_batches.jsonl").open()]
 
@@ -39,3 +40,12 @@ def test_writes_take_effect_in_order(cluster, db, setback, in_transaction):
             if setback == "stale route":
                 move(0, 3 + number % 2)
             run(pallets, case, in_transaction)
+
+
+@pytest.mark.waybill_only
+def test_upserted_ids_from_many_groups_stop_short_of_the_largest_message(db):
+    things, long_id = shard(db.things, {"n": "hashed"}), {"$concat": [{"$toString": "$n"}, "$$padding"]}
+    updates = [{"q": {"n": n}, "u": [{"$set": {"_id": long_id}}], "upsert": True} for n in range(850)]
+    reply = db.command("update", "things", updates=updates, let={"padding": "x" * 60_000}, ordered=False)
+    assert {error["code"] for error in reply["writeErrors"]} == {10334}
+    assert len(reply["upserted"]) == 850 - len(reply["writeErrors"]) == things.count_documents({}) > 700

@@ -137,6 +137,9 @@ impl Operation {
             }
         }
 
+        if let Some(route) = &routed_by {
+            batch.check_duplicates(route)?;
+        }
         if self.transaction().is_some_and(Transaction::lacks_voter) {
             Box::pin(self.name_witnesses(routed_by, batch.writes.last())).await?;
         }
@@ -225,7 +228,6 @@ impl Operation {
                 Box::pin(pacer.pause()).await;
             }
             let repeated = self.id_if_repeated(batch, index, id);
-            batch.check_not_overtaken(route, index)?;
             let has_neighbours = self.transaction().is_some() && batch.writes.len() > 1;
             let (write, number) = (&mut batch.writes[index], batch.first_number + index as u32);
             upserts += usize::from(write.is_upsert());
@@ -371,18 +373,20 @@ impl Operation {
 }
 
 impl Batch {
-    /// For a write whose range has moved to a group that has run a later one.
-    fn check_not_overtaken(&self, route: &Route, index: usize) -> Result<(), Cause> {
-        let may_reach = |group| match &self.writes[index] {
+    /// A write whose range has moved may have met the `_id` of a later one, which should have been the one to fail.
+    fn check_duplicates(&self, route: &Route) -> Result<(), Cause> {
+        let may_reach = |index: usize, group| match &self.writes[index] {
             WriteOp::Insert(document) => route.owner(trusted(document)) == Ok(group),
             WriteOp::Update { query, .. } | WriteOp::Delete { query, .. } => {
                 route.owners(trusted(&query.filter)).is_ok_and(|owners| owners.contains(&group))
             }
         };
-        match self.order.overtaken_in(index).any(may_reach) {
-            true => Err(Cause::new(Code::WriteConflict, "Write conflict: a range was moved during this batch")),
-            false => Ok(()),
+        let is_duplicate = |it: &&WriteOutcome| it.result.as_ref().is_err_and(|cause| cause.code == Code::DuplicateKey);
+        let mut duplicates = self.outcomes.iter().filter(is_duplicate).map(|outcome| outcome.index);
+        if duplicates.any(|index| self.order.overtaken_in(index).any(|group| may_reach(index, group))) {
+            return Err(Cause::new(Code::WriteConflict, "Write conflict: a range was moved during this batch"));
         }
+        Ok(())
     }
 
     /// How many writes to a missing collection can be taken together, if `first` is the next.

@@ -7,8 +7,8 @@
 //! - They are a transaction's, so nobody else sees them, and a failure undoes them all.
 //! - Each stays within its own group's keys. One that may change a shard key is the last of a round for one group.
 //!
-//! A write that came back runs before all that were never sent, even if a later one has failed meanwhile. It never runs
-//! in a group where a later one has, as it could after a move: two keys' `_id`s would meet there in the wrong order.
+//! A write that came back runs before all that were never sent, even if a later one has failed meanwhile. After a move
+//! it may run in a group where a later one has. Their keys differ, so only a duplicate `_id` could show that.
 
 use std::collections::BTreeMap;
 
@@ -87,7 +87,7 @@ impl Order {
         }
     }
 
-    /// The groups in which this write must not run.
+    /// The groups that ran a later write before this one had run.
     pub(super) fn overtaken_in(&self, index: usize) -> impl Iterator<Item = GroupId> {
         self.overtakers.iter().filter(move |&&(_, later)| later > index).map(|&(group, _)| group)
     }
@@ -98,7 +98,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_write_that_came_back_runs_despite_a_later_failure_but_not_where_it_was_overtaken() {
+    fn a_write_that_came_back_runs_despite_a_later_failure_and_knows_where_it_was_overtaken() {
         let mut order = Order::new(5, Strictness::Transaction);
         (0..4).for_each(|index| order.take(index));
         order.put_back(0, true);

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::Code;
-use waybill_protocol::{GroupId, TransactionId};
+use waybill_protocol::{GroupId, Request, TransactionId};
 use waybill_router::*;
 
 use crate::client::*;
-use crate::cluster::{Cluster, Pending};
+use crate::cluster::{Cluster, Lose, Pending};
 use crate::jitter::Jitter;
 
 /// Why a write to site 0 does not run when it is first sent.
@@ -89,6 +89,27 @@ fn a_transactions_batch_reports_its_first_failure_and_all_that_came_before() {
             assert_eq!(matches(outcomes.unwrap()), expected, "{setback:?}");
         }
     }
+}
+
+#[test]
+fn a_write_that_follows_its_range_is_not_blamed_for_a_later_ones_id() {
+    let mut cluster = Cluster::with_sites();
+    cluster.run(0, async |client| client.find(find(rawdoc! {})).await).unwrap();
+    // With a snapshot from before the move, the write would conflict with that.
+    let later = cluster.worker(0).now().wall.after(Duration::from_secs(60));
+    assert!(cluster.worker(0).try_observe(later, Some(&cluster.worker(1).sign_time(later).unwrap())));
+    cluster.lose(|group, request| match request {
+        Request::Write(_) if group == G0 => Lose::Reply,
+        Request::Write(_) if group == G1 => Lose::Request,
+        _ => Lose::Nothing,
+    });
+    let writes = [1, 0].map(|site| insert(rawdoc! { "_id": 7, "site": site })).to_vec();
+    let batch = cluster.start(0, async |client| client.in_transaction(id(1)).write_all(writes, true).await);
+    cluster.pass(3);
+    let range = RangeChoice::Holding(bytes(rawdoc! { "site": 1 }));
+    cluster.run(1, async |client| client.begin().await?.move_range(STOCK, range, "g0").await).unwrap();
+    cluster.heal();
+    assert_eq!(cluster.finish(batch).unwrap_err().advice, Advice::RerunTransaction);
 }
 
 /// `filters` are for site 0, which has 40 other documents. Gives the `count` of each document that they leave.
