@@ -26,19 +26,18 @@ def run(pallets, case, in_transaction):
 def test_writes_take_effect_in_order(cluster, db, setback, in_transaction):
     with cluster.router(0) as client, cluster.router(1) as other:
         pallets, namespace = client[db.name].pallets, f"{db.name}.pallets"
-        move = lambda site, group: other.admin.command("moveChunk", namespace, find={"site": site}, to=f"g{group}")
         other.admin.command("shardCollection", namespace, key={"site": 1})
         for site in range(1, batches.SITES):
             other.admin.command("split", namespace, middle={"site": site})
         for site in range(batches.SITES):
-            move(site, site)
+            other.admin.command("moveChunk", namespace, find={"site": site}, to=f"g{site}")
         pallets.insert_one(batches.FIXTURE)
         if setback == "long search":
             pallets.insert_many({"_id": -1 - number, "site": 0} for number in range(3000))
         for number, case in enumerate(CASES):
             batches.reset(pallets)
             if setback == "stale route":
-                move(0, 3 + number % 2)
+                other.admin.command("moveChunk", namespace, find={"site": 0}, to=f"g{3 + number % 2}")
             run(pallets, case, in_transaction)
 
 
