@@ -88,9 +88,16 @@ def test_commands_are_counted_and_timed(watched):
     assert "invented" not in get(router, "/metrics")[1]
 
 
-def test_the_uptime_is_whole_as_mongostat_needs(watched):
+def test_server_status_has_what_mongostat_needs(watched):
     with watched.router(0) as client:
-        assert client.admin.command("serverStatus")["uptime"].is_integer()
+        before = client.admin.command("serverStatus")
+        client.test.large.insert_one({"text": "x" * 100_000})
+        for _ in range(3):
+            client.test.large.find_one()
+        after = client.admin.command("serverStatus")
+    grown = {name: count - before["network"][name] for name, count in after["network"].items()}
+    assert 100_000 < grown["bytesIn"] < 300_000 < grown["bytesOut"] and grown["numRequests"] >= 5
+    assert after["uptime"].is_integer()
 
 
 def test_refused_features_are_counted_by_name_and_logged_sparingly(watched):

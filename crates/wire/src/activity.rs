@@ -24,8 +24,10 @@ use crate::frontend::Frontend;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 const POST_INTERVAL: Duration = Duration::from_millis(400);
 
-/// MongoDB's `opcounters`.
-pub(crate) const COUNTERS: [&str; 6] = ["insert", "query", "update", "delete", "getmore", "command"];
+/// As `serverStatus` names them: first its `opcounters`, and then its `network`.
+pub(crate) const COUNTERS: [&str; 9] =
+    ["insert", "query", "update", "delete", "getmore", "command", "bytesIn", "bytesOut", "numRequests"];
+pub(crate) const OPCOUNTERS: usize = 6;
 
 /// Those of a whole process.
 #[derive(Default)]

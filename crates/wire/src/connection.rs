@@ -160,6 +160,8 @@ impl Connection {
 
     /// An error means that the connection must be closed.
     async fn run(&self, frame: &Bytes) -> Result<(), Option<Malformed>> {
+        self.tracker.count("numRequests", 1);
+        self.tracker.count("bytesIn", frame.len());
         let bytes_max = if self.is_stranger() { STRANGER_BYTES_MAX } else { MESSAGE_BYTES_MAX };
         let (mut envelope, message) = frame::decode(frame, bytes_max)?;
         if envelope.wants_reply && self.inbox.borrow().closed {
@@ -184,6 +186,7 @@ impl Connection {
             let reply_id = self.last_reply_id.get().wrapping_add(1);
             self.last_reply_id.set(reply_id);
             let frame = envelope.finish_reply(reply.close(), reply_id, more_to_come);
+            self.tracker.count("bytesOut", frame.len());
             self.emit(Effect::Send { connection: self.id, frame, memory });
             if !more_to_come {
                 return Ok(());

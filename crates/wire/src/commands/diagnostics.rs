@@ -9,7 +9,7 @@ use waybill_document::{Code, DOCUMENT_BYTES_MAX, Error};
 use waybill_router::{HoldPoint, Result};
 
 use super::{Kind, NAMES, named};
-use crate::activity::COUNTERS;
+use crate::activity::{COUNTERS, OPCOUNTERS};
 use crate::call::Call;
 use crate::stable_api;
 use crate::writer::Writer;
@@ -176,11 +176,15 @@ pub(super) async fn server_status(call: &mut Call<'_>) -> Result<()> {
             "doubtsSettled": stats.doubts_settled as i64,
         },
     };
-    call.reply.fields(&status).object("opcounters", |counters| {
-        for (name, count) in COUNTERS.into_iter().zip(shared.activities.counts()) {
-            counters.long(name, count as i64);
-        }
-    });
+    call.reply.fields(&status);
+    let counts = shared.activities.counts();
+    for (section, places) in [("opcounters", 0..OPCOUNTERS), ("network", OPCOUNTERS..COUNTERS.len())] {
+        call.reply.object(section, |counters| {
+            for place in places {
+                counters.long(COUNTERS[place], counts[place] as i64);
+            }
+        });
+    }
     let refused = shared.missing_features.counts().into_iter().filter(|(_, count)| *count > 0);
     call.reply.array("refusedFeatures", refused, |array, place, (feature, count)| {
         array.object(place, |entry| {
