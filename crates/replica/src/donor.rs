@@ -22,10 +22,15 @@ const IDLE_MAX: Duration = Duration::from_secs(20);
 const CHUNK_BYTES_MAX: u32 = 16 << 20;
 
 impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
-    pub(crate) fn handle_checkpoint_request(&mut self, from: MemberId, at_least: LogIndex, committed: LogPosition) {
+    pub(crate) fn handle_checkpoint_request(
+        &mut self,
+        from: MemberId,
+        at_least: LogIndex,
+        committed: [LogPosition; 2],
+    ) {
         // The group may be unable to elect until the sender has a store, and then nobody else can say what to apply.
-        if self.log_holds(committed) {
-            self.raft.raft_log.commit_to(committed.index.0);
+        if let Some(held) = committed.into_iter().find(|position| self.log_holds(*position)) {
+            self.raft.raft_log.commit_to(held.index.0);
         }
         let answer = self.offer(at_least).unwrap_or(Body::NoCheckpoint { checkpoint: None });
         self.send(from, answer);

@@ -148,10 +148,11 @@ pub(crate) enum Body {
 
     /// Keep the entries after this one, or stop doing so.
     Pin(Option<LogIndex>),
-    /// `committed` is the last entry that the sender knows to be majority-committed.
+    /// `committed` are entries that the sender knows to be majority-committed: the last, and for a donor that lacks that,
+    /// the one at `at_least` if it can.
     RequestCheckpoint {
         at_least: LogIndex,
-        committed: LogPosition,
+        committed: [LogPosition; 2],
     },
     PreparingCheckpoint,
     Offer(Offer),

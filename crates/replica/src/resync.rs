@@ -156,6 +156,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.resync.give_up_donor();
         }
         let committed = self.last_committed();
+        let needed = self.log().term(need).filter(|_| need <= committed.index);
+        let needed = needed.map_or(committed, |term| LogPosition { term, index: need });
         // A backup has more time to spare than the primary.
         let suspect = self.resync.failed.or(self.resync.last_donor.filter(|_| self.applier.damage.is_some()));
         let preference = |member: &MemberId| (Some(*member) == suspect, member.0 == self.raft.leader_id);
@@ -166,7 +168,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let (donor, mut requests) = (source.donor, Vec::new());
         let from = source.copy.as_ref().map_or(need, |copy| copy.offer.applied);
         match &mut source.copy {
-            None => requests.push(Body::RequestCheckpoint { at_least: need, committed }),
+            None => requests.push(Body::RequestCheckpoint { at_least: need, committed: [committed, needed] }),
             Some(copy) => {
                 for (chunk, fetch) in copy.outstanding.iter_mut().filter(|(_, fetch)| now - fetch.sent_at > resend) {
                     fetch.sent_at = now;

@@ -91,3 +91,27 @@ fn a_copy_that_turns_out_damaged_is_replaced_from_the_other_member() {
     group.run_until("it is installed again", |group| group.status(away).counters.resyncs == 2);
     assert_eq!(group.status(primary).counters.checkpoints_served, 1);
 }
+
+/// Only the laggard has a store. Its log reaches back to theirs, but it has not heard that those entries are committed.
+#[test]
+fn two_damaged_stores_are_copied_from_a_laggard_that_lacks_their_last_commit() {
+    let mut group = Group::new(6, tiny);
+    let [primary, other, laggard] = group.roles();
+    // Its store falls behind its log, and a restart then forgets how much of that is committed.
+    group.members[laggard].disk.0.borrow_mut().is_store_stuck = true;
+    group.write(300);
+    group.run(2000);
+    group.crash(laggard);
+    group.members[laggard].disk.0.borrow_mut().is_store_stuck = false;
+    group.write(3);
+    group.run(400);
+    for member in [primary, other] {
+        group.members[member].disk.0.borrow_mut().is_said_damaged = true;
+        group.replica(member).handle_store_error(StoreError::Damaged("a block".into()));
+    }
+    group.run(100);
+    group.start(laggard);
+    assert!([primary, other].into_iter().all(|member| group.status(member).log_base > group.status(laggard).applied));
+    group.write(10);
+    group.settle();
+}
