@@ -31,4 +31,4 @@ disk it would be one random read for each document. `by_key.cc`, fifty lines of 
   and [now](long-runs.md#what-we-kept) only from when a tenth of all blobs is garbage until a twentieth is.
   RocksDB's default, a quarter, wrote about 3.9 KB a write where a tenth wrote 1.6 (on different machines and rates).
 - If the oldest files hold documents that never change while newer ones are rewritten whole, garbage in between waits
-  until that tenth reaches it. The main job does not do this, and we have not measured it.
+  until that tenth reaches it. The main job does not do this. Deletions and moves did, so garbage is [now collected on purpose](getting-space-back.md).

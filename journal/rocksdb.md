@@ -18,7 +18,7 @@ flushes fall behind. [ten-minutes.md](ten-minutes.md) has the measurements, and 
 ## Damage
 
 RocksDB verifies a block when it reads it, and a backup reads nothing. Damage could wait there until that copy was the
-last. So a thread reads every row after each start and then daily, at up to 50 MiB a second. Whatever it or a compaction
+last. So a thread reads [every file](past-the-kernels-cache.md) after each start and then daily, at up to 50 MiB a second. Whatever it or a compaction
 finds fails the node's next call, and the node wipes its store and refills it. A checkpoint is not verified in full
 before it is installed; the scrub that follows finds what it carried.
 
@@ -34,3 +34,9 @@ A test fills a 64 MiB file system under a store that is being written.
    heard of one.
 2. **The store never resumed.** RocksDB wants room for its largest write buffer first, and the default column family,
    which holds one row, had been left at the default of 64 MiB. It now has the same budget as the others.
+
+## A slowdown that was a stop
+
+Writes use `no_slowdown`, since RocksDB's own wait never ends on a full disk. But it charges a refused write as it does any other. We retried every millisecond, so at 16 MiB a second a batch of 32 KiB
+added 2 ms of debt in each, and one write got through in 2 s. Letting RocksDB do the waiting whenever it is only slowing writes has a race: it may turn to stopping them, for a full disk, during that wait.
+So a refused write now waits for twice its own cost, which pays the debt and earns the credit. By that arithmetic the rate is half of RocksDB's. The test is `writes_go_on_while_rocksdb_slows_them`.
