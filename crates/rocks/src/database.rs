@@ -135,7 +135,7 @@ fn writes_go_on_while_rocksdb_slows_them() {
     let budget = Budget { block_cache_bytes: 1 << 20, write_buffer_bytes: 64 << 20 };
     let database = Database::open(directory.path(), budget).unwrap();
     let records = database.family(Table::Records);
-    database.rocks.put_cf(records, b"first", b"").unwrap();
+    database.rocks.put_cf(records, "first", "").unwrap();
     database.flush(true).unwrap();
     // One file is now a backlog, which no compaction clears.
     database.rocks.set_options_cf(records, &[("level0_slowdown_writes_trigger", "1")]).unwrap();
