@@ -1,4 +1,6 @@
 //! Shows that the simulator can fail: with any one rule switched off, a script or a seed notices.
+//!
+//! `WAYBILL_RULES=Ceiling,KeepOutcome` tries only those.
 
 use waybill_protocol::Rule;
 use waybill_sim::{
@@ -12,14 +14,18 @@ const SEEDS_AT_ONCE: u64 = 10;
 
 #[test]
 fn switching_off_any_rule_is_caught() {
+    let chosen = std::env::var("WAYBILL_RULES").ok();
+    let is_chosen =
+        |rule: &&Rule| chosen.as_ref().is_none_or(|it| it.split(',').any(|name| name == format!("{rule:?}")));
     let verdicts: Vec<_> = std::thread::scope(|scope| {
-        let searches: Vec<_> = Rule::ALL.iter().map(|&rule| (rule, scope.spawn(move || catch(rule)))).collect();
+        let searches: Vec<_> =
+            Rule::ALL.iter().filter(is_chosen).map(|&rule| (rule, scope.spawn(move || catch(rule)))).collect();
         searches.into_iter().map(|(rule, search)| (rule, search.join().unwrap())).collect()
     });
     for (rule, verdict) in &verdicts {
         println!("{rule:?}: {}", verdict.as_deref().unwrap_or("NOT CAUGHT"));
     }
-    assert!(verdicts.iter().all(|(_, verdict)| verdict.is_some()));
+    assert!(!verdicts.is_empty() && verdicts.iter().all(|(_, verdict)| verdict.is_some()));
 }
 
 fn catch(rule: Rule) -> Option<String> {
