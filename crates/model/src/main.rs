@@ -5,15 +5,17 @@
 //! coordinators. `escrow` assumes that in turn, and checks increments that share a document, as
 //! `read_locks` checks updates that a router answers by itself. `replacement` checks that a member's place can pass to a new node.
 //! `claims` checks that only one attempt at an ID gets as far as `commit`, and `seats` that its arbiters can move.
-//! `loss` checks what becomes of a commit when one of its groups is lost for good.
+//! `loss` checks what becomes of a commit when one of its groups is lost for good, `epochs` of a snapshot, and `lost_seats` of a claim.
 //!
 //! `cargo test` checks small bounds, and that each rule is needed. `cargo run --release` checks larger ones.
 
 mod claims;
 mod commit;
+mod epochs;
 mod escrow;
 mod group;
 mod loss;
+mod lost_seats;
 mod read_locks;
 mod replacement;
 mod seats;
@@ -31,6 +33,8 @@ fn main() {
     report(commit::Commit { groups: 2, elections_max: 3, without: None });
     report(commit::Commit { groups: 3, elections_max: 2, without: None });
     report(loss::Loss { groups: 4, without: None });
+    report(epochs::Epochs { time_max: 12, without: None });
+    report(lost_seats::LostSeats { without: None });
     report(escrow::Escrow { transactions: 4, other_writers: false, without: None });
     report(escrow::Escrow { transactions: 4, other_writers: true, without: None });
     report(read_locks::ReadLocks { without: None });
@@ -61,9 +65,11 @@ trait Checkable:
 }
 impl Checkable for claims::Claims {}
 impl Checkable for commit::Commit {}
+impl Checkable for epochs::Epochs {}
 impl Checkable for escrow::Escrow {}
 impl Checkable for group::Group {}
 impl Checkable for loss::Loss {}
+impl Checkable for lost_seats::LostSeats {}
 impl Checkable for read_locks::ReadLocks {}
 impl Checkable for replacement::Replacement {}
 impl Checkable for seats::Seats {}

@@ -1,0 +1,145 @@
+//! One ID's claims, when a group with two of its five seats is lost, and its successor's seats begin empty.
+//!
+//! The owner has begun, and claims to commit. One rival is refused before the loss or after it. Any ruling may be acted on late.
+
+use stateright::{Model, Property};
+
+const SEATS: usize = 5;
+const LOST: usize = 2;
+const MAJORITY: usize = 3;
+
+#[derive(Debug)]
+pub(crate) struct LostSeats {
+    pub(crate) without: Option<Rule>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Rule {
+    CommitInOwnEpoch,
+    RefuseOldClaims,
+    EpochBeforeOldNumbers,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+enum Row {
+    /// It has not met the rival.
+    #[default]
+    Open,
+    Committing,
+    Refused,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+pub(crate) struct State {
+    rows: [Row; SEATS],
+    has_epoch: [bool; SEATS],
+    is_recorded: [bool; SEATS],
+    is_old: bool,
+    is_lost: bool,
+    is_succeeded: bool,
+    grants: [bool; SEATS],
+    owner_has_heard_of_epoch: bool,
+    refusals: [bool; SEATS],
+    /// A rival that has heard from the successor has read the old numbers.
+    rival_has_listed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Action {
+    OwnerClaims(usize),
+    RivalClaims(usize),
+    Lose,
+    JoinEpoch(usize),
+    RecordOldNumber(usize),
+    ListSuccessor,
+}
+
+fn is_majority(seats: [bool; SEATS]) -> bool {
+    seats.into_iter().filter(|&it| it).count() >= MAJORITY
+}
+
+impl LostSeats {
+    fn holds(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    fn is_called_aborted(&self, state: &State) -> bool {
+        is_majority(state.refusals) && !(state.rival_has_listed && state.is_old && self.holds(Rule::RefuseOldClaims))
+    }
+}
+
+impl Model for LostSeats {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::default()]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        let serving = if state.is_lost && !state.is_succeeded { LOST..SEATS } else { 0..SEATS };
+        actions.extend(serving.clone().filter(|_| !is_majority(state.grants)).map(Action::OwnerClaims));
+        actions.extend(serving.filter(|_| !is_majority(state.refusals)).map(Action::RivalClaims));
+        let left = || (LOST..SEATS).filter(|_| state.is_lost);
+        actions.extend(left().map(Action::JoinEpoch));
+        if left().all(|seat| state.has_epoch[seat]) || !self.holds(Rule::EpochBeforeOldNumbers) {
+            actions.extend(left().filter(|&seat| !state.is_recorded[seat]).map(Action::RecordOldNumber));
+        }
+        if !state.is_lost {
+            actions.push(Action::Lose);
+        } else if !state.is_succeeded && left().all(|seat| state.has_epoch[seat] && state.is_recorded[seat]) {
+            actions.push(Action::ListSuccessor);
+        }
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut next = state.clone();
+        match action {
+            Action::OwnerClaims(seat) if state.rows[seat] != Row::Refused => {
+                next.rows[seat] = Row::Committing;
+                next.owner_has_heard_of_epoch |= state.has_epoch[seat];
+                next.grants[seat] |= !(next.owner_has_heard_of_epoch && self.holds(Rule::CommitInOwnEpoch));
+            }
+            Action::RivalClaims(seat) if state.rows[seat] != Row::Committing => {
+                (next.rows[seat], next.refusals[seat]) = (Row::Refused, true);
+                next.rival_has_listed |= seat < LOST && state.is_succeeded;
+            }
+            Action::OwnerClaims(_) | Action::RivalClaims(_) => return None,
+            Action::Lose => next.is_lost = true,
+            Action::JoinEpoch(seat) => next.has_epoch[seat] = true,
+            Action::RecordOldNumber(seat) => {
+                next.is_recorded[seat] = true;
+                next.is_old |= state.rows[seat] == Row::Committing;
+            }
+            Action::ListSuccessor => {
+                // A router that reaches the successor has read the catalog, which names the epoch.
+                (next.is_succeeded, next.has_epoch) = (true, [true; SEATS]);
+                next.rows[..LOST].fill(Row::Open);
+            }
+        }
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("nothing commits that a rival has called aborted", |model: &Self, state: &State| {
+                !(is_majority(state.grants) && model.is_called_aborted(state))
+            }),
+            Property::sometimes("a rival is refused with the successor's help", |model: &Self, state: &State| {
+                state.rival_has_listed && model.is_called_aborted(state)
+            }),
+        ]
+    }
+}
+
+#[test]
+fn empty_seats_give_no_id_two_fates() {
+    crate::report(LostSeats { without: None });
+}
+
+#[test]
+fn each_rule_is_needed() {
+    for rule in [Rule::CommitInOwnEpoch, Rule::RefuseOldClaims, Rule::EpochBeforeOldNumbers] {
+        crate::assert_breaks(LostSeats { without: Some(rule) });
+    }
+}
