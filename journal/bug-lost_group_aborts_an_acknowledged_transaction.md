@@ -65,3 +65,7 @@ none of the 1,479 that were called aborted was there, and each of the 22 unknown
 36 clients sent transactions with early, late and no tokens, shared counters, writes without the shard key and changes of it. Every commit and retryable write was then repeated. Among about 56,000 transactions none had two fates,
 none was half there, and none that was acknowledged was missing from a range that was left. No write applied twice. Two runs with failovers and pauses but no loss had no violation either.
 Three of the fourteen, and one of the two, had the fixes for lapsed locks, first votes and unseated retries. `aborts_last` was read against elections and late seals, and its test fails without it.
+
+## Replaced
+
+Commits now [leave the trace](ratify-every-commit.md), and refusals do not. The write-off is as above.

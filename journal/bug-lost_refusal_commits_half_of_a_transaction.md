@@ -34,3 +34,7 @@ A lapsed lock now holds its range as a live one does, so such a transaction can 
 
 **A second check**, of those two mends, found nothing. Each one's test fails without it. They were read against twins, changes of a shard key, shares, pins and a lock that is taken again.
 `a_transaction_that_one_of_two_moves_has_aborted_commits_nowhere` moves two ranges to two groups at once, and fails if no edit outdates a muster. No group was lost on real processes.
+
+## Replaced
+
+Musters and footholds went when [every commit across groups came to be ratified](ratify-every-commit.md). The tests above pass unchanged.

@@ -54,3 +54,7 @@ Every prepare ends in `SealedTransactions::decide`, which deletes the row. A suc
 
 `a_ratification_is_answered_once_replicated_and_leaves_no_row_however_it_ends`, in `shard/bounds.rs`, shows that neither `Ratify` nor its repeat is answered before replication, and that a successor logs a row that was lost.
 No row is left after a commit, an abort, a supersession or an abstention, with a failover or without, or after a late `Ratify`. This check ran no real processes and no simulator seeds, and only read the case of a commit that takes several turns.
+
+## Closed
+
+[Every commit across groups is now ratified](ratify-every-commit.md), which ends the limit above. `a_delete_and_an_insert_that_a_lost_group_had_refused_commit_nowhere` passes, with its body unchanged.

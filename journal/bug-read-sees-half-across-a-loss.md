@@ -32,3 +32,11 @@ It held, but for the open case, which was staged. Its test fails without it. The
 **Read:** only a write-off and the polls after it reach this code. The time is logged once, and is never beneath the old one. A group that has stored the true commit still gives it to all. One that has only heard it is given the later time, as after an election before.
 The documents stay locked until the decision, which raises the clock, so later writes come above it. The chosen time is foretold, so no fresh read falls among those that fail.
 **Not staged:** a backup whose time is among them.
+
+## Closed
+
+The test that was expected to fail passes once every commit is ratified, but only because its transaction now aborts. So two more were staged, in which a transaction commits.
+
+- The lost group answers the read, then prepares, and the commit is acknowledged. [The ratification has the true commit time](ratify-every-commit.md), so nothing is guessed, and no read fails.
+  `a_read_that_a_lost_group_has_answered_misses_all_of_a_later_commit` has a clock a minute ahead.
+- The lost group's successor commits a new transaction beneath the snapshot. That still showed half, and needed [epochs](epochs.md).

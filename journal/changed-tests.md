@@ -434,3 +434,20 @@ It was expected to fail. [Its bug](bug-status_then_a_drop_fails_an_applied_retry
 Its first half is now `outcomes_of`, so that a new test can change the outcomes before it restores them. The old tests take the same steps.
 
 **Independent verdict: as strict,** by reading the diff. The lines were only moved.
+
+## The tests that [ratifying every commit](ratify-every-commit.md) changed
+
+All are in `crates/router/tests/router`, but for the last row. None has an independent verdict yet.
+
+| Test | What it expected | Now |
+|---|---|---|
+| `a_late_abort_does_not_reach_just_one_…` | A transaction that the lost group had refused commits. | `a_late_decision_does_not_reach_just_one_…`: an acknowledged one commits despite a late abort, and a refused one aborts despite a late commit. |
+| `a_read_that_a_lost_group_has_answered_sees_no_half_…` | One that the lost group never prepared commits, and the read may fail. | It aborts, and the read must succeed. `…_misses_all_of_a_later_commit` has one that is acknowledged. |
+| `a_refusal_is_not_reported_while_it_could_be_lost_…` | No answer until every group has refused. | `a_refusal_that_was_reported_outlives_its_group` loses the group after the answer. `its_refusal_is_not_reported_…` keeps the old check for format 29's prepares. |
+| `an_abort_that_an_early_token_finds_has_reached_…` | The same, with an early token. | `so_does_an_abort_that_an_early_token_has_found` loses none, one or both of the groups that had heard. |
+| `nor_is_it_because_some_other_group_is_lost_…`, `nor_does_a_commit_during_which_one_of_its_groups_is_lost` | They held the commit up by the spreading of its refusal. | They lose the refusal's reply as well. Their assertions are the same. |
+| `the_groups_that_are_left_commit_at_one_time` | Reads fail around a guessed commit time. | No read may fail. |
+| `a_commit_is_answered_after_its_claim_and_one_round_…` | Only `Claim` and `Seal` come before the reply. | `Ratify` too. |
+| `a_commit_outlasts_a_failover_or_a_full_disk_between_a_vote_and_its_foretelling` | It loses `Foretell`. | It loses `Ratify`, which took its place. |
+| `a_delete_and_an_insert_that_…`, `a_snapshot_that_is_far_ahead_…` | They were expected to fail. | They must pass. |
+| `a_late_request_to_ratify_…`, and three of ratification in `shard/bounds.rs` | | They fill the request's new fields. |

@@ -71,3 +71,7 @@ which every move was slow, and we did not find out why.
 its turn. So we turned increments away from a stuck document. On `hot` that replaced a pause by a collapse: thousands
 queued, and the backlog took 2 to 6 s to clear, and once, under the rival, 51 s with 2,539 failures. It was
 taken out again. The runs that compare the two designs had it in, as did those at 12,000 a second in the last table.
+
+## Later
+
+One round could not survive the loss of a whole group without wrong answers, so [a second was added](ratify-every-commit.md). It logs no decision: the votes still are that.

@@ -44,7 +44,9 @@ pub use ids::{
     Attempt, CollectionId, Founding, GroupId, IndexId, LinkId, LogIndex, MemberId, MoveId, RequestId, RouterId,
     SessionId, Term, TransactionId,
 };
-pub use message::{Failure, Identity, NodeMessage, RELAY_NEWS_LIFETIME, Reply, Request, RightOfWay, RouterMessage};
+pub use message::{
+    EPOCH_LEAD, Failure, Identity, NodeMessage, RELAY_NEWS_LIFETIME, Reply, Request, RightOfWay, RouterMessage,
+};
 pub use ownership::{Handovers, KeySpan, MovesBegun, Ownership, PastMove};
 pub use place::{Lead, Place};
 pub use read::{Expiry, Page, Pin, Query, Read, ReadTime, Sighting, SightingKey, Yield};

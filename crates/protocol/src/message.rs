@@ -16,6 +16,9 @@ use crate::{
 };
 
 pub const RELAY_NEWS_LIFETIME: Duration = Duration::from_secs(1);
+/// How far above the catalog's clock an epoch begins. Routers serve the times that clients name only so far above it, so this is
+/// also how long they can go on doing that without the catalog.
+pub const EPOCH_LEAD: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RouterMessage {
@@ -150,6 +153,10 @@ pub enum Request {
     NotePublished(Vec<TransactionId>),
     /// Answered with `Acknowledged`, by a primary that has confirmed that it still leads.
     RollCall,
+    /// For the catalog, as a loss is accepted: begins an epoch, `EPOCH_LEAD` above its clock and `floor`. Answered with `Done`.
+    ChooseEpoch { floor: Timestamp },
+    /// The catalog has begun an epoch at this time, and the group is to write nothing more beneath it. Answered with `Done`.
+    JoinEpoch(Timestamp),
     /// That founding of another group has been lost. Every open transaction aborts, and each prepared one that names the
     /// group is `Bereft` from now on. Answered with their `Ballots`.
     WriteOff { lost: GroupId, founding: Founding },
@@ -204,6 +211,8 @@ pub enum NodeMessage {
     Reply {
         id: RequestId,
         clock: Timestamp,
+        /// When the latest epoch that the group has joined began.
+        epoch: Option<Timestamp>,
         result: Result<Reply, Failure>,
     },
     /// This transaction's write is waiting for a lock, or is long and getting on. A hint, which may be lost; see `Stall`.

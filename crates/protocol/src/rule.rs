@@ -78,6 +78,16 @@ pub enum Rule {
     KeepRatifiedTime,
     /// A successor's refusal is not taken for its predecessor's.
     DoubtSuccessor,
+    /// An epoch begins far above the catalog's clock, and nothing more is written beneath it.
+    EpochRaisesClocks,
+    /// A time that a client names, or is given to name, is served only if any later epoch would begin above it.
+    BoundNamedTimes,
+    /// Any other snapshot that a later epoch may have begun beneath ends with its own.
+    EndOldSnapshots,
+    /// A transaction commits only in the epoch in which it began.
+    CommitInOwnEpoch,
+    /// An ID that may have committed before a loss is not claimed afresh, whatever a successor's seats say.
+    RefuseOldClaims,
     /// An attempt runs its first statement only once three seats have granted it the ID.
     ClaimToStart,
     /// It is sealed only once three have granted it again.
@@ -156,8 +166,17 @@ pub enum Rule {
 
 impl Rule {
     /// These matter once a group has been lost for good, which the router's tests stage and the simulator does not.
-    pub const FOR_LOSSES: &[Rule] =
-        &[Rule::RatifyCommit, Rule::AbortUnratified, Rule::KeepRatifiedTime, Rule::DoubtSuccessor];
+    pub const FOR_LOSSES: &[Rule] = &[
+        Rule::RatifyCommit,
+        Rule::AbortUnratified,
+        Rule::KeepRatifiedTime,
+        Rule::DoubtSuccessor,
+        Rule::EpochRaisesClocks,
+        Rule::BoundNamedTimes,
+        Rule::EndOldSnapshots,
+        Rule::CommitInOwnEpoch,
+        Rule::RefuseOldClaims,
+    ];
 
     /// All the others.
     pub const ALL: &[Rule] = &[

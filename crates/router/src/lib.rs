@@ -10,6 +10,7 @@ mod access;
 mod bulletin;
 mod dating;
 mod ddl;
+mod epochs;
 mod error;
 mod expiry;
 mod figures;

@@ -9,6 +9,7 @@ use waybill_catalog::Route;
 use waybill_document::{Code, Resources, UpdateContext};
 use waybill_protocol::{SessionId, Timestamp, TransactionId};
 
+use crate::epochs::Epoch;
 use crate::error::{Cause, is_outage, is_transient};
 use crate::global::Poster;
 use crate::memory::{Borrower, Loan};
@@ -28,6 +29,8 @@ pub struct Operation {
     pub(crate) scope: Scope,
     pub(crate) limit: TimeLimit,
     pub(crate) read_time: Timestamp,
+    /// Of its snapshot, unless that is a transaction's.
+    pub(crate) epoch: Epoch,
     time: OnceCell<UpdateContext>,
     /// How many of the command's writes have been given their statement numbers.
     pub(crate) statements: u32,
@@ -137,10 +140,12 @@ impl Worker {
             Some(session) => Ok(TransactionId { session, number }),
             None => Err(Cause::new(Code::InvalidOptions, "a transaction number requires a session")),
         };
-        if let Mode::Snapshot { at: Some(at) } | Mode::Transaction { at: Some(at), .. } = context.mode
-            && !self.try_observe(at, None)
-        {
-            return Err(self.unproven(at).into());
+        if let Mode::Snapshot { at: Some(at) } | Mode::Transaction { at: Some(at), .. } = context.mode {
+            if !self.try_observe(at, None) {
+                // This router may not yet have heard of an epoch, which raises the cluster's time.
+                Box::pin(self.observe(at, None, context)).await?;
+            }
+            limit.clone().apply(std::pin::pin!(self.make_safe(at))).await?;
         }
         let scope = match context.mode {
             Mode::Plain => Scope::Plain,
@@ -187,6 +192,7 @@ impl Worker {
             scope,
             limit,
             read_time: Timestamp::ZERO,
+            epoch: self.process().epochs.current(),
             time: OnceCell::new(),
             statements: 0,
             read_only: true,
@@ -301,7 +307,7 @@ impl Operation {
     /// For a part of this command that reads beside the rest, outside any transaction.
     pub(crate) fn part(&self) -> Self {
         let mut part = self.worker.operation(Scope::Plain);
-        (part.may_spill, part.tenant) = (self.may_spill, self.tenant);
+        (part.may_spill, part.tenant, part.epoch) = (self.may_spill, self.tenant, self.epoch);
         part.borrower = self.borrower().cloned().map(OnceCell::from).unwrap_or_default();
         part
     }

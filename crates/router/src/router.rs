@@ -11,6 +11,7 @@ use waybill_protocol::{Attempt, Instant, Now, RouterId};
 
 use crate::Worker;
 use crate::access::{AccessConfig, Accounts, Secrets};
+use crate::epochs::Epochs;
 use crate::global::{Misses, Steward};
 use crate::memory::{Shares, Transit};
 use crate::read::{Cursors, KeptSessions, Pins};
@@ -103,6 +104,7 @@ pub(crate) struct Process {
     pub(crate) accounts: Accounts,
     pub(crate) directory: Directory,
     pub(crate) foundings: Foundings,
+    pub(crate) epochs: Epochs,
     pub(crate) seating: KnownSeating,
     pub(crate) rosters: Rosters,
     pub(crate) spread: Spread,
@@ -194,6 +196,7 @@ impl Router {
             accounts: Accounts::default(),
             directory: Directory::default(),
             foundings: Foundings::default(),
+            epochs: Epochs::default(),
             seating: KnownSeating::default(),
             rosters: Rosters::default(),
             spread: Spread::default(),

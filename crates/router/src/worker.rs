@@ -183,7 +183,8 @@ impl Worker {
             | NodeMessage::CatalogServes
                 if !self.0.links.borrow().is_trusted(NodeId { member: via.unwrap_or(from.member), ..from }) => {}
             NodeMessage::InDoubt(_) if self.process().foundings.of(from.group).is_none() => {}
-            NodeMessage::Reply { id, clock, result } => {
+            NodeMessage::Reply { id, clock, epoch, result } => {
+                epoch.into_iter().for_each(|began| self.process().epochs.hear(began));
                 self.process().clock.observe(clock, now);
                 self.0.links.borrow_mut().handle_reply(now.instant, from, id, result);
             }

@@ -15,6 +15,7 @@
 //!            e, collection                            when it was dropped, while its documents await removal
 //!            f                                        the groups that have been lost, and the transactions that name them
 //!            f, 0, group, founding                    left by format 29, and never read
+//!            f, 1                                     when the latest epoch began
 //!            g                                        the cluster that has enrolled the group
 //!            g, 0                                     its count of restores; see `restores`
 //!            h                                        the horizon
@@ -51,6 +52,7 @@ use waybill_protocol::{CollectionId, IndexId, MoveId, Recipient, Seat, SessionId
 
 pub(crate) const SURVIVORS: &[u8] = b"a";
 pub(crate) const LOSSES: &[u8] = b"f";
+pub(crate) const EPOCH: &[u8] = b"f\x01";
 pub(crate) const ENROLMENT: &[u8] = b"g";
 pub(crate) const RESTORES: &[u8] = b"g\0";
 pub(crate) const CEILING: &[u8] = b"t";

@@ -29,6 +29,7 @@ mod edit;
 mod effort;
 mod enrolment;
 mod entries;
+mod epoch;
 mod escrow;
 mod expiry;
 mod filters;

@@ -5,9 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, CollectionId, Failure, Footprint, Founding, GroupId, IndexId, Instant, LinkId, NodeMessage, Now, Reply,
-    Request, RequestId, RouterMessage, Rule, StatementResult, Term, Testimony, Timestamp, Vote, WriteScope, check_size,
-    encoded_size,
+    Attempt, CollectionId, EPOCH_LEAD, Failure, Footprint, Founding, GroupId, IndexId, Instant, LinkId, NodeMessage,
+    Now, Reply, Request, RequestId, RouterMessage, Rule, StatementResult, Term, Testimony, Timestamp, Vote, WriteScope,
+    check_size, encoded_size,
 };
 use waybill_storage::{Store, StoreError};
 
@@ -21,6 +21,7 @@ use crate::documents::Documents;
 use crate::drain::Drain;
 use crate::effort::ROWS_PER_STATEMENT;
 use crate::enrolment::Enrolment;
+use crate::epoch::Epoch;
 use crate::escrow::Escrow;
 use crate::expiry::ExpiryShare;
 use crate::filters::ParsedFilters;
@@ -117,6 +118,7 @@ pub struct Shard {
     pub(crate) marks: Marks,
     enrolment: Enrolment,
     pub(crate) losses: Losses,
+    epoch: Epoch,
     pub(crate) counters: ShardCounters,
     pub(crate) disk_full: bool,
     /// See `reserve`.
@@ -218,6 +220,7 @@ impl Shard {
             filters: ParsedFilters::default(),
             kept_pages: KeptPages::new(config.cache_bytes / 32, timeline.clock()),
             losses: Losses::load(store)?,
+            epoch: Epoch::load(store)?,
             timeline,
             sessions: Sessions::new(config.cache_bytes / 8, PassedOn::load(store)?),
             seats: Seats::load(store, group)?,
@@ -616,6 +619,15 @@ impl Shard {
                 Reply::Claims(claims_of(self.overlay.view(store), *session)?),
                 self.confirmed_if(true, self.gate_on_all()),
             ),
+            Request::ChooseEpoch { floor } => {
+                let began = self.tick().max(*floor).after(EPOCH_LEAD);
+                self.epoch.join(&mut self.overlay, &mut self.timeline, self.now, began);
+                (Reply::Done, self.gate_on_all())
+            }
+            Request::JoinEpoch(began) => {
+                self.epoch.join(&mut self.overlay, &mut self.timeline, self.now, *began);
+                (Reply::Done, self.gate_on_all())
+            }
             Request::WriteOff { lost, founding } => {
                 (Reply::Ballots(self.write_off(*lost, *founding)), self.gate_on_all())
             }
@@ -796,7 +808,8 @@ impl Shard {
             return Ok(());
         }
         self.waiting.windows.hold(task.link, task.id, bytes, is_page);
-        self.outbox.send(task.link, NodeMessage::Reply { id: task.id, clock: self.timeline.clock(), result }, gate);
+        let reply = NodeMessage::Reply { id: task.id, clock: self.timeline.clock(), epoch: self.epoch.began(), result };
+        self.outbox.send(task.link, reply, self.epoch.hold_back(gate));
         Ok(())
     }
 

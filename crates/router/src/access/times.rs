@@ -60,7 +60,7 @@ impl Worker {
         Ok(())
     }
 
-    pub(crate) fn unproven(&self, time: Timestamp) -> Cause {
+    fn unproven(&self, time: Timestamp) -> Cause {
         let own = self.floor();
         let message = format!("the time {time:?} is ahead of the cluster's, {own:?}, and no router has signed it");
         Cause::new(Code::ClusterTimeFailsRateLimiter, message)

@@ -12,6 +12,7 @@ use waybill_protocol::{Attempt, Document, Instant, SessionId};
 
 use super::KeptSessions;
 use super::results::Results;
+use crate::epochs::Epoch;
 use crate::error::Cause;
 use crate::operation::perform_noted;
 use crate::runtime::{Sharded, TimeLimit};
@@ -47,6 +48,7 @@ struct Cursor {
     tenant: Option<Tenant>,
     session: Option<SessionId>,
     attempt: Option<Attempt>,
+    epoch: Epoch,
     grounds: Grounds,
     keep_when_idle: bool,
     used: Instant,
@@ -201,6 +203,7 @@ impl Operation {
             tenant: self.tenant,
             session: self.session,
             attempt: self.transaction().map(|transaction| transaction.attempt()),
+            epoch: self.epoch,
             grounds: Grounds::default(),
             keep_when_idle: batching.keep_when_idle,
             used: self.worker.now().instant,
@@ -251,7 +254,7 @@ impl Operation {
         Ok(Batch { documents, cursor: Some(id) })
     }
 
-    fn check_out_cursor(&self, namespace: &str, id: CursorId) -> Result<(Box<Results>, Option<Duration>), Cause> {
+    fn check_out_cursor(&mut self, namespace: &str, id: CursorId) -> Result<(Box<Results>, Option<Duration>), Cause> {
         let refuse = |code, problem: &str| Cause::new(code, format!("cursor id {} {problem}", id.0));
         let mut shard = self.worker.process().cursors.0.shard(&id);
         let cursor = shard.get_mut(&id).ok_or_else(|| refuse(Code::CursorNotFound, "not found"))?;
@@ -264,6 +267,7 @@ impl Operation {
         if cursor.attempt != self.transaction().map(|transaction| transaction.attempt()) {
             return Err(refuse(Code(50741), "must be read in the transaction that opened it, and only there"));
         }
+        self.epoch = cursor.epoch;
         let results = cursor.results.take().ok_or_else(|| refuse(Code::CursorInUse, "is already in use"))?;
         Ok((results, cursor.time_left))
     }

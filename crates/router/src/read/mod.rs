@@ -9,8 +9,15 @@ macro_rules! perform_read {
         crate::operation::perform_noted!($operation, async {
             let mut tries = 0;
             loop {
-                match $body.await {
-                    Err(cause) if tries < 8 && $operation.may_read_again(&cause) => tries += 1,
+                let result = match $body.await {
+                    Ok(found) => $operation.make_read_time_safe().await.map(|()| found),
+                    failed => failed,
+                };
+                match result {
+                    Err(cause) if tries < 8 && $operation.may_read_again(&cause) => {
+                        tries += 1;
+                        $operation.renew_epoch();
+                    }
                     result => break result,
                 }
             }

@@ -106,10 +106,25 @@ impl Scan {
         if operation.transaction().is_some_and(|transaction| transaction.copies.has_deferred()) {
             Box::pin(operation.send_deferred(&route, &targets)).await?;
         }
-        match operation.lookup_key(&route, &plan, targets.len()) {
-            Some(key) => Box::pin(Self::look_up(operation, route, plan, &targets, key)).await,
-            None => Self::open_among(operation, route, plan, &targets).await,
+        let is_fresh = operation.snapshot().is_none();
+        if is_fresh {
+            operation.renew_epoch();
         }
+        let scan = match operation.lookup_key(&route, &plan, targets.len()) {
+            Some(key) => Box::pin(Self::look_up(operation, route, plan, &targets, key)).await?,
+            None => Self::open_among(operation, route, plan, &targets).await?,
+        };
+        scan.check_epoch(operation).map_err(|cause| if is_fresh { Fault::Moved } else { cause.into() })?;
+        Ok(scan)
+    }
+
+    /// The catalog outlasts every epoch.
+    fn check_epoch(&self, operation: &Operation) -> Result<(), Cause> {
+        if self.streams.iter().any(|stream| stream.group != GroupId::CATALOG) {
+            return operation.check_epoch(self.time);
+        }
+        operation.worker.process().epochs.note_catalog_time(self.time);
+        Ok(())
     }
 
     /// Tries first where the value was last sighted.
@@ -411,6 +426,7 @@ impl Scan {
         places.iter().for_each(|&place| self.streams[place].loan = Loan::default());
         let pages = Fault::unless_moved(self.read_each(operation, places, ReadTime::At(self.time)).await)?;
         let pages = pages.ok_or_else(|| self.interrupted(operation))?;
+        self.check_epoch(operation)?;
         places.iter().zip(pages).for_each(|(&place, page)| self.streams[place].take(page));
         Ok(())
     }

@@ -41,7 +41,12 @@ impl Operation {
         write: Write,
     ) -> Result<(Write, Written), Fault> {
         match self.ask(route, group, Request::Write(write)).await? {
-            (Request::Write(write), Reply::Written(written)) => Ok((write, written)),
+            (Request::Write(write), Reply::Written(written)) => {
+                if let WriteScope::Transaction { snapshot, .. } = write.scope {
+                    self.check_epoch(written.advanced_to.unwrap_or(snapshot))?;
+                }
+                Ok((write, written))
+            }
             _ => Err(unexpected_reply().into()),
         }
     }

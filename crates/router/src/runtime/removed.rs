@@ -45,6 +45,7 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
         Request::WriteOff { .. } => Ok(Reply::Ballots(Vec::new())),
         Request::Decide { .. }
         | Request::DecideWithout { .. }
+        | Request::JoinEpoch(_)
         | Request::Release { .. }
         | Request::AwaitIndex { .. }
         | Request::AdoptSessions(_)

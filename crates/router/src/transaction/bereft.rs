@@ -31,6 +31,8 @@ impl Worker {
         }
         let is_left = |group: &GroupId| *group != lost.id && !self.0.links.borrow().is_usurped(*group);
         let left: Vec<_> = listed.iter().map(|group| group.id).filter(is_left).collect();
+        // A claim that the old numbers miss is answered in the new epoch, and so is not acted on.
+        self.begin_epoch(&left).await?;
         self.record_old_numbers(&left).await?;
         let write_off = |_| Request::WriteOff { lost: lost.id, founding: lost.founding };
         let mut calls = self.call_each(&left, write_off);

@@ -16,7 +16,7 @@ use std::time::Duration;
 use waybill_catalog::{Groups, Seating};
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, Bucket, Claim, GroupId, Reply, Request, RouterMessage, Ruling, SEATS_PER_BUCKET, Seat, Stall,
+    Attempt, Bucket, Claim, GroupId, Reply, Request, RouterMessage, Rule, Ruling, SEATS_PER_BUCKET, Seat, Stall,
     TransactionId,
 };
 
@@ -51,7 +51,10 @@ impl Worker {
     /// Before an attempt's first statement, or for a rival that will never run one. An error promises nothing.
     pub(super) async fn claim(&self, id: TransactionId, attempt: Attempt) -> Result<Ruling, Cause> {
         let claim = Claim { id, attempt, is_committing: false, is_contended: false, insists: false };
-        Canvass::new(self, claim).run(&[]).await
+        let ruling = Canvass::new(self, claim).run(&[]).await?;
+        // A successor's seats are empty, though their predecessors may have let another attempt commit.
+        let is_old = ruling < Ruling::Passed && Rule::RefuseOldClaims.holds() && self.may_precede_loss(id).await?;
+        Ok(if is_old { Ruling::Committing } else { ruling })
     }
 
     pub(crate) async fn claim_for_write(&self, id: TransactionId) -> Result<(), Cause> {

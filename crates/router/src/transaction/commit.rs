@@ -173,6 +173,10 @@ impl Commit {
             let id = self.receipt.as_ref().map_or(self.transaction.id, |(_, receipt)| receipt.id);
             Box::pin(self.worker.check_fence(id)).await?;
         }
+        // The seats that were lost may have refused it to a rival, or be about to grant it to one.
+        if self.worker.process().epochs.has_ended(self.transaction.epoch) && Rule::CommitInOwnEpoch.holds() {
+            return Err(Cause::new(Code::NoSuchTransaction, "the loss of a group was accepted while it was open"));
+        }
         Ok(())
     }
 

@@ -15,6 +15,7 @@ use super::roll_call::Hearing;
 use super::shown::{Hold, Limit, Shown};
 use super::shut_out::Client;
 use super::turnstile::Pass;
+use crate::epochs::Epoch;
 use crate::runtime::Watch;
 use crate::worker::Chore;
 use crate::{CursorId, RecoveryToken, Worker};
@@ -23,6 +24,7 @@ pub(crate) struct Transaction {
     pub(crate) id: TransactionId,
     pub(super) attempt: Attempt,
     pub(crate) snapshot: Timestamp,
+    pub(crate) epoch: Epoch,
     /// By then the keepers of global indexes had all its entries.
     pub(crate) posted_at: Timestamp,
     pub(super) age: Timestamp,
@@ -93,6 +95,7 @@ impl Transaction {
             id,
             attempt,
             snapshot,
+            epoch: worker.process().epochs.current(),
             posted_at: Timestamp::ZERO,
             age,
             pass: None,

@@ -373,7 +373,7 @@ impl Cluster {
                         Lose::Reply => self.doomed_replies.push((router, *id)),
                         Lose::ToOverload => {
                             let (id, result) = (*id, Err(Failure::Overloaded));
-                            let refusal = NodeMessage::Reply { id, clock: Timestamp::ZERO, result };
+                            let refusal = NodeMessage::Reply { id, clock: Timestamp::ZERO, epoch: None, result };
                             self.lagging.push((self.now.instant, router, to, refusal));
                             continue;
                         }

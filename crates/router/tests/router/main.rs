@@ -14,6 +14,7 @@ mod cursors;
 mod dates;
 mod definitions;
 mod drains;
+mod epochs;
 mod erasures;
 mod figures;
 mod foundings;

@@ -10,6 +10,7 @@ use waybill_storage::{Batch, Mutation, Scan, Store, Table};
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose};
+use crate::epochs;
 use crate::losses::accept_loss_of;
 
 #[test]
@@ -20,6 +21,11 @@ fn switching_off_any_rule_for_losses_is_caught() {
             Rule::AbortUnratified => a_refusal_that_was_reported_outlives_its_group,
             Rule::KeepRatifiedTime => a_read_that_a_lost_group_has_answered_misses_all_of_a_later_commit,
             Rule::DoubtSuccessor => a_successors_refusal_is_not_reported_for_a_commit,
+            Rule::EpochRaisesClocks => epochs::a_named_time_sees_no_half_of_a_successors_transaction,
+            Rule::BoundNamedTimes => epochs::nor_does_one_that_is_far_above_the_catalogs_clock,
+            Rule::EndOldSnapshots => epochs::nor_does_a_transaction_that_a_lost_group_has_answered,
+            Rule::CommitInOwnEpoch => epochs::a_transaction_that_lost_seats_have_refused_to_a_rival_does_not_commit,
+            Rule::RefuseOldClaims => epochs::an_id_that_lost_seats_have_let_commit_is_not_run_again_or_called_aborted,
             _ => panic!("{rule:?} has no story"),
         };
         Rule::switch_off(Some(rule));
@@ -34,7 +40,7 @@ fn with_open_transaction() -> Cluster {
     cluster
 }
 
-fn hold_up(cluster: &mut Cluster, is_held_up: impl Fn(GroupId, &Request) -> bool + 'static) {
+pub(crate) fn hold_up(cluster: &mut Cluster, is_held_up: impl Fn(GroupId, &Request) -> bool + 'static) {
     cluster.lose(move |to, it| if is_held_up(to, it) { Lose::Request } else { Lose::Nothing });
 }
 
@@ -112,11 +118,14 @@ fn a_read_that_a_lost_group_has_answered_misses_all_of_a_later_commit() {
         hold_up(&mut cluster, |to, it| is_decision(to, it) || matches!(it, Request::Poll { .. }));
         cluster.finish(committing).unwrap();
         assert!(!reading.is_done());
+        let acknowledged = Mode::Snapshot { at: Some(cluster.worker(0).cluster_time()) };
         lose(&mut cluster, &[G2]);
         // A plain read may start again.
         let counts = numbers(&cluster.finish(reading).unwrap(), "count");
         assert!(counts == [0; 4] || counts == [1, 1] && !is_named, "{counts:?}");
-        assert_eq!(cluster.counts(), [1, 1]);
+        let left = find(rawdoc! { "site": { "$lt": 2 } });
+        let found = cluster.run(1, async move |it| it.in_mode(id(3).session, acknowledged).find(left).await);
+        assert_eq!(numbers(&found.unwrap(), "count"), [1, 1]);
     }
 }
 

@@ -134,7 +134,7 @@ impl Primary {
 
     pub(crate) fn answer(&mut self, id: RequestId) -> Option<Answer> {
         while let Some((_, message)) = self.shard.poll_message() {
-            if let NodeMessage::Reply { id, clock, result } = message {
+            if let NodeMessage::Reply { id, clock, result, .. } = message {
                 self.clock = self.clock.max(clock);
                 self.answers.insert(id, result);
             }

@@ -1,0 +1,114 @@
+//! Keeping a snapshot whole when a group that has answered it is lost.
+//!
+//! A group promises to write nothing beneath a time that it has been read at, and that promise is lost with its disks. Its
+//! successor could then commit beneath the snapshot, which would see only the part in other groups. So accepting a loss begins an
+//! *epoch*: the catalog picks a time `EPOCH_LEAD` above its clock, and every group that is left raises its own to that, and says so
+//! in each reply.
+//!
+//! Invariant: a snapshot is shown nothing that was written in a later epoch. One that is within that lead of a time which the
+//! catalog has answered for is *safe*, since any later epoch begins above it. Nearly all are. Any other ends when its router
+//! hears of an epoch. But a time that a client names may have been read at through any router, so it is made safe before it is served.
+
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use waybill_document::Code;
+use waybill_protocol::{EPOCH_LEAD, GroupId, ReadTime, Request, Rule, Timestamp};
+
+use crate::error::Cause;
+use crate::operation::Scope;
+use crate::{Operation, Worker};
+
+/// What a router's threads have heard.
+#[derive(Default)]
+pub(crate) struct Epochs {
+    latest_began: AtomicU64,
+    /// The catalog's clock will never again be beneath this.
+    catalog_time: AtomicU64,
+}
+
+/// What its router had heard when a snapshot was taken.
+#[derive(Clone, Copy)]
+pub(crate) struct Epoch {
+    began: Timestamp,
+    catalog_time: Timestamp,
+}
+
+impl Epochs {
+    /// Comes before the reply that names it is used.
+    pub(crate) fn hear(&self, began: Timestamp) {
+        // Reading first leaves the cache line shared when there is nothing to learn.
+        if began.0 > self.latest_began.load(SeqCst) {
+            self.latest_began.fetch_max(began.0, SeqCst);
+            self.note_catalog_time(began);
+        }
+    }
+
+    pub(crate) fn note_catalog_time(&self, read_at: Timestamp) {
+        self.catalog_time.fetch_max(read_at.0, SeqCst);
+    }
+
+    pub(crate) fn current(&self) -> Epoch {
+        // In this order, or it could pair an epoch with a time that a later one had raised.
+        let catalog_time = Timestamp(self.catalog_time.load(SeqCst));
+        Epoch { began: Timestamp(self.latest_began.load(SeqCst)), catalog_time }
+    }
+
+    pub(crate) fn has_ended(&self, epoch: Epoch) -> bool {
+        self.latest_began.load(SeqCst) > epoch.began.0
+    }
+}
+
+impl Epoch {
+    fn is_safe(self, time: Timestamp) -> bool {
+        time <= self.catalog_time.after(EPOCH_LEAD)
+    }
+}
+
+impl Worker {
+    /// `left` must all answer, so that an acceptance which keeps failing does not raise the clocks each time.
+    pub(crate) async fn begin_epoch(&self, left: &[GroupId]) -> Result<(), Cause> {
+        self.call_each(left, |_| Request::RollCall).all().await?;
+        self.call(GroupId::CATALOG, Request::ChooseEpoch { floor: self.floor() }, None).await.reply()?;
+        let began = self.process().epochs.current().began;
+        self.call_each(left, |_| Request::JoinEpoch(began)).all().await
+    }
+
+    /// Every router reads the catalog each second, so this waits only after a leap of some clock, or a long outage.
+    pub(crate) async fn make_safe(&self, time: Timestamp) -> Result<(), Cause> {
+        let epochs = &self.process().epochs;
+        if !epochs.current().is_safe(time) && Rule::BoundNamedTimes.holds() {
+            Box::pin(self.operation(Scope::Plain).read_nothing(GroupId::CATALOG, ReadTime::At(time))).await?;
+            epochs.note_catalog_time(time);
+        }
+        Ok(())
+    }
+}
+
+impl Operation {
+    /// Comes after the replies for that time, and before anything in them is used.
+    pub(crate) fn check_epoch(&self, time: Timestamp) -> Result<(), Cause> {
+        let epoch = self.transaction().map_or(self.epoch, |transaction| transaction.epoch);
+        if self.worker.process().epochs.has_ended(epoch) && !epoch.is_safe(time) && Rule::EndOldSnapshots.holds() {
+            let message = "the loss of a group has been accepted since this snapshot was taken";
+            return Err(Cause::new(Code::SnapshotUnavailable, message));
+        }
+        Ok(())
+    }
+
+    /// For a read that takes a snapshot of its own, or starts again.
+    pub(crate) fn renew_epoch(&mut self) {
+        self.epoch = self.worker.process().epochs.current();
+    }
+
+    /// A snapshot session will name the time of its first read from then on.
+    pub(crate) async fn make_read_time_safe(&mut self) -> Result<(), Cause> {
+        if !matches!(self.scope, Scope::Snapshot(None)) {
+            return Ok(());
+        }
+        let outcome = self.worker.make_safe(self.read_time).await.and_then(|()| self.check_epoch(self.read_time));
+        if let Some(cursor) = self.opened_cursor.take_if(|_| outcome.is_err()) {
+            self.worker.kill_cursor(cursor);
+        }
+        outcome
+    }
+}
