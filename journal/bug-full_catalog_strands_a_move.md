@@ -1,4 +1,4 @@
-# A full catalog strands a move, which stops backups and its collection (open)
+# A full catalog stranded a move, which stopped backups and its collection
 
 **How it showed.** A run of the `promises` drill failed `backup/failed`, and nothing else. The catalog's disks were full from 156.4 s to 164.6 s, and the eight backups that were begun between 156.8 s and 163.6 s each failed at once with error 14031.
 The first move to be refused was one of the collection `status`, at 156.37 s. From then on 137 transactions on that collection got the same error from a statement, and none on any other collection did.
@@ -18,5 +18,7 @@ That seed held once on c43cd52. The disks must fill within a handover, and a see
 - `settle_turn` has told both groups, so every router's route is stale, even for ranges that did not move. Loading it again fails in the same way (`route_from_catalog`). Reads and transactions get the error, and a retryable write is repeated until its time is up.
   A router can take the route from the groups, but does so only if the wait is long or a group is silent (`with_stand_in_for`), and a refusal is quick. That would explain why routers were served all the same in two staged runs.
 
-**What a fix would need.** The end of a turn should be allowed the reserve, as [a rename's steps should](bug-full_catalog_stops_reads_of_a_renamed_collection.md), and a turn be given only while there is room. That is a new kind of write in the protocol, and would not help on disks with no free byte, as the drill's are.
-For those, a router that is refused should go by the donor's choice, as it does while the catalog is down (`foresee_turn`), and a backup should wait for room as it does for a primary. None of this was built or tried.
+**Fix.** The end of a turn may use the reserve, as [a rename's steps may](bug-full_catalog_stops_reads_of_a_renamed_collection.md), and a turn is given only while there is room.
+That does not help on disks with no free byte, as the drill's are. There a router that is refused goes by the donor's choice (`unrecorded_route` in `router/src/routing/routes.rs`), and a backup waits for room as it does for a primary.
+
+**Test.** `a_collection_whose_range_is_being_handed_over_is_read_and_written`, in `crates/router/tests/router/full_catalog.rs`, with and without a reserve.

@@ -107,6 +107,17 @@ impl Client {
         }
     }
 
+    /// As `run`, and also waits out full disks.
+    pub(crate) fn run_when_there_is_room(&mut self, database: &str, command: &RawDocument) -> Result<RawDocumentBuf> {
+        let mut patience = Patience::default();
+        loop {
+            match self.run(database, command) {
+                Err(error) if code_of(&error) == Some(Code::OutOfDiskSpace.0) && patience.waits_out(None) => {}
+                result => return result,
+            }
+        }
+    }
+
     /// Makes void whatever an earlier run on this database has left on its way, and takes a permit.
     pub(crate) fn begin_changes(&mut self, database: &str) -> Result<()> {
         self.take_permit(database, &rawdoc! {"getPermit": 1, "revoke": true, "fence": true})

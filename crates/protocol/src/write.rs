@@ -17,6 +17,8 @@ pub struct Write {
     pub ordered: bool,
     /// `bypassDocumentValidation`.
     pub unvalidated: bool,
+    /// It ends a change to the catalog that readers may be waiting for, so disks that are only nearly full take it.
+    pub may_use_reserve: bool,
     /// Sorted. The entries of global indexes that the router has posted for these statements or, in a transaction, will
     /// have posted before it commits.
     pub posted: Vec<PostingDigest>,

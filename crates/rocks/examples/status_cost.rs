@@ -95,6 +95,7 @@ impl Primary {
             statements,
             ordered: true,
             unvalidated: false,
+            may_use_reserve: false,
             posted: Vec::new(),
         }));
         let participation = Participation { sequence: 1, term: Some(Term(1)), ..participation };

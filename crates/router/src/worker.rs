@@ -37,6 +37,7 @@ pub struct Worker(pub(crate) Rc<Core>, Terms);
 struct Terms {
     permit: Option<Rc<Permit>>,
     has_quota: bool,
+    may_use_reserve: bool,
 }
 
 pub(crate) struct Core {
@@ -127,11 +128,20 @@ impl Worker {
 
     /// The same core, for work that may write to the catalog only while this permit is current.
     pub(crate) fn under(&self, permit: Option<Permit>) -> Self {
-        Self(self.0.clone(), Terms { permit: permit.map(Rc::new), has_quota: false })
+        Self(self.0.clone(), Terms { permit: permit.map(Rc::new), ..Terms::default() })
     }
 
     pub(crate) fn with_quota(&self, has_quota: bool) -> Self {
         Self(self.0.clone(), Terms { has_quota, ..self.1.clone() })
+    }
+
+    /// For the steps that end a change to the catalog. A full catalog lets none begin, so they are few.
+    pub(crate) fn with_reserve(&self) -> Self {
+        Self(self.0.clone(), Terms { may_use_reserve: true, ..self.1.clone() })
+    }
+
+    pub(crate) fn may_use_reserve(&self) -> bool {
+        self.1.may_use_reserve
     }
 
     pub(crate) fn has_quota(&self) -> bool {

@@ -245,6 +245,7 @@ impl Shard {
             collection: &collection,
             validator: None,
             explains: false,
+            may_use_reserve: false,
             attempt: Some(attempt),
             snapshot,
             prepared_by: snapshot,

@@ -5,7 +5,7 @@
 //!
 //! Statements are refused first, at the reserve. Half of that is then *room* for transactions that are already open.
 //! The small rows that rule on an ID may take most of the rest, since no transaction can read, nor status settle, without
-//! one. The last of it is never promised to anything.
+//! one. So may the steps that end a change to the catalog, which reads wait for. The last of it is never promised to anything.
 
 use waybill_protocol::Attempt;
 
@@ -15,7 +15,7 @@ use crate::shard::Shard;
 const COPIES: u64 = 2;
 
 impl Shard {
-    /// While set, statements fail. Decisions still go through, so that no lock is stranded.
+    /// While set, ordinary statements fail. Decisions still go through, so that no lock is stranded.
     pub fn set_disk_full(&mut self, full: bool) {
         self.disk_full = full;
     }

@@ -42,6 +42,7 @@ pub(crate) struct Context<'a> {
     pub(crate) validator: Option<&'a Validator>,
     /// Whether a refusal says which rule was broken, which costs far more than finding that one was.
     pub(crate) explains: bool,
+    pub(crate) may_use_reserve: bool,
     pub(crate) attempt: Option<Attempt>,
     /// What it sees. A document that has changed since is a write conflict.
     pub(crate) snapshot: Timestamp,
@@ -115,7 +116,7 @@ impl Shard {
 
     /// Each call into the query engine has a budget of its own, so their sum is checked between them.
     fn execute_metered(&mut self, context: Context<'_>, change: &Change, meter: &WorkMeter) -> Result<Executed> {
-        if self.disk_full {
+        if self.disk_full && !(context.may_use_reserve && self.has_room_to_rule()) {
             return Err(disk_full());
         }
         if context.collection.has_moved_under(change, context.snapshot) {

@@ -106,7 +106,8 @@ impl BackupArgs {
         let mut read_all = || {
             let unpaced = |_, _| Ok(());
             outcomes.copy(&mut client, ADMIN, &rawdoc! {"listOutcomes": 1}, unpaced)?;
-            let time = client.run(ADMIN, &rawdoc! {"holdSnapshot": 1})?.get_timestamp("atClusterTime")?;
+            let time =
+                client.run_when_there_is_room(ADMIN, &rawdoc! {"holdSnapshot": 1})?.get_timestamp("atClusterTime")?;
             holding(deployment, time, || {
                 // At once, since whatever commits between the two listings is left in doubt.
                 outcomes.copy(&mut client, ADMIN, &rawdoc! {"listOutcomes": 1, "readConcern": at(time)}, unpaced)?;

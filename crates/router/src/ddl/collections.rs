@@ -227,6 +227,10 @@ impl Worker {
     /// Takes the change that the entry shows at least one step further, unless someone else has. For a drop or an
     /// arrival that is the last step.
     pub(super) async fn continue_change(&self, entry: &CollectionEntry) -> Result<(), Cause> {
+        self.with_reserve().take_next_step(entry).await
+    }
+
+    async fn take_next_step(&self, entry: &CollectionEntry) -> Result<(), Cause> {
         let next = match &entry.stage {
             Stage::Ready | Stage::Dropped => return Ok(()),
             Stage::Provisional => return self.settle_provisional(entry, true).await.map(drop),
@@ -259,7 +263,7 @@ impl Worker {
         self.call_each(groups, |_| Request::Probe(probe)).all().await
     }
 
-    pub(super) async fn tell_of_drop(&self, entry: &CollectionEntry) -> Result<(), Cause> {
+    pub(crate) async fn tell_of_drop(&self, entry: &CollectionEntry) -> Result<(), Cause> {
         self.call_each(&entry.holders(), |_| Request::Install(entry.install())).all().await?;
         self.await_last_writers(&entry.layout.groups(), entry.id).await
     }

@@ -38,7 +38,7 @@ impl Worker {
             Occupancy::Used | Occupancy::UsedLater => entry.confirmed(),
             Occupancy::Dropped | Occupancy::Closed => entry.begin_drop(),
         };
-        self.store_entry(&next).await.map(|_| true)
+        self.with_reserve().store_entry(&next).await.map(|_| true)
     }
 
     pub(crate) fn tend_provisional(&self, entry: &CollectionEntry, evicts: bool) {
@@ -105,7 +105,7 @@ impl Worker {
             }
             match self.probe_provisional(entry, false, time).await? {
                 Occupancy::Unused | Occupancy::UsedLater => Ok(false),
-                Occupancy::Used => match self.store_entry(&entry.confirmed()).await {
+                Occupancy::Used => match self.with_reserve().store_entry(&entry.confirmed()).await {
                     // It may have documents by the next time.
                     Err(cause) if cause.code == Code::OutOfDiskSpace => Ok(true),
                     stored => stored.map(|_| true),

@@ -253,7 +253,7 @@ impl Worker {
             if !self.is_choice_a_guess(current) && self.share_choice(entry, current, &chosen)?.is_none() {
                 return Ok(());
             }
-            while !self.store_entry(&next).await? {
+            while !self.with_reserve().store_entry(&next).await? {
                 // A split, or the beginning of another move, may have come between.
                 let route = self.load_route(&entry.namespace).await?;
                 match route.filter(|route| route.entry().id == entry.id && route.entry().version == entry.version) {

@@ -293,7 +293,36 @@ impl Worker {
             return Ok(Some(route));
         }
         let from_groups = async || self.route_from_groups(namespace, stale, None).await.map(Some);
-        self.with_stand_in(self.route_from_catalog(namespace, create_at, stale), from_groups).await
+        match self.with_stand_in(self.route_from_catalog(namespace, create_at.clone(), stale), from_groups).await {
+            Err(cause) if cause.code == Code::OutOfDiskSpace => {
+                Box::pin(self.unrecorded_route(namespace, create_at.is_none(), stale)).await?.ok_or(cause).map(Some)
+            }
+            route => route,
+        }
+    }
+
+    /// For a catalog that has no room to record what groups have already done. Their word is final.
+    async fn unrecorded_route(
+        &self,
+        namespace: &str,
+        may_be_missing: bool,
+        stale: Option<&CollectionEntry>,
+    ) -> Result<Option<Arc<Route>>, Cause> {
+        let Some(route) = self.load_route(namespace).await? else { return Ok(None) };
+        let entry = route.entry();
+        match entry.stage {
+            Stage::Dropping if may_be_missing => {
+                self.tell_of_drop(entry).await?;
+                // It is not cached, since the catalog may give its revision to another.
+                Ok(Some(Arc::new(Route::new(entry.finish_drop(self.tick()))?)))
+            }
+            _ if is_served(&route) && replaces(&route, stale) => Ok(Some(route)),
+            Stage::Ready => match self.foresee_turn(entry).await? {
+                Some(choice) => self.cache_entry(choice).await.map(Some),
+                None => Ok(None),
+            },
+            _ => Ok(None),
+        }
     }
 
     /// A relocation is finished only if the entry is not good enough as it stands, so that its donor's outage does not

@@ -199,7 +199,9 @@ impl Operation {
             };
             let numbers = statements.iter().map(|statement| statement.number).collect();
             let (collection, unvalidated) = (route.reference(group), this.unvalidated);
-            let mut write = Write { collection, scope, statements, ordered, unvalidated, posted: Vec::new() };
+            let may_use_reserve = this.worker.may_use_reserve();
+            let mut write =
+                Write { collection, scope, statements, ordered, unvalidated, may_use_reserve, posted: Vec::new() };
             note_posted(&mut write, &needed);
             let mut reply = RunReply { group, numbers, notice: None, written: None, statements: Vec::new() };
             let written = match this.ask_write(route, group, write).await {

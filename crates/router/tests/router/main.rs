@@ -18,6 +18,7 @@ mod epochs;
 mod erasures;
 mod figures;
 mod foundings;
+mod full_catalog;
 mod global;
 mod in_flight;
 mod jitter;

@@ -84,6 +84,7 @@ fn a_batch_of_large_updates_is_spread_over_small_entries_and_waits_for_replicati
         statements,
         ordered: true,
         unvalidated: false,
+        may_use_reserve: false,
         posted: Vec::new(),
     }));
     assert!(primary.shard.status().overlay_bytes < 10 * MIB);

@@ -195,6 +195,7 @@ impl Primary {
             statements,
             ordered: true,
             unvalidated: false,
+            may_use_reserve: false,
             posted: Vec::new(),
         })
     }
