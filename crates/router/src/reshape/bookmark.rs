@@ -23,6 +23,9 @@ const STORED_EVERY: Duration = Duration::from_millis(200);
 /// A copy between two groups does not wait for the catalog's election.
 const LOADED_WITHIN: Duration = Duration::from_millis(500);
 
+/// How many pages of a long copy may be waiting for their recipient to replicate them.
+pub(crate) const PAGES_AT_ONCE: usize = 4;
+
 /// It is a field of some group's entry.
 pub(crate) struct Bookmark<'a> {
     worker: &'a Worker,
@@ -35,7 +38,7 @@ pub(crate) struct Bookmark<'a> {
 
 impl<'a> Bookmark<'a> {
     /// `task` is everything that a place depends on, beside the group and the name.
-    pub(super) fn new(worker: &'a Worker, group: GroupId, name: &str, task: &impl Serialize) -> Self {
+    pub(crate) fn new(worker: &'a Worker, group: GroupId, name: &str, task: &impl Serialize) -> Self {
         Self { worker, group, field: format!("bookmark_{name}"), task: encode(task), due: None }
     }
 

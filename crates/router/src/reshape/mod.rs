@@ -25,7 +25,7 @@ use std::time::Duration;
 use waybill_document::Code;
 use waybill_protocol::{Failure, GroupId, Instant, Reply, Request, Transfer, Transferred};
 
-pub(crate) use self::bookmark::Bookmark;
+pub(crate) use self::bookmark::{Bookmark, PAGES_AT_ONCE};
 pub use self::load::Sparing;
 pub use self::progress::{BalancerStatus, MoveProgress};
 pub use self::removal::{Removal, RemovalState};

@@ -7,13 +7,15 @@
 //! Those last writes only ever grow in number, so no move may have to carry them all. They are *published* in the
 //! background: a group passes one on until every group bars it, and a group that joins is given all of an elder's.
 
+use futures::TryStreamExt;
 use futures::future::try_join_all;
+use futures::stream::try_unfold;
 use waybill_catalog::Route;
 use waybill_document::Code;
-use waybill_protocol::{GroupId, NameHash, Reply, Request, SessionCursor, Timestamp, TransactionId};
+use waybill_protocol::{GroupId, NameHash, Reply, Request, SessionCursor, SessionPage, Timestamp, TransactionId};
 
 use crate::error::{Cause, unexpected_reply};
-use crate::reshape::Bookmark;
+use crate::reshape::{Bookmark, PAGES_AT_ONCE};
 use crate::runtime::lock;
 use crate::worker::Chore;
 use crate::{Operation, Worker};
@@ -43,19 +45,33 @@ impl Worker {
         mut bookmark: Option<Bookmark<'_>>,
     ) -> Result<Timestamp, Cause> {
         let recipients: Vec<_> = to.iter().copied().filter(|&group| group != donor).collect();
-        let (mut next, mut retries_after) =
-            (Some(SessionCursor::FIRST).filter(|_| !recipients.is_empty()), Timestamp::ZERO);
-        while let Some(from) = next {
-            let Reply::Sessions(page) = self.call(donor, Request::ListSessions { from, name }, None).await.reply()?
-            else {
-                return Err(unexpected_reply());
-            };
+        let mut first = Some(SessionCursor::FIRST).filter(|_| !recipients.is_empty());
+        if let Some((bookmark, place)) = bookmark.as_mut().zip(first) {
+            first = Some(Box::pin(bookmark.reach(place)).await);
+        }
+        let list = async |next: Option<SessionCursor>| {
+            let Some(from) = next else { return Ok(None) };
+            match self.call(donor, Request::ListSessions { from, name }, None).await.reply()? {
+                Reply::Sessions(page) => {
+                    let next = page.next;
+                    Ok(Some((page, next)))
+                }
+                _ => Err(unexpected_reply()),
+            }
+        };
+        let adopt = async |page: SessionPage| {
             if !page.sessions.is_empty() {
                 self.call_each(&recipients, |_| Request::AdoptSessions(page.sessions.clone())).all().await?;
             }
-            (next, retries_after) = (page.next, retries_after.max(page.complete_from));
+            Ok((page.next, page.complete_from))
+        };
+        let at_once = if bookmark.is_some() { PAGES_AT_ONCE } else { 1 };
+        let mut adopted = Box::pin(try_unfold(first, list).map_ok(adopt).try_buffered(at_once));
+        let mut retries_after = Timestamp::ZERO;
+        while let Some((next, complete_from)) = adopted.try_next().await? {
+            retries_after = retries_after.max(complete_from);
             if let Some((bookmark, place)) = bookmark.as_mut().zip(next) {
-                next = Some(Box::pin(bookmark.reach(place)).await);
+                Box::pin(bookmark.reach(place)).await;
             }
         }
         Ok(retries_after)
@@ -89,16 +105,18 @@ impl Worker {
                 self.tell_every_group(bar).await?;
                 self.call(donor, Request::NotePublished(ids), None).await.reply().map(drop)
             };
-            self.walk_expired(donor, true, publish).await?;
+            self.walk_expired(donor, true, publish, None).await?;
         }
         Ok(())
     }
 
     /// For a group that is listed, and takes no data yet. A session passes from live to idle, so the live go first.
     pub(crate) async fn pass_on_all_sessions(&self, elder: GroupId, newcomer: GroupId) -> Result<(), Cause> {
-        self.pass_on_receipts(None, &[elder], &[newcomer]).await?;
+        let task = (elder, [elder, newcomer].map(|group| self.process().foundings.of(group)));
+        let bookmark = |name| Some(Bookmark::new(self, newcomer, name, &task));
+        self.pass_on_receipts_of(elder, None, &[newcomer], bookmark("live_sessions")).await?;
         let bar = async |ids| self.call(newcomer, Request::BarExpired(ids), None).await.reply().map(drop);
-        self.walk_expired(elder, false, bar).await
+        self.walk_expired(elder, false, bar, bookmark("idle_sessions")).await
     }
 
     /// A group that is listed too late to be told will be given what its elder was told.
@@ -124,6 +142,7 @@ impl Worker {
         group: GroupId,
         only_unpublished: bool,
         visit: impl AsyncFn(Vec<TransactionId>) -> Result<(), Cause>,
+        mut bookmark: Option<Bookmark<'_>>,
     ) -> Result<(), Cause> {
         let mut rest = Some(SessionCursor::FIRST.session);
         while let Some(from) = rest {
@@ -132,7 +151,10 @@ impl Worker {
             if !ids.is_empty() {
                 visit(ids).await?;
             }
-            rest = next;
+            rest = match bookmark.as_mut().zip(next) {
+                Some((bookmark, place)) => Some(Box::pin(bookmark.reach(place)).await),
+                None => next,
+            };
         }
         Ok(())
     }

@@ -83,6 +83,25 @@ fn a_drain_of_many_sessions_ends_though_its_routers_keep_dying() {
 }
 
 #[test]
+fn a_group_joins_beside_many_sessions_though_its_routers_keep_dying() {
+    let mut cluster = with_stock_in_g1(1);
+    let moving = start_move(&mut cluster, "g0");
+    cluster.finish(moving).unwrap();
+    (0..8000).for_each(|session| count_up(&mut cluster, session));
+    cluster.start_group(G2);
+    cluster.lags.insert(G0, Duration::from_millis(100));
+    cluster.start(0, async |client| client.begin().await?.add_group("g2", vec!["g2".into()]).await);
+    let has_joined = |_: &_| {
+        cluster.pass(2500);
+        (0..3).for_each(|router| cluster.restart_router(router));
+        let groups = cluster.run(1, async |client| client.begin().await?.list_groups().await).unwrap();
+        groups.iter().any(|group| group.id == G2 && !group.joining)
+    };
+    assert!((0..100).find(has_joined).is_some());
+    assert_eq!(cluster.rows(G2, Table::Records, b"s"), 8001);
+}
+
+#[test]
 fn a_session_that_changes_behind_the_pass_is_sent_by_the_next_primary() {
     let mut cluster = with_stock_in_g1(1);
     (1..1000).for_each(|session| count_up(&mut cluster, session));

@@ -8,6 +8,8 @@ use waybill_protocol::{Instant, Parcel};
 const DOCUMENT_OVERHEAD_BYTES: usize = 256;
 /// What storing a session with its receipts counts for. A move may bring ten thousand, whatever its size.
 const SESSION_BYTES: usize = 512;
+/// One with no receipts is a single small row. A status query leaves one in every group, so there may be millions.
+const BARE_SESSION_BYTES: usize = 128;
 /// One huge parcel must not hold up the others for long.
 const DEBT_MAX: Duration = Duration::from_secs(2);
 
@@ -20,7 +22,9 @@ impl Throttle {
     /// How long the parcel's carrier should rest.
     pub(super) fn charge(&mut self, now: Instant, parcel: &Parcel, bytes_per_second: u64) -> Duration {
         let documents = parcel.documents.iter().map(|body| body.len() + DOCUMENT_OVERHEAD_BYTES);
-        let bytes = documents.sum::<usize>() + parcel.sessions.len() * SESSION_BYTES;
+        let sessions =
+            parcel.sessions.iter().map(|it| if it.receipts.is_empty() { BARE_SESSION_BYTES } else { SESSION_BYTES });
+        let bytes: usize = documents.chain(sessions).sum();
         let rest = self.paid_at.max(now) - now;
         let cost = Duration::from_secs_f64(bytes as f64 / bytes_per_second.max(1) as f64);
         self.paid_at = now + (rest + cost).min(DEBT_MAX);
