@@ -17,6 +17,7 @@ from bson import json_util
 from bson.codec_options import DatetimeConversion
 from bson.errors import InvalidBSON
 
+from . import loops
 from . import pipelines
 from . import queries
 from .values import chance, document, fields, path, value
@@ -83,6 +84,10 @@ def expressions(documents):
     return {"on": random.choice(documents)["_id"], "expression": pipelines.expression()}
 
 
+def nested_loops(documents):
+    return {"on": random.choice(documents)["_id"], "expression": loops.expression()}
+
+
 def aggregations(documents):
     return {"pipeline": pipelines.stages()}
 
@@ -91,6 +96,7 @@ def aggregations(documents):
 KINDS = [
     (finds, 800, 24), (schemas, 150, 24), (sorts, 60, 12), (projections, 300, 24), (updates, 700, 24),
     (upserts, 120, 8), (indexes, 80, 24), (expressions, 1200, 8), (aggregations, 200, 6), (positions, 400, 8),
+    (nested_loops, 400, 4),
 ]
 
 
@@ -124,7 +130,7 @@ def answer(database, case, documents):
 def record(database, make, count, size):
     for number in range(count):
         if number % 200 == 0:
-            documents = [(queries.arrays if make is positions else document)(id) for id in range(size)]
+            documents = [{positions: queries.arrays, nested_loops: loops.document}.get(make, document)(id) for id in range(size)]
             database.many.delete_many({})
             database.many.insert_many(documents)
             yield {"documents": documents}

@@ -22,7 +22,11 @@ fn measured<T>(task: impl FnOnce() -> Result<T>) -> Result<T, Code> {
     let (meter, start) = (WorkMeter::start(), Instant::now());
     let result = task().map_err(|error| error.code);
     let (time, work) = (start.elapsed(), meter.read());
-    println!("{time:>10.1?} {:>6.2} ns a unit, {:?}", time.as_nanos() as f64 / work as f64, result.as_ref().err());
+    println!(
+        "{time:>10.1?} {work:>10} units, {:>6.2} ns a unit, {:?}",
+        time.as_nanos() as f64 / work as f64,
+        result.as_ref().err()
+    );
     result
 }
 
@@ -213,10 +217,63 @@ fn costly_expressions_are_refused() {
         (bson!({ "$exp": "$a" }), decimal("1234.567890123456789012345678901234")),
         (bson!({ "$sqrt": "$a" }), decimal("1234.567890123456789012345678901234")),
     ];
-    let repeated = |body| bson!({ "$reduce": { "input": { "$range": [0, 10_000] }, "initialValue": 0, "in": body } });
+    // The document comes by way of the item, or else the body would be evaluated only once.
+    let repeated = |body| {
+        let current = doc! { "CURRENT": { "$cond": ["$$this", "$$CURRENT", "$$CURRENT"] } };
+        let body = doc! { "$let": { "vars": current, "in": body } };
+        bson!({ "$reduce": { "input": { "$range": [0, 10_000] }, "initialValue": 0, "in": body } })
+    };
     for (place, (body, value)) in cases.into_iter().enumerate() {
         print!("{place:>2}");
         assert_eq!(matches(doc! { "$expr": repeated(repeated(body)) }, value), Err(BUDGET), "case {place}");
+    }
+}
+
+#[test]
+fn joining_and_gathering_arrays_is_not_quadratic() {
+    const COUNT: i32 = 30_000;
+    let lines: Vec<_> = (0..COUNT).map(|n| doc! { "sku": format!("n{}", n * 7 % COUNT), "kg": n }).collect();
+    let each = |body: Bson| bson!({ "$sum": { "$map": { "input": "$a", "as": "line", "in": body } } });
+    let matching = |test: Bson| each(bson!({ "$size": { "$filter": { "input": "$a", "cond": test } } }));
+    let gathered = |start: Bson, body: Bson| bson!({ "$reduce": { "input": "$a", "initialValue": start, "in": body } });
+    let size = |array: Bson| bson!({ "$size": array });
+    let (same, append) =
+        (bson!({ "$eq": ["$$this.sku", "$$line.sku"] }), bson!({ "$concatArrays": ["$$value", ["$$this.sku"]] }));
+    let window = bson!({ "$and": [{ "$gte": ["$$this.kg", "$$line.kg"] }, { "$lt": ["$$this.kg", { "$add": ["$$line.kg", 1] }] }] });
+    let by_sku = bson!({ "$mergeObjects": ["$$value", { "$arrayToObject": [[["$$this.sku", "$$this.kg"]]] }] });
+    let counts = [
+        matching(same.clone()),
+        matching(bson!({ "$and": [{ "$ne": ["$$this.kg", -1] }, same] })),
+        matching(window),
+        each(bson!({ "$toInt": { "$in": ["$$line.sku", "$a.sku"] } })),
+        each(
+            bson!({ "$toInt": { "$eq": [{ "$arrayElemAt": ["$a", { "$indexOfArray": ["$a.sku", "$$line.sku"] }] }, "$$line"] } }),
+        ),
+        each(bson!({ "$toInt": { "$lte": ["$$line.kg", { "$max": "$a.kg" }] } })),
+        size(gathered(bson!([]), bson!({ "$setUnion": ["$$value", ["$$this.sku"]] }))),
+        size(gathered(bson!([]), bson!({ "$concatArrays": [["$$this"], "$$value"] }))),
+        size(gathered(bson!([]), bson!({ "$cond": [{ "$in": ["$$this.sku", "$$value"] }, "$$value", append] }))),
+        size(bson!({ "$objectToArray": gathered(bson!({}), by_sku) })),
+        bson!({ "$strLenBytes": gathered(bson!(""), bson!({ "$concat": ["$$value", { "$substrBytes": ["$$this.sku", 0, 1] }] })) }),
+    ];
+    for (place, count) in counts.into_iter().enumerate() {
+        assert_eq!(matches(doc! { "$expr": { "$eq": [count, COUNT] } }, lines.clone()), Ok(true), "case {place}");
+    }
+
+    // These are quadratic, and are refused in the end.
+    let running = bson!({
+        "kg": { "$add": ["$$value.kg", "$$this.kg"] },
+        "sums": { "$concatArrays": ["$$value.sums", ["$$value.kg"]] },
+    });
+    let either = bson!({ "$or": [{ "$eq": ["$$this.kg", "$$line.kg"] }, { "$eq": ["$$this.sku", "$$line.sku"] }] });
+    let quadratic = [
+        (matching(bson!({ "$lt": ["$$this.kg", "$$line.kg"] })), 2100),
+        (gathered(bson!({ "kg": 0, "sums": [] }), running), 2500),
+        (matching(either), 700),
+    ];
+    for (place, (expression, count)) in quadratic.into_iter().enumerate() {
+        assert_eq!(matches(doc! { "$expr": &expression }, &lines[..count]), Ok(true), "case {place}");
+        assert_eq!(matches(doc! { "$expr": expression }, lines.clone()), Err(BUDGET), "case {place}");
     }
 }
 

@@ -21,8 +21,8 @@ pub(super) const OPERATORS: &[Operator] = &[
         Ok(or_null!(call.array(0, 28689)?).view().items().last().unwrap_or(Value::MISSING).into())
     }),
     Operator::new("$in", Exactly(2), |call| {
-        let sought = call.get(0)?;
-        Ok(call.required_array(1, 40081)?.view().items().any(|item| item.equals(sought.view())).into())
+        let sought = call.operand(0)?;
+        Ok(call.required_array(1, 40081)?.find(sought.view(), 0).is_some().into())
     }),
     Operator::new("$indexOfArray", Between(2, 4), index_of),
     Operator::new("$slice", Between(2, 3), slice),
@@ -36,16 +36,12 @@ pub(super) const OPERATORS: &[Operator] = &[
     Operator::new("$zip", Custom(parse_zip), zip),
 ];
 
-impl Call<'_> {
-    pub(super) fn required_array(&self, index: usize, code: i32) -> Result<ValueBuf> {
-        self.expect(self.array(index, code)?, "an array", Value::NULL, code)
-    }
-}
-
 fn item_at(call: &Call) -> Result<ValueBuf> {
-    let [array, index] = or_null!(call.all_non_null()?);
-    let array = array.view();
-    call.expect_array(array, 28689)?;
+    let (array, index) = (call.operand(0)?, call.operand(1)?);
+    if array.view().is_nullish() || index.view().is_nullish() {
+        return Ok(ValueBuf::null());
+    }
+    call.expect_array(array.view(), 28689)?;
     let index = call.integer(index.view(), [28690, 28691])?;
     let index = usize::try_from(if index < 0 { array.len() as i64 + index } else { index });
     Ok(index.map_or(Value::MISSING, |index| array.item(index)).into())
@@ -53,10 +49,9 @@ fn item_at(call: &Call) -> Result<ValueBuf> {
 
 fn index_of(call: &Call) -> Result<ValueBuf> {
     let array = or_null!(call.array(0, 40090)?);
-    let (sought, range) = (call.get(1)?, call.search_range()?);
-    let found =
-        array.view().items().enumerate().find(|(index, item)| range.contains(index) && item.equals(sought.view()));
-    Ok(found.map_or((-1).into(), |(index, _)| ValueBuf::count(index)))
+    let (sought, range) = (call.operand(1)?, call.search_range()?);
+    let found = array.find(sought.view(), range.start).filter(|index| range.contains(index));
+    Ok(found.map_or((-1).into(), ValueBuf::count))
 }
 
 fn slice(call: &Call) -> Result<ValueBuf> {
@@ -78,7 +73,7 @@ fn slice(call: &Call) -> Result<ValueBuf> {
 fn concat(call: &Call) -> Result<ValueBuf> {
     let mut all = ArrayWriter::new();
     for index in 0..call.arguments.len() {
-        or_null!(call.array(index, 28664)?).view().items().for_each(|item| all.push(item));
+        all.extend(or_null!(call.array(index, 28664)?).view());
         check_size(all.size())?;
     }
     Ok(all.finish())

@@ -41,6 +41,11 @@ impl Operator {
     pub(super) const fn new(name: &'static str, form: Form, evaluate: fn(&Call) -> Result<ValueBuf>) -> Self {
         Self { name, form, evaluate }
     }
+
+    /// Whether its result may be deeper than all of its arguments. Finding out takes a pass over it.
+    pub(super) fn may_deepen(&self) -> bool {
+        !matches!(self.name, "$$hoisted" | "$cond" | "$let" | "$filter" | "$reduce" | "$concatArrays" | "$slice")
+    }
 }
 
 impl Names {
@@ -131,13 +136,6 @@ impl Call<'_> {
             super::check_size(bytes).map(|()| value)
         };
         self.each().take(count).map(counted).collect()
-    }
-
-    /// An array, or nothing if the argument is null or missing.
-    pub(super) fn array(&self, index: usize, code: i32) -> Result<Option<ValueBuf>> {
-        let Some(value) = self.non_null(index)? else { return Ok(None) };
-        self.expect_array(value.view(), code)?;
-        Ok(Some(value))
     }
 
     pub(super) fn expect_array(&self, value: Value, code: i32) -> Result<()> {

@@ -31,7 +31,7 @@ impl Operator {
     pub(super) fn is_carrier(&self) -> bool {
         matches!(
             self.name,
-            "$$keepingHoles" | "$cond" | "$ifNull" | "$switch" | "$let" | "$map" | "$filter" | "$reduce"
+            "$$keepingHoles" | "$$hoisted" | "$cond" | "$ifNull" | "$switch" | "$let" | "$map" | "$filter" | "$reduce"
         ) || matches!(self.name, "$arrayElemAt" | "$first" | "$last" | "$firstN" | "$lastN" | "$slice" | "$zip")
             || matches!(
                 self.name,

@@ -33,7 +33,7 @@ pub(super) const OPERATORS: &[Operator] = &[
 ];
 
 fn order(call: &Call) -> Result<Ordering> {
-    Ok(call.get(0)?.view().compare(call.get(1)?.view()))
+    Ok(call.operand(0)?.view().compare(call.operand(1)?.view()))
 }
 
 fn any_is(call: &Call, truth: bool) -> Result<bool> {

@@ -25,20 +25,26 @@ mod date;
 mod date_math;
 mod date_text;
 mod folding;
+mod hoisting;
 mod holes;
 mod logic;
 mod math;
 mod object;
+mod operand;
 mod parse;
 mod pattern;
+mod probe;
+mod reduce;
 mod set;
 mod string;
 mod summary;
+mod table;
 mod text;
 mod traversal;
 
 use self::{
     call::{Call, Form, Operator},
+    hoisting::Run,
     holes::Holes,
 };
 pub(crate) use self::{
@@ -100,11 +106,18 @@ pub(crate) struct Scope<'a> {
     now: Option<bson::DateTime>,
     innermost: Option<(&'a [Value<'a>], &'a Scope<'a>)>,
     holes: Holes<'a>,
+    /// Of the innermost loop.
+    run: Option<&'a Run<'a>>,
 }
 
 impl<'a> Scope<'a> {
     pub(crate) fn new(root: Value<'a>, now: Option<bson::DateTime>) -> Self {
-        Self { root, now, innermost: None, holes: Holes::Beside(root) }
+        Self { root, now, innermost: None, holes: Holes::Beside(root), run: None }
+    }
+
+    /// For the body of a loop.
+    fn running(&self, run: &'a Run<'a>) -> Self {
+        Self { run: Some(run), ..*self }
     }
 
     /// Gives values to variables, in the order that the parser was told their names.
@@ -122,6 +135,7 @@ impl Expression {
     pub(crate) fn parse(expression: Value) -> Result<Self> {
         let mut expression = parse::Parser::default().expression(expression)?;
         expression.keep_holes_for_filling();
+        expression.hoist();
         Ok(expression)
     }
 
@@ -155,7 +169,11 @@ impl Expression {
             Self::Call(operator, arguments) => {
                 let hides = scope.leaves_holes() && !operator.is_carrier();
                 let scope = if hides { &Scope { holes: Holes::Hidden, ..*scope } } else { scope };
-                (operator.evaluate)(&Call { name: operator.name, arguments, scope })?
+                let result = (operator.evaluate)(&Call { name: operator.name, arguments, scope })?;
+                if !result.view().may_nest() || !operator.may_deepen() {
+                    return check_size(result.view().bytes.len()).map(|()| result);
+                }
+                result
             }
         };
         check_size(result.view().bytes.len())?;

@@ -23,7 +23,7 @@ pub(super) const OPERATORS: &[Operator] = &[
         Ok(ValueBuf::count(or_null!(document(call, 0, 31393)?).view().bytes.len()))
     }),
     Operator::new("$getField", Custom(parse_get), |call| {
-        let (name, input) = (call.get(0)?, call.get(1)?);
+        let (name, input) = (call.get(0)?, call.operand(1)?);
         let name = call.str(&name, 3041704)?;
         Ok(match input.view() {
             input if input.is_document() => input.get(name).into(),

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use super::{
     Call,
     Form::{Any, Exactly},
-    Operator,
+    Operator, check_size,
+    operand::Operand,
 };
 use crate::{
     Result, key,
@@ -19,7 +20,7 @@ pub(super) const OPERATORS: &[Operator] = &[
     }),
     Operator::new("$setIntersection", Any, |call| {
         let arrays = or_null!(arrays(call, 17047)?);
-        let common = arrays.iter().map(members).reduce(|mut common, other| {
+        let common = arrays.iter().map(|array| members(array.view())).reduce(|mut common, other| {
             common.retain(|key, _| other.contains_key(key));
             common
         });
@@ -29,7 +30,7 @@ pub(super) const OPERATORS: &[Operator] = &[
         let [kept, removed] = or_null!(call.all_non_null()?);
         call.expect_array(kept.view(), 17048)?;
         call.expect_array(removed.view(), 17049)?;
-        let mut seen = members(&removed);
+        let mut seen = members(removed.view());
         Ok(ValueBuf::array(kept.view().items().filter(|item| seen.insert(key::of(*item), *item).is_none())))
     }),
     Operator::new("$setEquals", Any, |call| {
@@ -44,9 +45,9 @@ pub(super) const OPERATORS: &[Operator] = &[
             call.expect_array(value.view(), 17044).map(|()| value)
         };
         let first = array(0)?;
-        let first = members(&first);
+        let first = members(first.view());
         for index in 1..call.arguments.len() {
-            if !members(&array(index)?).keys().eq(first.keys()) {
+            if !members(array(index)?.view()).keys().eq(first.keys()) {
                 return Ok(false.into());
             }
         }
@@ -54,7 +55,7 @@ pub(super) const OPERATORS: &[Operator] = &[
     }),
     Operator::new("$setIsSubset", Exactly(2), |call| {
         let (part, whole) = (call.required_array(0, 17046)?, call.required_array(1, 17042)?);
-        let whole = members(&whole);
+        let whole = members(whole.view());
         Ok(part.view().items().all(|item| whole.contains_key(&key::of(item))).into())
     }),
     Operator::new("$allElementsTrue", Exactly(1), |call| {
@@ -66,16 +67,19 @@ pub(super) const OPERATORS: &[Operator] = &[
 ];
 
 /// Every argument, or nothing once one is null or missing.
-fn arrays(call: &Call, code: i32) -> Result<Option<Vec<ValueBuf>>> {
-    let values = call.first(call.arguments.len())?;
-    match values.iter().map(ValueBuf::view).find(|value| !value.is_array()) {
-        Some(value) => call.expect(value.is_nullish().then_some(None), "arrays", value, code),
-        None => Ok(Some(values)),
+fn arrays<'a>(call: &Call<'a>, code: i32) -> Result<Option<Vec<Operand<'a>>>> {
+    let (mut arrays, mut bytes) = (Vec::new(), 0);
+    for index in 0..call.arguments.len() {
+        let Some(array) = call.array(index, code)? else { return Ok(None) };
+        bytes += array.view().bytes.len();
+        check_size(bytes)?;
+        arrays.push(array);
     }
+    Ok(Some(arrays))
 }
 
-fn members(array: &ValueBuf) -> BTreeMap<Vec<u8>, Value<'_>> {
-    set(array.view().items())
+fn members(array: Value<'_>) -> BTreeMap<Vec<u8>, Value<'_>> {
+    set(array.items())
 }
 
 /// Of equal items, the first stays.

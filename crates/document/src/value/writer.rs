@@ -129,6 +129,23 @@ impl ArrayWriter {
         self.count += 1;
     }
 
+    /// Appends an array's items. Those that come first and are rightly named are copied in one piece.
+    pub(crate) fn extend(&mut self, array: Value) {
+        let (mut elements, mut bytes) = (array.elements(), 0);
+        if self.count == 0 {
+            for element in elements.clone() {
+                work::charge(8);
+                if element.name != IndexName::new(self.count).as_ref() {
+                    break;
+                }
+                (self.count, bytes) = (self.count + 1, bytes + element.raw.len());
+            }
+            self.writer.raw(&elements.rest()[..bytes]);
+            elements = array.elements_after(bytes);
+        }
+        elements.for_each(|element| self.push(element.value));
+    }
+
     pub(crate) fn size(&self) -> usize {
         self.writer.len()
     }

@@ -192,7 +192,8 @@ fn memory_and_work_are_bounded() {
         bson!({ "$reduce": { "input": input, "initialValue": "x", "in": body } })
     };
     let doubling = each(64, bson!({ "$concat": ["$$value", "$$value"] }));
-    let endless = each(100_000, each(100_000, bson!({ "$strLenBytes": "$text" })));
+    let inner = doc! { "input": { "$range": ["$$this", 100_000] }, "in": { "$strLenBytes": "$text" } };
+    let endless = each(100_000, bson!({ "$map": inner }));
     for expression in [doubling, endless, bson!({ "$range": [0, i32::MAX] })] {
         assert_eq!(code(bson!([{ "$project": { "v": expression } }]), &large), Err(Code::ExceededMemoryLimit));
     }
