@@ -45,6 +45,8 @@ pub(crate) struct Routes {
 struct Cache {
     /// The latest in which the catalog is known to have had a primary.
     term: Term,
+    /// It is later than `term` if a group has given a copy from a term that this router has not heard of.
+    latest_known_in: Term,
     by_namespace: FxHashMap<String, Cached>,
     arrivals: usize,
     /// The names of the large routes, from the oldest, and their sizes. Some may have been let go already.
@@ -116,6 +118,12 @@ impl Routes {
         self.cache.read().expect("another thread of this router has panicked").term
     }
 
+    /// Whether the catalog has ever been vouched for, as far as it or any of these routes has shown.
+    pub(crate) fn knows_of_vouching(&self) -> bool {
+        let cache = self.cache.read().expect("another thread of this router has panicked");
+        cache.term.max(cache.latest_known_in).was_vouched_since(Term(0))
+    }
+
     pub(crate) fn note_catalog_term(&self, term: Term) {
         if term > self.catalog_term() {
             let mut cache = self.cache.write().expect("another thread has panicked");
@@ -164,11 +172,12 @@ impl Routes {
     }
 
     fn put(&self, route: Arc<Route>, stored_by: Timestamp, known_in: Term) {
-        let Cache { term, by_namespace, arrivals, large } =
+        let Cache { term, latest_known_in, by_namespace, arrivals, large } =
             &mut *self.cache.write().expect("another thread has panicked");
         if term.was_vouched_since(known_in) {
             return;
         }
+        *latest_known_in = known_in.max(*latest_known_in);
         let entry = route.entry();
         match by_namespace.get(&entry.namespace) {
             Some(cached) if !entry.is_after(cached.route.entry()) => return cached.is_used.store(true, Relaxed),

@@ -337,6 +337,8 @@ impl Operation {
             if !expects_departure && runs.iter().any(|run| run.has_departure) {
                 return Err(unexpected_reply());
             }
+            let results = runs.iter().flat_map(|run| run.numbers.iter().copied().zip(run.results.iter().flatten()));
+            self.confirm_verdicts(results).await?;
             batch.absorb(runs)?;
         }
         Ok(())

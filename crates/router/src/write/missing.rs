@@ -9,7 +9,7 @@
 //!
 //! Copies can disagree on whether it misses or is refused, and need not reach the same groups. So the catalog's group, which every
 //! copy needs anyway, keeps the first verdict that it is offered, and no other is ever given to a group.
-//! If it is vouched for on old disks it may choose again. A refusal is then not reported against a miss that a group has stored.
+//! If it is vouched for on old disks it may choose again, and groups may then store both; see `verdicts`.
 //!
 //! While some group is silent, only the groups that the name's entry lists are given the receipt, or any one if it lists none.
 //! The entry is then revised to list them. Whoever uses the name next must replace that revision, and passes their receipts on.
@@ -25,13 +25,13 @@ use std::time::Duration;
 
 use waybill_catalog::{CollectionEntry, GroupEntry, Route, Stage, Standing, SystemCollection, check_namespace};
 use waybill_document::Code;
-use waybill_protocol::{Change, GroupId, Reply, Request, SessionId, Statement, StatementResult, Term, TransactionId};
+use waybill_protocol::{Change, GroupId, Reply, Request, Statement, StatementResult, TransactionId};
 
 use super::batch::is_unsettled;
 use super::send::Round;
+use super::verdicts::{statements_of, verdict_in};
 use crate::ddl::{IfProvisional, check_not_view};
 use crate::error::{Cause, unexpected_reply};
-use crate::operation::Scope;
 use crate::{Operation, Worker};
 
 /// Misses leave an entry unrevised for this long, so that whoever would use the name has time to replace it.
@@ -69,10 +69,12 @@ impl Operation {
         match self.leave_receipts(namespace, id, first, verdicts, ordered).await {
             // A status query makes every group that has no record refuse the number, even if another has applied the write.
             Err(cause) if cause.code == Code::TransactionTooOld && is_name => {
-                match self.recall_by_name(namespace, id, numbers).await? {
-                    Recalled::Receipts(results) if !results.is_empty() => Ok(results),
-                    _ => Err(cause),
-                }
+                let results = match self.recall_by_name(namespace, id, numbers.clone()).await? {
+                    Recalled::Receipts(results) if !results.is_empty() => results,
+                    _ => self.recall_misses(namespace, id, numbers).await?,
+                };
+                self.confirm_verdicts((first..).zip(&results)).await?;
+                if results.is_empty() { Err(cause) } else { Ok(results) }
             }
             left => left,
         }
@@ -126,12 +128,13 @@ impl Operation {
         if self.retryable_id().is_none() {
             return self.spread(namespace, id, &statements_of(first, verdicts, &Change::Miss)).await;
         }
-        let chosen = self.worker.choose_verdicts(id, first, verdicts.clone()).await?;
+        let chosen = self.worker.choose_verdicts(id, statements_of(first, verdicts.clone(), &Change::Miss)).await?;
         let forestalling = statements_of(first, up_to_surprise(&verdicts, chosen), &Change::Forestall);
         let mut results = self.spread(namespace, id, &forestalling).await?;
         if let Some(place) = results.iter().position(|result| ordered && result.is_error()) {
             results.truncate(place + 1);
         }
+        self.confirm_verdicts((first..).zip(&results)).await?;
         // Also those that another copy has applied. A group with no such record would refuse a repeat, once asked the status.
         let succeeded = (first..).zip(&results).filter(|(_, result)| !result.is_error());
         let misses = Vec::from_iter(succeeded.map(|(number, _)| Statement { number, change: Change::Miss }));
@@ -144,6 +147,7 @@ impl Operation {
         }
         let mut kept = BTreeMap::from_iter((first..).zip(results));
         keep_best(&mut kept, misses.iter().map(|miss| miss.number).zip(confirmed));
+        self.confirm_verdicts(kept.iter().map(|(&number, it)| (number, it)).filter(|(_, it)| it.is_error())).await?;
         Ok(kept.into_values().collect())
     }
 
@@ -214,8 +218,17 @@ impl Operation {
             statements.iter().for_each(|statement| round.push(group, statement.clone(), 0));
         }
         let nothing = self.worker.process().routes.system(SystemCollection::Nothing);
+        let worker = self.worker.clone();
+        let is_removed = |&group: &GroupId| worker.process().directory.is_removed(group);
         let (mut kept, mut missed) = (BTreeMap::new(), BTreeSet::new());
-        for run in self.send_round(&nothing, round, Some(id), false).await? {
+        let runs = match self.send_round(&nothing, round, Some(id), false).await {
+            // That is what a removed group's requests get once its nodes have stopped.
+            Err(cause) if cause.code == Code::SnapshotUnavailable && groups.iter().any(is_removed) => {
+                return Ok(Vec::new());
+            }
+            runs => runs?,
+        };
+        for run in runs {
             let Some(results) = run.results else { return Ok(Vec::new()) };
             let receipts = Vec::from_iter(run.numbers.into_iter().zip(results));
             missed.extend(receipts.iter().filter(|(_, it)| *it == StatementResult::Missed).map(|&(number, _)| number));
@@ -257,6 +270,42 @@ impl Operation {
         Ok(false)
     }
 
+    /// The misses that any group has stored, from the first statement on. A copy stores one only once its first round has ended, so
+    /// none can run, and the number is committed. But the miss yields to a real receipt, so each group that could have that must
+    /// still have some receipt: one that has gone on to a later number has none.
+    async fn recall_misses(
+        &self,
+        namespace: &str,
+        id: TransactionId,
+        numbers: Range<u32>,
+    ) -> Result<Vec<StatementResult>, Cause> {
+        let found = self.worker.load_or_vacancy(namespace, IfProvisional::Use).await?;
+        if found.entry().stage != Stage::Dropped {
+            return Ok(Vec::new());
+        }
+        let mut holders = found.entry().layout.receipt_holders();
+        holders.retain(|&group| group != GroupId::CATALOG);
+        let groups = open_among(&self.worker.load_groups().await?);
+        let request = Request::ListReceipts { id, first: numbers.start, end: numbers.end };
+        let list = async {
+            let (mut calls, mut held) = (self.worker.call_each(&groups, |_| request.clone()), BTreeMap::new());
+            while let Some((group, answer)) = calls.next().await {
+                let Reply::Receipts { receipts, .. } = answer.reply()? else { return Err(unexpected_reply()) };
+                held.insert(group, BTreeMap::from_iter(receipts));
+            }
+            Ok(held)
+        };
+        let held = self.worker.unless_silent(&groups, list).await.transpose()?.unwrap_or_default();
+        let witnesses = if holders.is_empty() { &groups[..] } else { &holders[..] };
+        let is_missed = |number: &u32| {
+            let receipts = || held.values().filter_map(|receipts| receipts.get(number));
+            receipts().any(|it| *it == StatementResult::Missed)
+                && !receipts().any(|it| it.outranks(&StatementResult::Missed))
+                && witnesses.iter().all(|group| held.get(group).is_some_and(|it| it.contains_key(number)))
+        };
+        Ok(numbers.take_while(is_missed).map(|_| StatementResult::Missed).collect())
+    }
+
     async fn recall_by_name(&self, namespace: &str, id: TransactionId, numbers: Range<u32>) -> Result<Recalled, Cause> {
         let found = self.worker.load_or_vacancy(namespace, IfProvisional::Use).await?;
         if found.entry().stage != Stage::Dropped {
@@ -290,40 +339,6 @@ impl Operation {
 }
 
 impl Worker {
-    /// For each statement, the first verdict that any copy has offered. It binds no copy that finds a collection.
-    async fn choose_verdicts(
-        &self,
-        id: TransactionId,
-        first: u32,
-        offered: Vec<Result<(), Cause>>,
-    ) -> Result<Vec<Result<(), Cause>>, Cause> {
-        let (mut round, count) = (Round::default(), offered.len());
-        for statement in statements_of(first, offered, &Change::Miss) {
-            round.push(GroupId::CATALOG, statement, 0);
-        }
-        let nothing = self.process().routes.system(SystemCollection::Nothing);
-        let id = TransactionId { session: shadow_of(id.session), ..id };
-        let run = self.operation(Scope::Plain).send_round(&nothing, round, Some(id), false).await?.pop();
-        let receipts = run.and_then(|run| run.results).filter(|it| it.len() == count).ok_or_else(unexpected_reply)?;
-        let chosen = |receipt: &StatementResult| match receipt {
-            // It is full, and has stored nothing.
-            StatementResult::Failed(cause) => Err(cause.clone()),
-            receipt => verdict_in(receipt).ok_or_else(unexpected_reply),
-        };
-        receipts.iter().map(chosen).collect()
-    }
-
-    /// For a statement that one group has as refused and another as a miss. Either may have been reported.
-    async fn check_chosen_once(&self) -> Result<(), Cause> {
-        // This router may not have heard from the catalog since.
-        self.load_groups().await?;
-        if self.process().routes.catalog_term().was_vouched_since(Term(0)) {
-            let message = "copies of this write disagree on whether it was refused, since the catalog was vouched for";
-            return Err(Cause::new(Code::OutcomeUnknown, message));
-        }
-        Ok(())
-    }
-
     /// Whether the name has stayed unused since it was `found` so, and its next user will pass on all that `holders` have now.
     async fn list_as_holders(&self, found: &CollectionEntry, holders: &[GroupId]) -> Result<bool, Cause> {
         let state = |it: &CollectionEntry| (it.id, it.version, it.placed_at, it.stage.clone());
@@ -362,26 +377,6 @@ fn up_to_surprise(offered: &[Result<(), Cause>], mut chosen: Vec<Result<(), Caus
         chosen.truncate(place + 1);
     }
     chosen
-}
-
-/// The session under which the catalog's group keeps this one's verdicts, for the same user. Under its own, a miss that was
-/// chosen and never stored would count as a commit. That group is never removed, so no kept ledger has a namesake of it.
-fn shadow_of(session: SessionId) -> SessionId {
-    session.kept_for(GroupId::CATALOG).with_tag(session.tag())
-}
-
-fn statements_of(first: u32, verdicts: Vec<Result<(), Cause>>, miss: &Change) -> Vec<Statement> {
-    let changes = verdicts.into_iter().map(|verdict| verdict.map_or_else(Change::Fail, |()| miss.clone()));
-    (first..).zip(changes).map(|(number, change)| Statement { number, change }).collect()
-}
-
-/// If the receipt is of a kind that `leave_receipts` leaves.
-fn verdict_in(receipt: &StatementResult) -> Option<Result<(), Cause>> {
-    match receipt {
-        StatementResult::Missed | StatementResult::Forestalled => Some(Ok(())),
-        StatementResult::Refused(cause) => Some(Err(cause.clone())),
-        _ => None,
-    }
 }
 
 fn open_among(groups: &[GroupEntry]) -> Vec<GroupId> {

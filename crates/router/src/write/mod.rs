@@ -19,6 +19,7 @@ mod rekey;
 mod rivals;
 mod search;
 mod send;
+mod verdicts;
 
 pub(crate) use haul::Haul;
 pub use op::{Applied, WriteOp, WriteOutcome};

@@ -58,6 +58,7 @@ impl Operation {
         } else {
             self.search_alone(route, write, id, number).await?
         };
+        self.confirm_verdicts([(number, &result)]).await?;
         Ok(Applied::from_result(result)?)
     }
 

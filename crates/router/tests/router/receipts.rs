@@ -1246,9 +1246,7 @@ fn a_refusal_that_the_catalog_forgot_is_not_reported_against_a_miss() {
     assert!(disputes > 0);
 }
 
-/// An open bug: `vouching_forgets_a_refusal`.
 #[test]
-#[should_panic(expected = "a late copy disagrees")]
 fn nor_is_it_once_the_name_has_a_collection_in_the_group_that_stored_it() {
     for steps in 0..40 {
         let (mut cluster, sent, [answer, _]) = copies_across_a_vouching(G1, steps);
@@ -1256,6 +1254,41 @@ fn nor_is_it_once_the_name_has_a_collection_in_the_group_that_stored_it() {
         cluster.run(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await).unwrap();
         let late = sent.deliver_late(&mut cluster);
         assert!(late == answer || is_unknown(&late), "a late copy disagrees: {answer:?} and then {late:?}");
+    }
+}
+
+/// The first copy is held up at each step. The other has only forestalled the write, without the group that gets the refusal,
+/// and then waits in its turn. A third finds a collection.
+#[test]
+fn nor_is_it_against_a_miss_that_is_stored_only_afterwards() {
+    for (steps, then_steps) in (0..24).flat_map(|steps| [5, 300, 700].map(move |then| (steps, then))) {
+        let mut cluster = with_view(3);
+        let (sent, old) = (Sent::new(&cluster, id(1), add(1, 1)), cluster.store_of(GroupId::CATALOG));
+        let send = async |client: Client| client.retryable(id(1)).write(add(1, 1)).await;
+        let first = cluster.start(2, send);
+        cluster.pass(steps);
+        cluster.paused = Some(2);
+        cluster.vouch_for(GroupId::CATALOG, old);
+        free_the_name(&mut cluster);
+        cluster.lose_primary(G1);
+        cluster.lose(|to, request| match request {
+            Request::Write(write) if to != GroupId::CATALOG && matches!(write.statements[0].change, Change::Miss) => {
+                Lose::Request
+            }
+            _ => Lose::Nothing,
+        });
+        let second = cluster.start(1, send);
+        cluster.pass(then_steps);
+        cluster.paused = Some(1);
+        cluster.elect(G1);
+        cluster.heal();
+        let first = cluster.finish(first);
+        cluster.paused = None;
+        let second = cluster.finish(second);
+        cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
+        let answers = [first, second, sent.deliver_late(&mut cluster)];
+        let known = Vec::from_iter(answers.iter().filter(|it| !is_unknown(it)));
+        assert!(known.windows(2).all(|it| it[0] == it[1]), "{steps}, {then_steps}: {answers:?}");
     }
 }
 
@@ -1641,9 +1674,7 @@ fn a_miss_that_is_no_commit_does_not_go_round_a_group_that_refuses_it() {
     assert_eq!(cluster.status(1, id(1)), Status::Aborted);
 }
 
-/// Open: see the limit in journal/bug-status_fails_the_retry_of_a_miss_that_a_group_slept_through.md.
 #[test]
-#[should_panic(expected = "the retry was refused")]
 fn a_miss_whose_router_died_in_its_second_round_is_repeated_after_a_status_query() {
     let mut cluster = Cluster::new(3);
     let sent = Sent::new(&cluster, id(1), add(1, 1));
@@ -1691,9 +1722,8 @@ fn a_miss_that_a_later_write_has_passed_never_runs() {
     }
 }
 
-/// Open: see the limit in journal/bug-removal-fails-a-miss.md. It is paused at each step.
+/// It is paused at each step.
 #[test]
-#[should_panic(expected = "the miss failed for a removed group")]
 fn a_paused_miss_outlasts_a_removed_group_whose_nodes_have_stopped() {
     for steps in 0..16 {
         let mut cluster = Cluster::with_balancer(3, Some(Duration::from_secs(1)));
