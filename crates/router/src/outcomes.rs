@@ -73,6 +73,8 @@ enum Finding {
     #[default]
     Absent,
     Possible,
+    /// Certain, but an early release did not say whether it was a transaction's number or a retryable write's.
+    OfEitherKind,
     Certain,
     /// It had committed, and then the backup of this name was restored over it.
     Erased(String),
@@ -90,10 +92,13 @@ impl Place {
 
 impl Finding {
     fn of(listing: &RawDocument) -> Result<Self, Cause> {
+        let mut blocks = listing.get_array("blocks")?.into_iter().flatten().filter_map(RawBsonRef::as_document);
+        let tells_kinds = blocks.any(|block| block.get_binary("written").is_ok());
         Ok(match listing.get_str("erasedBy") {
             Ok(backup) => Self::Erased(backup.to_owned()),
-            Err(_) if listing.get_bool("certain")? => Self::Certain,
-            Err(_) => Self::Possible,
+            Err(_) if !listing.get_bool("certain")? => Self::Possible,
+            Err(_) if tells_kinds => Self::Certain,
+            Err(_) => Self::OfEitherKind,
         })
     }
 }
@@ -235,7 +240,11 @@ impl Worker {
         let is_clear = anyones == Finding::Absent || inquiry.may_ask_of_others && found.len() == 1;
         match self.own_among(&found, inquiry).await?.or(is_clear.then_some(anyones)) {
             Some(Finding::Erased(backup)) => Err(erased_by(&backup)),
-            Some(Finding::Certain) => Ok(Status::Committed),
+            Some(Finding::OfEitherKind) if inquiry.sought == Sought::Transaction => refuse(
+                "its number has committed in the backup that was restored here, which is too old to say whether it was a \
+                 retryable write's",
+            ),
+            Some(Finding::Certain | Finding::OfEitherKind) => Ok(Status::Committed),
             Some(Finding::Possible) => refuse(
                 "it was committing just as the backup that was restored here was taken, or may have committed in a group \
                  that had been lost by then, or wrote to collections of that backup which were not restored",
@@ -403,12 +412,8 @@ fn user_prefix(user: &UserName) -> String {
 }
 
 pub(crate) fn block_to_document(block: &Outcomes) -> RawDocumentBuf {
-    let mut document =
-        rawdoc! { "session": binary(&block.session.0), "first": block.first as i64, "bits": binary(&block.bits) };
-    if !block.written.is_empty() {
-        document.append(bson::raw::cstr!("written"), binary(&block.written));
-    }
-    document
+    let Outcomes { session, first, bits, written } = block;
+    rawdoc! { "session": binary(&session.0), "first": *first as i64, "bits": binary(bits), "written": binary(written) }
 }
 
 pub(crate) fn blocks_in(document: &Document) -> Result<Vec<Outcomes>, Cause> {
@@ -417,7 +422,7 @@ pub(crate) fn blocks_in(document: &Document) -> Result<Vec<Outcomes>, Cause> {
 }
 
 fn block_from_document(document: &RawDocument) -> Result<Outcomes, Cause> {
-    // Backups by earlier releases never have it.
+    // Backups by early releases never have it.
     let written = document.get("written")?.and_then(RawBsonRef::as_binary);
     Ok(Outcomes {
         written: written.map(|it| Bytes::copy_from_slice(it.bytes)).unwrap_or_default(),

@@ -3,14 +3,17 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use bson::{Document, RawArrayBuf, RawDocumentBuf, cstr, rawdoc};
+use bson::spec::BinarySubtype;
+use bson::{Binary, Bson, Document, RawArrayBuf, RawBsonRef, RawDocumentBuf, cstr, rawdoc};
 
 use super::checksums::Sums;
-use super::manifest::{MANIFEST, Manifest};
+use super::manifest::{DataFile, MANIFEST, Manifest};
 use super::verify::read_file;
 use crate::client::{ADMIN, Batch, Client};
 
 pub(super) const OUTCOMES: &str = "outcomes.bson.zst";
+/// The numbers of a block that were retryable writes'.
+const WRITTEN: &str = "written";
 
 /// If `is_partial`, only some collections are restored. Another cluster's commits may then have none of their writes here, so
 /// they are restored as possible, and not as certain.
@@ -33,8 +36,17 @@ pub(super) fn restore_outcomes(
         client.run(ADMIN, &rawdoc! {"restoreOutcomes": batch.documents.iter().collect::<RawArrayBuf>()}).map(drop)
     };
     let (name, mut batch) = (name_of(sums, manifest), Batch::default());
+    let mut to_complete = count_with_kinds(directory, sums, file)?;
     read_file(directory, sums, file, |document| {
         let mut outcome = Document::try_from(document)?;
+        if to_complete > 0 {
+            to_complete -= 1;
+            for block in outcome.get_array_mut("blocks")?.iter_mut().filter_map(Bson::as_document_mut) {
+                block
+                    .entry(WRITTEN.to_owned())
+                    .or_insert_with(|| Binary { subtype: BinarySubtype::Generic, bytes: Vec::new() }.into());
+            }
+        }
         outcome.insert("backup", &name);
         if are_in_doubt && outcome.get_bool("certain").unwrap_or(false) {
             // Under an `_id` of its own, lest it replace what a whole restore has made certain.
@@ -67,6 +79,23 @@ fn is_of_this_cluster(client: &mut Client, manifest: &Manifest) -> Result<bool> 
     let version = client.all("config", &rawdoc! {"find": "version"})?;
     let cluster = version.first().context("a malformed reply")?.get_object_id("clusterId")?.to_hex();
     Ok(manifest.collections.iter().filter_map(|it| it.identity.as_ref()).any(|identity| identity.starts_with(&cluster)))
+}
+
+/// How many of the first outcomes mean "no retryable writes" if they lack `written`. One release left that field out when it was
+/// empty, and those before it never had it. A backup begins with its own cluster's certain outcomes, among which the catalog's
+/// always include writes. What follows them may have been inherited from any release.
+fn count_with_kinds(directory: &Path, sums: &Sums, file: &DataFile) -> Result<u64> {
+    let (mut count, mut is_own, mut has_writes) = (0, true, false);
+    read_file(directory, sums, file, |outcome| {
+        is_own &= outcome.get_bool("certain").unwrap_or(false);
+        if is_own {
+            let mut blocks = outcome.get_array("blocks")?.into_iter().flatten().filter_map(RawBsonRef::as_document);
+            has_writes |= blocks.any(|block| block.get_binary(WRITTEN).is_ok());
+            count += 1;
+        }
+        Ok(())
+    })?;
+    Ok(if has_writes { count } else { 0 })
 }
 
 /// As errors will give it.

@@ -225,9 +225,7 @@ fn a_restored_backup_tells_them_apart() {
     }
 }
 
-/// Open: see the limits in journal/bug-commit_is_acknowledged_for_a_write_that_took_its_number.md.
 #[test]
-#[should_panic(expected = "the write was taken for a transaction")]
 fn so_does_one_by_an_earlier_release() {
     let (mut cluster, _) = with_number_taken(&[0]);
     let as_it_was = |outcome: &Document| {
