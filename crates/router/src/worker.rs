@@ -69,6 +69,7 @@ pub(crate) struct Core {
 pub(crate) enum Chore {
     LoadGroups,
     ReadOldNumbers,
+    ReportUnseated,
     LoadSeating,
     MoveSeats,
     StoreBookmark(GroupId),
@@ -389,6 +390,7 @@ impl Worker {
         self.renew_copies_if_due();
         self.spread_primaries();
         self.tend_seats();
+        self.report_unseated_if_any();
         self.renew_sponsors_if_due();
         process.cursors.expire(now, &process.config, &process.kept_sessions);
         self.look_for_refreshes_if_due();

@@ -7,7 +7,7 @@
 //! Three rulings of any kind end the wait. A split between two routers is never waited out: both lose.
 //!
 //! A retryable write claims its number too, once, as if it were committing. But it must be served while only its own group
-//! is well, so it goes on without three rulings if the seats cannot give them.
+//! is well, so it goes on without three rulings if the seats cannot give them; see `unseated`.
 
 use std::ops::RangeInclusive;
 use std::pin::pin;
@@ -59,8 +59,14 @@ impl Worker {
 
     pub(crate) async fn claim_for_write(&self, id: TransactionId) -> Result<(), Cause> {
         let claim = Claim { id, attempt: Attempt::ANY_WRITE, is_committing: true, is_contended: false, insists: false };
-        let reason = match Canvass::new(self, claim).run_briefly().await {
-            None | Some(Ruling::Granted) => return Ok(()),
+        let mut canvass = Canvass::new(self, claim);
+        let reason = match canvass.run_briefly().await {
+            None | Some(Ruling::Granted) => {
+                if !canvass.has_majority() {
+                    self.note_unseated(id);
+                }
+                return Ok(());
+            }
             Some(Ruling::Passed) => "this session has started a later one",
             Some(Ruling::Refused | Ruling::Committing) => "a transaction has used it",
         };
@@ -152,7 +158,7 @@ impl<'w> Canvass<'w> {
     }
 
     /// Returns the gravest ruling, once a majority has ruled or it seems that none will. It never insists.
-    async fn run_briefly(mut self) -> Option<Ruling> {
+    async fn run_briefly(&mut self) -> Option<Ruling> {
         let (worker, mut pause) = (self.worker, *PAUSES.start());
         let give_up_at = worker.now().instant + WRITE_PATIENCE;
         loop {
@@ -190,7 +196,7 @@ impl<'w> Canvass<'w> {
 
     /// `None` if every group has answered, and that is not enough.
     async fn listen(&mut self, seating: &Seating) -> Option<Ruling> {
-        while self.rulings.iter().flatten().count() < MAJORITY {
+        while !self.has_majority() {
             let (group, answer) = self.calls.next().await?;
             self.awaited.retain(|awaited| *awaited != group);
             if matches!(answer.result, Ok(Reply::Done)) && !self.declined.contains(&group) {
@@ -209,6 +215,10 @@ impl<'w> Canvass<'w> {
             }
         }
         self.rulings.iter().flatten().copied().max()
+    }
+
+    fn has_majority(&self) -> bool {
+        self.rulings.iter().flatten().count() >= MAJORITY
     }
 
     fn expects_majority(&self, seating: &Seating) -> bool {

@@ -23,6 +23,7 @@ mod state;
 mod status;
 mod token;
 mod turnstile;
+mod unseated;
 
 pub(crate) use commit::{Outcome, RECEIPT_MAY_BE_LOST};
 pub(crate) use habits::{Habits, ReadShape, Unwritten};
@@ -40,3 +41,4 @@ pub(crate) use status::FENCED;
 pub use status::{Sought, Status};
 pub use token::RecoveryToken;
 pub(crate) use turnstile::Turnstile;
+pub(crate) use unseated::Unseated;

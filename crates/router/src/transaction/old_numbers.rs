@@ -5,6 +5,7 @@
 //!
 //! A retryable write may go on without its seats, so the catalog is also given the highest that each session has reached in
 //! the groups that are left. A group has that for every write that it has prepared, and passes it on with the document.
+//! So it is those that routers have reported as `unseated`, which wait in pages of their own until there is a loss.
 //!
 //! If three of a bucket's seats are lost at once, as with a cluster's only group, the bucket is *blind*: any of its IDs may
 //! have committed, unless a seat shows that it is new. That bears on statuses alone. A write that is left has its number.
@@ -14,7 +15,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use bson::spec::BinarySubtype;
-use bson::{Binary, rawdoc};
+use bson::{Binary, RawDocumentBuf, cstr, rawdoc};
 use serde::{Deserialize, Serialize};
 use waybill_catalog::SystemCollection;
 use waybill_document::trusted;
@@ -90,7 +91,18 @@ impl Worker {
                 next = resume.map(Some);
             }
         }
-        Ok(())
+        self.report_unseated().await?;
+        let make_old = async |document: Document| {
+            let filter = rawdoc! { "_id": trusted(&document).get_i64("_id")? };
+            let change = rawdoc! { "$rename": { "unseated": "page" } };
+            self.replace_in_catalog(SystemCollection::OldNumbers, filter, change).await.map(drop)
+        };
+        self.walk_catalog(SystemCollection::OldNumbers, rawdoc! { "unseated": { "$exists": true } }, make_old).await
+    }
+
+    pub(super) async fn store_unseated_numbers(&self, numbers: Vec<(SessionId, u64)>) -> Result<(), Cause> {
+        let page = Binary { subtype: BinarySubtype::Generic, bytes: encode(&Page { numbers, ..Page::default() }) };
+        self.insert_numbered(SystemCollection::OldNumbers, rawdoc! { "unseated": page }).await.map(drop)
     }
 
     async fn store_old_numbers(&self, page: Page) -> Result<(), Cause> {
@@ -106,7 +118,8 @@ impl Worker {
         &self,
         after: Option<i64>,
     ) -> Result<Option<(Vec<TransactionId>, i64)>, Cause> {
-        let filter = after.map_or_else(|| rawdoc! {}, |after| rawdoc! { "_id": { "$gt": after } });
+        let mut filter = only_old();
+        after.into_iter().for_each(|after| filter.append(cstr!("_id"), rawdoc! { "$gt": after }));
         let Some(document) = self.read_catalog_page(SystemCollection::OldNumbers, filter, 1).await?.pop() else {
             return Ok(None);
         };
@@ -118,16 +131,17 @@ impl Worker {
         self.consult_old_numbers(|old| old.by_session.get(&id.session).is_some_and(|&it| id.number <= it)).await
     }
 
+    pub(super) async fn is_blind(&self, session: SessionId) -> Result<bool, Cause> {
+        self.consult_old_numbers(|old| old.blind.contains(&Seat::bucket_of(session)[0])).await
+    }
+
     /// Whether its bucket is blind, and no seat shows that it is new. The first that does ends the wait.
     pub(super) async fn may_precede_loss_of_seats(&self, id: TransactionId) -> Result<bool, Cause> {
-        let look_up = |old: &Highest| {
-            (old.blind.contains(&Seat::bucket_of(id.session)[0]), old.claimed.get(&id.session).copied())
-        };
-        let (is_blind, highest_then) = self.consult_old_numbers(look_up).await?;
         // Nobody runs anything as `anyones`.
-        if !is_blind || id.session == id.session.anyones() {
+        if !self.is_blind(id.session).await? || id.session == id.session.anyones() {
             return Ok(false);
         }
+        let highest_then = self.consult_old_numbers(|old| old.claimed.get(&id.session).copied()).await?;
         let groups: Vec<_> = self.process().directory.groups().into_iter().chain([GroupId::CATALOG]).collect();
         let (mut calls, mut missing) = (self.call_each(&groups, |_| Request::FetchClaims(id.session)), None);
         while let Some((_, answer)) = calls.next().await {
@@ -178,10 +192,14 @@ impl Worker {
             old.blind.extend(page.blind);
             Ok(())
         };
-        self.walk_catalog(SystemCollection::OldNumbers, rawdoc! {}, note).await?;
+        self.walk_catalog(SystemCollection::OldNumbers, only_old(), note).await?;
         *lock(&known.copy) = old;
         Ok(())
     }
+}
+
+fn only_old() -> RawDocumentBuf {
+    rawdoc! { "page": { "$exists": true } }
 }
 
 fn page_in(document: &Document) -> Result<Page, Cause> {

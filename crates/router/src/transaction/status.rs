@@ -115,9 +115,7 @@ impl Worker {
         if shown == Shown::Commit {
             return Ok(true);
         }
-        if self.may_have_committed_before_loss(id).await? && !self.is_known_aborted(id, &known).await? {
-            return Err(lost_outcome());
-        }
+        self.check_outcome_known(id, &known).await?;
         self.add_fence(id, shown).await?;
         self.load_groups().await?;
         let listed = self.process().directory.groups().into_iter();
@@ -190,6 +188,24 @@ impl Worker {
         Ok(self.may_precede_loss(id).await? || Box::pin(self.may_precede_loss_of_seats(id)).await?)
     }
 
+    /// For an ID that no group has committed. A seat that has lost its rows takes any later claim for the ID's first use, so an
+    /// outcome that is unknown for want of seats is marked, and stays so.
+    async fn check_outcome_known(&self, id: TransactionId, groups: &[GroupId]) -> Result<(), Cause> {
+        if self.may_precede_loss(id).await? {
+            return if self.is_known_aborted(id, groups).await? { Ok(()) } else { Err(lost_outcome()) };
+        } else if !self.is_blind(id.session).await? || self.was_called_aborted(id).await? {
+            return Ok(());
+        } else if !self.has_fence_bit(id, "unknown").await? {
+            if !Box::pin(self.may_precede_loss_of_seats(id)).await? || self.is_known_aborted(id, groups).await? {
+                return Ok(());
+            }
+            let (filter, bit) = fence_of(id);
+            let mark = rawdoc! { "$bit": { "numbers": { "or": 0_i64 }, "unknown": { "or": bit } } };
+            self.upsert_in_catalog(SystemCollection::Fences, filter, mark).await?;
+        }
+        Err(lost_outcome())
+    }
+
     /// Whether it has been called so before, or one of the groups that its commit needed has refused it.
     async fn is_known_aborted(&self, id: TransactionId, groups: &[GroupId]) -> Result<bool, Cause> {
         let mut calls = self.call_each(groups, |_| Request::HasVetoed(id));
@@ -198,6 +214,10 @@ impl Worker {
                 return Ok(true);
             }
         }
+        self.was_called_aborted(id).await
+    }
+
+    pub(super) async fn was_called_aborted(&self, id: TransactionId) -> Result<bool, Cause> {
         Ok(self.is_fenced(id).await? && !self.has_fence_bit(id, "written").await?)
     }
 

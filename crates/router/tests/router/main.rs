@@ -16,6 +16,7 @@ mod definitions;
 mod drains;
 mod epochs;
 mod erasures;
+mod evidence;
 mod figures;
 mod foundings;
 mod full_catalog;

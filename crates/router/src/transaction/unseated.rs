@@ -1,0 +1,87 @@
+//! The numbers of retryable writes that went on without their seats, and that only their own groups may know of.
+//!
+//! The router tells the catalog as soon as it can, and the next loss makes them old; see `old_numbers`. It does not tell the
+//! seats, where a late claim would change rulings. A router that dies first leaves nothing to tell such a number from an unused one.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use waybill_protocol::{SessionId, TransactionId};
+
+use crate::Worker;
+use crate::error::Cause;
+use crate::runtime::lock;
+use crate::worker::Chore;
+
+/// About 50 MB. Further sessions go unreported, since their writes must be served.
+const SESSIONS_MAX: usize = 1_000_000;
+const SESSIONS_PER_REPORT: usize = 10_000;
+/// A busy session then takes a few bytes of the catalog for each second that its seats are silent.
+const REPORT_PAUSE: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(crate) struct Unseated {
+    /// Each session's highest, until the catalog has it.
+    unreported: Mutex<BTreeMap<SessionId, u64>>,
+    /// Held by the one task that is reporting.
+    reporting: futures::lock::Mutex<()>,
+}
+
+impl Unseated {
+    fn note(&self, id: TransactionId) {
+        let mut unreported = lock(&self.unreported);
+        if unreported.len() < SESSIONS_MAX || unreported.contains_key(&id.session) {
+            let highest = unreported.entry(id.session).or_default();
+            *highest = id.number.max(*highest);
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        lock(&self.unreported).is_empty()
+    }
+
+    fn list(&self) -> Vec<(SessionId, u64)> {
+        lock(&self.unreported).iter().map(|(&session, &number)| (session, number)).collect()
+    }
+
+    fn forget(&self, reported: &[(SessionId, u64)]) {
+        let mut unreported = lock(&self.unreported);
+        for (session, number) in reported {
+            if unreported.get(session) == Some(number) {
+                unreported.remove(session);
+            }
+        }
+    }
+}
+
+impl Worker {
+    /// Call it before the write is sent.
+    pub(super) fn note_unseated(&self, id: TransactionId) {
+        self.process().unseated.note(id);
+        self.report_unseated_if_any();
+    }
+
+    pub(crate) fn report_unseated_if_any(&self) {
+        if !self.process().unseated.is_empty() {
+            self.start_chore(Chore::ReportUnseated, async |worker| {
+                let unseated = &worker.process().unseated;
+                let Some(_alone) = unseated.reporting.try_lock() else { return Ok(()) };
+                while !unseated.is_empty() {
+                    worker.report_unseated().await?;
+                    worker.sleep(REPORT_PAUSE).await;
+                }
+                Ok(())
+            });
+        }
+    }
+
+    pub(super) async fn report_unseated(&self) -> Result<(), Cause> {
+        let unseated = &self.process().unseated;
+        for numbers in unseated.list().chunks(SESSIONS_PER_REPORT) {
+            self.store_unseated_numbers(numbers.to_vec()).await?;
+            unseated.forget(numbers);
+        }
+        Ok(())
+    }
+}
