@@ -13,7 +13,7 @@ from unittest import mock
 
 import pytest
 import raw
-from bson import Int64, Timestamp
+from bson import Binary, Int64, Timestamp
 from harness import TRANSIENT, WAYBILL, Cluster, as_a_tool, eventually, fails, shard, status, transaction_id
 from pymongo import InsertOne
 
@@ -374,21 +374,34 @@ def test_another_users_first_transaction_is_not_called_aborted_before_it_writes(
 
 
 @pytest.mark.parametrize("in_transaction", [True, False])
-def test_an_id_that_is_called_aborted_before_its_session_is_heard_of_is_nobodys_to_use(db, user, in_transaction):
+def test_only_its_own_user_can_spend_a_number_of_a_session_that_nobody_has_heard_of(db, user, in_transaction):
     alice, bob = user("readWrite"), user("readWrite")
     invoices = alice[db.name].create_collection("invoices")
+    # A session from the pool may have been heard of.
     with alice.start_session() as session:
+        session._materialize()
+        session._server_session.session_id = {"id": Binary.from_uuid(uuid.uuid4())}
+        session._server_session._transaction_id = 0
 
         def bill(number):
             with session.start_transaction() if in_transaction else contextlib.nullcontext():
                 invoices.insert_one({"_id": number}, session=session)
 
-        assert status(bob, {"sessionId": session.session_id, "transactionNumber": Int64(2)}) == "aborted"
+        def numbered(number):
+            return {"sessionId": session.session_id, "transactionNumber": Int64(number)}
+
+        with fails(UNAUTHORIZED, mentioning="another user's"):
+            status(bob, numbered(1))
+        assert status(bob, {**numbered(1), "settle": False}) == "unsettled"
+        assert status(bob, {**numbered(1), "user": {"user": bob.user_name, "db": db.name}}) == "aborted"
+        assert alice.admin.command({"transactionStatus": 1, **numbered(2)}, session=session)["status"] == "aborted"
+        assert status(alice, {**numbered(3), "user": {"user": alice.user_name, "db": db.name}}) == "aborted"
         bill(1)
-        with fails(251, TRANSIENT) if in_transaction else fails(225):
-            bill(2)
-        bill(3)
-    assert [invoice["_id"] for invoice in invoices.find(sort=[("_id", 1)])] == [1, 3]
+        for number in 2, 3:
+            with fails(251, TRANSIENT) if in_transaction else fails(225):
+                bill(number)
+        bill(4)
+    assert [invoice["_id"] for invoice in invoices.find(sort=[("_id", 1)])] == [1, 4]
 
 
 def test_a_commit_keeps_its_status_when_logins_are_turned_on_and_off(db):

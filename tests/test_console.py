@@ -39,6 +39,11 @@ def look_up(page, identity):
     return eventually(lambda: text(page, "#answer").replace("Asking…", ""), "it is answered")
 
 
+def settle(page):
+    page.find_element("id", "settle").click()
+    return eventually(lambda: text(page, "#answer").replace("Asking…", ""), "it is answered")
+
+
 def name_of(session):
     identity = transaction_id(session)
     return f"{identity['sessionId']['id'].as_uuid()}:{int(identity['transactionNumber'])}"
@@ -77,8 +82,9 @@ def test_it_shows_who_waits_for_a_document_and_its_key_stays_text(watched, page)
 
         page.find_element("css selector", "#hot td:nth-child(3) button").click()
         assert page.find_element("id", "transaction").get_attribute("value") == name_of(holder)
+        assert look_up(page, name_of(holder)).startswith("unsettled")
         assert not waiter.done()
-        assert look_up(page, name_of(holder)) == "aborted"
+        assert settle(page) == "aborted"
         assert waiter.result(timeout=30).modified_count == 1
 
 

@@ -12,7 +12,7 @@ import pytest
 from browser import chromium, count, text
 from harness import Cluster, eventually
 from pymongo.errors import OperationFailure
-from test_console import look_up, name_of
+from test_console import look_up, name_of, settle
 from test_watching import get
 
 pytestmark = pytest.mark.waybill_only
@@ -105,5 +105,7 @@ def test_an_administrator_can_look_up_another_users_transactions(guarded, admin)
         waiter = pool.submit(things.update_one, {"_id": 1}, {"$set": {"by": "waiter"}})
         eventually(lambda: "write" in text(page, "#hot td:nth-child(4)"), "the waiter is shown")
         page.find_element("css selector", "#hot td:nth-child(3) button").click()
-        assert look_up(page, page.find_element("id", "transaction").get_attribute("value")) == "aborted"
+        assert look_up(page, page.find_element("id", "transaction").get_attribute("value")).startswith("unsettled")
+        assert not waiter.done()
+        assert settle(page) == "aborted"
         assert waiter.result(timeout=30).modified_count == 1

@@ -8,7 +8,7 @@ import urllib.request
 
 import pytest
 import yaml
-from harness import ROOT, WAYBILL, Cluster, eventually, fails
+from harness import ROOT, TRANSIENT, WAYBILL, Cluster, eventually, fails
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
 pytestmark = pytest.mark.waybill_only
@@ -189,3 +189,24 @@ def test_another_sites_page_can_neither_read_the_console_nor_settle_a_transactio
     path = "/api/transactions/00000000-0000-4000-8000-000000000000:1"
     assert get(router, path)[0] == 404
     assert get(router, path, method="POST")[0] == 403
+
+
+def test_looking_at_a_transaction_leaves_it_open_and_settling_does_not(watched):
+    router = watched.process("router-1")
+    named = {"Waybill-Cluster": json.loads(get(router, "/api/overview")[1])["cluster"]}
+    with watched.router(0) as client, client.start_session() as session:
+        notes = client.looking.create_collection("notes")
+
+        def ask(action):
+            path = f"/api/transactions/{session.session_id['id'].as_uuid()}:{session._transaction_id}{action}"
+            return json.loads(get(router, path, method="POST", headers=named)[1])["status"]
+
+        with session.start_transaction():
+            assert ask("/look") == "unsettled"
+            notes.insert_one({}, session=session)
+            assert ask("/look") == "unsettled"
+        eventually(lambda: ask("/look") == "committed", "the groups have heard of the commit")
+        with fails(251, TRANSIENT), session.start_transaction():
+            notes.insert_one({}, session=session)
+            assert (ask(""), ask("/look")) == ("aborted", "aborted")
+        assert notes.count_documents({}) == 1

@@ -52,7 +52,7 @@ pub use place::{Lead, Place};
 pub use read::{Expiry, Page, Pin, Query, Read, ReadTime, Sighting, SightingKey, Yield};
 pub use roster::{Replacement, Roster};
 pub use rule::Rule;
-pub use session::{LiveSession, NameFilter, NameHash, Outcomes, SessionCursor, SessionPage};
+pub use session::{Glimpse, LiveSession, NameFilter, NameHash, Outcomes, SessionCursor, SessionPage};
 pub use transfer::{
     Backlog, Holding, Leg, Pace, Parcel, Recipient, Sample, Sending, Step, Transfer, Transferred, Usage,
 };

@@ -91,6 +91,8 @@ pub enum Request {
     /// Changes nothing.
     /// Answered with `Namesakes`.
     Namesakes(SessionId),
+    /// What the group knows of an ID so far. Unlike a `Poll`, it changes nothing. Answered with `Glimpse`.
+    Look(TransactionId),
     /// Raises the group's count of restores to this. Answered with `Restores`, by a primary that has made sure of its lead.
     Restores(u64),
     /// Answered with `Done`, once the outcome is majority-committed. Locks are released at once. If the attempt is
@@ -282,6 +284,7 @@ pub enum Reply {
     Vote(Vote),
     /// Each as its tag's difference from the one that was asked about, which `SessionId::kept_for` does not change.
     Namesakes(Vec<u64>),
+    Glimpse(crate::Glimpse),
     /// How many batches of outcomes the catalog had counted when a restore last replaced collections.
     Restores(u64),
     Receipt(Option<StatementResult>),

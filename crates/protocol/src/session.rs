@@ -88,6 +88,16 @@ pub struct SessionPage {
     pub complete_from: Timestamp,
 }
 
+/// What one group knows of an ID so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Glimpse {
+    /// By a transaction or a retryable write.
+    Committed,
+    Refused,
+    /// It is open or prepared here, or has not been heard of.
+    Undecided,
+}
+
 /// Some of a session's numbers: a bit for each from `first` on, the lowest bit first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outcomes {

@@ -218,6 +218,13 @@ impl Worker {
         }
     }
 
+    /// Whether a restored backup shows the session to be the user's, or has anyone's outcome for the number.
+    pub(crate) async fn backup_speaks_for(&self, inquiry: &Inquiry) -> Result<bool, Cause> {
+        let found = self.find_namesakes(inquiry.given, inquiry.sought).await?;
+        Ok(found.values().any(|finding| *finding != Finding::Absent)
+            || self.own_among(&found, inquiry).await?.is_some())
+    }
+
     /// What was found of the session that is the user's own, if any is.
     async fn own_among(
         &self,

@@ -1,4 +1,4 @@
-//! Listing which transactions have committed here, for a backup, and how far each session has got, for the loss of a group.
+//! Telling which transactions have committed here, one or all, and how far each session has got, for the loss of a group.
 //!
 //! Invariant: a listing that is made while the group works misses no number that was committed or prepared when it began.
 //! A fate moves only from a prepare record to a live session's row, from there to an idle one's, and from either to a
@@ -6,11 +6,11 @@
 
 use bytes::Bytes;
 use waybill_document::Code;
-use waybill_protocol::{Outcomes, Transferred};
+use waybill_protocol::{Glimpse, Outcomes, TransactionId, Transferred};
 use waybill_storage::{Scan, Store, StoreError, Table};
 
 use crate::halt::{Result, fail};
-use crate::sessions::{committed_in_row, highest_in_row};
+use crate::sessions::{Fate, committed_in_row, highest_in_row};
 use crate::shard::Shard;
 
 const KINDS: [u8; 3] = [b's', b'x', b'l'];
@@ -18,6 +18,19 @@ const SESSION_KINDS: [u8; 2] = [b's', b'x'];
 const ROWS_PER_PAGE: usize = 500;
 
 impl Shard {
+    pub(crate) fn glimpse(&mut self, store: &dyn Store, id: TransactionId) -> Result<Glimpse> {
+        let sealed = self.sealed.attempt_of(id).and_then(|attempt| self.sealed.get(attempt));
+        if let Some(sealed) = sealed {
+            return Ok(if sealed.committed_at.is_some() { Glimpse::Committed } else { Glimpse::Undecided });
+        }
+        Ok(match self.sessions.fate(self.overlay.view(store), id)? {
+            Fate::Committed | Fate::Written => Glimpse::Committed,
+            // A prepared transaction that carries a retryable write's receipt can still commit that number.
+            Fate::Refused if self.sealed.receipt_lock(id).is_none() => Glimpse::Refused,
+            Fate::Refused | Fate::Undecided => Glimpse::Undecided,
+        })
+    }
+
     pub(crate) fn list_outcomes(
         &mut self,
         store: &dyn Store,

@@ -605,6 +605,9 @@ impl Shard {
                 (Reply::Rulings(rulings), self.gate_on_all())
             }
             Request::Poll { id, attempt } => (Reply::Vote(self.poll(store, *id, *attempt)?), self.gate_on_all()),
+            Request::Look(id) => {
+                (Reply::Glimpse(self.glimpse(store, *id)?), self.confirmed_if(true, self.gate_on_all()))
+            }
             Request::Restores(at_least) => {
                 let count = crate::restores::raise(store, &mut self.overlay, *at_least)?;
                 (Reply::Restores(count), self.confirmed_if(true, self.gate_on_all()))

@@ -9,13 +9,13 @@
 use std::collections::BTreeSet;
 
 use bson::rawdoc;
-use waybill_catalog::UserName;
+use waybill_catalog::{SystemCollection, UserName};
 use waybill_document::Code;
 use waybill_protocol::{Reply, Request, SessionId, TransactionId};
 
 use super::key::{ClusterKey, Signer};
 use crate::error::{Cause, unexpected_reply};
-use crate::{RecoveryToken, Result, Status, Worker};
+use crate::{Inquiry, RecoveryToken, Result, Status, Worker};
 
 #[derive(Clone, Copy)]
 pub struct Owner {
@@ -23,12 +23,15 @@ pub struct Owner {
     stems: Signer,
 }
 
-/// Who asks for the status of an ID without saying whose it is.
+/// Who asks for the status of an ID, and how.
 #[derive(Clone, Copy)]
 pub struct Asker {
     /// Absent without logins.
     pub owner: Option<Owner>,
-    pub may_ask_of_others: bool,
+    /// The question was sent in the session that it is about.
+    pub is_in_session: bool,
+    /// If not, it only looks.
+    pub settles: bool,
 }
 
 impl Owner {
@@ -59,22 +62,24 @@ impl Worker {
     }
 
     /// The status of an ID as its client gave it. That is the asker's own, unless the session turns out to be another's.
-    pub async fn status_for(&self, asker: Asker, given: TransactionId, token: Option<RecoveryToken>) -> Result<Status> {
+    pub async fn status_for(&self, asker: Asker, inquiry: &Inquiry, token: Option<RecoveryToken>) -> Result<Status> {
+        let given = inquiry.given;
         let own = asker.owner.map_or(given.session, |owner| owner.session(given.session));
         let id = |session| TransactionId { session, ..given };
         let is_proven_own = token.as_ref().is_some_and(|token| token.proves(self, id(own)));
-        let status = self.transaction_status(id(own), token).await?;
-        if status != Status::Aborted || is_proven_own {
+        let status = self.status_as_asked(asker, id(own), token).await?;
+        if matches!(status, Status::Committed | Status::Pending) || is_proven_own {
             return Ok(status);
         }
-        let Some(used) = self.unless_electing(self.users_of(asker, given)).await? else {
+        let Some(used) = self.unless_electing(self.users_of(asker, inquiry)).await? else {
             return Ok(Status::Pending);
         };
         match used.as_deref() {
-            Some(&[only]) if only != own && asker.may_ask_of_others => {
-                return self.transaction_status(id(only), None).await;
+            Some(&[only]) if only != own && inquiry.may_ask_of_others => {
+                return self.status_as_asked(asker, id(only), None).await;
             }
-            Some(used) if used.iter().all(|&session| session == own) => return Ok(Status::Aborted),
+            Some(used) if used.iter().all(|&session| session == own) => return Ok(status),
+            None if !asker.settles => return Ok(Status::Unsettled),
             _ => {}
         }
         let message = "this session may be another user's, or be from when logins were off. Say whose it is, with \
@@ -82,14 +87,30 @@ impl Worker {
         Err(Cause::new(Code::Unauthorized, message).into())
     }
 
-    /// As `used_as`. If there are none, the ID's first statement may yet come from any user, so it is fenced for them all.
-    /// But an operator is likely to mean another user's work, and must not stop it by a guess: that gives `None`.
-    async fn users_of(&self, asker: Asker, given: TransactionId) -> Result<Option<Vec<SessionId>>, Cause> {
+    /// For an ID as it is stored.
+    pub async fn status_as_asked(
+        &self,
+        asker: Asker,
+        id: TransactionId,
+        token: Option<RecoveryToken>,
+    ) -> Result<Status> {
+        if asker.settles { self.transaction_status(id, token).await } else { self.look_at_transaction(id).await }
+    }
+
+    /// As `used_as`. If there are none, the ID's first statement may yet come from any user. "Aborted" would then be true only
+    /// if it stopped them all, which nobody may do to another. So that gives `None`, unless something shows whose is meant.
+    async fn users_of(&self, asker: Asker, inquiry: &Inquiry) -> Result<Option<Vec<SessionId>>, Cause> {
+        let given = inquiry.given;
         let used = self.used_as(given.session).await?;
-        let Some(owner) = asker.owner.filter(|_| used.is_empty()) else { return Ok(Some(used)) };
-        if asker.may_ask_of_others && self.read_users(rawdoc! {}).await?.len() > 1 {
+        let Some(owner) = asker.owner.filter(|_| used.is_empty() && !asker.is_in_session) else {
+            return Ok(Some(used));
+        };
+        if self.backup_speaks_for(inquiry).await? {
+            return Ok(Some(used));
+        } else if !asker.settles || self.read_catalog_page(SystemCollection::Users, rawdoc! {}, 2).await?.len() > 1 {
             return Ok(None);
         }
+        // The only user may be about to make another, and hand it the session.
         self.settle_id(TransactionId { session: owner.session(given.session).anyones(), ..given }, None).await?;
         // One that came before its group's fence may have committed.
         self.used_as(given.session).await.map(Some)

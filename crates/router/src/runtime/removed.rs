@@ -28,6 +28,9 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
         Request::Poll { id, .. } | Request::PollWithout { id, .. } | Request::Ratify { id, .. } => return poll(*id),
         Request::Seal(seal) => return poll(seal.participation.id),
         Request::Namesakes(session) => return StandIn::Catalog(Request::Namesakes(session.kept_for(group))),
+        Request::Look(id) => {
+            return StandIn::Catalog(Request::Look(TransactionId { session: id.session.kept_for(group), ..*id }));
+        }
         Request::Restores(count) => return StandIn::Catalog(Request::Restores(*count)),
         // It may have closed while a transaction that had only read was open there.
         Request::Read(_) | Request::RollCall | Request::Install(_) | Request::Release { .. } if still_running => {

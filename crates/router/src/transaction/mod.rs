@@ -12,6 +12,7 @@ mod copies;
 mod finish;
 mod habits;
 mod hold;
+mod look;
 mod old_numbers;
 mod own;
 mod roll_call;

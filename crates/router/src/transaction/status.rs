@@ -32,6 +32,8 @@ pub enum Status {
     Aborted,
     /// A group that is needed for the answer has no primary.
     Pending,
+    /// Said only to someone who looks without settling: no commit is known so far.
+    Unsettled,
 }
 
 /// What counts as a commit of an ID.

@@ -1088,10 +1088,13 @@ fn a_verdict_is_not_taken_for_another_users_session_in_a_removed_group() {
             cluster.run(0, remove).unwrap().state == RemovalState::Completed
         };
         assert!((0..100).any(is_removed));
-        let asker = Asker { owner: Some(owner), may_ask_of_others: false };
+        let asker = Asker { owner: Some(owner), is_in_session: false, settles: true };
         for (number, status) in [(1, Status::Committed), (2, Status::Aborted)] {
             let given = TransactionId { number, ..id(1) };
-            let answer = cluster.run(0, async move |client| client.worker.status_for(asker, given, None).await);
+            let sought = waybill_router::Sought::TransactionOrWrite;
+            let inquiry =
+                waybill_router::Inquiry { given, sought, user: None, may_ask_of_others: false, ran_here: false };
+            let answer = cluster.run(0, async move |client| client.worker.status_for(asker, &inquiry, None).await);
             assert_eq!(answer, Ok(status), "without {removed}");
         }
     }

@@ -70,7 +70,7 @@ fn is_committed(status: Status, if_pending: Advice) -> Result<bool> {
     Ok(status == Status::Committed)
 }
 
-/// Of the session that `user` or `asStored` points to, or else of whoever has used its ID.
+/// Of the session that `user` or `asStored` points to, or else of whoever has used its ID. With `settle: false`, it only looks.
 pub(super) async fn transaction_status(call: &mut Call<'_>) -> Result<()> {
     let given = call.arguments.required("sessionId")?;
     let mut whose = call.connection.user_name();
@@ -90,6 +90,7 @@ pub(super) async fn transaction_status(call: &mut Call<'_>) -> Result<()> {
         },
     };
     let id = TransactionId { session: named.unwrap_or(given), number: call.arguments.required("transactionNumber")? };
+    let settles = call.arguments.optional("settle")?.unwrap_or(true);
     call.finish_arguments()?;
     pace_inquiry(call, None).await?;
     let (worker, token) = (call.worker(), call.options.recovery_token());
@@ -98,15 +99,20 @@ pub(super) async fn transaction_status(call: &mut Call<'_>) -> Result<()> {
         named.is_none_or(|it| it == given) && call.user_may(|it| it.may_on_cluster(Action::ManageHosts));
     let own = TransactionId { session: named.unwrap_or_else(|| call.connection.own_session(given)), ..id };
     let (given, ran_here) = (TransactionId { session: given, ..id }, worker.ran_here(own, token.as_ref()));
-    let here = if named.is_some() {
-        worker.transaction_status(id, token).await
-    } else {
-        Box::pin(worker.status_for(Asker { owner: call.connection.owner(), may_ask_of_others }, id, token)).await
-    };
     let inquiry = Inquiry { given, sought: Sought::TransactionOrWrite, user: whose, may_ask_of_others, ran_here };
+    let is_in_session = call.options.given_session == Some(given.session);
+    let asker = Asker { owner: call.connection.owner(), is_in_session, settles };
+    let here = if named.is_some() {
+        Box::pin(worker.status_as_asked(asker, id, token)).await
+    } else {
+        Box::pin(worker.status_for(asker, &inquiry, token)).await
+    };
     let status = match here {
         Ok(Status::Committed) => Box::pin(worker.confirm_commit(&inquiry)).await?,
-        Ok(Status::Aborted) => Box::pin(worker.restored_status(&inquiry)).await?,
+        Ok(here @ (Status::Aborted | Status::Unsettled)) => match Box::pin(worker.restored_status(&inquiry)).await? {
+            Status::Aborted => here,
+            restored => restored,
+        },
         // Nobody has used the session here, so only a backup can tell whose it is.
         // One may know what a lost group knew, too.
         Err(refusal) if matches!(refusal.cause.code, Code::Unauthorized | Code::OutcomeUnknown) => {
@@ -122,6 +128,7 @@ pub(super) async fn transaction_status(call: &mut Call<'_>) -> Result<()> {
         Status::Committed => "committed",
         Status::Aborted => "aborted",
         Status::Pending => "pending",
+        Status::Unsettled => "unsettled",
     };
     call.reply.string("status", status);
     Ok(())

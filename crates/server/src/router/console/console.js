@@ -112,16 +112,17 @@ async function lookUp(submission) {
     const options = { method: "POST", headers: { "Waybill-Cluster": cluster } };
     const owner = new TextEncoder().encode(byId("owner").value.trim());
     if (owner.length) options.headers["Waybill-User"] = btoa(String.fromCharCode(...owner));
-    const { status } = await call(`api/transactions/${id[1]}:${id[2]}`, options);
-    const tones = { committed: "good", aborted: "bad", pending: "warn" };
-    answer(tones[status], status === "pending" ? "pending: a group that is needed has no primary" : status);
+    const action = submission.submitter === byId("settle") ? "" : "/look";
+    const { status } = await call(`api/transactions/${id[1]}:${id[2]}${action}`, options);
+    const tones = { committed: "good", aborted: "bad", pending: "warn", unsettled: "warn" };
+    const reasons = { pending: "a group that is needed has no primary", unsettled: "no commit of it is known so far" };
+    answer(tones[status], status in reasons ? `${status}: ${reasons[status]}` : status);
   } catch (error) {
     answer("warn", error.message);
   }
 }
 
 byId("lookup").addEventListener("submit", lookUp);
-// This only fills the box in, since asking would abort a transaction that is open.
 // With logins, the groups know a session by an ID other than its client's, which `@` marks.
 byId("hot").addEventListener("click", ({ target }) => {
   if (!target.dataset.transaction) return;

@@ -74,9 +74,10 @@ impl Console {
                 let command = rawdoc! { "balancerStatus": 1, "maxTimeMS": 3000, "$db": "admin" };
                 self.run(caller, command, |reply| json!({ "moves": reply.get("moves") }))
             }
-            // Asking settles a transaction, so another site's page must not be able to.
+            // Another site's page must not be able to settle a transaction.
             ("POST", _, Some(id)) if request.cluster == Some(self.cluster.as_bytes()) => {
-                match status_command(id, request.header(USER_HEADER)) {
+                let looked_at = id.strip_suffix("/look");
+                match status_command(looked_at.unwrap_or(id), request.header(USER_HEADER), looked_at.is_none()) {
                     Some(command) => self.run(caller, command, |reply| json!({ "status": reply.get("status") })),
                     None => Response::text("400 Bad Request", "Give the session's UUID, a colon, and a number."),
                 }
@@ -120,11 +121,12 @@ impl Console {
 }
 
 /// `SESSION:NUMBER` as a client knows it, or with `@` before it as the groups do.
-fn status_command(id: &str, user: Option<&str>) -> Option<RawDocumentBuf> {
+fn status_command(id: &str, user: Option<&str>, settles: bool) -> Option<RawDocumentBuf> {
     let (session, number) = id.trim_start_matches('@').split_once(':')?;
     let session = rawdoc! { "id": Binary::from_uuid(Uuid::parse_str(session).ok()?) };
     let number: i64 = number.parse().ok()?;
-    let mut command = rawdoc! { "transactionStatus": 1, "sessionId": session, "transactionNumber": number };
+    let mut command =
+        rawdoc! { "transactionStatus": 1, "sessionId": session, "transactionNumber": number, "settle": settles };
     if id.starts_with('@') {
         command.append(cstr!("asStored"), true);
     } else if let Some(encoded) = user {
