@@ -28,9 +28,11 @@ The script passed 3 of 3 runs, 1,500 simulator seeds passed, and so did a chaos 
 
 **Cost.** The format changes. A session that makes retryable writes takes up to 65 more bytes in its row, and so in each write's log entry, and two bits for each number in place of one, in backups too. No round is added. Not measured.
 
-**Limits.** A backup by an earlier release does not say which numbers were writes', so after its restore a commit under one of those is still acknowledged, as [backups.md](../docs/backups.md#backing-up) says.
-That is open: [`so_does_one_by_an_earlier_release`](../crates/router/tests/router/numbers.rs) restores outcomes without the field, and is expected to fail. A restore could call all such commits unknown, but then those of real transactions would be too.
-If a transaction did commit, and all its groups are lost, its repeated commit may be unknown where the write used to answer for it.
+**Early backups** do not say which numbers were writes', so after the restore of one a commit under any of its numbers is `OutcomeUnknown`, a real transaction's too (`so_does_one_by_an_earlier_release`). Their status is still `committed`.
+The field was first left out when it was empty, which looks the same. Listings now always have it, and a restore fills it in if any of the backup's own outcomes has one, as the catalog's always do from that release on.
+A cluster that was restored before this change has no such help, and says unknown for a session that made no retryable write.
+
+**Limits.** If a transaction did commit, and all its groups are lost, its repeated commit may be unknown where the write used to answer for it.
 
 ## Independent check
 

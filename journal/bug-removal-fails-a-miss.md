@@ -10,8 +10,8 @@
 
 **Cost.** None.
 
-**Limit (open).** If the router has also seen the removed group's nodes silent for three seconds, `ask_again` gives `SnapshotUnavailable` before this fix is reached. Nothing is written then either, and a repeat gets the right answer.
-[`a_paused_miss_outlasts_a_removed_group_whose_nodes_have_stopped`](../crates/router/tests/router/receipts.rs) shows it, and is expected to fail. That error is meant for a read of an earlier time, and a write should start again. No fix has been tried.
+**What that left.** If the router has also seen the removed group's nodes silent for three seconds, `ask_again` gives `SnapshotUnavailable` before this fix is reached. Nothing is written then either, and a repeat gets the right answer.
+[`a_paused_miss_outlasts_a_removed_group_whose_nodes_have_stopped`](../crates/router/tests/router/receipts.rs) shows it. That error is meant for a read of an earlier time, so `miss_in` now starts again on it too, if one of its groups has been removed.
 
 ## Independent check
 

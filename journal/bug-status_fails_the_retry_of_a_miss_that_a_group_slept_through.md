@@ -12,10 +12,14 @@ That way is safe whatever the other groups would have said, and a listed group's
 
 **Cost.** Such a refusal takes one more read of the catalog, and a request to the listed groups. The retry then revises the entry in each round, which takes 0.2 seconds each time.
 
-**Limit (open).** If the first copy's router dies in its second round, the entry may list no group that has the miss. The status is then `committed`, and the retry is still refused. No client has had another answer.
-`a_miss_whose_router_died_in_its_second_round_is_repeated_after_a_status_query` shows it, and is expected to fail. Asking every group would not do: the one that the entry lists may be the one that refuses, and
+**What that left.** If the first copy's router dies in its second round, the entry may list no group that has the miss. The status is then `committed`, and the retry is still refused. No client has had another answer.
+`a_miss_whose_router_died_in_its_second_round_is_repeated_after_a_status_query` shows it. Asking every group would not do: the one that the entry lists may be the one that refuses, and
 only receipts that are passed on lift a refusal. So a fix would have to ask every group for the miss, and pass that session's receipts on to the listed groups, as a move does, before it went on.
-That is a new way for receipts to travel, which would have to be checked against moves, expiry and lost groups. It has not been tried.
+That is a new way for receipts to travel, which would have to be checked against moves, expiry and lost groups. It was not tried.
+
+**The rest of the fix.** Nothing has to travel. A miss is stored only after the first round has stopped every copy, and one stored miss makes the number committed, so the second round has nothing left to do. A copy that is refused now asks every group, and
+reports a miss that any has stored (`recall_misses`). A miss yields to a real receipt, which a later number drops, so every group that could have had one must still hold some receipt (`a_write_that_was_applied_is_not_told_that_it_missed`).
+The retry is still refused if some group is silent just then, or if the name has by then been given a collection in a group that the query made refuse.
 
 ## Independent check
 

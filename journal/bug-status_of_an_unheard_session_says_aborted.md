@@ -19,3 +19,12 @@ can make chosen numbers of it fail, and can do nothing once it is in use. Not me
 **An independent check** ran the script, and read how the fence meets cached, idle and prepared sessions. It found no wrong answer, and no way to fence a number of a session that is in use.
 A real user's tag is that of `anyones` once in 2^40, as often as it is any one other user's, and comes from a key that no user has. Without logins a client can
 choose such an ID, but that only refuses numbers to IDs that share its first 88 bits, whose status it could ask for anyway.
+
+## Nobody may spend another's number
+
+That cost was a hole: any user who learned a session's ID early could make its numbers fail. The three aims conflict. For a session that nobody has used, `aborted` is either false of some user's coming transaction, or stops it.
+So where there are several users the question is now refused, as it already was to an operator, unless something says whose session is meant: `user`, a recovery token, a restored backup, or the command's being sent in that very session.
+Each of those fences only that user's own. With one user nothing changes.
+
+The price falls on a program that asks from another session, names no user, and whose new session's first statement was lost. It gets error 13, whose message says what to add. Its old test pinned the hole, and
+`test_only_its_own_user_can_spend_a_number_of_a_session_that_nobody_has_heard_of` replaces it. `settle: false` asks with no fence at all (`router/src/transaction/look.rs`).

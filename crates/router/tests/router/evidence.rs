@@ -88,3 +88,56 @@ fn a_write_that_was_applied_is_not_told_that_it_missed() {
     cluster.heal();
     assert_eq!(send(&mut cluster, 1, id(1), 1).unwrap_err().cause.code, Code::TransactionTooOld);
 }
+
+/// Router 0 is sent a command for g2 while every other group elects. Then both are lost.
+fn status_after_a_silent_loss(is_write: bool) -> Result<Status, Code> {
+    let mut cluster = Cluster::with_stock();
+    let others = [G0, G1, GroupId::CATALOG];
+    others.into_iter().for_each(|group| cluster.lose_primary(group));
+    if is_write {
+        send(&mut cluster, 0, id(1), 2).unwrap();
+    } else {
+        let _dying = cluster.start(0, async |it| it.in_transaction(id(1)).write(add(2, 1)).await);
+        cluster.pass(600);
+    }
+    cluster.kill_router(0);
+    cluster.form_again(G2);
+    cluster.pass(10);
+    others.into_iter().for_each(|group| cluster.elect(group));
+    accept_loss_of(&mut cluster, G2);
+    status_or_code(&mut cluster, 2, id(1))
+}
+
+/// Open: journal/bug-unseated_write_is_called_aborted_after_a_loss.md. Nothing that is left differs.
+#[test]
+#[should_panic(expected = "the write is called aborted")]
+fn a_write_whose_router_died_too_is_told_from_a_transaction_that_never_ran() {
+    assert_eq!(status_after_a_silent_loss(false), Ok(Status::Aborted));
+    assert_ne!(status_after_a_silent_loss(true), Ok(Status::Aborted), "the write is called aborted");
+}
+
+/// The only group is lost with router 0, while the catalog elects. Then router 2 is sent a first statement.
+fn status_of_a_transaction_after_a_silent_loss(had_committed: bool) -> Result<Status, Code> {
+    let mut cluster = Cluster::new(1);
+    cluster.run(0, async |it| it.write(insert(rawdoc! {})).await).unwrap();
+    cluster.lose_primary(GroupId::CATALOG);
+    if had_committed {
+        cluster.write_in(0, id(1), vec![insert(rawdoc! {})]).unwrap();
+        cluster.commit(0, id(1), None).unwrap();
+    }
+    cluster.kill_router(0);
+    cluster.form_again(G0);
+    cluster.pass(10);
+    cluster.elect(GroupId::CATALOG);
+    accept_loss_of(&mut cluster, G0);
+    cluster.write_in(2, id(1), vec![insert(rawdoc! {})]).unwrap();
+    status_or_code(&mut cluster, 1, id(1))
+}
+
+/// Open: journal/bug-id_used_again_after_a_loss_is_called_aborted.md. Nothing that is left differs.
+#[test]
+#[should_panic(expected = "the commit is called aborted")]
+fn an_id_that_is_used_again_before_anyone_asks_is_told_from_a_new_one() {
+    assert_eq!(status_of_a_transaction_after_a_silent_loss(false), Ok(Status::Aborted));
+    assert_ne!(status_of_a_transaction_after_a_silent_loss(true), Ok(Status::Aborted), "the commit is called aborted");
+}
