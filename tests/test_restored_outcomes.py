@@ -6,6 +6,7 @@ import uuid
 from pathlib import Path
 from unittest import mock
 
+import bson
 import pytest
 from bson import Binary, Int64
 from harness import Cluster, eventually, fails, ids, shard, status, transaction_id
@@ -151,6 +152,27 @@ def test_a_commit_is_not_acknowledged_for_a_restored_write(tmp_path):
         waybill("restore", "--uri", new.uri, "--from", tmp_path)
         assert send(new, written, "admin", {"commitTransaction": 1})["code"] == 251
         assert status(client, written) == "committed"
+
+
+@pytest.mark.parametrize("tells_writes", [True, False])
+def test_an_earlier_releases_backup_confirms_a_commit_only_if_it_tells_writes_apart(tmp_path, tells_writes):
+    def as_it_was(frame):
+        """One release left out `written` if it was empty, and those before it always did."""
+        reply = bson.decode(frame[21:])
+        blocks = [block for outcome in reply.get("documents", []) for block in outcome.get("blocks", [])]
+        for block in blocks:
+            if not (tells_writes and block["written"]):
+                del block["written"]
+        body = frame[4:21] + bson.encode(reply)
+        return (4 + len(body)).to_bytes(4, "little") + body if blocks else frame
+
+    with running() as (old, _), relay(old, lambda *_: False, as_it_was) as uri:
+        committed = bill(old, new_id(), "kept")
+        waybill("backup", "--uri", uri, "--out", tmp_path)
+    with running() as (new, client):
+        waybill("restore", "--uri", new.uri, "--from", tmp_path)
+        assert send(new, committed, "admin", {"commitTransaction": 1}).get("code") == (None if tells_writes else OUTCOME_UNKNOWN)
+        assert status(client, committed) == "committed"
 
 
 def test_a_commit_just_before_or_after_the_backups_time_is_not_guessed_at(tmp_path):
