@@ -55,7 +55,7 @@ impl Shard {
         let mut ballots: Vec<_> = naming.map(|sealed| sealed.ballot.clone()).collect();
         ballots.sort_by_key(|ballot| ballot.attempt);
         if self.losses.row.written_off.insert((lost, founding)) {
-            // The lost group may have voted for any of these, whose `Seal` is still on its way here.
+            // Then every attempt that the lost group may have voted for is bereft or refused, and the old numbers are complete.
             for attempt in self.open.iter().map(|(attempt, _)| attempt).collect::<BTreeSet<_>>() {
                 self.abort_open(attempt, "the loss of another group was accepted");
             }

@@ -60,7 +60,7 @@ impl Worker {
             return report(Outcome::Committed);
         }
         if let Some((home, _)) = receipt.as_ref().filter(|_| groups.len() > 1) {
-            // If it refused a repeat and was then lost, the others would commit that.
+            // It refuses a repeat, which should not freeze the others' locks while it is slow to.
             transaction.votes_first = Some(*home);
         }
         self.spawn(Commit { worker: self.clone(), transaction, groups, receipt }.run(report));

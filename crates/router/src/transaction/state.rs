@@ -252,7 +252,7 @@ impl Transaction {
     }
 
     /// Takes the token that came with the commit. A repeat may bring it to another router, which will take the refusals of
-    /// its groups for everyone's. If it lacks some voter, that holds only if one of its own votes first; see `bereft`.
+    /// its groups for everyone's. If it lacks some voter, one of its own votes first, so that no other is left prepared.
     pub(super) fn note_token(&mut self, token: Option<&RecoveryToken>) {
         let (named, voters) = (token.map_or(&[][..], |token| &token.groups), self.voters());
         if voters.iter().any(|voter| !named.contains(voter)) {
