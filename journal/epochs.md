@@ -23,6 +23,7 @@ Accepting a loss begins an *epoch*. The catalog picks a time an hour above its c
 | The bound as a document, renewed an hour ahead | Also the first design. It needs a writer, and room in the catalog. The catalog's logged ceiling already is such a record, and is kept when its disks are full. |
 
 **Cost.** One byte in each reply, and nine after a loss. Cluster time leaps an hour at each acceptance, and runs at half speed until the wall clock has caught up, two hours later.
+A router's transactions now need the old numbers too, which it reads from the catalog once. The simulator's `--busy-item` figures, [with ratification and epochs together](ratify-every-commit.md#what-it-costs), never reach a loss.
 Dates, expiry and the history that is kept go by other clocks. A router that has not yet heard of the leap may wait for its next ping before it serves an unsigned time.
 
 ## Seats

@@ -14,6 +14,22 @@ Nothing is applied or reported before every group has. After a loss, a prepared 
 | An operator settles each one | An acknowledged commit would keep its locks and lose its status. A rough trial failed 26 fault tests. |
 | One group logs the decision | That group can be the one that is lost. |
 
+## What it costs
+
+`waybill-sim --busy-item RATE --round-trip-us R`, one run each, in simulated time. The rounds before the reply are as many as before, but `Foretell` was one round trip to a primary, and `Ratify` is also one to its backups and a sync.
+A busy document is held for that much longer. "After" also has [epochs](epochs.md), which send nothing until there is a loss. Real processes were not measured.
+
+| R, ms | Offered a second | Before: moves/s, p50, p99 ms | After |
+|--:|--:|---|---|
+| 1 | 100 | 100, 17.2, 40.6 | 100, 18.8, 57.1 |
+| 1 | 200 | 200, 20.8, 87.9 | 200, 26.4, 132.8 |
+| 1 | 300 | 291, falls behind | 261, falls behind |
+| 1 | 400 | 305, falls behind | 269, falls behind |
+| 0.3 | 100 | 100, 9.1, 17.5 | 100, 10.2, 21.8 |
+| 0.3 | 400 | 400, 12.5, 65.3 | 398, 25.4, 148.9 |
+
+So the busiest item loses about 12% of its capacity. It was taken whatever the cost, as the only known end to the wrong answer.
+
 ## What the time in the ratification gives
 
 The first plan only moved `Foretell`, which told the earlier voters the commit time without logging it, into the second round. But a time that is *logged* outlives the group whose vote it was.
@@ -44,4 +60,4 @@ To abort it instead would lose acknowledged writes.
 ## Tests
 
 `crates/router/tests/router/ratified.rs` has a story for each of the rules in `Rule::FOR_LOSSES`, which must fail when that is switched off, and stories for format 29's rows. The simulator loses no group for good, so it cannot catch these.
-The model `loss` has the second round, and breaks without any one of its seven rules. It no longer breaks if a write-off leaves open transactions alone. The tests that had to change are in [changed-tests.md](changed-tests.md).
+The model `loss` has the second round, and breaks without any one of its seven rules. It no longer breaks if a write-off leaves open transactions alone. `wrecks` passed seeds 1000 to 2199. The tests that had to change are in [changed-tests.md](changed-tests.md).
