@@ -56,6 +56,8 @@ type Run struct {
 	sweeper *Client    // nil without the bank workload
 	counter atomic.Int64
 	report  Report
+
+	survival *survival
 }
 
 type Report struct {
@@ -199,6 +201,9 @@ func (r *Run) test(ctx context.Context) (err error) {
 	if r.report.Untested != nil {
 		return nil
 	}
+	if err := checkLossIsJudged(chosenFaults, workloads); err != nil {
+		return err
+	}
 	if err := r.applyLoad(ctx, chosenFaults, workloads); errors.Is(err, errNoRecovery) && ctx.Err() == nil {
 		r.report.violate("recovery/stuck", "%v", err)
 	} else if err != nil {
@@ -289,7 +294,7 @@ func (r *Run) choose(status Status) ([]fault, []workload) {
 		r.escrowWorkload(), r.skewWorkload(), r.lookupWorkload(), r.moveWorkload(),
 		r.pagesWorkload(), r.indexedWorkload(), r.orderWorkload(), r.advanceWorkload(), r.uniqueWorkload(), r.manyWorkload(), r.queueWorkload(),
 		r.rerunWorkload(), r.buildWorkload(), r.backupWorkload(), r.namesWorkload(), r.cursorsWorkload(), r.expiryWorkload(), r.restoreWorkload(), r.splitWorkload(),
-		r.birthsWorkload(), r.twinsWorkload(), r.bulkyWorkload()}
+		r.birthsWorkload(), r.twinsWorkload(), r.bulkyWorkload(), r.surviveWorkload(), r.batchesWorkload()}
 	return filter(faults, func(f fault) bool {
 			return r.selected(r.faultList, f.name, !f.optIn, f.needs == nil || f.needs(status))
 		}),
@@ -308,7 +313,7 @@ func (r *Run) prepare(ctx context.Context, w workload, n int) (placement []strin
 	}
 	defer c.driver.Disconnect(ctx)
 	isLate := r.late && w.name != "availability"
-	if isLate {
+	if isLate || w.ownRanges {
 		err = c.coll.Database().CreateCollection(ctx, w.name)
 	} else if r.mongos && r.ranged && w.name != "availability" {
 		err = c.shardByRanges(ctx, w)
