@@ -18,7 +18,8 @@ The rest, with 18 from the first 4,000 random commands, came to:
 | `{"a.b.$": 1}` shows an item that did not match, if scalars come before it | Kept ours: it is the very bug that we had just fixed |
 | The floor of the decimal log2 of 16 is 3 | Kept ours |
 
-Six excuses in `known.py` were no longer needed, since 8.3 agrees with what Waybill already did.
+24,000 more random commands found a wrong answer in `$dateFromString` (an offset in the text may stand beside the zone UTC), which was mended. They also found that after an `$unwind` MongoDB keeps a removed
+field's place only in documents that had an array. That needs a flag on each document, and is listed instead. Six excuses in `known.py` were no longer needed, since 8.3 agrees with what Waybill already did.
 
 ## Null and stored indexes
 

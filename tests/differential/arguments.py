@@ -146,7 +146,6 @@ COMPARED = ["n", "nModified", "upserted", "value", "values", "lastErrorObject"]
 
 # By command and argument: the values for which Waybill differs, and why that is harmless.
 EXCUSES = {
-    ("drop", "drop"): (["false"], "since 7.0, dropping what does not exist succeeds"),
     ("insert", "writeConcern.w"): ([0, 2**40], "the reply says what was written, and whether the concern was met"),
     ("findAndModify", "update"): ([[]], "an empty list of array filters is allowed beside a pipeline, as in `update`"),
     ("create", "validator"): ([{}], "an empty validator is listed"),
@@ -161,8 +160,10 @@ EXCUSES = {
     ("usersInfo", "showPrivileges"): (VALUES, "roles can be shown for all users at once"),
     ("update", "updates.0.u.$push.list.$position"): ([2**40], "nModified counts only documents that changed"),
     ("update", "updates.0.u.$push.list.$each"): ([[]], "nModified counts only documents that changed"),
-    ("aggregate", "pipeline.0.$set.inner"): ([{}], "since 6.1, `{}` is a value"),
-    ("aggregate", "pipeline.0.$set.inner.y"): ([{}], "since 6.1, `{}` is a value"),
+    **{
+        ("aggregate", f"pipeline.0.{path}"): ([MinKey()], "the peer's newer engine wraps it in a document")
+        for path in ["$group._id", "$group.m.$maxN.input", "$group.t.$topN.output", "$bucket.default"]
+    },
 }
 
 

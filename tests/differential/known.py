@@ -11,8 +11,10 @@ from .compare import agrees, canonical, dumps
 from .layouts import INVALID_TEXT
 
 TRIES_MAX = 400
-# In `$indexOfArray`, `$setEquals`, `$graphLookup` and a regular expression's options.
-OTHER_CODES = [(50809, 40090), (5887502, 17044), (13111, 40103), (51110, 51108)]
+# In `$indexOfArray`, `$setEquals`, `$graphLookup`, a regular expression's options, and an upsert's `_id` that is an array.
+OTHER_CODES = [(50809, 40090), (5887502, 17044), (13111, 40103), (51110, 51108), (54, 53)]
+# A bad date with a bad zone, and a `$rename` from a positional path to an empty one. Taking either out changes too much.
+TWO_FAULTS = [(16006, 40517), (56, 2)]
 PATH_COLLISIONS = [{"error": 31249}, {"error": 31250}]
 
 
@@ -49,6 +51,9 @@ def reason(case, layout, answer, peer):
     if "error" in expected and "error" in answer:
         if any(would_agree(less) for less in itertools.islice(parts_removed(command), TRIES_MAX)):
             return "two faults, of which MongoDB names Waybill's once the other is taken out"
+    if any("$unwind" in stage for stage in stages) and dumps(with_fields_sorted(expected)) == dumps(with_fields_sorted(answer)):
+        if would_agree({**command, "pipeline": [{"$set": {"_id": "$_id"}}, *stages]}):
+            return "MongoDB keeps no place for a removed field, in a document that $unwind passed on unchanged"
     if sees_holes(case, stages, layout, answer, peer):
         return "MongoDB keeps holes where $project dropped an array's items, which the next stage can see"
     if mentions("$graphLookup") and "$regularExpression" in dumps(case["collections"]) and is_small(case):
@@ -65,7 +70,9 @@ def reason(case, layout, answer, peer):
         return "a decimal power or logarithm has other trailing digits"
     if answer == {"error": 238} and re.search(r'"\$(a?(sin|cos|tan)[h2]?|\w+To(Radians|Degrees))":.*\$numberDecimal', text):
         return "trigonometry on decimals is missing"
-    if answer == {"error": 238} and expected == {"error": 241} and mentions("$toDate", "$dateFromString", "$convert"):
+    if answer == {"error": 238} and expected == {"error": 5976500}:
+        return "calendar operations far outside the years -9999 to 9999 are missing"
+    if answer == {"error": 238} and mentions("$toDate", "$dateFromString", "$convert") and fails_to_convert(case, peer):
         return "dates as text in other forms are missing, so only some text is known to be no date"
     if mentions("$log") and dumps(expected) == dumps(answer).replace('Decimal":"-Infinity"', 'Decimal":"Infinity"') != dumps(answer):
         return "MongoDB's decimal logarithm of infinity is positive to any base"
@@ -80,6 +87,8 @@ def reason(case, layout, answer, peer):
         return "MongoDB adds an upsert's equalities in the order of a hash table"
     if (expected.get("error"), answer.get("error")) in OTHER_CODES:
         return "MongoDB has a second code for the same fault, when an argument is constant or of one type"
+    if (expected.get("error"), answer.get("error")) in TWO_FAULTS and mentions("timezone", "$rename"):
+        return "two faults in one operator, of which MongoDB names the other"
     if expected == INVALID_TEXT:
         return "MongoDB cuts a character in half"
     return None
@@ -92,6 +101,17 @@ def unoptimised(peer):
         yield
     finally:
         peer.client.admin.command("configureFailPoint", "disablePipelineOptimization", mode="off")
+
+
+def fails_to_convert(case, peer):
+    """Whether MongoDB fails with 241, or would but for an `onError`."""
+
+    def uncaught(item):
+        if isinstance(item, dict):
+            return {name: uncaught(inner) for name, inner in item.items() if name != "onError"}
+        return list(map(uncaught, item)) if isinstance(item, list) else item
+
+    return peer.answer({**case, "command": uncaught(case["command"])}) == {"error": 241}
 
 
 def sees_holes(case, stages, layout, answer, peer):
@@ -167,8 +187,10 @@ def with_fields_sorted(item):
 
 def differs_in_order_of_seed(command, expected, answer):
     """Whether all that differs is the order of fields in documents that upserts made from several equalities."""
-    filters = [statement["q"] for statement in command.get("updates", []) if statement.get("upsert")]
-    if not any(len(equalities(filter).keys() - {"_id"}) > 1 for filter in filters):
+    upserts = [statement for statement in command.get("updates", []) if statement.get("upsert")]
+    # The `_id` is moved to the front, but only after a pipeline has seen the document.
+    fixed = lambda upsert: set() if "$$ROOT" in dumps(upsert.get("u")) else {"_id"}
+    if not any(len(equalities(upsert["q"]).keys() - fixed(upsert)) > 1 for upsert in upserts):
         return False
     made = [upserted["_id"] for upserted in expected.get("upserted", [])]
     settle = lambda document: with_fields_sorted(document) if document["_id"] in made else document

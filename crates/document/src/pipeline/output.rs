@@ -91,6 +91,7 @@ impl Output {
         let input = Expression::parse(names.read(operator, operand)?[0])?;
         let sort =
             || Sort::parse(operand.get("sortBy").document().ok_or_else(|| error!(10065, "sortBy must be an object"))?);
+        ensure!(operand.get("sortBy") != Value::EMPTY_DOCUMENT, 9657900, "{operator} needs a field in its 'sortBy'");
         let order = order.map_or_else(|| sort().map(Order::By), Ok)?;
         let count = |count: Value| match Expression::parse(count)?.constant()? {
             Some(count) => crate::expression::positive_count(count.view()),
