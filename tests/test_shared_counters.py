@@ -46,6 +46,8 @@ def begin(client, sharded, keys):
         sessions.append(session := client.start_session())
         session.start_transaction()
         sharded.find_one({"_id": "nothing"}, session=session)
+        # A group that has not been read at the snapshot may still write beneath it, for a router whose clock is behind.
+        sharded.database.command("find", sharded.name, readConcern={"afterClusterTime": session.operation_time})
         return session
 
     yield start
