@@ -121,6 +121,8 @@ fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violatio
     }
     if has_manifests {
         (shape.groups, shape.routers) = (shape.groups.max(2), shape.routers.max(2));
+        // Otherwise few seeds would have a search that is too long.
+        shape.node.shard.rows_per_turn = dice.pick(&[10, 10, shape.node.shard.rows_per_turn]);
     }
     let mut workload = Workload::draw(&mut dice.fork(), shape.groups);
     if has_strays && reshapes {
