@@ -7,7 +7,9 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use waybill_catalog::{CollectionEntry, GroupEntry, Move, RangeChoice, Route};
 use waybill_document::Code;
-use waybill_protocol::{CollectionId, GroupId, Holding, Install, MoveId, Placement, Reply, Request, Timestamp};
+use waybill_protocol::{
+    CollectionId, GroupId, Holding, Install, Leg, MoveId, Placement, Reply, Request, RouterMessage, Timestamp,
+};
 
 use super::called_off;
 use crate::error::{Cause, is_outage, unexpected_reply};
@@ -192,6 +194,11 @@ impl Worker {
                 Err(cause) => cause,
             };
             tracing::warn!(namespace, from, to, id = id.0, %cause, "a move was cut short");
+            // Its donor would go on calling it carried, while writes that must wait for the move's end did so.
+            if is_outage(cause.code) {
+                let leg = Leg { collection: entry.id, of: id, number: current.leg };
+                self.tell(current.donor, RouterMessage::GaveUp(leg));
+            }
             let is_short = self.now().instant - began < SHORT_LEG;
             entry = loop {
                 let Some(route) = self.load_after_turn_of(&entry, id).await? else { return Err(called_off()) };

@@ -110,6 +110,13 @@ impl Shard {
         require_latest_sessions(self.moves.outbound.values_mut());
     }
 
+    pub(crate) fn note_given_up(&mut self, leg: Leg) {
+        let carrier = self.moves.outbound.get_mut(&(leg.collection, leg.of)).and_then(|it| it.carrier.as_mut());
+        if let Some(carrier) = carrier.filter(|carrier| carrier.leg == leg.number) {
+            carrier.has_given_up = true;
+        }
+    }
+
     /// The export that `step` belongs to, if this primary has had its leg from the start.
     pub(super) fn outbound(&mut self, step: Step) -> Result<&mut Outbound> {
         let outbound = self.moves.outbound.get_mut(&(step.leg.collection, step.leg.of)).ok_or_else(cut_short)?;

@@ -63,6 +63,7 @@ pub(super) struct Carrier {
     mover: RouterId,
     pub(super) recipient: Recipient,
     pub(super) asked_at: Instant,
+    pub(super) has_given_up: bool,
     /// How many parcels have been made, and the last, for a repeated request.
     pub(super) parcels: u64,
     pub(super) last: Option<Transferred>,
@@ -71,7 +72,16 @@ pub(super) struct Carrier {
 
 impl Carrier {
     pub(super) fn new(leg: u32, mover: RouterId, recipient: Recipient, now: Instant) -> Self {
-        Self { leg, mover, recipient, asked_at: now, parcels: 0, last: None, feeding: Feeding::new() }
+        Self {
+            leg,
+            mover,
+            recipient,
+            asked_at: now,
+            has_given_up: false,
+            parcels: 0,
+            last: None,
+            feeding: Feeding::new(),
+        }
     }
 }
 
@@ -189,7 +199,9 @@ impl Outbound {
     }
 
     pub(super) fn progress(&self, now: Instant, alive: &[RouterId]) -> Sending {
-        let is_active = |carrier: &Carrier| alive.contains(&carrier.mover) && now - carrier.asked_at < IDLE_MAX;
+        let is_active = |carrier: &Carrier| {
+            !carrier.has_given_up && alive.contains(&carrier.mover) && now - carrier.asked_at < IDLE_MAX
+        };
         let is_carried = self.carrier.as_ref().is_some_and(is_active);
         Sending { id: self.stored.id, left: self.left(), elapsed: now - self.began, is_carried }
     }
