@@ -42,4 +42,9 @@ searches, alone. An upsert under a key such as `_id.a` is now counted as one tha
 
 - `crates/router/tests/router/batches.rs`. Its first two tests failed before the fix.
 - `tests/test_ordered_batches.py` replays 80 batches that MongoDB 8.3 answered. The last release fails both of its runs in a transaction.
-- The simulator's `MANIFEST_SEEDS`. With `Rule::ChangeKeyInOrder` off, which is the old bug, 4 of the first 40 fail. With it on, the first 240 pass.
+- The simulator's `MANIFEST_SEEDS`. With `Rule::ChangeKeyInOrder` off, which is the old bug, between 0 and 4 of the first 40 failed, as other changes
+  shifted their timing. With it on, the first 200 pass.
+
+**What else those seeds found.** In one, a change of shard key was still waiting 10 s after the faults had ended. It was waiting for a move, as it may, but the move's
+router had given up during the catalog's election. The donor called the move carried for 15 s more, so nobody resumed it. That router now tells the donor
+(`RouterMessage::GaveUp`). It takes an `election_wait` of under 15 s to matter, and the default is 30.
