@@ -53,5 +53,18 @@ One run each, on a shared machine at a load of 25 to 45.
 
 The tests are in `crates/router/tests/router/drains.rs`.
 
-**Not changed.** `addShard` copies an elder's sessions from the start if its router dies, and a removal of a group that is still joining waits for that. A primary leaves an inherited index build alone for 2 s,
+### Very many sessions
+
+The four-minute run showed where the rest of the time goes. In each removal the ranges had left after a few seconds, and 20 s then went in waiting for the workloads' cursors. That wait used to begin again with each router.
+An hour of that load leaves some hundreds of thousands of sessions, so 300,000 refused ones were staged, with one writer and no kills, at a load of about 55:
+
+| | `addShard` | The moves | The rest of the removal |
+|---|--:|--:|--:|
+| As above | 22 s | 32 s | 19 s |
+| A session with no receipts counts for 128 bytes and not 512; a parcel takes up to 1,000; four pages of receipts are stored at once | 23 s | 16 s | 13 s |
+| Listings take up to 1,000 too (at a load of about 45) | 12 s | 17 s | 11 s |
+
+Three recipients shared the donor's throttle, so that bounded the moves. The guess that `addShard` waited for the newcomer was wrong: it waits for each listing, one after another. It now has bookmarks too.
+
+**Not changed.** A primary leaves an inherited index build alone for 2 s,
 so kills that come faster than that hold up a build, and with it a handover.

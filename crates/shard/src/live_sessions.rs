@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 
 use waybill_protocol::{
     GroupId, Instant, LiveSession, NameFilter, NameHash, Receipt, Reply, SessionCursor, SessionId, SessionPage,
-    Timestamp, TransactionId,
+    Timestamp, TransactionId, encoded_size,
 };
 use waybill_storage::{Scan, Store, StoreError, Table};
 
@@ -54,10 +54,29 @@ impl Shard {
         if let Some(lock) = self.sealed.receipt_prepared_by(arrived, matters) {
             return Err(Wait::ToRead(lock).into());
         }
-        Ok(self.session_page(store, from, name)?)
+        Ok(if name.is_none() { self.long_session_page(store, from)? } else { self.session_page(store, from, name)? })
     }
 
-    pub(crate) fn session_page(
+    /// For a copy of all of them. Each page takes two rounds of replication, so short ones would make a million take minutes.
+    pub(crate) fn long_session_page(
+        &mut self,
+        store: &dyn Store,
+        from: SessionCursor,
+    ) -> Result<SessionPage, StoreError> {
+        let mut page = self.session_page(store, from, None)?;
+        while let Some(from) = page.next
+            && page.sessions.len() < self.config.rows_per_turn as usize
+            && encoded_size(&page.sessions) < PAGE_BYTES / 4
+            && !self.break_is_overdue()
+        {
+            let more = self.session_page(store, from, None)?;
+            page.sessions.extend(more.sessions);
+            page.next = more.next;
+        }
+        Ok(page)
+    }
+
+    fn session_page(
         &mut self,
         store: &dyn Store,
         from: SessionCursor,

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use waybill_protocol::{Backlog, Instant, Parcel, Recipient, SessionCursor, encoded_size};
+use waybill_protocol::{Backlog, Instant, Parcel, Recipient, SessionCursor};
 use waybill_storage::Store;
 
 use super::outbound::Carrier;
@@ -111,8 +111,9 @@ impl Shard {
         let (mut row, mut rest) = match place {
             FeedPlace::Log { row, rest } => (row, rest),
             FeedPlace::Pass { next, row } => {
-                let next = self.pack_pages(store, next, parcel)?;
-                return Ok(next.map_or(FeedPlace::Log { row, rest: None }, |next| FeedPlace::Pass { next, row }));
+                let page = self.long_session_page(store, next)?;
+                parcel.sessions = page.sessions;
+                return Ok(page.next.map_or(FeedPlace::Log { row, rest: None }, |next| FeedPlace::Pass { next, row }));
             }
         };
         let mut room = PAGE_BYTES;
@@ -130,26 +131,6 @@ impl Shard {
         }
         self.effort += parcel.sessions.len();
         Ok(FeedPlace::Log { row, rest })
-    }
-
-    /// A parcel takes two rounds of replication, so one page in each would make a pass over a million sessions take minutes.
-    fn pack_pages(
-        &mut self,
-        store: &dyn Store,
-        mut from: SessionCursor,
-        parcel: &mut Parcel,
-    ) -> Result<Option<SessionCursor>> {
-        let mut bytes = 0;
-        loop {
-            let page = self.session_page(store, from, None)?;
-            bytes += encoded_size(&page.sessions);
-            parcel.sessions.extend(page.sessions);
-            let has_room = parcel.sessions.len() < self.config.rows_per_turn as usize && bytes < PAGE_BYTES / 4;
-            match page.next {
-                Some(next) if has_room && !self.break_is_overdue() => from = next,
-                next => return Ok(next),
-            }
-        }
     }
 
     pub(crate) fn end_unused_feeds(&mut self) {
