@@ -7,7 +7,7 @@ use smallvec::{SmallVec, smallvec};
 use waybill_document::{
     Filter, FilterCache, IndexSpec, KeyPattern, KeyRange, Result, Validator, WorkMeter, field, timeless_clauses,
 };
-use waybill_protocol::{CollectionRef, GlobalIndex, GroupId, Posting, SessionId, SightingKey, Timestamp};
+use waybill_protocol::{CollectionRef, GlobalIndex, GroupId, KeySpan, Posting, SessionId, SightingKey, Timestamp};
 
 use crate::fields::malformed;
 use crate::layout::place_of;
@@ -181,6 +181,16 @@ impl Route {
             [group] => Ok(smallvec![group]),
             _ => Ok(self.owners_of_matches(&Filter::parse(filter)?)),
         }
+    }
+
+    /// One span with every shard key that can match.
+    pub fn keys_around(&self, filter: &RawDocument) -> KeySpan {
+        let ranges = self.shard_key.as_ref().and_then(|key| Some(key.ranges(&Filter::parse(filter).ok()?)));
+        let around = ranges
+            .into_iter()
+            .flatten()
+            .reduce(|all, next| KeyRange { start: all.start.min(next.start), end: all.end.max(next.end) });
+        around.map_or_else(KeySpan::default, |keys| KeySpan { start: keys.start.into(), end: Some(keys.end.into()) })
     }
 
     pub fn targets_of(&self, filter: &Filter) -> Groups {

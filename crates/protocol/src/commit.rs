@@ -12,8 +12,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, CollectionId, CollectionRef, DeferredWrite, GroupId, NameHash, Participation, Pin, StatementResult,
-    Timestamp, TransactionId,
+    Attempt, CollectionId, CollectionRef, DeferredWrite, GroupId, KeySpan, NameHash, Participation, Pin,
+    StatementResult, Timestamp, TransactionId,
 };
 
 /// Ends a transaction's statements and asks for a vote. Only the router that ran them sends this.
@@ -35,6 +35,8 @@ pub struct Seal {
     /// If the transaction shared a document: its reads in this group. The group refuses unless those documents are as
     /// they were at `snapshot`, and keeps them so until the decision. Each comes with the name that it was read under.
     pub pins: Vec<(NameHash, Pin)>,
+    /// For each of those reads, shard keys that include all that could match. No range with any of them moves meanwhile.
+    pub pinned_keys: Vec<(CollectionId, KeySpan)>,
     /// It holds a busy document in some group, so others are probably waiting for every one of its votes.
     pub contended: bool,
     /// These take effect first.

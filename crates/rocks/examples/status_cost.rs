@@ -108,6 +108,7 @@ impl Primary {
             receipt: None,
             posted_at: Timestamp::ZERO,
             contended: false,
+            pinned_keys: Vec::new(),
             pins: Vec::new(),
         }));
         assert_eq!(self.shard.status().open, 0);

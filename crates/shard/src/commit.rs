@@ -20,6 +20,7 @@ use crate::effort::{LOCKS_PER_ROW, ROWS_PER_STATEMENT, TRANSACTION_BYTES_PER_ROW
 use crate::halt::{Halt, Result, disk_full};
 use crate::keys::DocumentKey;
 use crate::locks::{LockKey, Mode};
+use crate::moves::PinnedKeys;
 use crate::open::LOST_WITH_PRIMARY;
 use crate::overlay::Secrecy;
 use crate::read_locks::DEFERRED_TOO_LATE;
@@ -71,7 +72,10 @@ impl Shard {
         let (writes, mut locks) = self.open.remove(attempt).map(|open| (open.writes, open.locks)).unwrap_or_default();
         self.effort += writes.bytes / TRANSACTION_BYTES_PER_ROW;
         let pins = pinned(seal).into_iter().filter(|_| Rule::PinReads.holds()).map(LockKey::Document);
+        let held_before = locks.len();
         locks.extend(pins.filter(|lock| self.locks.acquire(lock.clone(), Mode::Pin, attempt)));
+        // A write that was undone is held as a pin is, and may have been of any key.
+        let pinned_keys = PinnedKeys::of(seal, &locks[held_before..]).filter(|_| writes.undone.is_empty());
         let edits: Vec<_> = writes.edits.into_values().map(|edit| edit.seal(self.config.deltas_max)).collect();
         if let Some(Receipt { id, statement, .. }) = seal.receipt {
             self.locks.acquire(LockKey::Receipt(id, statement), Mode::Exclusive, attempt);
@@ -102,7 +106,7 @@ impl Shard {
         let sealed = Sealed::new(ballot.clone(), time, now, now + self.config.decision_overdue);
         let (shares, is_contended) = (writes.shares, seal.contended);
         let pinned = [pinned(seal), writes.undone].concat();
-        self.prepare(Sealed { rows, shares, receipt, locks, is_contended, ..sealed }, edits, pinned);
+        self.prepare(Sealed { rows, shares, receipt, locks, is_contended, pinned_keys, ..sealed }, edits, pinned);
         Ok(Vote::Prepared { ballot, time })
     }
 

@@ -30,6 +30,7 @@ use crate::halt::decode_row;
 use crate::increment::Increment;
 use crate::keys::{self, DocumentKey};
 use crate::locks::{LockKey, Locks, Mode};
+use crate::moves::PinnedKeys;
 use crate::overlay::{Overlay, View};
 use crate::shard::Shard;
 use crate::upkeep::Marks;
@@ -160,6 +161,8 @@ pub(crate) struct Sealed {
     pub(crate) collections: CollectionIds,
     /// Those in which it may have a pin. The read behind a pin may be of any range, whatever is in its place.
     pub(crate) pinned_in: CollectionIds,
+    /// Narrows that, if it is known.
+    pub(crate) pinned_keys: Option<Box<PinnedKeys>>,
     pub(crate) staged: Option<Staged>,
     pub(crate) ratification: Ratification,
     /// As in `Seal`.
@@ -195,6 +198,7 @@ impl Sealed {
             shares: Vec::new(),
             collections: CollectionIds::new(),
             pinned_in: CollectionIds::new(),
+            pinned_keys: None,
             staged: None,
             ratification: Ratification::Absent,
             is_contended: false,

@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use waybill_catalog::{GroupEntry, Groups};
-use waybill_document::Code;
+use waybill_document::{Code, trusted};
 use waybill_protocol::{Ballot, Decision, GroupId, NameHash, Receipt, Request, Rule, Seal, Vote};
 
 use super::settle::{Tally, vote_of};
@@ -223,10 +223,13 @@ impl Commit {
     }
 
     fn seal(&self, group: GroupId) -> Request {
-        let pins = self.transaction.shown.pins_in(group).filter(|_| self.transaction.shared);
+        let pins = || self.transaction.shown.pins_in(group).filter(|_| self.transaction.shared);
         let elsewhere = self.receipt.as_ref().filter(|(home, _)| *home != group);
         Request::Seal(Seal {
-            pins: pins.map(|(route, pin)| (NameHash::of(&route.entry().namespace), pin.clone())).collect(),
+            pins: pins().map(|(read, pin)| (NameHash::of(&read.route.entry().namespace), pin.clone())).collect(),
+            pinned_keys: pins()
+                .map(|(read, _)| (read.route.entry().id, read.route.keys_around(trusted(&read.query.filter))))
+                .collect(),
             participation: self.transaction.participation(group),
             groups: self.groups.to_vec(),
             contended: self.transaction.is_contended(),

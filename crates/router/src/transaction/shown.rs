@@ -71,9 +71,9 @@ impl Shown {
         !self.has_unlisted && !self.readings.iter().any(|reading| matches!(reading.hold, Hold::Nothing))
     }
 
-    pub(super) fn pins_in(&self, group: GroupId) -> impl Iterator<Item = (&Route, &Pin)> {
+    pub(super) fn pins_in(&self, group: GroupId) -> impl Iterator<Item = (&Reading, &Pin)> {
         self.readings.iter().filter_map(move |reading| match &reading.hold {
-            Hold::Pin(pin) | Hold::LockedPin(pin) if reading.parts[0].0 == group => Some((&*reading.route, pin)),
+            Hold::Pin(pin) | Hold::LockedPin(pin) if reading.parts[0].0 == group => Some((reading, pin)),
             _ => None,
         })
     }

@@ -416,6 +416,47 @@ fn a_range_does_not_leave_a_prepared_pin_whose_place_holds_a_document_of_another
     }
 }
 
+/// It has read a document of site 2, or found none, and g0 never votes.
+fn move_beside_a_prepared_pin(fails_over: bool) {
+    for (sought, moved, may_move) in [(2, 3, true), (7, 3, true), (2, 2, false), (7, 2, false)] {
+        let mut cluster = Cluster::with_stock();
+        cluster.run(0, async |client| client.begin().await?.split(STOCK, bytes(rawdoc! { "site": 3 })).await).unwrap();
+        let read = find(rawdoc! { "_id": sought, "site": 2 });
+        cluster.run(0, async |client| client.in_transaction(id(1)).find(read).await).unwrap();
+        cluster.run(1, async |client| client.write(add(0, 1)).await).unwrap();
+        let (mode, writes) = (Mode::Transaction { number: 1, start: false, at: None }, vec![add(0, 1), add(1, 1)]);
+        cluster.run(0, async move |client| client.in_mode(id(1).session, mode).write_all(writes, true).await).unwrap();
+        assert_eq!(cluster.statuses().map(|status| status.counters.shared_increments).sum::<u64>(), 1);
+        cluster.lose(|group, it| match it {
+            Request::Seal(_) | Request::Poll { .. } if group == G0 => Lose::Request,
+            _ => Lose::Nothing,
+        });
+        let commit = cluster.start(0, async |client| client.worker.commit_transaction(id(1), None, None).await);
+        cluster.pass(10);
+        if fails_over {
+            cluster.elect(G2);
+        }
+        let moving = start_move(&mut cluster, moved, "g1");
+        cluster.pass(300);
+        assert_eq!(moving.is_done(), may_move, "document {sought}, and the range of site {moved}");
+        cluster.heal();
+        assert!(cluster.finish(commit).is_ok() || fails_over);
+        cluster.finish(moving).unwrap();
+    }
+}
+
+#[test]
+fn a_prepared_pin_holds_only_the_range_that_was_read() {
+    move_beside_a_prepared_pin(false);
+}
+
+/// Open: see journal/bug-move_waits_for_a_pin_in_another_range.md.
+#[test]
+#[should_panic(expected = "document 2, and the range of site 3")]
+fn so_does_one_that_a_new_primary_has_inherited() {
+    move_beside_a_prepared_pin(true);
+}
+
 /// Had the rival come first, the transaction could not have given its document that key.
 #[test]
 fn a_range_does_not_leave_a_prepared_transaction_that_has_passed_a_document_through_it() {

@@ -1,7 +1,7 @@
 //! The end of a move at the donor.
 //!
 //! Invariant: a range is handed over only when the recipient has stored every change to it, and no transaction holds
-//! any of its documents, or has a pin or a receipt prepared in its collection. The pause only helps that moment come. It
+//! any of its documents, or has a pin on its keys or a receipt in its collection prepared. The pause only helps that moment come. It
 //! is a lease, so a router or a recipient that dies cannot keep writes waiting.
 
 use std::time::Duration;
@@ -162,9 +162,13 @@ impl Shard {
         }
         for sealed in self.sealed.iter().filter(|_| Rule::DrainPrepared.holds()) {
             let mut holds = sealed.receipt.as_ref().is_some_and(|receipt| receipt.collection.id == id);
-            let (is_pinning, mut rows) = (sealed.pinned_in.contains(&id), 0);
+            let (pinned, mut rows) = (sealed.pinned_keys.as_deref(), 0);
+            let is_pinning = sealed.pinned_in.contains(&id) && pinned.is_none_or(|pinned| pinned.meet(id, keys));
             for key in documents_in(&sealed.locks, id) {
-                holds = holds || is_pinning || is_in_range(key, self.sealed.prepared_body(key), &mut rows)?;
+                let is_elsewhere = pinned.is_some_and(|pinned| pinned.account_for(key));
+                holds = holds
+                    || is_pinning
+                    || !is_elsewhere && is_in_range(key, self.sealed.prepared_body(key), &mut rows)?;
             }
             if holds {
                 holders.push(Holder { attempt: sealed.ballot.attempt, since: sealed.held_since, prepared: true });

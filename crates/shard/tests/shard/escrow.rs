@@ -198,6 +198,7 @@ fn sharing_a_counter_does_not_let_write_skew_through() {
     prepare(&mut primary, &writer);
     let Transaction { participation, snapshot, .. } = reader;
     let seal = Seal {
+        pinned_keys: Vec::new(),
         receipt_elsewhere: None,
         participation,
         groups: TWO_GROUPS.to_vec(),

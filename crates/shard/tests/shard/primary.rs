@@ -286,6 +286,7 @@ impl Primary {
             snapshot,
             receipt: None,
             posted_at: Timestamp::ZERO,
+            pinned_keys: Vec::new(),
             pins: Vec::new(),
             deferred,
         })
