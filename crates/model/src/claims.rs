@@ -1,7 +1,7 @@
 //! The claims that give one transaction ID one fate, however many routers hear of it.
 //!
 //! A claim, once sent, may reach any seat any number of times or never, and any reply may be lost. A seat is taken to be
-//! one durable row, which `group` and `seats` justify. What follows a seal is left to `commit`.
+//! one durable row, which `group` and `seats` justify. What follows a prepare is left to `commit`.
 
 use stateright::{Model, Property};
 
@@ -77,7 +77,7 @@ pub(crate) struct State {
     /// Some statement had failed by the time that the commit began.
     has_failed_early: bool,
     is_labelled_transient: bool,
-    is_sealed: bool,
+    is_prepared: bool,
     is_written: bool,
 }
 
@@ -140,7 +140,7 @@ impl Claims {
         }
         match (own.has_run, has_won) {
             (false, true) => (own.has_run, own.asking) = (true, UNANSWERED),
-            (true, true) => state.is_sealed = true,
+            (true, true) => state.is_prepared = true,
             (true, false) => state.is_labelled_transient = true,
             (false, false) => {
                 state.has_failed_early |= !state.is_commit_begun;
@@ -166,7 +166,7 @@ impl Model for Claims {
             is_commit_begun: false,
             has_failed_early: false,
             is_labelled_transient: false,
-            is_sealed: false,
+            is_prepared: false,
             is_written: false,
         }]
     }
@@ -203,13 +203,13 @@ impl Model for Claims {
                 state.routers.iter().filter(|router| router.has_run).count() + usize::from(state.is_written) <= 1
             }),
             Property::always("a failed statement stops the commit", |_, state: &State| {
-                !(state.is_sealed && state.has_failed_early)
+                !(state.is_prepared && state.has_failed_early)
             }),
             Property::always("the transient label is true", |_, state: &State| {
-                !((state.is_sealed || state.is_written) && state.is_labelled_transient)
+                !((state.is_prepared || state.is_written) && state.is_labelled_transient)
             }),
             Property::sometimes("commits though a seat has refused it", |_, state: &State| {
-                state.is_sealed && state.rows.contains(&Row::Refused)
+                state.is_prepared && state.rows.contains(&Row::Refused)
             }),
         ]
     }

@@ -39,7 +39,7 @@ enum Stage {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Request {
-    Seal,
+    Prepare,
     Poll,
     Commit,
     Abort,
@@ -116,7 +116,7 @@ impl Commit {
             Request::Abort => any(Stage::Refused) || !self.holds(Rule::AbortOnlyOnRefusal),
             Request::Superseded => any(Stage::Forgotten) && all(&[Stage::Prepared, Stage::Forgotten]),
             Request::Forget => state.groups.iter().all(|group| group.acknowledged),
-            Request::Seal | Request::Poll => false,
+            Request::Prepare | Request::Poll => false,
         }
     }
 
@@ -125,9 +125,9 @@ impl Commit {
         let primary = if deposed { group.deposed.as_mut()? } else { &mut group.primary };
         let before = primary.latest();
         let after = match (request, before) {
-            (Request::Seal, Stage::Blank) if primary.open => Stage::Prepared,
-            (Request::Seal, Stage::Refused) if primary.open && !self.holds(Rule::WriteOnceVote) => Stage::Prepared,
-            (Request::Seal | Request::Poll, Stage::Blank) => Stage::Refused,
+            (Request::Prepare, Stage::Blank) if primary.open => Stage::Prepared,
+            (Request::Prepare, Stage::Refused) if primary.open && !self.holds(Rule::WriteOnceVote) => Stage::Prepared,
+            (Request::Prepare | Request::Poll, Stage::Blank) => Stage::Refused,
             (Request::Commit, Stage::Prepared) if self.holds(Rule::KeepOutcome) => Stage::Committed,
             (Request::Commit, Stage::Prepared) | (Request::Forget, Stage::Committed) => Stage::Forgotten,
             (Request::Superseded, Stage::Prepared) if deposed && self.holds(Rule::ConfirmBeforeSuperseding) => {
@@ -148,7 +148,7 @@ impl Commit {
         let stored_or_not = |rule| primary.tail.is_empty() || !self.holds(rule);
         match (request, after) {
             (Request::Forget, _) => {}
-            (Request::Seal | Request::Poll, _) => {
+            (Request::Prepare | Request::Poll, _) => {
                 if stored_or_not(if after == Stage::Refused { Rule::ReplicateRefusal } else { Rule::ReplicatePrepare })
                 {
                     group.votes.insert(after);
@@ -184,7 +184,7 @@ impl Model for Commit {
         let primary = Primary { majority_committed: Stage::Blank, tail: Vec::new(), open: true };
         let group = Group { primary, deposed: None, votes: BTreeSet::new(), acknowledged: false };
         // Anyone may ask for the status at any time.
-        let sent = BTreeSet::from([Request::Seal, Request::Poll]);
+        let sent = BTreeSet::from([Request::Prepare, Request::Poll]);
         let groups = vec![group; self.groups];
         vec![State { groups, sent, elections: 0, seen_committed: false, seen_aborted: false, rolled_back: false }]
     }
@@ -224,7 +224,7 @@ impl Model for Commit {
                 group.deposed = Some(std::mem::replace(&mut group.primary, successor));
                 state.elections += 1;
             }
-            Action::CoordinatorDies => drop(state.sent.remove(&Request::Seal)),
+            Action::CoordinatorDies => drop(state.sent.remove(&Request::Prepare)),
             Action::Send(request) => {
                 state.sent.insert(request);
                 state.seen_committed |= matches!(request, Request::Commit | Request::Superseded);
@@ -251,7 +251,7 @@ impl Model for Commit {
             ),
             Property::sometimes("commits despite a rollback and a dead coordinator", |_, state: &State| {
                 state.rolled_back
-                    && !state.sent.contains(&Request::Seal)
+                    && !state.sent.contains(&Request::Prepare)
                     && state.stored().all(|it| it == Stage::Forgotten)
             }),
             Property::sometimes("superseded", |_, state: &State| state.sent.contains(&Request::Superseded)),

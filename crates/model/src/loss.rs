@@ -42,7 +42,7 @@ enum Stage {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Request {
-    Seal,
+    Prepare,
     Poll,
     Ratify,
     Decide { commits: bool },
@@ -120,7 +120,7 @@ impl Loss {
                 is_polled
                     && (any_voted(left, Stage::Refused) || all_voted(left, bereft) && self.holds(Rule::AbortUnratified))
             }
-            Request::Seal | Request::Poll => false,
+            Request::Prepare | Request::Poll => false,
         }
     }
 
@@ -128,7 +128,7 @@ impl Loss {
         let outcome = |commits| if commits { Stage::Committed } else { Stage::Refused };
         let is_news = request == Request::WriteOff && !std::mem::replace(&mut group.has_written_off, true);
         group.stage = match (request, group.stage) {
-            (Request::Seal, Stage::Open) => Stage::Prepared { is_ratified: false },
+            (Request::Prepare, Stage::Open) => Stage::Prepared { is_ratified: false },
             (Request::Poll | Request::PollWithout, Stage::Open) => Stage::Refused,
             (Request::WriteOff, Stage::Open) if is_news => Stage::Refused,
             (Request::WriteOff, Stage::Prepared { is_ratified }) if is_news => Stage::Bereft { is_ratified },
@@ -174,13 +174,14 @@ impl Model for Loss {
 
     fn init_states(&self) -> Vec<State> {
         let group = Group { stage: Stage::Open, votes: BTreeSet::new(), has_written_off: false };
-        let sent = BTreeSet::from([Request::Seal, Request::Poll]);
+        let sent = BTreeSet::from([Request::Prepare, Request::Poll]);
         vec![State { groups: vec![group; self.groups], first: First::Well, sent }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         for &request in &state.sent {
-            let is_usual = matches!(request, Request::Seal | Request::Poll | Request::Ratify | Request::Decide { .. });
+            let is_usual =
+                matches!(request, Request::Prepare | Request::Poll | Request::Ratify | Request::Decide { .. });
             let from = usize::from(state.first == First::Lost || !is_usual);
             actions.extend((from..self.groups).map(|group| Action::Deliver { group, request }));
         }

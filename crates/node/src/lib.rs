@@ -97,7 +97,7 @@ pub struct NodeStatus {
     pub replica: ReplicaStatus,
     /// Prepared transactions that have no outcome here yet.
     pub prepared: usize,
-    /// Transactions that are open and not yet sealed; 0 unless primary.
+    /// Transactions that are open and not yet prepared; 0 unless primary.
     pub open: usize,
     /// Routers' threads that reach it only through another member.
     pub relayed_links: usize,

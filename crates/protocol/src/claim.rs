@@ -22,9 +22,9 @@ pub type Bucket = [Seat; SEATS_PER_BUCKET];
 pub struct Claim {
     pub id: TransactionId,
     pub attempt: Attempt,
-    /// The attempt has won the ID already, and now asks leave to seal.
+    /// The attempt has won the ID already, and now asks leave to prepare.
     pub is_committing: bool,
-    /// As in `Seal`.
+    /// As in `Prepare`.
     pub is_contended: bool,
     /// The other seats have not been enough, so a group must rule even if it is short of disk or memory.
     pub insists: bool,

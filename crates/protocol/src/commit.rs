@@ -18,7 +18,7 @@ use crate::{
 
 /// Ends a transaction's statements and asks for a vote. Only the router that ran them sends this.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Seal {
+pub struct Prepare {
     /// `sequence` is 0 for a group that only holds the receipt, or pins.
     pub participation: Participation,
     /// Every group that votes. If that is this one alone, and no document is shared, it commits at once; otherwise it

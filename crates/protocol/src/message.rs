@@ -10,9 +10,9 @@ use waybill_document::{Code, Error};
 use crate::{
     Attempt, Ballot, Claim, CollectionId, CollectionRef, Decision, Entries, EntryCopy, Footprint, Founding, GroupId,
     InDoubt, IndexId, IndexTraffic, Install, Lead, LiveSession, Lookup, MemberId, NameHash, Occupancy, Page,
-    Participation, Pin, Placement, Post, Probe, Ratification, Read, RequestId, Roster, RouterId, Ruling,
-    SEATS_PER_BUCKET, Seal, SessionCursor, SessionId, SessionPage, Sighting, SightingKey, Stall, StatementResult,
-    Survivors, Term, Timestamp, TransactionId, Transfer, Transferred, Vote, Write, Written,
+    Participation, Pin, Placement, Post, Prepare, Probe, Ratification, Read, RequestId, Roster, RouterId, Ruling,
+    SEATS_PER_BUCKET, SessionCursor, SessionId, SessionPage, Sighting, SightingKey, Stall, StatementResult, Survivors,
+    Term, Timestamp, TransactionId, Transfer, Transferred, Vote, Write, Written,
 };
 
 pub const RELAY_NEWS_LIFETIME: Duration = Duration::from_secs(1);
@@ -42,7 +42,7 @@ pub enum RouterMessage {
     /// A hint, which may be lost.
     Stalled { attempt: Attempt, stall: Stall },
     /// A client has aborted this transaction through a router that does not know where it ran. A hint, which may be
-    /// lost, and which does nothing to a transaction that has been sealed.
+    /// lost, and which does nothing to a transaction that has been prepared.
     Abandon { id: TransactionId },
     /// Every listed group has acknowledged `Decide`. If this is lost, the attempt comes back as `InDoubt`.
     Forget { attempt: Attempt },
@@ -85,7 +85,7 @@ pub enum Request {
     /// which counts as read at; and that the guards of its shared increments hold then. Answered with `Done`.
     Advance { participation: Participation, snapshot: Timestamp },
     /// Answered with `Vote`.
-    Seal(Seal),
+    Prepare(Prepare),
     /// Asks for the group's vote, and logs a refusal if it has none. With an attempt, a vote for any other attempt is
     /// reported as a refusal. Answered with `Vote`.
     Poll { id: TransactionId, attempt: Option<Attempt> },
@@ -100,9 +100,9 @@ pub enum Request {
     /// Answered with `Done`, once the outcome is majority-committed. Locks are released at once. If the attempt is
     /// `Bereft`, that `Vote` is the answer, and nothing is done.
     Decide { attempt: Attempt, decision: Decision },
-    /// Drops an attempt that was never sealed, and its locks. Its snapshot will never pass `floor`. Answered with `Done`.
+    /// Drops an attempt that was never prepared, and its locks. Its snapshot will never pass `floor`. Answered with `Done`.
     Release { attempt: Attempt, floor: Timestamp },
-    /// Looks for a `Seal::receipt`, waiting for any prepared transaction that carries it. Answered with `Receipt`, or
+    /// Looks for a `Prepare::receipt`, waiting for any prepared transaction that carries it. Answered with `Receipt`, or
     /// with an error if the ID is fenced or too old.
     Recall { id: TransactionId, statement: u32, collection: CollectionRef },
     /// The receipts of statements `first..end` of a write, once no prepared transaction carries one. Answered with

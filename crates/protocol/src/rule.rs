@@ -90,7 +90,7 @@ pub enum Rule {
     RefuseOldClaims,
     /// An attempt runs its first statement only once three seats have granted it the ID.
     ClaimToStart,
-    /// It is sealed only once three have granted it again.
+    /// It is prepared only once three have granted it again.
     ClaimToCommit,
     /// A seat's rows move with it.
     CarryClaims,
@@ -127,7 +127,7 @@ pub enum Rule {
     /// A write that stopped for its entries goes on at a later time than their keepers'.
     WriteAbovePosting,
     /// A transaction commits at a later time than its entries' keepers'.
-    SealAbovePosting,
+    PrepareAbovePosting,
     /// A lookup asks every one of a value's keepers.
     AskEveryKeeper,
     /// A lookup raises its keeper's clock.
@@ -232,7 +232,7 @@ impl Rule {
         Rule::ReplicatePosting,
         Rule::PostBeforeInserting,
         Rule::WriteAbovePosting,
-        Rule::SealAbovePosting,
+        Rule::PrepareAbovePosting,
         Rule::AskEveryKeeper,
         Rule::LookupRaisesClock,
         Rule::ConfirmKeeper,

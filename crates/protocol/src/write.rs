@@ -30,7 +30,7 @@ pub enum WriteScope {
     /// `(id, Statement::number)`. A repeat is answered from the receipt. Routers lend an id of their own to writes
     /// that have none, so that these too can be resent across an election.
     Alone { id: TransactionId, floor: Timestamp },
-    /// The statements see `snapshot`, take locks, and stay in the primary's memory until the transaction is sealed.
+    /// The statements see `snapshot`, take locks, and stay in the primary's memory until the transaction is prepared.
     Transaction {
         participation: Participation,
         snapshot: Timestamp,
@@ -57,7 +57,7 @@ pub enum WriteScope {
 }
 
 /// An update that a router has already answered, by running it on its copy of a document that `Change::Lock` gave it.
-/// It travels with the transaction's next `Write` or `Seal`. The group aborts the transaction unless that still has the
+/// It travels with the transaction's next `Write` or `Prepare`. The group aborts the transaction unless that still has the
 /// lock, and the document and its collection are unchanged.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeferredWrite {
@@ -184,7 +184,7 @@ pub struct Written {
     /// since the old one, and that its other groups still hold its locks; otherwise it must abort.
     pub advanced_to: Option<Timestamp>,
     /// The statement shares its document, and takes effect on whatever that holds at the commit time. So the
-    /// transaction may commit only if all its reads, earlier and later, are in some group's `Seal::pins`.
+    /// transaction may commit only if all its reads, earlier and later, are in some group's `Prepare::pins`.
     pub shared: bool,
     /// Every lock that the transaction has taken here is as good as held up to this time, even if it is lost: nobody
     /// else will write those documents at or beneath it. The promise ends with the transaction's next `Write`.

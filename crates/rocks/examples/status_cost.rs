@@ -99,7 +99,7 @@ impl Primary {
             posted: Vec::new(),
         }));
         let participation = Participation { sequence: 1, term: Some(Term(1)), ..participation };
-        self.ask(Request::Seal(Seal {
+        self.ask(Request::Prepare(Prepare {
             receipt_elsewhere: None,
             deferred: Vec::new(),
             participation,

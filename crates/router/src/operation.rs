@@ -383,7 +383,7 @@ impl Drop for Operation {
     }
 }
 
-/// A transient cause must be one after which no router can seal the transaction.
+/// A transient cause must be one after which no router can prepare the transaction.
 pub(crate) fn in_transaction(cause: Cause) -> Error {
     let advice = if is_transient(cause.code) { Advice::RerunTransaction } else { Advice::None };
     Error { cause, advice }

@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use waybill_protocol::{Document, Instant, Seal};
+use waybill_protocol::{Document, Instant, Prepare};
 
 use crate::collections::Collections;
 use crate::edit::EntryChange;
@@ -76,38 +76,42 @@ pub(crate) fn rows_to_stage(
 
 impl Shard {
     /// Only a prepared transaction can wait for an increment's turn, or be staged over several turns.
-    pub(crate) fn must_prepare(&self, seal: &Seal, rows: usize) -> bool {
-        seal.groups != [self.group]
-            || self.open.get(seal.participation.attempt).is_some_and(|open| !open.writes.shares.is_empty())
+    pub(crate) fn must_prepare(&self, prepare: &Prepare, rows: usize) -> bool {
+        prepare.groups != [self.group]
+            || self.open.get(prepare.participation.attempt).is_some_and(|open| !open.writes.shares.is_empty())
             || !self.fits_between_breaks(rows)
     }
 
     /// The last to be let in may pass the limit, so that no transaction is refused for its size alone.
-    pub(crate) fn lacks_room(&self, seal: &Seal, rows: usize) -> bool {
-        self.sealed.burden.0[class_of(rows)].rows >= self.config.prepared_rows_max && self.must_prepare(seal, rows)
+    pub(crate) fn lacks_room(&self, prepare: &Prepare, rows: usize) -> bool {
+        self.prepared.burden.0[class_of(rows)].rows >= self.config.prepared_rows_max && self.must_prepare(prepare, rows)
     }
 
     /// Returns once there is room, or waiting for it has become pointless.
-    pub(crate) fn await_room(&mut self, seal: &Seal) -> Result<(), Wait> {
-        if self.sealed.burden.0.iter().all(|class| class.rows < self.config.prepared_rows_max) {
+    pub(crate) fn await_room(&mut self, prepare: &Prepare) -> Result<(), Wait> {
+        if self.prepared.burden.0.iter().all(|class| class.rows < self.config.prepared_rows_max) {
             return Ok(());
         }
         // It may look many times, and needs to know only whether it is large.
         let mut rows = 0;
-        for part in self.weights(seal) {
+        for part in self.weights(prepare) {
             rows += part;
-            if rows > ORDINARY_ROWS_MAX && self.must_prepare(seal, rows) {
+            if rows > ORDINARY_ROWS_MAX && self.must_prepare(prepare, rows) {
                 break;
             }
         }
         self.effort += rows.min(self.config.rows_per_turn as usize) / KEYS_PER_ROW;
-        let is_moving = self.now.instant - self.sealed.burden.0[class_of(rows)].moved_at < STANDSTILL;
-        if is_moving && self.lacks_room(seal, rows) { Err(Wait::Until(self.now.instant + LOOK_AGAIN)) } else { Ok(()) }
+        let is_moving = self.now.instant - self.prepared.burden.0[class_of(rows)].moved_at < STANDSTILL;
+        if is_moving && self.lacks_room(prepare, rows) {
+            Err(Wait::Until(self.now.instant + LOOK_AGAIN))
+        } else {
+            Ok(())
+        }
     }
 
     /// The rows that each part of an open transaction would add if it were prepared.
-    pub(crate) fn weights<'a>(&'a self, seal: &'a Seal) -> impl Iterator<Item = usize> + 'a {
-        let open = self.open.get(seal.participation.attempt).into_iter();
+    pub(crate) fn weights<'a>(&'a self, prepare: &'a Prepare) -> impl Iterator<Item = usize> + 'a {
+        let open = self.open.get(prepare.participation.attempt).into_iter();
         let edits = open.clone().flat_map(|open| open.writes.edits.values()).map(|edit| {
             let bodies = [edit.before.body.as_ref(), edit.after.as_ref()];
             bodies[0].map_or(0, |_| ROWS_PER_FETCH) + rows_to_stage(&self.collections, &edit.key, bodies, &edit.entries)
@@ -117,7 +121,7 @@ impl Shard {
             ROWS_PER_FETCH + ROWS_PER_STATEMENT + rows_to_stage(&self.collections, key, [body, body], &[])
         });
         let read_locks = open.clone().flat_map(|open| open.read_locks.documents());
-        let held = read_locks.map(DocumentKey::bytes).chain(seal.pins.iter().map(|(_, pin)| &pin.0));
+        let held = read_locks.map(DocumentKey::bytes).chain(prepare.pins.iter().map(|(_, pin)| &pin.0));
         let held = held.map(|key| 1 + key.len() / INHERITED_BYTES_PER_ROW);
         let bytes = open.map(|open| open.writes.bytes / INHERITED_BYTES_PER_ROW);
         std::iter::once(ROWS_PER_FETCH).chain(bytes).chain(edits).chain(shares).chain(held)

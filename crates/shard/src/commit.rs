@@ -9,13 +9,13 @@ use std::ops::Range;
 
 use waybill_document::{Code, Error};
 use waybill_protocol::{
-    Attempt, Ballot, CollectionRef, Decision, Failure, Instant, NameFilter, Receipt, Reply, Rule, Seal, SessionId,
+    Attempt, Ballot, CollectionRef, Decision, Failure, Instant, NameFilter, Prepare, Receipt, Reply, Rule, SessionId,
     StatementResult, Timestamp, TransactionId, Vote,
 };
 use waybill_storage::{Store, StoreError};
 
 use crate::burden::rows_to_stage;
-use crate::edit::SealedEdit;
+use crate::edit::FinishedEdit;
 use crate::effort::{LOCKS_PER_ROW, ROWS_PER_STATEMENT, TRANSACTION_BYTES_PER_ROW};
 use crate::halt::{Halt, Result, disk_full};
 use crate::keys::DocumentKey;
@@ -23,8 +23,8 @@ use crate::locks::{LockKey, Mode};
 use crate::moves::PinnedKeys;
 use crate::open::LOST_WITH_PRIMARY;
 use crate::overlay::Secrecy;
+use crate::prepared::{Ending, PreparedTransaction, PreparedWrite, collections_of};
 use crate::read_locks::DEFERRED_TOO_LATE;
-use crate::sealed::{Ending, PreparedWrite, Sealed, collections_of};
 use crate::seats::claiming_namesakes;
 use crate::sessions::{Fate, Session, committed_namesakes};
 use crate::shard::{Progress, Shard};
@@ -38,13 +38,13 @@ fn refused(reason: &str) -> Vote {
     Vote::Refused { reason: reason.to_owned() }
 }
 
-fn pinned(seal: &Seal) -> Vec<DocumentKey> {
-    seal.pins.iter().filter_map(|(_, pin)| DocumentKey::from_row(&pin.0)).collect()
+fn pinned(prepare: &Prepare) -> Vec<DocumentKey> {
+    prepare.pins.iter().filter_map(|(_, pin)| DocumentKey::from_row(&pin.0)).collect()
 }
 
 impl Shard {
-    pub(crate) fn seal(&mut self, store: &dyn Store, seal: &Seal) -> Result<Vote> {
-        let (id, attempt) = (seal.participation.id, seal.participation.attempt);
+    pub(crate) fn vote(&mut self, store: &dyn Store, prepare: &Prepare) -> Result<Vote> {
+        let (id, attempt) = (prepare.participation.id, prepare.participation.attempt);
         match self.vote_cast(store, id, Some(attempt))? {
             Some(Vote::Refused { .. }) if !Rule::WriteOnceVote.holds() => {}
             // This attempt's writes are still here, so it was some other that committed.
@@ -56,14 +56,14 @@ impl Shard {
             None => {}
         }
         self.release_provisional(attempt);
-        self.await_room(seal)?;
+        self.await_room(prepare)?;
         let grounds = match self.await_followed(store, attempt)? {
-            true => self.grounds_to_refuse(store, seal)?,
+            true => self.grounds_to_refuse(store, prepare)?,
             false => Some("it incremented a document behind a transaction whose outcome is overdue"),
         };
         let grounds = grounds.or((!self.has_room_to_vote(attempt)).then_some(Vote::NO_SPACE));
-        let rows = self.weights(seal).sum();
-        let (is_prepared, is_crowded_out) = (self.must_prepare(seal, rows), self.lacks_room(seal, rows));
+        let rows = self.weights(prepare).sum();
+        let (is_prepared, is_crowded_out) = (self.must_prepare(prepare, rows), self.lacks_room(prepare, rows));
         if let Some(reason) = grounds.or(is_crowded_out.then_some(TOO_MUCH_PREPARED)) {
             self.abort_open(attempt, reason);
             return Ok(self.refuse(store, id, reason)?);
@@ -71,24 +71,24 @@ impl Shard {
 
         let (writes, mut locks) = self.open.remove(attempt).map(|open| (open.writes, open.locks)).unwrap_or_default();
         self.effort += writes.bytes / TRANSACTION_BYTES_PER_ROW;
-        let pins = pinned(seal).into_iter().filter(|_| Rule::PinReads.holds()).map(LockKey::Document);
+        let pins = pinned(prepare).into_iter().filter(|_| Rule::PinReads.holds()).map(LockKey::Document);
         let held_before = locks.len();
         locks.extend(pins.filter(|lock| self.locks.acquire(lock.clone(), Mode::Pin, attempt)));
         // A write that was undone is held as a pin is, and may have been of any key.
-        let pinned_keys = PinnedKeys::of(seal, &locks[held_before..]).filter(|_| writes.undone.is_empty());
-        let edits: Vec<_> = writes.edits.into_values().map(|edit| edit.seal(self.config.deltas_max)).collect();
-        if let Some(Receipt { id, statement, .. }) = seal.receipt {
+        let pinned_keys = PinnedKeys::of(prepare, &locks[held_before..]).filter(|_| writes.undone.is_empty());
+        let edits: Vec<_> = writes.edits.into_values().map(|edit| edit.finish(self.config.deltas_max)).collect();
+        if let Some(Receipt { id, statement, .. }) = prepare.receipt {
             self.locks.acquire(LockKey::Receipt(id, statement), Mode::Exclusive, attempt);
             locks.push(LockKey::Receipt(id, statement));
         }
-        let receipt = seal.receipt.clone();
-        self.timeline.observe(seal.snapshot);
-        if Rule::SealAbovePosting.holds() {
-            self.timeline.observe(seal.posted_at);
+        let receipt = prepare.receipt.clone();
+        self.timeline.observe(prepare.snapshot);
+        if Rule::PrepareAbovePosting.holds() {
+            self.timeline.observe(prepare.posted_at);
         }
         let time = self.tick();
         self.overlay.count_operation();
-        if let Some((write, collection)) = seal.receipt_elsewhere {
+        if let Some((write, collection)) = prepare.receipt_elsewhere {
             let names = self.collections.names_held(collection, write.session);
             self.sessions.reach(store, &mut self.overlay, write, names, time)?;
             self.note_receipt(collection);
@@ -100,18 +100,22 @@ impl Shard {
             return Ok(Vote::Committed { time: Some(time) });
         }
         let (ballot, now) =
-            (Ballot { id, attempt, groups: seal.groups.clone(), is_one_round: false }, self.now.instant);
+            (Ballot { id, attempt, groups: prepare.groups.clone(), is_one_round: false }, self.now.instant);
         let documents = locks.iter().filter(|lock| matches!(lock, LockKey::Document(_)));
         documents.for_each(|lock| self.locks.note_prepared(lock));
-        let sealed = Sealed::new(ballot.clone(), time, now, now + self.config.decision_overdue);
-        let (shares, is_contended) = (writes.shares, seal.contended);
-        let pinned = [pinned(seal), writes.undone].concat();
-        self.prepare(Sealed { rows, shares, receipt, locks, is_contended, pinned_keys, ..sealed }, edits, pinned);
+        let prepared = PreparedTransaction::new(ballot.clone(), time, now, now + self.config.decision_overdue);
+        let (shares, is_contended) = (writes.shares, prepare.contended);
+        let pinned = [pinned(prepare), writes.undone].concat();
+        self.hold_prepared(
+            PreparedTransaction { rows, shares, receipt, locks, is_contended, pinned_keys, ..prepared },
+            edits,
+            pinned,
+        );
         Ok(Vote::Prepared { ballot, time })
     }
 
-    fn grounds_to_refuse(&mut self, store: &dyn Store, seal: &Seal) -> Result<Option<&'static str>, StoreError> {
-        let participation = &seal.participation;
+    fn grounds_to_refuse(&mut self, store: &dyn Store, prepare: &Prepare) -> Result<Option<&'static str>, StoreError> {
+        let participation = &prepare.participation;
         let reason = match self.held_for(participation) {
             _ if !Rule::CountStatements.holds() => None,
             Ok(open) if open.sequence == participation.sequence && open.partial.is_empty() => None,
@@ -122,18 +126,20 @@ impl Shard {
         };
         if self.moves.closed {
             return Ok(Some("the group is being removed"));
-        } else if reason.is_none() && self.pins_are_astray(seal, &pinned(seal)) {
+        } else if reason.is_none() && self.pins_are_astray(prepare, &pinned(prepare)) {
             return Ok(Some("it shared a counter with other transactions, and a range that it read has moved"));
-        } else if reason.is_none() && self.rests_on_replaced(seal) {
+        } else if reason.is_none() && self.rests_on_replaced(prepare) {
             return Ok(Some("a collection that it relies on was dropped, renamed or sharded"));
         }
-        if reason.is_none() && !self.apply_deferred(store, participation.attempt, seal.snapshot, &seal.deferred)? {
+        if reason.is_none()
+            && !self.apply_deferred(store, participation.attempt, prepare.snapshot, &prepare.deferred)?
+        {
             return Ok(Some(DEFERRED_TOO_LATE));
         }
-        if reason.is_none() && !self.may_pin(store, participation.attempt, &pinned(seal), seal.snapshot)? {
+        if reason.is_none() && !self.may_pin(store, participation.attempt, &pinned(prepare), prepare.snapshot)? {
             return Ok(Some(Vote::PIN_REFUSED));
         }
-        let (None, Some(receipt)) = (reason, &seal.receipt) else { return Ok(reason) };
+        let (None, Some(receipt)) = (reason, &prepare.receipt) else { return Ok(reason) };
         if self.is_stale(receipt.collection) {
             return Ok(Some("its collection has changed"));
         } else if self.check_unpaused(receipt.collection.id, Some(participation.attempt)).is_err() {
@@ -146,7 +152,7 @@ impl Shard {
     }
 
     pub(crate) fn poll(&mut self, store: &dyn Store, id: TransactionId, attempt: Option<Attempt>) -> Result<Vote> {
-        if let Some(lock) = self.sealed.receipt_lock(id) {
+        if let Some(lock) = self.prepared.receipt_lock(id) {
             return Err(Wait::ToRead(lock).into());
         }
         let vote = match self.vote_cast(store, id, attempt)? {
@@ -166,7 +172,7 @@ impl Shard {
     pub(crate) fn note_veto(&mut self, store: &dyn Store, id: TransactionId) -> Result<(), StoreError> {
         let view = self.overlay.view(store);
         let is_refused = self.sessions.fate(view, id)? == Fate::Refused && !self.sessions.has_abstained(view, id)?;
-        if is_refused && self.sealed.attempt_of(id).is_none() {
+        if is_refused && self.prepared.attempt_of(id).is_none() {
             self.sessions.veto(store, &mut self.overlay, id)?;
         }
         Ok(())
@@ -176,9 +182,10 @@ impl Shard {
         let mut found = committed_namesakes(self.overlay.view(store), of)?;
         found.extend(claiming_namesakes(self.overlay.view(store), of)?);
         let open = self.open.iter().map(|(_, open)| open.id.session);
-        let under_way = open.chain(self.sealed.iter().map(|sealed| sealed.ballot.id.session));
+        let under_way = open.chain(self.prepared.iter().map(|prepared| prepared.ballot.id.session));
         found.extend(under_way.filter(|session| session.is_namesake_of(of)));
-        self.effort += (self.open.len() + self.sealed.prepared() + self.sealed.outcomes()) / SESSIONS_COMPARED_PER_ROW;
+        self.effort +=
+            (self.open.len() + self.prepared.undecided() + self.prepared.outcomes()) / SESSIONS_COMPARED_PER_ROW;
         Ok(found.into_iter().map(|session| session.tag() ^ of.tag()).collect())
     }
 
@@ -188,20 +195,20 @@ impl Shard {
         id: TransactionId,
         attempt: Option<Attempt>,
     ) -> Result<Option<Vote>, StoreError> {
-        if let Some(sealed) = self.sealed.attempt_of(id).and_then(|held| self.sealed.get(held)) {
-            let begun_at = sealed.staged.as_ref().map(|staged| staged.commit_time);
-            return Ok(Some(match sealed.committed_at.or(begun_at) {
-                _ if attempt.is_some_and(|asked| asked != sealed.ballot.attempt) => {
+        if let Some(prepared) = self.prepared.attempt_of(id).and_then(|held| self.prepared.get(held)) {
+            let begun_at = prepared.staged.as_ref().map(|staged| staged.commit_time);
+            return Ok(Some(match prepared.committed_at.or(begun_at) {
+                _ if attempt.is_some_and(|asked| asked != prepared.ballot.attempt) => {
                     refused("its number had already been used")
                 }
                 Some(time) => Vote::Committed { time: Some(time) },
                 None => self
-                    .bereft_vote(sealed.ballot.attempt)
-                    .unwrap_or_else(|| Vote::Prepared { ballot: sealed.ballot.clone(), time: sealed.prepared_at }),
+                    .bereft_vote(prepared.ballot.attempt)
+                    .unwrap_or_else(|| Vote::Prepared { ballot: prepared.ballot.clone(), time: prepared.prepared_at }),
             }));
         }
         Ok(match self.sessions.fate(self.overlay.view(store), id)? {
-            Fate::Undecided if attempt.is_some_and(|attempt| self.sealed.get(attempt).is_some()) => {
+            Fate::Undecided if attempt.is_some_and(|attempt| self.prepared.get(attempt).is_some()) => {
                 Some(self.refuse(store, id, "its attempt belongs to another transaction")?)
             }
             Fate::Undecided => None,
@@ -246,9 +253,9 @@ impl Shard {
         decision: Decision,
         progress: &mut Progress,
     ) -> Result<bool> {
-        let (shares, begun_at, rows) = match self.sealed.get(attempt) {
-            Some(sealed) if sealed.committed_at.is_none() => {
-                (sealed.shares.clone(), sealed.staged.as_ref().map(|staged| staged.commit_time), sealed.rows)
+        let (shares, begun_at, rows) = match self.prepared.get(attempt) {
+            Some(prepared) if prepared.committed_at.is_none() => {
+                (prepared.shares.clone(), prepared.staged.as_ref().map(|staged| staged.commit_time), prepared.rows)
             }
             Some(_) => return Ok(true),
             None => {
@@ -256,7 +263,7 @@ impl Shard {
                 return Ok(false);
             }
         };
-        self.sealed.burden.note_progress(rows, self.now.instant);
+        self.prepared.burden.note_progress(rows, self.now.instant);
         // A commit that has begun is finished, whoever asks.
         let decision = begun_at.map_or(decision, Decision::Commit);
         if decision == Decision::Superseded {
@@ -284,14 +291,14 @@ impl Shard {
             }
             self.stage_prepared(store, attempt, time)?;
         }
-        while let Some(write) = self.sealed.take_write(attempt) {
+        while let Some(write) = self.prepared.take_write(attempt) {
             assert!(committed_at.is_none(), "{attempt:?} has committed, and a write of it was about to be dropped");
             if let PreparedWrite::Share(key) = write {
                 self.escrow.withdraw(&key, attempt);
             }
         }
         let doubt_at = self.now.instant + self.config.decision_overdue;
-        let ending = self.sealed.decide(&mut self.overlay, attempt, committed_at, doubt_at);
+        let ending = self.prepared.decide(&mut self.overlay, attempt, committed_at, doubt_at);
         self.effort += 1 + ending.locks.len() / LOCKS_PER_ROW;
         self.overlay.count_operation();
         match committed_at {
@@ -315,14 +322,14 @@ impl Shard {
     /// Whether a decision that has waited for its turn since then should `commit_around_increments`.
     pub(crate) fn has_waited_long(&self, attempt: Attempt, since: Instant) -> bool {
         self.now.instant - since >= self.config.turn_wait_max
-            && self.sealed.get(attempt).is_some_and(Sealed::may_hold_up_others)
+            && self.prepared.get(attempt).is_some_and(PreparedTransaction::may_hold_up_others)
     }
 
     /// Carries out all of a commit but the increments whose turn has not come. Those may be behind a transaction that
     /// waits for another group's election, which must not hold up any other document.
     fn commit_around_increments(&mut self, store: &dyn Store, attempt: Attempt, time: Timestamp) -> Result<()> {
         self.stage_prepared(store, attempt, time)?;
-        if let Some(ending) = self.sealed.unlock_staged(&mut self.overlay, attempt, time) {
+        if let Some(ending) = self.prepared.unlock_staged(&mut self.overlay, attempt, time) {
             self.effort += 1 + ending.locks.len() / LOCKS_PER_ROW;
             self.overlay.count_operation();
             self.counters.commits_around_increments += 1;
@@ -340,7 +347,7 @@ impl Shard {
         let effort_max = self.effort + self.config.rows_per_turn as usize;
         let (mut passed_over, mut stopped_at) = (Vec::new(), None);
         while stopped_at.is_none()
-            && let Some(write) = self.sealed.take_write(attempt)
+            && let Some(write) = self.prepared.take_write(attempt)
         {
             let edit = match write {
                 PreparedWrite::Edit(edit) => Some(edit),
@@ -359,15 +366,15 @@ impl Shard {
             stopped_at = (self.effort >= effort_max).then_some(key);
         }
         self.effort += passed_over.len();
-        self.sealed.put_back(attempt, passed_over);
-        if stopped_at.is_some_and(|last| self.sealed.pause(&mut self.overlay, attempt, commit_time, last)) {
+        self.prepared.put_back(attempt, passed_over);
+        if stopped_at.is_some_and(|last| self.prepared.pause(&mut self.overlay, attempt, commit_time, last)) {
             self.counters.commits_paused += 1;
             return Err(Wait::Until(self.now.instant).into());
         }
         Ok(())
     }
 
-    fn stage_committed(&mut self, edit: SealedEdit, time: Timestamp, secrecy: Secrecy) {
+    fn stage_committed(&mut self, edit: FinishedEdit, time: Timestamp, secrecy: Secrecy) {
         let bodies = [edit.before.body.as_ref(), edit.after.as_ref()];
         self.effort += rows_to_stage(&self.collections, &edit.stored.key, bodies, &edit.stored.entries);
         self.metered(|shard, _| shard.stage_edit(edit, time, secrecy));
@@ -424,7 +431,7 @@ impl Shard {
         id: TransactionId,
         statements: Range<u32>,
     ) -> Result<Reply> {
-        if let Some(lock) = self.sealed.receipt_lock(id) {
+        if let Some(lock) = self.prepared.receipt_lock(id) {
             return Err(Wait::ToRead(lock).into());
         }
         let view = self.overlay.view(store);

@@ -196,7 +196,7 @@ impl Shard {
     }
 
     fn is_empty(&self, store: &dyn Store, id: CollectionId) -> Result<bool, StoreError> {
-        if !self.open.writing_to(id).is_empty() || self.sealed.edits_in(id).next().is_some() {
+        if !self.open.writing_to(id).is_empty() || self.prepared.edits_in(id).next().is_some() {
             return Ok(false);
         }
         let prefix = collection_prefix(id);

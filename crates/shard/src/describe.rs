@@ -47,9 +47,9 @@ impl Shard {
     /// Returns once the collection's tally has all of every transaction that may have been acknowledged by the time
     /// `arrived`, and no mere part of any other.
     pub(crate) fn await_whole_commits(&mut self, id: CollectionId, arrived: Timestamp) -> Result<(), Wait> {
-        self.effort += (self.sealed.prepared() + self.sealed.outcomes()) / KEYS_PER_ROW;
-        let mut writers = self.sealed.iter().filter(|sealed| sealed.is_writing_to(id));
-        if writers.any(|sealed| sealed.prepared_at <= arrived || sealed.staged.is_some()) {
+        self.effort += (self.prepared.undecided() + self.prepared.outcomes()) / KEYS_PER_ROW;
+        let mut writers = self.prepared.iter().filter(|prepared| prepared.is_writing_to(id));
+        if writers.any(|prepared| prepared.prepared_at <= arrived || prepared.staged.is_some()) {
             return Err(Wait::Until(self.now.instant + LOOK_AGAIN));
         }
         Ok(())

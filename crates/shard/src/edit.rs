@@ -61,7 +61,7 @@ pub(crate) enum VersionRow {
 
 /// A stored edit with the documents on either side of it, which readers test their filters against.
 #[derive(Clone, Debug)]
-pub(crate) struct SealedEdit {
+pub(crate) struct FinishedEdit {
     pub(crate) stored: StoredEdit,
     pub(crate) before: Version,
     pub(crate) after: Option<Document>,
@@ -74,7 +74,7 @@ impl Edit {
         Some(self.entries[place].gained)
     }
 
-    pub(crate) fn seal(self, deltas_max: u8) -> SealedEdit {
+    pub(crate) fn finish(self, deltas_max: u8) -> FinishedEdit {
         let row = match (&self.before.body, &self.after) {
             (_, None) => VersionRow::Deleted,
             (Some(_), Some(after)) if self.follows_deletion => VersionRow::Successor(after.clone()),
@@ -89,7 +89,7 @@ impl Edit {
             (_, Some(after)) => VersionRow::Whole(after.clone()),
         };
         let stored = StoredEdit { key: self.key, row, is_insert: self.before.body.is_none(), entries: self.entries };
-        SealedEdit { stored, before: self.before, after: self.after }
+        FinishedEdit { stored, before: self.before, after: self.after }
     }
 }
 
@@ -105,7 +105,7 @@ impl StoredEdit {
         ROW_OVERHEAD_BYTES + self.key.bytes().len() + row + entries.sum::<usize>()
     }
 
-    pub(crate) fn restore(self, before: Version) -> Result<SealedEdit, StoreError> {
+    pub(crate) fn restore(self, before: Version) -> Result<FinishedEdit, StoreError> {
         let after = match &self.row {
             VersionRow::Whole(document) | VersionRow::Successor(document) => Some(document.clone()),
             VersionRow::Deleted => None,
@@ -115,7 +115,7 @@ impl StoredEdit {
                 Some(after.ok_or_else(|| damaged(format_args!("the prepared change to {:?}", self.key)))?.into())
             }
         };
-        Ok(SealedEdit { stored: self, before, after })
+        Ok(FinishedEdit { stored: self, before, after })
     }
 }
 
@@ -159,8 +159,8 @@ impl Shard {
     }
 
     /// Makes an edit part of the group's state at `time`.
-    pub(crate) fn stage_edit(&mut self, edit: SealedEdit, time: Timestamp, secrecy: Secrecy) {
-        let SealedEdit { stored: StoredEdit { key, row, entries, .. }, before, after } = edit;
+    pub(crate) fn stage_edit(&mut self, edit: FinishedEdit, time: Timestamp, secrecy: Secrecy) {
+        let FinishedEdit { stored: StoredEdit { key, row, entries, .. }, before, after } = edit;
         // Dropping a collection or an index does not wait for prepared transactions, so their rows may have no home.
         if !self.collections.has_documents(key.collection()) {
             return;

@@ -21,7 +21,7 @@ pub(crate) const ROWS_PER_STATEMENT: usize = 8;
 pub(crate) const KEYS_PER_ROW: usize = 16;
 /// What one step of a move, or of a new primary's start, may ask of the query engine before it gives way.
 pub(crate) const STEP_WORK_MAX: usize = 20_000_000;
-/// Of a transaction's size, as it is sealed.
+/// Of a transaction's size, as it is prepared.
 pub(crate) const TRANSACTION_BYTES_PER_ROW: usize = 1 << 10;
 /// As they are released.
 pub(crate) const LOCKS_PER_ROW: usize = 4;

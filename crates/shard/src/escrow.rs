@@ -6,7 +6,7 @@
 //! - All that it read is unchanged then, because its prepare *pins* those documents, or is refused. So an application
 //!   that increments a shared document in order to force a conflict is as safe as it would be with an exclusive lock.
 //! - Increments become versions in order of commit time. A decision that arrives out of turn waits, still prepared,
-//!   for every increment that might commit before it. If that takes long, its other writes go ahead; see `sealed`.
+//!   for every increment that might commit before it. If that takes long, its other writes go ahead; see `prepared`.
 //! - An increment may *follow* a prepared transaction that has the document to itself, if it holds on either outcome. Its
 //!   transaction goes on with its statements, and is prepared here only after that one is decided.
 //! - A write outside a transaction may go ahead of increments that are not yet prepared, if they all hold on its result.
@@ -25,7 +25,7 @@ use waybill_protocol::{Attempt, Change, CollectionId, Document, Instant, Rule, T
 use waybill_storage::{Store, StoreError};
 
 use crate::collections::CollectionState;
-use crate::edit::{Edit, ROW_OVERHEAD_BYTES, SealedEdit};
+use crate::edit::{Edit, FinishedEdit, ROW_OVERHEAD_BYTES};
 use crate::effort::rows_in;
 use crate::halt::{Halt, Result, damaged, fail};
 use crate::increment::{Increment, Roles, Terms, Totals};
@@ -262,11 +262,11 @@ impl Shard {
         let latest = self.documents.latest(self.overlay.view(context.store), &key)?;
         let (Some(body), holds_at) = (latest.body, (context.snapshot, latest.time..)) else { return Ok(false) };
         // Behind a prepared write, it must hold whether or not that commits.
-        let followed_body = match self.sealed.prepared_body(&key) {
+        let followed_body = match self.prepared.prepared_body(&key) {
             _ if self.locks.is_held_alone(&lock) && self.is_stuck(&lock) => return Ok(false),
             Some(_) if !Rule::FollowEitherOutcome.holds() => None,
             Some(body) if filter.matches(trusted(body)) == Ok(true) && increment.apply(body).is_ok() => Some(body),
-            None if self.sealed.edit_of(&key).is_none() => None,
+            None if self.prepared.edit_of(&key).is_none() => None,
             _ => return Ok(false),
         };
         // Even a transaction that goes on to abort must be told only what was true at its snapshot.
@@ -451,7 +451,7 @@ impl Shard {
         key: DocumentKey,
         attempt: Attempt,
         time: Timestamp,
-    ) -> Result<Option<SealedEdit>, StoreError> {
+    ) -> Result<Option<FinishedEdit>, StoreError> {
         let increment = self.escrow.withdraw(&key, attempt);
         let Some(increment) = increment.filter(|_| self.collections.has_documents(key.collection())) else {
             return Ok(None);
@@ -461,7 +461,7 @@ impl Shard {
         assert!(after.is_some(), "an increment that was admitted does not apply to {key:?}");
         // Two groups can give out the same time. A whole version sorts before a delta, and so replaces it.
         let deltas_max = if before.time == time { 0 } else { self.config.deltas_max };
-        Ok(Some(Edit { key, before, after, entries: Vec::new(), follows_deletion: false }.seal(deltas_max)))
+        Ok(Some(Edit { key, before, after, entries: Vec::new(), follows_deletion: false }.finish(deltas_max)))
     }
 }
 

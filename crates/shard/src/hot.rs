@@ -111,7 +111,8 @@ impl Shard {
 
     fn holder(&self, attempt: Attempt, now: Instant) -> Option<Party> {
         let open = self.open.get(attempt).map(|open| ("open", open.id, open.began));
-        let prepared = || self.sealed.get(attempt).map(|sealed| ("prepared", sealed.ballot.id, sealed.held_since));
+        let prepared =
+            || self.prepared.get(attempt).map(|prepared| ("prepared", prepared.ballot.id, prepared.held_since));
         open.or_else(prepared).map(|(kind, id, since)| Party::new(kind, Some(id), since, now))
     }
 
@@ -121,7 +122,7 @@ impl Shard {
             Request::Write(Write { scope: WriteScope::Transaction { participation, .. }, .. }) => {
                 ("transaction", Some(participation.id))
             }
-            Request::Seal(seal) => ("commit", Some(seal.participation.id)),
+            Request::Prepare(prepare) => ("commit", Some(prepare.participation.id)),
             _ => ("read", None),
         };
         Party::new(kind, id, task.arrived, now)

@@ -83,7 +83,7 @@ impl Shard {
             let Some(index) = collection.index(index) else { continue };
             let Build::Running { since, .. } = &index.state.build else { continue };
             // Transactions prepared before the index was defined will write no entries for it.
-            let drained = self.sealed.edits_in(collection.id()).all(|(_, prepared_at)| prepared_at > *since)
+            let drained = self.prepared.edits_in(collection.id()).all(|(_, prepared_at)| prepared_at > *since)
                 && !self.escrow.pools_in(collection.id()).any(|(_, pool)| pool.was_prepared_by(*since));
             let may_step = drained && collection.compile(false, &meter);
             let build = match if may_step { self.advance_build(store, &collection, index) } else { Ok(None) } {

@@ -69,7 +69,7 @@ pub(crate) const OUTBOUND_BYTES: usize = 1 + COLLECTION_BYTES + 8;
 pub(crate) const SESSIONS_END: &[u8] = b"t";
 pub(crate) const UNPUBLISHED_END: &[u8] = b"x";
 pub(crate) const IDLE_SESSIONS_END: &[u8] = b"y";
-pub(crate) const SEALED_END: &[u8] = b"q";
+pub(crate) const PREPARED_END: &[u8] = b"q";
 
 const COLLECTION_BYTES: usize = 4;
 const INDEX_PREFIX_BYTES: usize = COLLECTION_BYTES + 4;
@@ -278,7 +278,7 @@ pub(crate) fn split_deletion(key: &[u8]) -> Option<(Timestamp, &[u8])> {
     Some((Timestamp(u64::from_be_bytes(*time)), document))
 }
 
-pub(crate) fn sealed(prepare_time: Timestamp) -> Vec<u8> {
+pub(crate) fn prepared(prepare_time: Timestamp) -> Vec<u8> {
     [b"p".as_slice(), &prepare_time.0.to_be_bytes()].concat()
 }
 

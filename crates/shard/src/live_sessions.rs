@@ -51,7 +51,7 @@ impl Shard {
         let matters = |receipt: &Receipt| {
             is_for(name, receipt.id.session, self.collections.names_in(receipt.collection, receipt.id.session))
         };
-        if let Some(lock) = self.sealed.receipt_prepared_by(arrived, matters) {
+        if let Some(lock) = self.prepared.receipt_prepared_by(arrived, matters) {
             return Err(Wait::ToRead(lock).into());
         }
         Ok(if name.is_none() { self.long_session_page(store, from)? } else { self.session_page(store, from, name)? })

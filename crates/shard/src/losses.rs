@@ -51,15 +51,15 @@ impl Losses {
 impl Shard {
     /// Returns the ballots that name the group. A repeat changes nothing, since it may come after the successor is listed.
     pub(crate) fn write_off(&mut self, lost: GroupId, founding: Founding) -> Vec<Ballot> {
-        let naming = self.sealed.iter().filter(|it| it.is_undecided() && it.ballot.groups.contains(&lost));
-        let mut ballots: Vec<_> = naming.map(|sealed| sealed.ballot.clone()).collect();
+        let naming = self.prepared.iter().filter(|it| it.is_undecided() && it.ballot.groups.contains(&lost));
+        let mut ballots: Vec<_> = naming.map(|prepared| prepared.ballot.clone()).collect();
         ballots.sort_by_key(|ballot| ballot.attempt);
         if self.losses.row.written_off.insert((lost, founding)) {
             // Then every attempt that the lost group may have voted for is bereft or refused, and the old numbers are complete.
             for attempt in self.open.iter().map(|(attempt, _)| attempt).collect::<BTreeSet<_>>() {
                 self.abort_open(attempt, "the loss of another group was accepted");
             }
-            self.losses.row.bereft.retain(|&attempt, _| self.sealed.get(attempt).is_some());
+            self.losses.row.bereft.retain(|&attempt, _| self.prepared.get(attempt).is_some());
             for ballot in &ballots {
                 self.note_bereft(ballot.attempt, &BTreeSet::from([lost]));
             }
@@ -79,7 +79,7 @@ impl Shard {
     /// loss may be aborting it, because none of the groups that are left had ratified it.
     pub(crate) fn ratify(&mut self, attempt: Attempt, lost: &BTreeSet<GroupId>, ratification: Ratification) {
         if self.losses.row.bereft.get(&attempt).map_or(lost.is_empty(), |known| known.lost == *lost) {
-            self.sealed.ratify(&mut self.overlay, attempt, ratification);
+            self.prepared.ratify(&mut self.overlay, attempt, ratification);
         }
     }
 
@@ -94,14 +94,14 @@ impl Shard {
     /// Comes before a decision that was reached without the lost votes. Unless it was ratified with its time, one of those
     /// may have been the true one.
     pub(crate) fn note_guessed_time(&mut self, attempt: Attempt, decision: Decision) {
-        let sealed =
-            self.sealed.get(attempt).filter(|it| it.is_undecided() && it.ratification <= Ratification::Untimed);
-        let (Some(sealed), Decision::Commit(time)) = (sealed, decision) else { return };
+        let prepared =
+            self.prepared.get(attempt).filter(|it| it.is_undecided() && it.ratification <= Ratification::Untimed);
+        let (Some(prepared), Decision::Commit(time)) = (prepared, decision) else { return };
         let (uncertain, mut is_news) = (&mut self.losses.row.uncertain, false);
         uncertain.retain(|_, times| times.end > self.timeline.horizon());
-        for &collection in &sealed.collections {
+        for &collection in &prepared.collections {
             let times = uncertain.entry(collection).or_insert(time..time);
-            let wider = times.start.min(sealed.prepared_at)..times.end.max(time);
+            let wider = times.start.min(prepared.prepared_at)..times.end.max(time);
             is_news |= std::mem::replace(times, wider.clone()) != wider;
         }
         if is_news {
@@ -111,9 +111,11 @@ impl Shard {
 
     /// Whether this is news.
     fn note_bereft(&mut self, attempt: Attempt, lost: &BTreeSet<GroupId>) -> bool {
-        let Some(sealed) = self.sealed.get(attempt).filter(|sealed| sealed.is_undecided()) else { return false };
+        let Some(prepared) = self.prepared.get(attempt).filter(|prepared| prepared.is_undecided()) else {
+            return false;
+        };
         // A primary that hears the commit time lets earlier reads and increments pass, before it has logged that.
-        let heard = sealed.shares.first().and_then(|key| self.escrow.commit_time(key, attempt));
+        let heard = prepared.shares.first().and_then(|key| self.escrow.commit_time(key, attempt));
         // Otherwise the lost vote may be later than any read so far, and that group may have answered one without the writes.
         let time = heard.unwrap_or_else(|| self.tick());
         let known = self.losses.row.bereft.entry(attempt).or_insert(Bereavement { lost: BTreeSet::new(), time });
@@ -124,10 +126,10 @@ impl Shard {
 
     pub(crate) fn bereft_vote(&self, attempt: Attempt) -> Option<Vote> {
         let Bereavement { lost, time } = self.losses.row.bereft.get(&attempt)?;
-        let sealed = self.sealed.get(attempt).filter(|sealed| sealed.is_undecided())?;
-        let (ballot, has_writes) = (sealed.ballot.clone(), !sealed.collections.is_empty());
+        let prepared = self.prepared.get(attempt).filter(|prepared| prepared.is_undecided())?;
+        let (ballot, has_writes) = (prepared.ballot.clone(), !prepared.collections.is_empty());
         let presumed = if ballot.is_one_round { Ratification::Untimed } else { Ratification::Absent };
-        let ratification = sealed.ratification.max(presumed);
+        let ratification = prepared.ratification.max(presumed);
         Some(Vote::Bereft(Box::new(Bereft { ballot, lost: lost.clone(), time: *time, has_writes, ratification })))
     }
 }

@@ -262,7 +262,7 @@ impl Shard {
             return Err(aborted(ABANDONED));
         }
         let fate = self.sessions.fate(self.overlay.view(store), id)?;
-        if self.sealed.attempt_of(id).is_some() || matches!(fate, Fate::Committed | Fate::Written) {
+        if self.prepared.attempt_of(id).is_some() || matches!(fate, Fate::Committed | Fate::Written) {
             let message = "This transaction number has already been used to commit";
             return Err(fail(Code::ConflictingOperationInProgress, message));
         }

@@ -19,14 +19,14 @@ const ROWS_PER_PAGE: usize = 500;
 
 impl Shard {
     pub(crate) fn glimpse(&mut self, store: &dyn Store, id: TransactionId) -> Result<Glimpse> {
-        let sealed = self.sealed.attempt_of(id).and_then(|attempt| self.sealed.get(attempt));
-        if let Some(sealed) = sealed {
-            return Ok(if sealed.committed_at.is_some() { Glimpse::Committed } else { Glimpse::Undecided });
+        let prepared = self.prepared.attempt_of(id).and_then(|attempt| self.prepared.get(attempt));
+        if let Some(prepared) = prepared {
+            return Ok(if prepared.committed_at.is_some() { Glimpse::Committed } else { Glimpse::Undecided });
         }
         Ok(match self.sessions.fate(self.overlay.view(store), id)? {
             Fate::Committed | Fate::Written => Glimpse::Committed,
             // A prepared transaction that carries a retryable write's receipt can still commit that number.
-            Fate::Refused if self.sealed.receipt_lock(id).is_none() => Glimpse::Refused,
+            Fate::Refused if self.prepared.receipt_lock(id).is_none() => Glimpse::Refused,
             Fate::Refused | Fate::Undecided => Glimpse::Undecided,
         })
     }
@@ -37,8 +37,8 @@ impl Shard {
         with_prepared: bool,
         resume: Option<&[u8]>,
     ) -> Result<Transferred> {
-        let prepared = self.sealed.iter().filter(|_| with_prepared && resume.is_none());
-        let mut blocks: Vec<_> = prepared.map(|sealed| Outcomes::only(sealed.ballot.id)).collect();
+        let prepared = self.prepared.iter().filter(|_| with_prepared && resume.is_none());
+        let mut blocks: Vec<_> = prepared.map(|prepared| Outcomes::only(prepared.ballot.id)).collect();
         let resume = self.walk_ledger(store, &KINDS, resume, |key, row| {
             blocks.extend(Some(committed_in_row(key, row)?).filter(|block| !block.bits.is_empty()));
             Ok(())

@@ -89,9 +89,9 @@ impl Shard {
     /// Returns once nothing that the search could find at `time` can change any more. For the earliest fresh time, it
     /// also gives a later one if no prepared write can change the search by then.
     fn admit(&mut self, read: &Read, search: &Search, time: Timestamp, progress: &mut Progress) -> Result<Timestamp> {
-        let sole = search.sole_document(&mut self.documents, &self.sealed, &self.locks);
+        let sole = search.sole_document(&mut self.documents, &self.prepared, &self.locks);
         let overlapping = |shard: &mut Self, time| {
-            search.overlapping(sole.as_ref(), (&shard.sealed, &shard.escrow), time, &mut shard.effort)
+            search.overlapping(sole.as_ref(), (&shard.prepared, &shard.escrow), time, &mut shard.effort)
         };
         let present = self.timeline.clock().max(self.now.wall).max(time);
         let is_clear = matches!(read.time, ReadTime::EarliestFresh { .. }) && overlapping(self, present).is_none();

@@ -11,12 +11,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use waybill_protocol::{Collection, CollectionId, Instant, Seal};
+use waybill_protocol::{Collection, CollectionId, Instant, Prepare};
 
 use crate::collections::{Build, CollectionState, Index};
 use crate::keys::DocumentKey;
 use crate::locks::documents_in;
-use crate::sealed::Sealed;
+use crate::prepared::PreparedTransaction;
 use crate::shard::Shard;
 use crate::waiting::Wait;
 
@@ -40,11 +40,11 @@ impl Shard {
     pub(crate) fn await_pins(&mut self, collection: CollectionId) -> Result<(), Wait> {
         let now = self.now.instant;
         self.closing.0.retain(|&id, at| id != collection && now - *at < CLOSED_FOR);
-        let has_pin = |sealed: &Sealed| {
-            let is_pin = |key: &DocumentKey| self.sealed.edit_of(key).is_none() && !sealed.shares.contains(key);
-            documents_in(&sealed.locks, collection).any(is_pin)
+        let has_pin = |prepared: &PreparedTransaction| {
+            let is_pin = |key: &DocumentKey| self.prepared.edit_of(key).is_none() && !prepared.shares.contains(key);
+            documents_in(&prepared.locks, collection).any(is_pin)
         };
-        if self.sealed.iter().any(has_pin) {
+        if self.prepared.iter().any(has_pin) {
             self.closing.0.insert(collection, now);
             return Err(Wait::Until(now + LOOK_AGAIN));
         }
@@ -64,15 +64,15 @@ impl Shard {
     }
 
     /// Whether the vote would rest on a collection that is no longer the one that the transaction read, or soon will not be.
-    pub(crate) fn rests_on_replaced(&self, seal: &Seal) -> bool {
+    pub(crate) fn rests_on_replaced(&self, prepare: &Prepare) -> bool {
         let is_closing = |id| self.closing.0.get(&id).is_some_and(|&at| self.now.instant - at < CLOSED_FOR);
-        let mut pins = seal.pins.iter().filter_map(|(name, pin)| Some((*name, DocumentKey::from_row(&pin.0)?)));
+        let mut pins = prepare.pins.iter().filter_map(|(name, pin)| Some((*name, DocumentKey::from_row(&pin.0)?)));
         let is_astray = pins.any(|(name, key)| {
             let held = self.collections.live(key.collection());
             is_closing(key.collection())
-                || held.is_none_or(|held| held.name != name || held.definition.placed_at > seal.snapshot)
+                || held.is_none_or(|held| held.name != name || held.definition.placed_at > prepare.snapshot)
         });
-        let locks = self.open.get(seal.participation.attempt).map_or(&[][..], |open| &open.locks);
+        let locks = self.open.get(prepare.participation.attempt).map_or(&[][..], |open| &open.locks);
         is_astray || self.closing.0.keys().any(|&id| is_closing(id) && documents_in(locks, id).next().is_some())
     }
 }

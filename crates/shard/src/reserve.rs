@@ -51,6 +51,6 @@ impl Shard {
     }
 
     fn promised_bytes(&self, more: usize) -> u64 {
-        COPIES * (self.overlay.bytes() + self.sealed.unwritten_bytes() + self.escrow.unwritten_bytes() + more) as u64
+        COPIES * (self.overlay.bytes() + self.prepared.unwritten_bytes() + self.escrow.unwritten_bytes() + more) as u64
     }
 }

@@ -47,13 +47,13 @@ impl Shard {
     pub(crate) fn holds_up_a_right_of_way(&self, request: &Request, lock: &LockKey) -> bool {
         let Request::Read(read) = request else { return false };
         self.rights_of_way.held_since(read.collection.id, Timestamp::MAX, self.now.instant).is_some()
-            && self.first_prepared_holder(lock).is_some_and(|sealed| sealed.doubted)
+            && self.first_prepared_holder(lock).is_some_and(|prepared| prepared.doubted)
     }
 
     /// Whether this is a write that has long been losing, and is behind a decision that is not overdue. It then counts as
     /// running, and keeps its right of way. Otherwise each next transaction could begin meanwhile, and be prepared in time.
     pub(crate) fn keeps_right_of_way(&self, request: &Request, lock: &LockKey) -> bool {
-        wounds_from(request).is_some() && self.first_prepared_holder(lock).is_some_and(|sealed| !sealed.doubted)
+        wounds_from(request).is_some() && self.first_prepared_holder(lock).is_some_and(|prepared| !prepared.doubted)
     }
 
     pub(crate) fn give_way(&mut self, write: &Write, rank: Timestamp) -> Result<(), Wait> {

@@ -10,7 +10,7 @@ use crate::documents::{DocumentScan, Version, load};
 use crate::halt::{damaged, decode_row};
 use crate::keys::{self, DocumentKey};
 use crate::overlay::{Overlay, View};
-use crate::sealed::{Staged, prepared_in};
+use crate::prepared::{Staged, prepared_in};
 
 /// A store, and log entries that lead on from it or overlap it.
 pub struct Salvage<'a> {
@@ -124,7 +124,7 @@ impl<'a> Salvage<'a> {
         view: View<'_>,
         visit: &mut dyn FnMut(SalvagedWrite<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
-        let (start, end) = (&keys::sealed(Timestamp::ZERO), keys::SEALED_END);
+        let (start, end) = (&keys::prepared(Timestamp::ZERO), keys::PREPARED_END);
         let mut rows = view.scan(Scan { table: Table::Records, start, end, reverse: false, one_document: false });
         while rows.advance()? {
             if self.touched.as_ref().is_some_and(|touched| !touched.records.contains(rows.key())) {

@@ -27,7 +27,7 @@ use crate::open::Writes;
 use crate::overlay::View;
 use crate::passed::Passed;
 use crate::prefetch::READ_AHEAD;
-use crate::sealed::SealedTransactions;
+use crate::prepared::PreparedTransactions;
 use crate::statement::key_of;
 use crate::tenure::TenureTest;
 use crate::trail::Trail;
@@ -315,12 +315,12 @@ impl Search {
     pub(crate) fn sole_document(
         &self,
         documents: &mut Documents,
-        sealed: &SealedTransactions,
+        prepared: &PreparedTransactions,
         locks: &Locks,
     ) -> Option<DocumentKey> {
         self.point().cloned().or_else(|| {
             let unique = self.unique_key()?;
-            let holder = documents.holders.guess(unique).filter(|holder| !sealed.is_written_early(holder, locks))?;
+            let holder = documents.holders.guess(unique).filter(|holder| !prepared.is_written_early(holder, locks))?;
             let body = documents.peek(&holder)?;
             (unique.is_held_by(body) && self.collection.shows(body, Timestamp::MAX)).then_some(holder)
         })
@@ -331,7 +331,7 @@ impl Search {
     pub(crate) fn overlapping(
         &self,
         sole: Option<&DocumentKey>,
-        (sealed, escrow): (&SealedTransactions, &Escrow),
+        (prepared, escrow): (&PreparedTransactions, &Escrow),
         time: Timestamp,
         effort: &mut usize,
     ) -> Option<LockKey> {
@@ -340,7 +340,7 @@ impl Search {
         }
         let key = match sole {
             Some(key) => {
-                let edited = sealed.edit_of(key).is_some_and(|prepared_at| prepared_at <= time);
+                let edited = prepared.edit_of(key).is_some_and(|prepared_at| prepared_at <= time);
                 (edited || escrow.pool(key).is_some_and(|pool| pool.was_prepared_by(time))).then_some(key)
             }
             None => {
@@ -354,7 +354,7 @@ impl Search {
                 let meter = WorkMeter::start();
                 let may_match =
                     |body: &Document| meter.check().and_then(|()| self.filter.matches(trusted(body))).unwrap_or(true);
-                let edits = sealed.edits_in(self.collection.id());
+                let edits = prepared.edits_in(self.collection.id());
                 let mut edits = edits.filter(|&(edit, prepared_at)| in_reach(&edit.stored.key) && prepared_at <= time);
                 let found = edits.find(|(edit, _)| edit.before.body.iter().chain(&edit.after).any(may_match));
                 let pools = escrow.pools_in(self.collection.id());

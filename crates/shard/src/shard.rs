@@ -42,12 +42,12 @@ use crate::outbox::{Gate, Outbox, Round};
 use crate::overlay::{EntryNumber, Overlay};
 use crate::passed_on::PassedOn;
 use crate::prefetch::{Cached, Parks, Prefetch, PrefetchId, Prefetches};
+use crate::prepared::PreparedTransactions;
 use crate::rank::{convoy, rank};
 use crate::replaced::Closing;
 use crate::right_of_way::RightsOfWay;
 use crate::rota::Rota;
 use crate::routers::Routers;
-use crate::sealed::SealedTransactions;
 use crate::seats::{Seats, claims_of};
 use crate::sessions::Sessions;
 use crate::sightings::Sightings;
@@ -84,7 +84,7 @@ pub struct Shard {
     pub(crate) seats: Seats,
     pub(crate) retirement: Retirement,
     pub(crate) open: OpenTransactions,
-    pub(crate) sealed: SealedTransactions,
+    pub(crate) prepared: PreparedTransactions,
     pub(crate) locks: Locks,
     pub(crate) rights_of_way: RightsOfWay,
     pub(crate) pending_upserts: PendingUpserts,
@@ -226,7 +226,7 @@ impl Shard {
             seats: Seats::load(store, group)?,
             retirement: Retirement::default(),
             open: OpenTransactions::default(),
-            sealed: SealedTransactions::default(),
+            prepared: PreparedTransactions::default(),
             locks: Locks::default(),
             rights_of_way: RightsOfWay::default(),
             pending_upserts: PendingUpserts::default(),
@@ -311,7 +311,7 @@ impl Shard {
             RouterMessage::Stalled { attempt, stall } => self.note_stall_elsewhere(attempt, stall),
             RouterMessage::Abandon { id } => self.abandon_open(id),
             RouterMessage::Sighted(sightings) => sightings.into_iter().for_each(|it| self.sightings.note(it)),
-            RouterMessage::Forget { attempt } => self.sealed.forget(&mut self.overlay, attempt),
+            RouterMessage::Forget { attempt } => self.prepared.forget(&mut self.overlay, attempt),
             RouterMessage::Inspect { .. }
             | RouterMessage::Unanswered { .. }
             | RouterMessage::Relay { .. }
@@ -470,8 +470,8 @@ impl Shard {
             Request::Write(_) => ("a write", requester),
             Request::Transfer(_) => ("a step of a move", requester),
             Request::Install(_) => ("a definition", requester),
-            // These settle transactions. A successor has no open one, so it repeats none of the work of sealing it.
-            Request::Seal(_)
+            // These settle transactions. A successor has no open one, so it repeats none of the work of preparing it.
+            Request::Prepare(_)
             | Request::Poll { .. }
             | Request::PollWithout { .. }
             | Request::Ratify { .. }
@@ -584,12 +584,12 @@ impl Shard {
                 self.check_guards_at(store, participation.attempt, *snapshot)?;
                 (Reply::Done, self.gate_on_seen())
             }
-            Request::Seal(seal) => {
-                let vote = self.seal(store, seal)?;
-                if matches!(vote, Vote::Refused { .. }) && seal.groups.len() > 1 {
-                    self.note_veto(store, seal.participation.id)?;
+            Request::Prepare(prepare) => {
+                let vote = self.vote(store, prepare)?;
+                if matches!(vote, Vote::Refused { .. }) && prepare.groups.len() > 1 {
+                    self.note_veto(store, prepare.participation.id)?;
                 }
-                if seal.contended {
+                if prepare.contended {
                     self.contended_entry = self.overlay.latest();
                 }
                 let unreplicated = matches!(vote, Vote::Prepared { .. }) && !Rule::ReplicatePrepare.holds();
@@ -644,7 +644,7 @@ impl Shard {
                 self.acknowledged.foretell(*time);
                 // A successor starts from the ceiling.
                 self.timeline.cover(&mut self.overlay, self.now, *time);
-                if self.sealed.get(*attempt).is_some_and(|sealed| sealed.is_contended) {
+                if self.prepared.get(*attempt).is_some_and(|prepared| prepared.is_contended) {
                     self.contended_entry = self.overlay.latest();
                 }
                 (Reply::Vote(self.poll(store, *id, Some(*attempt))?), self.gate_on_all())

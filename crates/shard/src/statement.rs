@@ -253,8 +253,8 @@ impl Shard {
     /// Plans the search, once no prepared write could change what it finds.
     pub(crate) fn ready_search(&mut self, context: Context<'_>, target: &Target) -> Result<Search> {
         let mut search = self.search_for(context, target)?;
-        let sole = search.sole_document(&mut self.documents, &self.sealed, &self.locks);
-        let prepared = (&self.sealed, &self.escrow);
+        let sole = search.sole_document(&mut self.documents, &self.prepared, &self.locks);
+        let prepared = (&self.prepared, &self.escrow);
         if let Some(lock) = search.overlapping(sole.as_ref(), prepared, context.prepared_by, &mut self.effort) {
             // In the writers' queue, a transaction that shares the document would be waiting for itself.
             let queues = sole.is_some()

@@ -62,9 +62,9 @@ pub struct ShardCounters {
 impl Shard {
     pub fn status(&self) -> ShardStatus {
         ShardStatus {
-            prepared: self.sealed.prepared(),
+            prepared: self.prepared.undecided(),
             open: self.open.len(),
-            outcomes: self.sealed.outcomes(),
+            outcomes: self.prepared.outcomes(),
             locks: self.locks.len(),
             waiting: self.waiting.len(),
             overlay_bytes: self.overlay.bytes(),

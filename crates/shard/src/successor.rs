@@ -20,7 +20,9 @@ use crate::increment::Increment;
 use crate::keys::{self, DocumentKey};
 use crate::locks::{LockKey, Mode};
 use crate::prefetch::{Prefetch, PrefetchId};
-use crate::sealed::{Prepare, Reach, Record, Sealed, Stage, Staged, collections_of, first_key, rows_from};
+use crate::prepared::{
+    PrepareRecord, PreparedTransaction, Reach, Record, Stage, Staged, collections_of, first_key, rows_from,
+};
 use crate::{Shard, ShardConfig};
 
 /// Call `take_turn` until it gives the shard, and `poll_prefetch` after each.
@@ -132,19 +134,21 @@ impl Heir {
             effort += 1 + rows.value().len() / INHERITED_BYTES_PER_ROW;
             let Record { ballot, prepared_at, stage } = decode_row(rows.value())?;
             let ballot = Ballot::from(ballot);
-            if self.shard.sealed.get(ballot.attempt).is_some() {
+            if self.shard.prepared.get(ballot.attempt).is_some() {
                 return Err(damaged("two prepare records of one attempt"));
             }
             // All are in doubt at once: their routers may have died too.
             let now = self.shard.now.instant;
-            let sealed = Sealed::new(ballot, prepared_at, now, now);
+            let prepared = PreparedTransaction::new(ballot, prepared_at, now, now);
             match stage {
-                Stage::Committed(time) => self.shard.sealed.insert(Sealed { committed_at: Some(time), ..sealed }),
+                Stage::Committed(time) => {
+                    self.shard.prepared.insert(PreparedTransaction { committed_at: Some(time), ..prepared })
+                }
                 Stage::Prepared(prepare) => {
                     let view = self.shard.overlay.view(store);
                     let staged = Staged::load(view, prepared_at)?;
                     let ratification = view.record(&keys::ratified(prepared_at))?.unwrap_or_default();
-                    self.list(Sealed { staged, ratification, ..sealed }, prepare);
+                    self.list(PreparedTransaction { staged, ratification, ..prepared }, prepare);
                 }
             }
         }
@@ -152,11 +156,11 @@ impl Heir {
     }
 
     /// A write that has been staged keeps only its locks, until the rest have been too or it has let them go.
-    fn list(&mut self, mut sealed: Sealed, prepare: Prepare) {
-        let Prepare { rows, mut edits, mut increments, mut pins, receipt, .. } = prepare;
-        let attempt = sealed.ballot.attempt;
+    fn list(&mut self, mut prepared: PreparedTransaction, prepare: PrepareRecord) {
+        let PrepareRecord { rows, mut edits, mut increments, mut pins, receipt, .. } = prepare;
+        let attempt = prepared.ballot.attempt;
         let mut hold = |holding| self.holdings.push_back((attempt, holding));
-        hold(Holding::Session(sealed.ballot.id));
+        hold(Holding::Session(prepared.ballot.id));
         if let Some(receipt) = &receipt {
             hold(Holding::Lock(LockKey::Receipt(receipt.id, receipt.statement), Mode::Exclusive));
         }
@@ -164,31 +168,31 @@ impl Heir {
             hold(Holding::Lock(LockKey::Turn(attempt), Mode::Exclusive));
         }
         let written = || edits.iter().map(|edit| &edit.key).chain(increments.iter().map(|(key, _)| key));
-        sealed.list_writes(written());
+        prepared.list_writes(written());
         pins.sort();
-        sealed.pinned_in = collections_of(pins.iter());
+        prepared.pinned_in = collections_of(pins.iter());
         // A write's own lock holds its document.
         let written: BTreeSet<_> = written().collect();
         pins.retain(|key| !written.contains(key));
-        if sealed.staged.as_ref().is_some_and(|staged| staged.reach == Reach::Unlocked) {
+        if prepared.staged.as_ref().is_some_and(|staged| staged.reach == Reach::Unlocked) {
             (edits, pins) = Default::default();
-            increments.retain(|(key, _)| !sealed.has_staged(key));
+            increments.retain(|(key, _)| !prepared.has_staged(key));
         }
         for edit in edits.into_iter().filter(|edit| self.shard.collections.has_documents(edit.key.collection())) {
-            if sealed.has_staged(&edit.key) {
+            if prepared.has_staged(&edit.key) {
                 LockKey::for_edit(&edit.key, &edit.entries).for_each(|lock| hold(Holding::Lock(lock, Mode::Exclusive)));
             } else {
                 hold(Holding::Edit(edit));
             }
         }
         for (key, increment) in increments {
-            hold(match sealed.has_staged(&key) {
+            hold(match prepared.has_staged(&key) {
                 true => Holding::Lock(LockKey::Document(key), Mode::Increment),
                 false => Holding::Share(key, increment),
             });
         }
         pins.into_iter().for_each(|key| hold(Holding::Lock(LockKey::Document(key), Mode::Pin)));
-        self.shard.sealed.insert(Sealed { rows, receipt, ..sealed });
+        self.shard.prepared.insert(PreparedTransaction { rows, receipt, ..prepared });
         self.shard.counters.inherited += 1;
     }
 
@@ -233,13 +237,13 @@ impl Shard {
                 for lock in LockKey::for_edit(&edit.key, &edit.entries) {
                     self.inherit_lock(attempt, lock, Mode::Exclusive)?;
                 }
-                self.sealed.add_edit(attempt, edit.restore(latest)?);
+                self.prepared.add_edit(attempt, edit.restore(latest)?);
             }
             (Holding::Share(key, increment), Some(body)) => {
-                let prepared_at = self.sealed.get(attempt).map_or(Timestamp::ZERO, |sealed| sealed.prepared_at);
+                let prepared_at = self.prepared.get(attempt).map_or(Timestamp::ZERO, |prepared| prepared.prepared_at);
                 self.escrow.inherit(key.clone(), attempt, increment, prepared_at, body.clone())?;
                 self.inherit_lock(attempt, LockKey::Document(key.clone()), Mode::Increment)?;
-                self.sealed.add_share(attempt, key);
+                self.prepared.add_share(attempt, key);
                 self.counters.inherited_increments += 1;
             }
         }
@@ -253,7 +257,7 @@ impl Shard {
         }
         let is_forgotten = !Rule::InheritLocks.holds() && !matches!(lock, LockKey::Turn(_));
         if is_forgotten || self.locks.acquire(lock.clone(), mode, attempt) {
-            self.sealed.add_lock(attempt, lock);
+            self.prepared.add_lock(attempt, lock);
         }
         Ok(())
     }

@@ -28,7 +28,7 @@ const TRANSACTIONS_PER_MESSAGE: usize = 1000;
 /// Where two queues of rows begin. Scans start here, above the deleted rows that the store has yet to compact.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Marks {
-    pub(crate) sealed_from: Timestamp,
+    pub(crate) prepared_from: Timestamp,
     deletions_from: Timestamp,
     /// See `SessionPage::complete_from`.
     pub(crate) sessions_complete_from: Timestamp,
@@ -47,7 +47,7 @@ impl Shard {
         self.abort_abandoned();
         self.query_open();
         self.report_doubts();
-        self.escrow.stuck = self.sealed.iter_mut().any(|sealed| sealed.doubted && !sealed.shares.is_empty());
+        self.escrow.stuck = self.prepared.iter_mut().any(|prepared| prepared.doubted && !prepared.shares.is_empty());
         self.open.forget_ended(|ended| now - ended >= self.config.transaction_lifetime);
         if now >= self.history_due {
             self.history_due = now + (self.config.history / 4).min(Duration::from_secs(1));
@@ -111,11 +111,11 @@ impl Shard {
             return;
         }
         let mut ballots = Vec::new();
-        for sealed in self.sealed.iter_mut() {
-            let orphaned = !sealed.doubted && alive.binary_search(&sealed.ballot.attempt.router).is_err();
-            if orphaned || now >= sealed.doubt_at {
-                (sealed.doubted, sealed.doubt_at) = (true, now + DOUBT_PERIOD);
-                ballots.push(sealed.ballot.clone());
+        for prepared in self.prepared.iter_mut() {
+            let orphaned = !prepared.doubted && alive.binary_search(&prepared.ballot.attempt.router).is_err();
+            if orphaned || now >= prepared.doubt_at {
+                (prepared.doubted, prepared.doubt_at) = (true, now + DOUBT_PERIOD);
+                ballots.push(prepared.ballot.clone());
             }
         }
         self.counters.doubts += ballots.len() as u64;
@@ -132,7 +132,7 @@ impl Shard {
         let snapshots = self.open.iter().map(|(_, open)| open.snapshot).chain(pinned);
         // A prepared deletion must not land behind the point that removal has reached.
         let still_needed = snapshots
-            .chain(self.sealed.oldest_prepared().map(|time| Timestamp(time.0.saturating_sub(1))))
+            .chain(self.prepared.oldest_prepared().map(|time| Timestamp(time.0.saturating_sub(1))))
             .min()
             .unwrap_or(Timestamp::MAX);
         self.timeline.advance_horizon(&mut self.overlay, self.now, self.config.history, still_needed);
@@ -141,9 +141,9 @@ impl Shard {
         }
 
         // Only a time that was used for a write will do: a successor's clock is sure to start above that.
-        let sealed_from = self.sealed.oldest().unwrap_or(self.sealed.newest());
-        if sealed_from > self.marks.sealed_from {
-            self.marks.sealed_from = sealed_from;
+        let prepared_from = self.prepared.oldest().unwrap_or(self.prepared.newest());
+        if prepared_from > self.marks.prepared_from {
+            self.marks.prepared_from = prepared_from;
             self.overlay.log_record(keys::MARKS, &self.marks);
         }
     }

@@ -20,9 +20,9 @@ use crate::effort::KEYS_PER_ROW;
 use crate::halt::fail;
 use crate::locks::{LockKey, Locks};
 use crate::outbox::{Gate, Round};
+use crate::prepared::PreparedTransaction;
 use crate::rank::convoy;
 use crate::read_locks::is_read_lock;
-use crate::sealed::Sealed;
 use crate::shard::{Shard, Task};
 use crate::windows::{Need, Windows};
 
@@ -309,7 +309,7 @@ impl Shard {
         };
         // A vote gives up on a write that it follows, if that is overdue, and a decision goes round an increment.
         let goes_on = match task.request {
-            Request::Seal(_) => self.is_stuck(key),
+            Request::Prepare(_) => self.is_stuck(key),
             Request::Decide { attempt, .. } | Request::DecideWithout { attempt, .. } => {
                 task.progress.first_blocked.is_some_and(|since| self.has_waited_long(attempt, since))
             }
@@ -403,16 +403,16 @@ impl Shard {
 
     /// Whether a transaction has held this lock prepared for so long that one of its groups is probably electing.
     pub(crate) fn is_stuck(&self, key: &LockKey) -> bool {
-        self.first_prepared_holder(key).is_some_and(|sealed| self.now.instant - sealed.held_since >= SUSPECT_OUTAGE)
+        self.first_prepared_holder(key).is_some_and(|prepared| self.now.instant - prepared.held_since >= SUSPECT_OUTAGE)
     }
 
-    pub(crate) fn first_prepared_holder(&self, key: &LockKey) -> Option<&Sealed> {
+    pub(crate) fn first_prepared_holder(&self, key: &LockKey) -> Option<&PreparedTransaction> {
         let first_sharer = match key {
             LockKey::Document(document) => self.escrow.pool(document).and_then(|pool| pool.first_prepared()),
             _ => None,
         };
         let holder = first_sharer.or(self.locks.holders(key).first().copied());
-        self.sealed.get(holder?)
+        self.prepared.get(holder?)
     }
 
     fn grounds_to_wound(&self, holder: Attempt, key: &LockKey, waiter: &Task) -> Option<&'static str> {

@@ -89,10 +89,10 @@ impl Shard {
         progress: &mut Progress,
     ) -> Result<Vec<Posting>> {
         // Another copy of this write is being carried out as a transaction, and will leave a receipt if it commits.
-        if let Some(lock) = self.sealed.receipt_lock(id) {
+        if let Some(lock) = self.prepared.receipt_lock(id) {
             return Err(Wait::ToRead(lock).into());
         }
-        if session.is_spent(id.number) || self.sealed.attempt_of(id).is_some() {
+        if session.is_spent(id.number) || self.prepared.attempt_of(id).is_some() {
             return Err(too_old(id).into());
         }
         if session.bars(self.overlay.view(store), id.number)? {
@@ -159,7 +159,7 @@ impl Shard {
             if let StatementResult::Done { .. } = result {
                 let time = self.tick();
                 if let Some(edit) = edit {
-                    self.stage_edit(edit.seal(self.config.deltas_max), time, Secrecy::UntilCommitted);
+                    self.stage_edit(edit.finish(self.config.deltas_max), time, Secrecy::UntilCommitted);
                 }
                 self.overlay.count_operation();
                 self.counters.statements += 1;
@@ -253,7 +253,7 @@ impl Shard {
         let is_next = match &ran {
             Err(Halt::Wait(Wait::ToWrite(lock))) if liberties.wants_notice && write.statements.len() == 1 => {
                 // Any later, and the lock might be free before the statement had come back.
-                let is_just_prepared = |holder| self.sealed.get(holder).map(|it| it.held_since == self.now.instant);
+                let is_just_prepared = |holder| self.prepared.get(holder).map(|it| it.held_since == self.now.instant);
                 self.locks.keep_first_place(lock, liberties.rank, is_just_prepared)
             }
             _ => false,

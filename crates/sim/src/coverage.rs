@@ -103,7 +103,7 @@ paths! {
     VoteBehindWrite,
     WriteBetweenShares,
     DeferredWrite,
-    DeferredToSeal,
+    DeferredToPrepare,
     DeferredTooLate,
     // Where indexes are global.
     Posted,

@@ -66,7 +66,7 @@ fn catch(rule: Rule) -> Option<String> {
         | Rule::ReplicatePosting
         | Rule::PostBeforeInserting
         | Rule::WriteAbovePosting
-        | Rule::SealAbovePosting
+        | Rule::PrepareAbovePosting
         | Rule::AskEveryKeeper
         | Rule::LookupRaisesClock
         | Rule::LookUpAgain

@@ -413,7 +413,7 @@ impl Links {
                 }
                 Request::Write(_) | Request::WriteOff { .. } => replaced_meanwhile(),
                 // This is no outage, so the group is polled in its place.
-                Request::Seal(_) => Cause::new(Code::NoSuchTransaction, replaced_meanwhile().message),
+                Request::Prepare(_) => Cause::new(Code::NoSuchTransaction, replaced_meanwhile().message),
                 _ => continue,
             };
             self.answer(id, Err(cause.into()));

@@ -26,7 +26,7 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
     };
     StandIn::Answer(match request {
         Request::Poll { id, .. } | Request::PollWithout { id, .. } | Request::Ratify { id, .. } => return poll(*id),
-        Request::Seal(seal) => return poll(seal.participation.id),
+        Request::Prepare(prepare) => return poll(prepare.participation.id),
         Request::Namesakes(session) => return StandIn::Catalog(Request::Namesakes(session.kept_for(group))),
         Request::Look(id) => {
             return StandIn::Catalog(Request::Look(TransactionId { session: id.session.kept_for(group), ..*id }));

@@ -1,7 +1,7 @@
 //! Winning a transaction's ID from every other router, by asking its session's five seats.
 //!
 //! Invariant: at most one attempt at an ID ever runs a statement, since that takes three grants and a seat grants an ID
-//! to one attempt only. It is sealed only after three more, and a seat that has met any other attempt gives none. So
+//! to one attempt only. It is prepared only after three more, and a seat that has met any other attempt gives none. So
 //! once any three seats have answered a *rival*, the ID can commit only if one of them said that it was committing.
 //!
 //! Three rulings of any kind end the wait. A split between two routers is never waited out: both lose.

@@ -1,6 +1,6 @@
 //! The coordinator. It keeps no record: the votes are the decision, and anyone can collect them again.
 //!
-//! Invariant: once a `Seal` has been sent, the attempt is reported aborted only when a listed group has refused it, or one has
+//! Invariant: once a `Prepare` has been sent, the attempt is reported aborted only when a listed group has refused it, or one has
 //! been lost and none of the others has ratified it.
 
 use std::pin::pin;
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use waybill_catalog::{GroupEntry, Groups};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Ballot, Decision, GroupId, NameHash, Receipt, Request, Rule, Seal, Vote};
+use waybill_protocol::{Ballot, Decision, GroupId, NameHash, Prepare, Receipt, Request, Rule, Vote};
 
 use super::settle::{Tally, vote_of};
 use super::status::lost_outcome;
@@ -91,22 +91,22 @@ impl Commit {
             return report(Outcome::Aborted(cause.message));
         }
         if self.groups.len() > 1 && self.is_held(HoldPoint::AfterFirstPrepare) {
-            worker.call(self.groups[0], self.seal(self.groups[0]), None).await;
+            worker.call(self.groups[0], self.prepare(self.groups[0]), None).await;
             self.park(HoldPoint::AfterFirstPrepare).await;
         }
         let ballot = || Ballot { id: self.transaction.id, attempt, groups: self.groups.to_vec(), is_one_round: false };
-        let sealed_after = worker.process().foundings.successors_listed_by();
+        let prepared_after = worker.process().foundings.successors_listed_by();
         let tally = match self.vote().await {
             Ok(tally) => tally,
             Err(cause) => return report(Outcome::Unknown(ballot(), cause)),
         };
         // A router's own transaction has no seats, and its number does not follow a document that changes its shard key.
-        let is_replaced = |&group: &GroupId| worker.process().foundings.has_successor_since(group, sealed_after);
+        let is_replaced = |&group: &GroupId| worker.process().foundings.has_successor_since(group, prepared_after);
         if tally.refusal.is_some() && self.groups.iter().all(is_replaced) {
             return report(Outcome::Unknown(ballot(), lost_outcome()));
         }
         if tally.refusal.is_some()
-            && let Err(cause) = worker.check_refusal(self.transaction.id, &self.groups, sealed_after).await
+            && let Err(cause) = worker.check_refusal(self.transaction.id, &self.groups, prepared_after).await
         {
             return report(Outcome::Unknown(ballot(), cause));
         }
@@ -116,9 +116,9 @@ impl Commit {
             self.park(HoldPoint::AfterFirstDecide).await;
         }
         if let Some(reason) = &tally.refusal
-            && worker.is_refusal_in_doubt(&ballot(), sealed_after)
+            && worker.is_refusal_in_doubt(&ballot(), prepared_after)
         {
-            return report(match Box::pin(worker.confirm_abort(&ballot(), sealed_after)).await {
+            return report(match Box::pin(worker.confirm_abort(&ballot(), prepared_after)).await {
                 Ok(Decision::Abort) => Outcome::Aborted(reason.clone()),
                 Ok(Decision::Commit(_) | Decision::Superseded) => Outcome::Committed,
                 Err(cause) => Outcome::Unknown(ballot(), cause),
@@ -131,7 +131,7 @@ impl Commit {
         }
     }
 
-    /// In place of sealing it. Its seats have let it commit, so if the group that is missing is lost for good, only the
+    /// In place of preparing it. Its seats have let it commit, so if the group that is missing is lost for good, only the
     /// others' refusals will show that it did not.
     fn give_up(&self) {
         let (worker, id, attempt) = (&self.worker, self.transaction.id, Some(self.transaction.attempt));
@@ -161,7 +161,7 @@ impl Commit {
         })
     }
 
-    /// Nothing may be awaited between this and the seals, or one could go to a successor that was not known here.
+    /// Nothing may be awaited between this and the prepares, or one could go to a successor that was not known here.
     async fn check_groups(&self) -> Result<(), Cause> {
         self.await_silent_groups().await?;
         if let Some((_, receipt)) = &self.receipt
@@ -196,7 +196,7 @@ impl Commit {
 
     async fn vote(&self) -> Result<Tally, Cause> {
         let (worker, transaction) = (&self.worker, &self.transaction);
-        let may_seal = match transaction.votes_first {
+        let may_prepare = match transaction.votes_first {
             Some(first) => match Box::pin(self.first_vote(first)).await {
                 // The others, which would only be polled, do not know the reason.
                 Ok(Vote::Refused { reason }) => return Ok(Tally::refused(first, &reason, false)),
@@ -205,8 +205,8 @@ impl Commit {
             None => true,
         };
         let poll = || Request::Poll { id: transaction.id, attempt: Some(transaction.attempt) };
-        let seals = worker.call_each(&self.groups, |group| if may_seal { self.seal(group) } else { poll() });
-        let tally = pin!(worker.tally(transaction.id, transaction.attempt, seals));
+        let prepares = worker.call_each(&self.groups, |group| if may_prepare { self.prepare(group) } else { poll() });
+        let tally = pin!(worker.tally(transaction.id, transaction.attempt, prepares));
         if Rule::AbortOnlyOnRefusal.holds() {
             return tally.await;
         }
@@ -219,13 +219,13 @@ impl Commit {
     /// vote is, unless they are wanted while the group has no primary.
     async fn first_vote(&self, first: GroupId) -> Result<Vote, Cause> {
         let _kept_open = self.worker.process().own_attempts.keep_open(self.transaction.attempt);
-        vote_of(self.worker.call(first, self.seal(first), self.transaction.watch(first)).await)
+        vote_of(self.worker.call(first, self.prepare(first), self.transaction.watch(first)).await)
     }
 
-    fn seal(&self, group: GroupId) -> Request {
+    fn prepare(&self, group: GroupId) -> Request {
         let pins = || self.transaction.shown.pins_in(group).filter(|_| self.transaction.shared);
         let elsewhere = self.receipt.as_ref().filter(|(home, _)| *home != group);
-        Request::Seal(Seal {
+        Request::Prepare(Prepare {
             pins: pins().map(|(read, pin)| (NameHash::of(&read.route.entry().namespace), pin.clone())).collect(),
             pinned_keys: pins()
                 .map(|(read, _)| (read.route.entry().id, read.route.keys_around(trusted(&read.query.filter))))

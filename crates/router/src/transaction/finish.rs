@@ -1,6 +1,6 @@
 //! `commitTransaction` and `abortTransaction`, on the router that ran the statements or on any other.
 //!
-//! Only the router that ran an attempt ever seals it. Any other can but learn its outcome, and fences it by asking.
+//! Only the router that ran an attempt ever prepares it. Any other can but learn its outcome, and fences it by asking.
 
 use std::pin::pin;
 use std::time::Duration;

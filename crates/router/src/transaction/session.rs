@@ -66,7 +66,7 @@ pub(super) enum Stage {
         expires: Instant,
     },
     Committing(Attempt),
-    /// Sealed, but some group's vote never came.
+    /// Prepared, but some group's vote never came.
     InDoubt(Ballot),
     Committed {
         wrote: bool,

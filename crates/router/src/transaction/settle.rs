@@ -70,15 +70,15 @@ impl Worker {
 
     /// A group that has refused will never prepare, so nobody can ratify the attempt, and one refusal is enough. But a
     /// successor refuses whatever its predecessor had voted for. And a ballot of one round would commit if the refusal were lost.
-    /// `sealed_after` is what `successors_listed_by` was before the first seal, or zero if that is not known.
-    pub(super) fn is_refusal_in_doubt(&self, ballot: &Ballot, sealed_after: u64) -> bool {
-        let is_new = |&group: &GroupId| self.process().foundings.has_successor_since(group, sealed_after);
+    /// `prepared_after` is what `successors_listed_by` was before the first prepare, or zero if that is not known.
+    pub(super) fn is_refusal_in_doubt(&self, ballot: &Ballot, prepared_after: u64) -> bool {
+        let is_new = |&group: &GroupId| self.process().foundings.has_successor_since(group, prepared_after);
         let has_successor = ballot.groups.iter().any(is_new) && Rule::DoubtSuccessor.holds();
         ballot.groups.len() > 1 && (ballot.is_one_round || has_successor)
     }
 
     /// Returns once every group has refused too, or one shows that it has committed after all. It fails if one has abstained.
-    pub(super) async fn confirm_abort(&self, ballot: &Ballot, sealed_after: u64) -> Result<Decision, Cause> {
+    pub(super) async fn confirm_abort(&self, ballot: &Ballot, prepared_after: u64) -> Result<Decision, Cause> {
         let (id, attempt, groups) = (ballot.id, ballot.attempt, &ballot.groups);
         'again: loop {
             let aborts = self.call_each(groups, |_| Request::Decide { attempt, decision: Decision::Abort });
@@ -99,7 +99,7 @@ impl Worker {
             }
             if !is_prepared {
                 // Unless a group has been lost since, what committed was another use of the number.
-                let is_this_attempt = has_committed && self.has_successor(groups, sealed_after).await?;
+                let is_this_attempt = has_committed && self.has_successor(groups, prepared_after).await?;
                 return Ok(if is_this_attempt { Decision::Superseded } else { Decision::Abort });
             }
             aborts.all().await?;
@@ -114,7 +114,7 @@ impl Worker {
         Ok(self.tally(ballot.id, ballot.attempt, polls).await?.decision)
     }
 
-    /// `votes` are the `Seal`s, the `Poll`s or the `Ratify`s of every listed group. One refusal, or one commit record, decides.
+    /// `votes` are the `Prepare`s, the `Poll`s or the `Ratify`s of every listed group. One refusal, or one commit record, decides.
     pub(super) async fn tally<'w>(
         &'w self,
         id: TransactionId,
@@ -124,7 +124,7 @@ impl Worker {
         let mut prepared = SmallVec::<[(GroupId, Timestamp); 5]>::new();
         let (mut superseded, mut is_ratified, mut missing) = (false, false, None);
         while let Some((group, answer)) = votes.next().await {
-            let sealing = matches!(answer.request, Request::Seal(_));
+            let preparing = matches!(answer.request, Request::Prepare(_));
             is_ratified |= matches!(answer.request, Request::Ratify { .. });
             let is_prepared = !prepared.is_empty();
             match vote_of(answer) {
@@ -143,8 +143,8 @@ impl Worker {
                     let refusal = (decision == Decision::Abort).then(|| GROUP_LOST.to_owned());
                     return Ok(Tally { decision, refusal, is_prepared: true });
                 }
-                // An error is no vote: an earlier copy of the seal may have been taken.
-                Err(cause) if sealing && !is_outage(cause.code) => {
+                // An error is no vote: an earlier copy of the prepare may have been taken.
+                Err(cause) if preparing && !is_outage(cause.code) => {
                     votes.push(group, self.call(group, Request::Poll { id, attempt: Some(attempt) }, None));
                 }
                 Err(cause) => missing = Some(cause),

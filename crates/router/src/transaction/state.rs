@@ -39,7 +39,7 @@ pub(crate) struct Transaction {
     /// If its write statements reach no group, one of these votes, so that the commit has a record. No token names one,
     /// since a token's groups must vote whatever comes after.
     pub(crate) witnesses: Groups,
-    /// No other group is sealed unless this one has prepared.
+    /// No other group is prepared unless this one has prepared.
     pub(super) votes_first: Option<GroupId>,
     /// False while it has only read, even if it took locks to do so. It then needs no votes and leaves no record.
     pub(crate) has_written: bool,
@@ -266,7 +266,7 @@ impl Transaction {
 }
 
 impl Worker {
-    /// Only for an attempt that will never be sealed at these groups.
+    /// Only for an attempt that will never be prepared at these groups.
     pub(super) fn release(&self, attempt: Attempt, groups: &[GroupId]) {
         let floor = self.floor();
         self.call_each(groups, |_| Request::Release { attempt, floor }).detach();

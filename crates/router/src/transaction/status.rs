@@ -169,18 +169,18 @@ impl Worker {
     }
 
     /// For a ballot that has been refused. Successors alone cannot say that their predecessors had not committed it.
-    /// `sealed_after` is as in `confirm_abort`.
+    /// `prepared_after` is as in `confirm_abort`.
     pub(super) async fn check_refusal(
         &self,
         id: TransactionId,
         groups: &[GroupId],
-        sealed_after: u64,
+        prepared_after: u64,
     ) -> Result<(), Cause> {
         let foundings = &self.process().foundings;
         let is_unknown = match groups.iter().all(|&group| foundings.is_successor(group)) {
             false => false,
-            // No predecessor was sent a seal. This spares a router's own transactions, of which no seat has heard.
-            true if foundings.successors_listed_by() == sealed_after => self.may_precede_loss(id).await?,
+            // No predecessor was sent a prepare. This spares a router's own transactions, of which no seat has heard.
+            true if foundings.successors_listed_by() == prepared_after => self.may_precede_loss(id).await?,
             true => self.may_have_committed_before_loss(id).await?,
         };
         if is_unknown { Err(lost_outcome()) } else { Ok(()) }

@@ -1,6 +1,6 @@
 //! Updates that the router answers by itself, from a transaction's copy of a document that it has locked.
 //!
-//! The result goes to the group with the transaction's next request, often its `Seal`, so the update costs no round trip.
+//! The result goes to the group with the transaction's next request, often its `Prepare`, so the update costs no round trip.
 //! Invariant: the client is told what the group would have told it. An update that could fail, or that needs more than its
 //! own document, is sent as usual.
 

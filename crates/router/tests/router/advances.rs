@@ -466,7 +466,7 @@ fn a_snapshot_covers_a_commit_whose_time_came_from_a_group_that_it_never_hears()
         let mut cluster = Cluster::with_stock();
         cluster.write_in(1, id(2), vec![add(0, 1), add(1, 1)]).unwrap();
         // Only its vote carries the fast clock's time.
-        cluster.lose(|_, request| if matches!(request, Request::Seal(_)) { Lose::Request } else { Lose::Nothing });
+        cluster.lose(|_, request| if matches!(request, Request::Prepare(_)) { Lose::Request } else { Lose::Nothing });
         let commit = cluster.start(1, async |client| client.worker.commit_transaction(id(2), None, None).await);
         cluster.pass(10);
         cluster.paused = Some(0);
@@ -546,7 +546,7 @@ fn a_commit_outlasts_a_failover_or_a_full_disk_between_a_vote_and_its_foretellin
     for is_full in [false, true] {
         let mut cluster = Cluster::with_stock();
         cluster.write_in(1, id(2), vec![add(0, 1), add(1, 1)]).unwrap();
-        cluster.lose(|_, request| if matches!(request, Request::Seal(_)) { Lose::Request } else { Lose::Nothing });
+        cluster.lose(|_, request| if matches!(request, Request::Prepare(_)) { Lose::Request } else { Lose::Nothing });
         let commit = cluster.start(1, async |client| client.worker.commit_transaction(id(2), None, None).await);
         cluster.pass(10);
         cluster.set_clock_ahead(G0, std::time::Duration::from_secs(30));

@@ -1201,7 +1201,7 @@ fn a_collection_is_not_seen_to_go_before_a_transaction_whose_write_goes_with_it(
         // It is prepared for `A`, and its vote for `B` is held up.
         [A, B].into_iter().for_each(|namespace| insert_in_transaction(&mut cluster, 1, namespace));
         cluster.lose(|group, request| match request {
-            Request::Seal(_) if group == G1 => Lose::Request,
+            Request::Prepare(_) if group == G1 => Lose::Request,
             _ => Lose::Nothing,
         });
         let commit = cluster.start(1, async |client| client.worker.commit_transaction(id(1), None, None).await);

@@ -186,7 +186,7 @@ fn upsert_at(site: i32) -> WriteOp {
 #[test]
 fn racing_upserts_by_id_insert_one_document() {
     let mut cluster = Cluster::with_stock();
-    cluster.lose(|_, request| if matches!(request, Request::Seal(_)) { Lose::Request } else { Lose::Nothing });
+    cluster.lose(|_, request| if matches!(request, Request::Prepare(_)) { Lose::Request } else { Lose::Nothing });
     let start = |site| cluster.start(site as usize, async move |client| client.write(upsert_at(site)).await);
     let upserts = [0, 1, 2].map(start);
     cluster.pass(100);
@@ -394,7 +394,7 @@ fn a_range_does_not_leave_a_prepared_pin_whose_place_holds_a_document_of_another
         assert_eq!(cluster.statuses().map(|status| status.counters.shared_increments).sum::<u64>(), 1);
 
         cluster.lose(|group, it| match it {
-            Request::Seal(_) | Request::Poll { .. } if group == G0 => Lose::Request,
+            Request::Prepare(_) | Request::Poll { .. } if group == G0 => Lose::Request,
             _ => Lose::Nothing,
         });
         let commit = cluster.start(0, async |client| client.worker.commit_transaction(id(1), None, None).await);
@@ -428,7 +428,7 @@ fn move_beside_a_prepared_pin(fails_over: bool) {
         cluster.run(0, async move |client| client.in_mode(id(1).session, mode).write_all(writes, true).await).unwrap();
         assert_eq!(cluster.statuses().map(|status| status.counters.shared_increments).sum::<u64>(), 1);
         cluster.lose(|group, it| match it {
-            Request::Seal(_) | Request::Poll { .. } if group == G0 => Lose::Request,
+            Request::Prepare(_) | Request::Poll { .. } if group == G0 => Lose::Request,
             _ => Lose::Nothing,
         });
         let commit = cluster.start(0, async |client| client.worker.commit_transaction(id(1), None, None).await);
@@ -465,7 +465,7 @@ fn a_range_does_not_leave_a_prepared_transaction_that_has_passed_a_document_thro
         cluster.run(0, async |client| client.begin().await?.split(STOCK, bytes(rawdoc! { "site": 3 })).await).unwrap();
         cluster.write_in(0, id(1), vec![add(0, 1), send_to_site(2, 2, 3), send_to_site(2, 3, 2)]).unwrap();
         cluster.lose(|group, it| match it {
-            Request::Seal(_) | Request::Poll { .. } if group == G0 => Lose::Request,
+            Request::Prepare(_) | Request::Poll { .. } if group == G0 => Lose::Request,
             _ => Lose::Nothing,
         });
         let commit = cluster.start(0, async |client| client.worker.commit_transaction(id(1), None, None).await);

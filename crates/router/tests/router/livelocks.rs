@@ -535,7 +535,7 @@ fn two_moves_that_keep_trying_take_each_others_turn_ever_more_seldom() {
     cluster.add_group(3);
     cluster.write_in(1, id(1), vec![add(0, 1), add(1, 1), add(2, 1)]).unwrap();
     cluster.lose(|to, it| match it {
-        Request::Seal(_) | Request::Poll { .. } if to == G1 => Lose::Request,
+        Request::Prepare(_) | Request::Poll { .. } if to == G1 => Lose::Request,
         _ => Lose::Nothing,
     });
     cluster.start(1, async |client| client.worker.commit_transaction(id(1), None, None).await);

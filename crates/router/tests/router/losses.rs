@@ -332,14 +332,14 @@ pub(crate) fn move_site(cluster: &mut Cluster, site: i32, to: &'static str) {
     cluster.run(1, async move |it| it.begin().await?.move_range(STOCK, range, to).await).unwrap();
 }
 
-/// Nothing settles the transaction, and its last group is never sealed.
+/// Nothing settles the transaction, and its last group is never prepared.
 #[test]
 fn a_transaction_that_its_lost_group_had_dropped_before_a_move_commits_nowhere() {
     for (moves_first, fails_over) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut cluster = Cluster::with_stock();
         cluster.write_in(0, id(1), vec![add(0, 1), add(2, 1)]).unwrap();
         let is_held_up = |to, it: &Request| match it {
-            Request::Seal(_) => to == G2,
+            Request::Prepare(_) => to == G2,
             _ => matches!(it, Request::Poll { .. }),
         };
         cluster.lose(move |to, it| if is_held_up(to, it) { Lose::Request } else { Lose::Nothing });
@@ -463,8 +463,8 @@ fn a_late_request_to_ratify_does_not_undo_an_abort() {
     cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
     cluster.pass(50);
     let late = cluster.requests.iter().rev().find_map(|(_, it)| match it {
-        Request::Seal(seal) => {
-            let (attempt, time) = (seal.participation.attempt, seal.snapshot.after(Duration::from_millis(50)));
+        Request::Prepare(prepare) => {
+            let (attempt, time) = (prepare.participation.attempt, prepare.snapshot.after(Duration::from_millis(50)));
             Some(Request::Ratify { id: id(1), attempt, lost: [].into(), ratification: Ratification::At(time), time })
         }
         _ => None,
@@ -728,7 +728,7 @@ fn nor_is_a_repeat_that_the_lost_group_would_have_refused() {
     let send = async |it: Client| it.retryable(with_home(2, 1)).write(add_without_key()).await;
     cluster.run(0, send).unwrap();
     cluster.pass(50);
-    let is_held_up = |it: &Request| matches!(it, Request::Seal(_) | Request::Poll { .. });
+    let is_held_up = |it: &Request| matches!(it, Request::Prepare(_) | Request::Poll { .. });
     cluster.lose(move |to, it| if to == G2 && is_held_up(it) { Lose::Request } else { Lose::Nothing });
     cluster.start(0, send);
     cluster.pass(50);
@@ -772,7 +772,7 @@ fn what_may_have_committed_only_in_a_lost_group_is_not_called_aborted() {
 fn nor_by_the_router_that_was_waiting_for_its_vote() {
     let mut cluster = Cluster::with_stock();
     cluster.write_in(0, id(1), vec![add(2, 1)]).unwrap();
-    cluster.lose(|_, it| if matches!(it, Request::Seal(_)) { Lose::Reply } else { Lose::Nothing });
+    cluster.lose(|_, it| if matches!(it, Request::Prepare(_)) { Lose::Reply } else { Lose::Nothing });
     let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
     cluster.pass(50);
     cluster.paused = Some(0);
@@ -811,7 +811,7 @@ fn a_write_commits_however_slowly_its_receipts_group_votes() {
 fn a_commit_whose_first_voter_is_electing_loses_its_locks_in_the_other_groups() {
     for is_a_write in [false, true] {
         let mut cluster = Cluster::with_stock();
-        cluster.lose(|_, it| if matches!(it, Request::Seal(_)) { Lose::Request } else { Lose::Nothing });
+        cluster.lose(|_, it| if matches!(it, Request::Prepare(_)) { Lose::Request } else { Lose::Nothing });
         let committing = if is_a_write {
             cluster.start(0, async |it| it.retryable(with_home(2, 1)).write(add_without_key()).await.map(drop))
         } else {
@@ -863,7 +863,7 @@ fn a_commit_that_only_a_prepare_without_writes_outlives_is_not_called_aborted() 
         cluster.write_in(0, id(2), vec![insert(rawdoc! { "_id": 3, "site": 2, "count": 1 })]).unwrap();
         let (id, token) = if has_early_token { (id(2), early) } else { (id(1), both) };
         cluster.lose(|to, it| match it {
-            Request::Seal(_) if to == G2 => Lose::Reply,
+            Request::Prepare(_) if to == G2 => Lose::Reply,
             Request::Decide { .. } if to != G2 => Lose::Request,
             _ => Lose::Nothing,
         });
@@ -945,10 +945,11 @@ fn nor_is_one_that_was_first_applied_by_a_late_retry() {
         it.retryable(with_home(2, 1)).write(rekey).await
     };
     let unseated = |it: &Request| if matches!(it, Request::Claim(_)) { Lose::Request } else { Lose::Nothing };
-    cluster.lose(move |to, it| if to == G0 && matches!(it, Request::Seal(_)) { Lose::Request } else { unseated(it) });
+    cluster
+        .lose(move |to, it| if to == G0 && matches!(it, Request::Prepare(_)) { Lose::Request } else { unseated(it) });
     cluster.start(0, send);
     cluster.pass(1000);
-    let is_reached = |it: &Request| matches!(it, Request::Seal(seal) if seal.receipt_elsewhere.is_some());
+    let is_reached = |it: &Request| matches!(it, Request::Prepare(prepare) if prepare.receipt_elsewhere.is_some());
     assert!(cluster.requests.iter().any(|(to, it)| *to == G1 && is_reached(it)));
     cluster.restart_router(0);
     cluster.lose(move |_, it| unseated(it));
@@ -1042,7 +1043,7 @@ fn an_abort_with_a_token_does_not_make_a_lost_commit_look_new() {
 fn an_only_groups_successor_does_not_speak_for_the_vote_that_a_router_was_waiting_for() {
     let mut cluster = Cluster::new(1);
     begin(&mut cluster, id(1));
-    cluster.lose(|_, it| if matches!(it, Request::Seal(_)) { Lose::Reply } else { Lose::Nothing });
+    cluster.lose(|_, it| if matches!(it, Request::Prepare(_)) { Lose::Reply } else { Lose::Nothing });
     let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
     cluster.pass(50);
     assert_eq!(cluster.status(1, id(1)), Status::Committed);
@@ -1063,7 +1064,7 @@ fn an_only_groups_successor_does_not_speak_for_the_vote_that_a_router_was_waitin
 fn a_search_that_committed_only_in_a_lost_group_is_not_run_again() {
     for steps in 0..60 {
         let mut cluster = Cluster::with_stock();
-        cluster.lose(|_, it| if matches!(it, Request::Seal(_)) { Lose::Reply } else { Lose::Nothing });
+        cluster.lose(|_, it| if matches!(it, Request::Prepare(_)) { Lose::Reply } else { Lose::Nothing });
         let write = update(rawdoc! { "_id": 2 }, rawdoc! { "$inc": { "count": 1 } }, false, false);
         let writing = cluster.start(0, async |it| it.write(write).await);
         cluster.pass(50);
@@ -1123,7 +1124,7 @@ fn a_transaction_whose_deferred_write_a_move_has_left_behind_commits_nowhere() {
     cluster.run(1, async |it| it.write(add(2, 10)).await).unwrap();
     assert_eq!(cluster.statuses().map(|it| it.counters.read_locks_lapsed).sum::<u64>(), 1);
     let is_held_up = |to, it: &Request| match it {
-        Request::Seal(_) => to == G2,
+        Request::Prepare(_) => to == G2,
         _ => matches!(it, Request::Poll { .. }),
     };
     cluster.lose(move |to, it| if is_held_up(to, it) { Lose::Request } else { Lose::Nothing });
@@ -1242,8 +1243,8 @@ fn a_commit_is_whole_and_is_told_truly_whatever_happens_during_its_first_vote() 
             cluster.start(0, async |it| it.worker.commit_transaction(id(1), Some(token), None).await)
         };
         cluster.lags.insert(G2, Duration::from_millis(lag));
-        let is_sealed = |(group, it): &(GroupId, Request)| *group == G2 && matches!(it, Request::Seal(_));
-        cluster.pass_until(|cluster| cluster.requests.iter().any(is_sealed));
+        let is_prepared = |(group, it): &(GroupId, Request)| *group == G2 && matches!(it, Request::Prepare(_));
+        cluster.pass_until(|cluster| cluster.requests.iter().any(is_prepared));
         let rival = cluster.start(1, async |it| it.write(add(0, 10)).await);
         cluster.pass(lag / 2);
         [None, Some(G0), Some(G2)][elects].into_iter().for_each(|group| cluster.elect(group));
@@ -1258,7 +1259,7 @@ fn a_commit_is_whole_and_is_told_truly_whatever_happens_during_its_first_vote() 
     }
 }
 
-/// One of its groups was lost long ago, and one that it never touched is lost while its seals are on their way.
+/// One of its groups was lost long ago, and one that it never touched is lost while its prepares are on their way.
 #[test]
 fn nor_is_it_because_some_other_group_is_lost_during_the_commit() {
     let mut cluster = Cluster::with_stock();
@@ -1270,7 +1271,7 @@ fn nor_is_it_because_some_other_group_is_lost_during_the_commit() {
     cluster.run(1, async |it| it.retryable(id(1)).write(other).await).unwrap();
     cluster.lose(|group, it| match it {
         Request::Poll { attempt: Some(_), .. } if group == G0 => Lose::Request,
-        Request::Seal(_) if group == G2 => Lose::Reply,
+        Request::Prepare(_) if group == G2 => Lose::Reply,
         _ => Lose::Nothing,
     });
     let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
@@ -1293,7 +1294,7 @@ fn a_transaction_that_one_of_two_moves_has_aborted_commits_nowhere() {
         cluster.run(0, async |it| it.write(insert(rawdoc! { "_id": 3, "site": 3, "count": 0 })).await).unwrap();
         cluster.write_in(0, id(1), vec![add(0, 1), add(written, 1)]).unwrap();
         let is_held_up = |to, it: &Request| match it {
-            Request::Seal(_) => to == G2,
+            Request::Prepare(_) => to == G2,
             _ => matches!(it, Request::Poll { .. }),
         };
         cluster.lose(move |to, it| if is_held_up(to, it) { Lose::Request } else { Lose::Nothing });
@@ -1552,7 +1553,7 @@ fn a_plain_write_that_a_lost_group_may_have_applied_is_not_sent_again() {
     for (kind, write) in writes {
         let mut cluster = Cluster::with_stock();
         cluster.lose(move |to, it| match it {
-            Request::Seal(_) | Request::Poll { .. } if to == G2 => Lose::Reply,
+            Request::Prepare(_) | Request::Poll { .. } if to == G2 => Lose::Reply,
             Request::Write(_) if to == G2 && kind != "search" => Lose::Reply,
             _ => Lose::Nothing,
         });
@@ -1576,7 +1577,7 @@ fn a_plain_write_that_a_lost_group_may_have_applied_is_not_sent_again() {
 fn a_read_that_a_lost_group_has_answered_sees_no_half_of_a_transaction() {
     for mode in [Mode::Plain, Mode::Snapshot { at: None }] {
         let (mut cluster, _) = with_open_transaction();
-        let is_held_up = |it: &Request| matches!(it, Request::Seal(_) | Request::Poll { .. });
+        let is_held_up = |it: &Request| matches!(it, Request::Prepare(_) | Request::Poll { .. });
         cluster.lose(move |to, it| if to == G2 && is_held_up(it) { Lose::Request } else { Lose::Nothing });
         cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
         cluster.pass(20);
@@ -1660,7 +1661,7 @@ fn a_plain_write_that_was_turned_away_goes_on_if_no_group_has_been_lost_since() 
 #[test]
 fn a_snapshot_that_is_far_ahead_of_the_groups_that_are_left_sees_no_half_of_a_transaction() {
     let (mut cluster, _) = with_open_transaction();
-    let is_held_up = |it: &Request| matches!(it, Request::Seal(_) | Request::Poll { .. });
+    let is_held_up = |it: &Request| matches!(it, Request::Prepare(_) | Request::Poll { .. });
     cluster.lose(move |to, it| if to == G2 && is_held_up(it) { Lose::Request } else { Lose::Nothing });
     cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
     cluster.pass(20);

@@ -82,10 +82,10 @@ fn a_commit_on_another_router_does_not_take_the_write_for_its_transaction() {
 }
 
 #[test]
-fn nor_does_the_second_copy_of_a_seal() {
+fn nor_does_the_second_copy_of_a_prepare() {
     for sites in [&[2][..], &[0, 2]] {
         let (mut cluster, _) = with_number_taken(sites);
-        cluster.lose(|to, it| if to == G2 && matches!(it, Request::Seal(_)) { Lose::Reply } else { Lose::Nothing });
+        cluster.lose(|to, it| if to == G2 && matches!(it, Request::Prepare(_)) { Lose::Reply } else { Lose::Nothing });
         let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
         cluster.pass(50);
         assert!(!committing.is_done());
@@ -101,7 +101,7 @@ fn nor_does_a_commit_during_which_one_of_its_groups_is_lost() {
         let (mut cluster, _) = with_number_taken(&[0, 1, 2]);
         cluster.lose(|to, it| match it {
             Request::Poll { .. } if to == G0 => Lose::Request,
-            Request::Seal(_) if to == G2 => Lose::Reply,
+            Request::Prepare(_) if to == G2 => Lose::Reply,
             _ => Lose::Nothing,
         });
         let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
@@ -364,7 +364,7 @@ fn a_write_does_not_turn_an_abstention_into_a_refusal() {
     let token = cluster.write_in(0, id(1), vec![add(2, 1), unchanged]).unwrap();
     write_without_seats(&mut cluster, 1);
     cluster.lose(|to, it| match it {
-        Request::Seal(_) if to == G2 => Lose::Reply,
+        Request::Prepare(_) if to == G2 => Lose::Reply,
         Request::Decide { .. } if to != G2 => Lose::Request,
         _ => Lose::Nothing,
     });

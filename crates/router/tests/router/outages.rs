@@ -464,7 +464,7 @@ fn a_commit_that_has_gone_round_an_increment_is_whole_whatever_happens_next() {
         cluster.run(0, async |client| client.write(add(0, 5)).await).unwrap();
         cluster.write_in(0, id(2), vec![add(0, 1)]).unwrap();
         cluster.lose(|to, it| {
-            if to == G1 && matches!(it, Request::Seal(_) | Request::Poll { .. }) {
+            if to == G1 && matches!(it, Request::Prepare(_) | Request::Poll { .. }) {
                 Lose::Request
             } else {
                 Lose::Nothing

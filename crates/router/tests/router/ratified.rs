@@ -107,7 +107,7 @@ fn so_does_an_abort_that_an_early_token_has_found() {
 fn a_read_that_a_lost_group_has_answered_misses_all_of_a_later_commit() {
     for (is_named, lead) in [(false, 0), (false, 60), (true, 0), (true, 60)] {
         let mut cluster = with_open_transaction();
-        hold_up(&mut cluster, |to, it| to == G2 && matches!(it, Request::Seal(_) | Request::Poll { .. }));
+        hold_up(&mut cluster, |to, it| to == G2 && matches!(it, Request::Prepare(_) | Request::Poll { .. }));
         let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
         cluster.pass(20);
         cluster.set_clock_ahead(G2, Duration::from_secs(lead));

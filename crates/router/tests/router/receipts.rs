@@ -730,12 +730,12 @@ fn a_write_that_only_an_aborted_one_has_overtaken_is_refused_wherever_it_would_n
     let mut cluster = Cluster::with_stock();
     let [first, later] = [1, 2].map(|number| with_home(2, number));
     Sent::new(&cluster, first, add(0, 1)).deliver(&mut cluster).unwrap();
-    cluster.lose(|to, it| if to == G1 && matches!(it, Request::Seal(_)) { Lose::Request } else { Lose::Nothing });
+    cluster.lose(|to, it| if to == G1 && matches!(it, Request::Prepare(_)) { Lose::Request } else { Lose::Nothing });
     let anywhere = rawdoc! { "site": { "$in": [0, 1, 2] }, "_id": 0 };
     let rekey = update(anywhere, rawdoc! { "$set": { "site": 1 } }, false, false);
     cluster.start(2, async move |it| it.retryable(later).write(rekey).await);
     cluster.pass(50);
-    let is_reached = |it: &Request| matches!(it, Request::Seal(seal) if seal.receipt_elsewhere.is_some());
+    let is_reached = |it: &Request| matches!(it, Request::Prepare(prepare) if prepare.receipt_elsewhere.is_some());
     assert!(cluster.requests.iter().any(|(to, it)| *to == G0 && is_reached(it)));
     cluster.restart_router(2);
     cluster.heal();

@@ -189,7 +189,7 @@ fn a_transaction_that_is_stranded_in_the_target_holds_up_only_the_rename() {
         }
         operation.succeed();
     });
-    cluster.lose(|to, it| if to == G2 && matches!(it, Request::Seal(_)) { Lose::Reply } else { Lose::Nothing });
+    cluster.lose(|to, it| if to == G2 && matches!(it, Request::Prepare(_)) { Lose::Reply } else { Lose::Nothing });
     let commit = cluster.start(2, async |client| client.worker.commit_transaction(id(1), None, None).await);
     cluster.pass_until(|cluster| cluster.statuses().filter(|status| status.prepared > 0).count() == 2);
     cluster.lose_primary(G2);

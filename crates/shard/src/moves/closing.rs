@@ -48,7 +48,7 @@ impl Shard {
             self.moves.closed = true;
             self.overlay.log_record(keys::CLOSED, &());
         }
-        self.sealed.iter().next().is_none()
+        self.prepared.iter().next().is_none()
     }
 
     pub(super) fn list_ledger(&mut self, store: &dyn Store, resume: Option<&[u8]>) -> Result<Transferred> {

@@ -16,7 +16,7 @@ use crate::collections::CollectionState;
 use crate::halt::{Halt, Result, fail};
 use crate::keys::DocumentKey;
 use crate::live_sessions::PAGE_BYTES;
-use crate::sealed::Ending;
+use crate::prepared::Ending;
 use crate::shard::Shard;
 use crate::statement::key_of;
 use crate::twins::Places;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use waybill_protocol::{
-    Attempt, Backlog, Collection, CollectionId, Instant, KeySpan, Placement, Rule, Seal, Step, Tally, Timestamp,
+    Attempt, Backlog, Collection, CollectionId, Instant, KeySpan, Placement, Prepare, Rule, Step, Tally, Timestamp,
 };
 use waybill_storage::{Store, StoreError};
 
@@ -47,10 +47,10 @@ impl Shard {
     }
 
     /// A pin on a document that has since moved would not hold it. Nor may a stream of them keep a range from moving.
-    pub(crate) fn pins_are_astray(&self, seal: &Seal, pins: &[DocumentKey]) -> bool {
+    pub(crate) fn pins_are_astray(&self, prepare: &Prepare, pins: &[DocumentKey]) -> bool {
         pins.iter().map(DocumentKey::collection).any(|id| {
-            self.collections.known(id).is_some_and(|held| held.definition.ownership.moved_at() > seal.snapshot)
-                || self.check_unpaused(id, Some(seal.participation.attempt)).is_err()
+            self.collections.known(id).is_some_and(|held| held.definition.ownership.moved_at() > prepare.snapshot)
+                || self.check_unpaused(id, Some(prepare.participation.attempt)).is_err()
         })
     }
 
@@ -160,18 +160,18 @@ impl Shard {
                 }
             }
         }
-        for sealed in self.sealed.iter().filter(|_| Rule::DrainPrepared.holds()) {
-            let mut holds = sealed.receipt.as_ref().is_some_and(|receipt| receipt.collection.id == id);
-            let (pinned, mut rows) = (sealed.pinned_keys.as_deref(), 0);
-            let is_pinning = sealed.pinned_in.contains(&id) && pinned.is_none_or(|pinned| pinned.meet(id, keys));
-            for key in documents_in(&sealed.locks, id) {
+        for prepared in self.prepared.iter().filter(|_| Rule::DrainPrepared.holds()) {
+            let mut holds = prepared.receipt.as_ref().is_some_and(|receipt| receipt.collection.id == id);
+            let (pinned, mut rows) = (prepared.pinned_keys.as_deref(), 0);
+            let is_pinning = prepared.pinned_in.contains(&id) && pinned.is_none_or(|pinned| pinned.meet(id, keys));
+            for key in documents_in(&prepared.locks, id) {
                 let is_elsewhere = pinned.is_some_and(|pinned| pinned.account_for(key));
                 holds = holds
                     || is_pinning
-                    || !is_elsewhere && is_in_range(key, self.sealed.prepared_body(key), &mut rows)?;
+                    || !is_elsewhere && is_in_range(key, self.prepared.prepared_body(key), &mut rows)?;
             }
             if holds {
-                holders.push(Holder { attempt: sealed.ballot.attempt, since: sealed.held_since, prepared: true });
+                holders.push(Holder { attempt: prepared.ballot.attempt, since: prepared.held_since, prepared: true });
             }
         }
         Ok(holders)

@@ -149,7 +149,7 @@ impl Shard {
             return Ok(());
         }
         // What looks like its twin may be the same document, which a prepared change of shard key took to the donor.
-        if self.sealed.edit_of(&first).is_some() && before.body.is_none()
+        if self.prepared.edit_of(&first).is_some() && before.body.is_none()
             || !self.locks.holders(&LockKey::Document(place.clone())).is_empty()
         {
             return Err(Wait::Until(self.now.instant + RETRY_PAUSE).into());
@@ -174,7 +174,7 @@ impl Shard {
     ) -> Result<()> {
         let edit = self.plan_edit(collection, key.clone(), before, after)?;
         let time = self.tick();
-        self.stage_edit(edit.seal(self.config.deltas_max), time, Secrecy::UntilCommitted);
+        self.stage_edit(edit.finish(self.config.deltas_max), time, Secrecy::UntilCommitted);
         self.documents.forget(&key);
         self.overlay.mark_boundary();
         Ok(())

@@ -3,7 +3,7 @@
 //! A pin names a place, which may be empty or hold a document of any range. What it protects is the shard keys that its read
 //! covered, and only the router knows those. They are not logged, so after an election a pin holds its whole collection.
 
-use waybill_protocol::{CollectionId, KeySpan, Seal};
+use waybill_protocol::{CollectionId, KeySpan, Prepare};
 
 use crate::keys::DocumentKey;
 use crate::locks::LockKey;
@@ -15,10 +15,10 @@ pub(crate) struct PinnedKeys {
 }
 
 impl PinnedKeys {
-    /// `None` unless the seal says what each of its pins covers.
-    pub(crate) fn of(seal: &Seal, locks: &[LockKey]) -> Option<Box<Self>> {
-        let is_complete = !seal.pins.is_empty() && seal.pinned_keys.len() == seal.pins.len();
-        is_complete.then(|| Box::new(Self { covered: seal.pinned_keys.clone(), locks: locks.to_vec() }))
+    /// `None` unless the prepare says what each of its pins covers.
+    pub(crate) fn of(prepare: &Prepare, locks: &[LockKey]) -> Option<Box<Self>> {
+        let is_complete = !prepare.pins.is_empty() && prepare.pinned_keys.len() == prepare.pins.len();
+        is_complete.then(|| Box::new(Self { covered: prepare.pinned_keys.clone(), locks: locks.to_vec() }))
     }
 
     pub(super) fn meet(&self, collection: CollectionId, keys: &KeySpan) -> bool {

@@ -62,7 +62,7 @@ impl Shard {
         let Some(key) = held.required_key() else { return Ok(Transferred::Listed { busy: false, resume: None }) };
         // A transaction that was prepared before the key was announced may still commit. If such writes are too many to
         // check without a break, it waits until they are documents, which it can list in turns.
-        let prepared = resume.is_none().then(|| self.sealed.edits_in(collection.id)).into_iter().flatten();
+        let prepared = resume.is_none().then(|| self.prepared.edits_in(collection.id)).into_iter().flatten();
         let effort_before = self.effort;
         for (edit, _) in prepared.filter(|&(_, prepared_at)| prepared_at <= arrived) {
             self.effort += rows_to_stage(&self.collections, &edit.stored.key, [None, edit.after.as_ref()], &[]);

@@ -106,7 +106,7 @@ fn open_with(primary: &mut Primary, id: i32, size: usize) -> Transaction {
 }
 
 fn commits(primary: &mut Primary, transaction: &Transaction) -> bool {
-    match primary.seal(transaction, &[GROUP]) {
+    match primary.prepare(transaction, &[GROUP]) {
         Vote::Refused { reason } => !reason.contains("held more memory"),
         _ => true,
     }
@@ -193,7 +193,7 @@ fn a_large_read_that_meets_a_prepared_write_at_each_of_its_turns_is_answered() {
     let is_answered = (0..5).any(|_| {
         let mut transaction = primary.begin();
         primary.write_in(&mut transaction, update(rawdoc! { "_id": 0 }, rawdoc! { "$inc": { "n": 1 } }));
-        let Vote::Prepared { ballot, time } = primary.seal(&transaction, &[GROUP, GroupId(1)]) else { panic!() };
+        let Vote::Prepared { ballot, time } = primary.prepare(&transaction, &[GROUP, GroupId(1)]) else { panic!() };
         // Its turn comes, and others have filled the link again before the decision does.
         primary.shard.set_unsent([].into_iter());
         primary.pass(1);
@@ -223,8 +223,8 @@ fn a_status_goes_through_only_so_many_users_of_one_session() {
 fn prepare_across_groups(primary: &mut Primary, id: i32) -> Participation {
     let mut transaction = primary.begin();
     primary.write_in(&mut transaction, Change::Insert(bytes(rawdoc! { "_id": id })));
-    let seal = primary.seal_request(&transaction, &[GROUP, GroupId(1)], Vec::new());
-    primary.call(seal).unwrap();
+    let prepare = primary.prepare_request(&transaction, &[GROUP, GroupId(1)], Vec::new());
+    primary.call(prepare).unwrap();
     transaction.participation
 }
 

@@ -75,7 +75,7 @@ fn a_transaction_prepared_before_a_drop_is_whole_in_a_backup() {
         let (mut primary, _) = with_a_pallet();
         let mut transaction = primary.begin();
         primary.write_in(&mut transaction, Change::Insert(bytes(rawdoc! { "_id": 2 })));
-        let Vote::Prepared { ballot, time } = primary.seal(&transaction, &[GROUP, GroupId(1)]) else { panic!() };
+        let Vote::Prepared { ballot, time } = primary.prepare(&transaction, &[GROUP, GroupId(1)]) else { panic!() };
         drop_collection(&mut primary);
         if fails_over {
             primary.fail_over();

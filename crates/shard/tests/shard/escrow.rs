@@ -33,7 +33,7 @@ fn share(primary: &mut Primary, transaction: &mut Transaction, change: Change) {
 }
 
 fn prepare(primary: &mut Primary, transaction: &Transaction) -> (Attempt, Timestamp) {
-    let Vote::Prepared { ballot, time } = primary.seal(transaction, &TWO_GROUPS) else { panic!("refused") };
+    let Vote::Prepared { ballot, time } = primary.prepare(transaction, &TWO_GROUPS) else { panic!("refused") };
     (ballot.attempt, time)
 }
 
@@ -197,7 +197,7 @@ fn sharing_a_counter_does_not_let_write_skew_through() {
     primary.write_in(&mut writer, delete(rawdoc! { "_id": 2 }));
     prepare(&mut primary, &writer);
     let Transaction { participation, snapshot, .. } = reader;
-    let seal = Seal {
+    let prepare = Prepare {
         pinned_keys: Vec::new(),
         receipt_elsewhere: None,
         participation,
@@ -209,7 +209,7 @@ fn sharing_a_counter_does_not_let_write_skew_through() {
         pins,
         deferred: Vec::new(),
     };
-    assert!(matches!(vote(primary.call(Request::Seal(seal))), Vote::Refused { .. }));
+    assert!(matches!(vote(primary.call(Request::Prepare(prepare))), Vote::Refused { .. }));
 }
 
 #[test]
@@ -248,7 +248,7 @@ fn an_increment_follows_a_prepared_write_only_if_it_holds_either_way_and_votes_a
     let (attempt, time) = prepare(&mut primary, &writer);
     share(&mut primary, &mut small, take(2));
     let too_much = primary.send_in(&mut large, take(5), true);
-    let vote = primary.send(primary.seal_request(&small, &TWO_GROUPS, Vec::new()));
+    let vote = primary.send(primary.prepare_request(&small, &TWO_GROUPS, Vec::new()));
     primary.pass(20);
     assert!(primary.answer(too_much).is_none() && primary.answer(vote).is_none());
 
@@ -266,7 +266,7 @@ fn a_vote_does_not_wait_out_an_election_behind_the_write_that_it_follows() {
     primary.write_in(&mut writer, update(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "count": 3 } }));
     prepare(&mut primary, &writer);
     share(&mut primary, &mut follower, take(2));
-    assert!(matches!(primary.seal(&follower, &TWO_GROUPS), Vote::Refused { .. }));
+    assert!(matches!(primary.prepare(&follower, &TWO_GROUPS), Vote::Refused { .. }));
 }
 
 #[test]

@@ -167,7 +167,7 @@ fn a_successor_takes_over_prepared_writes_without_waiting_for_their_documents() 
     for id in 0..DOCUMENTS {
         let mut transaction = primary.begin();
         primary.write_in(&mut transaction, delete(rawdoc! { "_id": id }));
-        primary.seal(&transaction, &[GROUP, GroupId(1)]);
+        primary.prepare(&transaction, &[GROUP, GroupId(1)]);
     }
     let disk = Disk { rows: primary.store.clone(), in_memory: RefCell::default(), reads: Cell::new(0) };
     let (store, mut prefetched_rows) = (Reader { disk: &disk, may_wait: true }, 0);

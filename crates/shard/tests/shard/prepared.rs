@@ -27,7 +27,7 @@ pub(crate) fn add_one(id: i32) -> Change {
 }
 
 pub(crate) fn prepare(primary: &mut Primary, transaction: &Transaction) -> Request {
-    let Vote::Prepared { ballot, time } = primary.seal(transaction, &TWO_GROUPS) else { panic!("refused") };
+    let Vote::Prepared { ballot, time } = primary.prepare(transaction, &TWO_GROUPS) else { panic!("refused") };
     Request::Decide { attempt: ballot.attempt, decision: Decision::Commit(time) }
 }
 
@@ -216,9 +216,9 @@ fn a_commit_counts_the_work_of_making_its_shard_keys() {
 fn a_large_transaction_in_one_group_is_prepared_so_that_it_can_take_turns_too() {
     let mut primary = with_stock(0);
     let small = inserting(&mut primary, 0..10);
-    assert!(matches!(primary.seal(&small, &[GROUP]), Vote::Committed { .. }));
+    assert!(matches!(primary.prepare(&small, &[GROUP]), Vote::Committed { .. }));
     let large = inserting(&mut primary, 10..2000);
-    assert!(matches!(primary.seal(&large, &[GROUP]), Vote::Prepared { .. }));
+    assert!(matches!(primary.prepare(&large, &[GROUP]), Vote::Prepared { .. }));
 }
 
 /// It shares 0..40, updates 40..140, deletes 140..240 and inserts 240..340. Whichever turn the primary is lost after,
@@ -283,8 +283,8 @@ fn a_group_refuses_to_prepare_more_than_a_successor_could_take_over_and_large_on
     let mut primary = Primary::new(ShardConfig { prepared_rows_max: 200, ..ShardConfig::default() });
     let is_refused = |primary: &mut Primary, ids, groups: &[GroupId]| {
         let transaction = inserting(primary, ids);
-        let seal = primary.send(primary.seal_request(&transaction, groups, Vec::new()));
-        let answer = (0..6000).find_map(|_| (primary.pass(1), primary.answer(seal)).1);
+        let prepare = primary.send(primary.prepare_request(&transaction, groups, Vec::new()));
+        let answer = (0..6000).find_map(|_| (primary.pass(1), primary.answer(prepare)).1);
         matches!(vote(answer.unwrap()), Vote::Refused { .. })
     };
     let first = inserting(&mut primary, 0..300);
@@ -305,11 +305,11 @@ fn a_vote_waits_for_room_while_those_that_fill_it_are_being_decided() {
     let mut primary = Primary::new(ShardConfig { prepared_rows_max: 200, ..ShardConfig::default() });
     let (first, second) = (inserting(&mut primary, 0..300), inserting(&mut primary, 300..600));
     let decision = prepare(&mut primary, &first);
-    let seal = primary.send(primary.seal_request(&second, &TWO_GROUPS, Vec::new()));
+    let prepare = primary.send(primary.prepare_request(&second, &TWO_GROUPS, Vec::new()));
     primary.pass(1000);
-    assert!(primary.answer(seal).is_none());
+    assert!(primary.answer(prepare).is_none());
     primary.call(decision).unwrap();
-    assert!(matches!(vote(primary.await_answer(seal)), Vote::Prepared { .. }));
+    assert!(matches!(vote(primary.await_answer(prepare)), Vote::Prepared { .. }));
 }
 
 #[test]

@@ -116,7 +116,7 @@ impl Primary {
 
     /// Stores an entry that another group's primary made, and says whether a successor would refuse the store.
     pub(crate) fn is_damaged_by_prepare_of(&mut self, forger: &mut Self, transaction: &Transaction) -> bool {
-        forger.send(forger.seal_request(transaction, &[GROUP, GroupId(1)], Vec::new()));
+        forger.send(forger.prepare_request(transaction, &[GROUP, GroupId(1)], Vec::new()));
         let (_, entry) = forger.shard.take_entry(forger.now).unwrap();
         self.store.apply_entry(&entry).unwrap();
         Shard::open(&self.store, self.config.clone(), GROUP, Term(9), self.now).is_err()
@@ -258,27 +258,27 @@ impl Primary {
         result(self.await_answer(id))
     }
 
-    pub(crate) fn seal(&mut self, transaction: &Transaction, groups: &[GroupId]) -> Vote {
-        self.seal_with(transaction, groups, Vec::new())
+    pub(crate) fn prepare(&mut self, transaction: &Transaction, groups: &[GroupId]) -> Vote {
+        self.prepare_with(transaction, groups, Vec::new())
     }
 
-    pub(crate) fn seal_with(
+    pub(crate) fn prepare_with(
         &mut self,
         transaction: &Transaction,
         groups: &[GroupId],
         deferred: Vec<DeferredWrite>,
     ) -> Vote {
-        vote(self.call(self.seal_request(transaction, groups, deferred)))
+        vote(self.call(self.prepare_request(transaction, groups, deferred)))
     }
 
-    pub(crate) fn seal_request(
+    pub(crate) fn prepare_request(
         &self,
         transaction: &Transaction,
         groups: &[GroupId],
         deferred: Vec<DeferredWrite>,
     ) -> Request {
         let Transaction { participation, snapshot, .. } = *transaction;
-        Request::Seal(Seal {
+        Request::Prepare(Prepare {
             receipt_elsewhere: None,
             contended: false,
             participation,

@@ -132,7 +132,9 @@ fn transact(primary: &mut Primary, rng: &mut SmallRng, model: &mut Model) {
         assert!(matches!(result, StatementResult::Done { matched: true, .. }), "{result:?}");
         check(primary, rng, &draft, ReadTime::At(transaction.snapshot), Some(&transaction));
     }
-    let Vote::Prepared { ballot, time } = primary.seal(&transaction, &[GROUP, GroupId(1)]) else { panic!("refused") };
+    let Vote::Prepared { ballot, time } = primary.prepare(&transaction, &[GROUP, GroupId(1)]) else {
+        panic!("refused")
+    };
     if rng.random_ratio(1, 4) {
         primary.fail_over();
     }

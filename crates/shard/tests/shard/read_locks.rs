@@ -81,7 +81,7 @@ fn a_reader_outwaits_an_open_writer_and_goes_on_without_the_lock() {
     let (mut writer, mut reader) = (primary.begin(), primary.begin());
     primary.write_in(&mut writer, recount(1));
     assert!(is_done(primary.write_in(&mut reader, lock())));
-    assert!(matches!(primary.seal(&writer, &[GROUP]), Vote::Committed { .. }));
+    assert!(matches!(primary.prepare(&writer, &[GROUP]), Vote::Committed { .. }));
 }
 
 #[test]
@@ -147,7 +147,7 @@ fn a_deferred_write_commits_only_under_the_lock_that_it_was_worked_out_under() {
         let rival = primary.send(rival);
         primary.pass(1000);
         assert_eq!(primary.answer(rival).is_none(), is_kept);
-        let vote = primary.seal_with(&transaction, &[GROUP], vec![write]);
+        let vote = primary.prepare_with(&transaction, &[GROUP], vec![write]);
         assert_eq!(matches!(vote, Vote::Committed { .. }), is_kept);
     }
 }
@@ -180,7 +180,7 @@ fn a_drop_waits_for_leases_that_are_still_held_and_never_puts_the_clock_ahead() 
         let write = primary.send_in(&mut holder, recount(1), true);
         let Ok(Reply::Written(Written { locked_until, .. })) = primary.await_answer(write) else { panic!("it failed") };
         if !is_held {
-            primary.seal(&holder, &[GROUP]);
+            primary.prepare(&holder, &[GROUP]);
         }
         primary.collection.dropped = true;
         primary.install();

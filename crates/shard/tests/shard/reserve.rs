@@ -32,12 +32,12 @@ fn a_vote_needs_room_for_its_writes_and_for_all_that_is_prepared_even_by_an_earl
     primary.write_in(&mut small, Change::Insert(bytes(rawdoc! { "_id": 4 })));
     primary.shard.set_disk_full(true);
     primary.shard.set_room(5 * SCAN_BYTES);
-    assert!(lacks_space(primary.seal(&second, &TWO_GROUPS)) && lacks_space(primary.seal(&third, &[GROUP])));
-    assert!(matches!(primary.seal(&small, &[GROUP]), Vote::Committed { .. }));
+    assert!(lacks_space(primary.prepare(&second, &TWO_GROUPS)) && lacks_space(primary.prepare(&third, &[GROUP])));
+    assert!(matches!(primary.prepare(&small, &[GROUP]), Vote::Committed { .. }));
 
     // A vote that has been given stands, and is carried out, with no room at all.
     primary.shard.set_room(0);
-    assert!(matches!(primary.seal(&first, &TWO_GROUPS), Vote::Prepared { .. }));
+    assert!(matches!(primary.prepare(&first, &TWO_GROUPS), Vote::Prepared { .. }));
     primary.call(decision).unwrap();
     primary.pass(1);
     primary.shard.set_room(5 * SCAN_BYTES);
@@ -57,7 +57,7 @@ fn a_prepared_increment_keeps_room_to_store_its_whole_document() {
         let [early, late] = [1, 2].map(|id| open_with_a_scan(&mut primary, id));
         primary.pass(1);
         primary.shard.set_room(7 * SCAN_BYTES);
-        assert!(lacks_space(primary.seal(&early, &TWO_GROUPS)));
+        assert!(lacks_space(primary.prepare(&early, &TWO_GROUPS)));
         decisions.into_iter().for_each(|decision| drop(primary.call(decision).unwrap()));
         primary.pass(1);
         prepare(&mut primary, &late);
@@ -68,7 +68,7 @@ fn a_prepared_increment_keeps_room_to_store_its_whole_document() {
 fn with_no_room_no_row_is_written_for_a_claim_or_a_status_and_doubts_are_still_settled() {
     let mut primary = Primary::new(ShardConfig::default());
     let (committed, open) = (open_with_a_scan(&mut primary, 0), open_with_a_scan(&mut primary, 1));
-    primary.seal(&committed, &[GROUP]);
+    primary.prepare(&committed, &[GROUP]);
     primary.shard.set_disk_full(true);
     primary.shard.set_room(0);
     let Participation { id, attempt, .. } = open.participation;
@@ -84,11 +84,11 @@ fn with_no_room_no_row_is_written_for_a_claim_or_a_status_and_doubts_are_still_s
 #[test]
 fn the_last_room_is_for_a_status_and_for_a_claim_that_cannot_go_elsewhere() {
     let mut primary = Primary::new(ShardConfig::default());
-    let (asked_about, sealed) = (open_with_a_scan(&mut primary, 0), open_with_a_scan(&mut primary, 1));
+    let (asked_about, prepared) = (open_with_a_scan(&mut primary, 0), open_with_a_scan(&mut primary, 1));
     primary.shard.set_disk_full(true);
     primary.shard.set_room(0);
     primary.shard.set_room_for_rulings(SCAN_BYTES * 10);
-    assert!(lacks_space(primary.seal(&sealed, &[GROUP])));
+    assert!(lacks_space(primary.prepare(&prepared, &[GROUP])));
     let Participation { id, attempt, .. } = asked_about.participation;
     let claim = |insists| Request::Claim(Claim { id, attempt, is_committing: false, is_contended: false, insists });
     assert!(matches!(primary.call(claim(false)), Ok(Reply::Done)));

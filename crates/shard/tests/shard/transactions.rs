@@ -40,7 +40,7 @@ fn count(primary: &mut Primary, id: i32) -> i32 {
 fn prepare(primary: &mut Primary, change: Change) -> (Attempt, Timestamp) {
     let mut transaction = primary.begin();
     primary.write_in(&mut transaction, change);
-    let Vote::Prepared { ballot, time } = primary.seal(&transaction, &TWO_GROUPS) else { panic!("refused") };
+    let Vote::Prepared { ballot, time } = primary.prepare(&transaction, &TWO_GROUPS) else { panic!("refused") };
     (ballot.attempt, time)
 }
 
@@ -95,7 +95,7 @@ fn a_poll_fences_an_open_transaction_for_good() {
     primary.fail_over();
     (transaction.participation.sequence, transaction.participation.term) = (0, None);
     assert_eq!(failed_with(primary.write_in(&mut transaction, set(1, 5))), Code::NoSuchTransaction);
-    assert!(matches!(primary.seal(&transaction, &[GROUP]), Vote::Refused { .. }));
+    assert!(matches!(primary.prepare(&transaction, &[GROUP]), Vote::Refused { .. }));
 }
 
 #[test]
@@ -105,7 +105,7 @@ fn statements_lost_with_a_primary_doom_the_rest() {
     primary.write_in(&mut transaction, set(1, 5));
     primary.fail_over();
     assert_eq!(failed_with(primary.write_in(&mut transaction, set(2, 5))), Code::NoSuchTransaction);
-    assert!(matches!(primary.seal(&transaction, &[GROUP]), Vote::Refused { .. }));
+    assert!(matches!(primary.prepare(&transaction, &[GROUP]), Vote::Refused { .. }));
 }
 
 #[test]
@@ -116,7 +116,7 @@ fn status_outlives_the_outcome_and_thousands_of_later_numbers() {
         let mut transaction = primary.begin();
         transaction.participation.id = TransactionId { session, number };
         primary.write_in(&mut transaction, set(1, number as i32 + 1));
-        let Vote::Prepared { ballot, time } = primary.seal(&transaction, &TWO_GROUPS) else { panic!("refused") };
+        let Vote::Prepared { ballot, time } = primary.prepare(&transaction, &TWO_GROUPS) else { panic!("refused") };
         let decision = if number % 2 == 0 { Decision::Commit(time) } else { Decision::Abort };
         primary.call(Request::Decide { attempt: ballot.attempt, decision }).unwrap();
         primary.tell(RouterMessage::Forget { attempt: ballot.attempt });
@@ -160,7 +160,7 @@ fn a_deadlock_costs_the_younger_transaction_only() {
         (primary.send_in(&mut older, set(2, 5), false), primary.send_in(&mut younger, set(1, 6), false));
     assert_eq!(failed_with(result(primary.await_answer(of_younger))), Code::NoSuchTransaction);
     primary.await_answer(of_older).unwrap();
-    assert!(matches!(primary.seal(&older, &[GROUP]), Vote::Committed { .. }));
+    assert!(matches!(primary.prepare(&older, &[GROUP]), Vote::Committed { .. }));
 }
 
 #[test]
@@ -249,7 +249,7 @@ fn a_unique_key_is_found_on_whichever_document_had_it_then() {
     assert_eq!(holders(&mut primary, before, Some(&swap)), [1]);
     assert_eq!(holders(&mut primary, before, None), [2]);
 
-    let Vote::Prepared { ballot, time } = primary.seal(&swap, &TWO_GROUPS) else { panic!("refused") };
+    let Vote::Prepared { ballot, time } = primary.prepare(&swap, &TWO_GROUPS) else { panic!("refused") };
     let waiting = ask(&mut primary, FRESH, None);
     primary.pass(100);
     assert!(primary.answer(waiting).is_none());

@@ -22,10 +22,10 @@ pub(super) fn commit_times(world: &World) -> BTreeMap<usize, Timestamp> {
 pub(crate) fn path_of_request(message: &RouterMessage) -> Option<Path> {
     let RouterMessage::Request { request, .. } = message else { return None };
     match request {
-        Request::Seal(seal) if !seal.deferred.is_empty() => Some(Path::DeferredToSeal),
-        Request::Seal(seal) if seal.pins.is_empty() => None,
-        Request::Seal(seal) if seal.participation.sequence == 0 => Some(Path::PinnedWithoutWriting),
-        Request::Seal(_) => Some(Path::Pinned),
+        Request::Prepare(prepare) if !prepare.deferred.is_empty() => Some(Path::DeferredToPrepare),
+        Request::Prepare(prepare) if prepare.pins.is_empty() => None,
+        Request::Prepare(prepare) if prepare.participation.sequence == 0 => Some(Path::PinnedWithoutWriting),
+        Request::Prepare(_) => Some(Path::Pinned),
         Request::Write(write) if write.statements.iter().any(|it| matches!(it.change, Change::Lock { .. })) => {
             Some(Path::LockedWhenRead)
         }

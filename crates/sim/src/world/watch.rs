@@ -50,7 +50,7 @@ pub(crate) enum Stage {
     Read,
     Write,
     Written,
-    Seal,
+    Prepare,
     Vote,
     Poll,
     Decide,
@@ -72,7 +72,7 @@ impl Stage {
     pub(crate) const OF_SEATS: [Stage; 2] = [Self::YieldSeats, Self::TakeSeats];
     pub(crate) const OF_GLOBAL_INDEXES: [Stage; 3] = [Self::Post, Self::LookUp, Self::Install];
     pub(crate) const ALL: [Stage; 8] =
-        [Self::Read, Self::Write, Self::Written, Self::Seal, Self::Vote, Self::Poll, Self::Decide, Self::Forget];
+        [Self::Read, Self::Write, Self::Written, Self::Prepare, Self::Vote, Self::Poll, Self::Decide, Self::Forget];
 }
 
 impl World {
@@ -83,7 +83,7 @@ impl World {
                 (Some(Stage::Read), read.resume.as_ref().map(|_| Path::PageResumed).or(trimmed))
             }
             RouterMessage::Request { request: Request::Write(_), .. } => (Some(Stage::Write), None),
-            RouterMessage::Request { request: Request::Seal(_), .. } => (Some(Stage::Seal), None),
+            RouterMessage::Request { request: Request::Prepare(_), .. } => (Some(Stage::Prepare), None),
             RouterMessage::Request { request: Request::Poll { .. }, .. } => (Some(Stage::Poll), None),
             RouterMessage::Request { request: Request::Decide { .. }, .. } => (Some(Stage::Decide), None),
             RouterMessage::Request { request: Request::Post(_), .. } => (Some(Stage::Post), Some(Path::Posted)),

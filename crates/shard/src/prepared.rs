@@ -25,7 +25,7 @@ use waybill_protocol::{
 use waybill_storage::{Mutation, Rows, Scan, Store, StoreError, Table};
 
 use crate::burden::Burden;
-use crate::edit::{SealedEdit, StoredEdit};
+use crate::edit::{FinishedEdit, StoredEdit};
 use crate::halt::decode_row;
 use crate::increment::Increment;
 use crate::keys::{self, DocumentKey};
@@ -47,25 +47,25 @@ pub fn count_prepared(store: &dyn Store) -> Result<usize, StoreError> {
 }
 
 /// What a row holds, unless its transaction has been decided.
-pub(crate) fn prepared_in(row: &[u8]) -> Result<Option<(Ballot, Timestamp, Prepare)>, StoreError> {
+pub(crate) fn prepared_in(row: &[u8]) -> Result<Option<(Ballot, Timestamp, PrepareRecord)>, StoreError> {
     let Record { ballot, prepared_at, stage: Stage::Prepared(prepare) } = decode_row(row)? else { return Ok(None) };
     Ok(Some((ballot.into(), prepared_at, prepare)))
 }
 
 /// Rows are keyed by time and a scan starts at a logged mark, or it would wade through millions of deleted ones.
 pub(crate) fn first_key(marks: &Marks) -> Vec<u8> {
-    keys::sealed(marks.sealed_from)
+    keys::prepared(marks.prepared_from)
 }
 
 pub(crate) fn rows_from<'a>(store: &'a dyn Store, start: &[u8]) -> Box<dyn Rows + 'a> {
-    store.scan(Scan { table: Table::Records, start, end: keys::SEALED_END, reverse: false, one_document: false })
+    store.scan(Scan { table: Table::Records, start, end: keys::PREPARED_END, reverse: false, one_document: false })
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Record {
     pub(crate) ballot: StoredBallot,
     pub(crate) prepared_at: Timestamp,
-    pub(crate) stage: Stage<Prepare>,
+    pub(crate) stage: Stage<PrepareRecord>,
 }
 
 /// A `Ballot`, in the form that format 29 gave it.
@@ -98,7 +98,7 @@ pub(crate) enum Stage<P> {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Prepare {
+pub(crate) struct PrepareRecord {
     /// Its weight; see `burden`.
     pub(crate) rows: usize,
     pub(crate) edits: Vec<StoredEdit>,
@@ -141,7 +141,7 @@ impl Staged {
     }
 }
 
-pub(crate) struct Sealed {
+pub(crate) struct PreparedTransaction {
     pub(crate) ballot: Ballot,
     pub(crate) prepared_at: Timestamp,
     /// Present once all of it has been written.
@@ -165,7 +165,7 @@ pub(crate) struct Sealed {
     pub(crate) pinned_keys: Option<Box<PinnedKeys>>,
     pub(crate) staged: Option<Staged>,
     pub(crate) ratification: Ratification,
-    /// As in `Seal`.
+    /// As in `Prepare`.
     pub(crate) is_contended: bool,
     pub(crate) locks: Vec<LockKey>,
     pub(crate) receipt: Option<Receipt>,
@@ -184,7 +184,7 @@ pub(crate) fn collections_of<'a>(keys: impl Iterator<Item = &'a DocumentKey>) ->
     collections
 }
 
-impl Sealed {
+impl PreparedTransaction {
     pub(crate) fn new(ballot: Ballot, prepared_at: Timestamp, held_since: Instant, doubt_at: Instant) -> Self {
         Self {
             ballot,
@@ -251,7 +251,7 @@ impl Sealed {
 
 /// One write of a prepared transaction.
 pub(crate) enum PreparedWrite {
-    Edit(SealedEdit),
+    Edit(FinishedEdit),
     Share(DocumentKey),
 }
 
@@ -265,11 +265,11 @@ pub(crate) struct Ending {
 }
 
 #[derive(Default)]
-pub(crate) struct SealedTransactions {
-    by_attempt: FxHashMap<Attempt, Sealed>,
+pub(crate) struct PreparedTransactions {
+    by_attempt: FxHashMap<Attempt, PreparedTransaction>,
     by_id: FxHashMap<TransactionId, Attempt>,
     /// The edits of those that are prepared, until they are staged, each with its prepare time.
-    edits: BTreeMap<DocumentKey, (SealedEdit, Timestamp)>,
+    edits: BTreeMap<DocumentKey, (FinishedEdit, Timestamp)>,
     /// What those will add to the store.
     unwritten_bytes: usize,
     /// The retryable statements that prepared transactions are carrying out.
@@ -279,8 +279,8 @@ pub(crate) struct SealedTransactions {
     newest: Timestamp,
 }
 
-impl SealedTransactions {
-    pub(crate) fn prepared(&self) -> usize {
+impl PreparedTransactions {
+    pub(crate) fn undecided(&self) -> usize {
         self.prepared
     }
 
@@ -292,7 +292,7 @@ impl SealedTransactions {
         self.by_attempt.len() - self.prepared
     }
 
-    pub(crate) fn get(&self, attempt: Attempt) -> Option<&Sealed> {
+    pub(crate) fn get(&self, attempt: Attempt) -> Option<&PreparedTransaction> {
         self.by_attempt.get(&attempt)
     }
 
@@ -300,7 +300,7 @@ impl SealedTransactions {
         self.by_id.get(&id).copied()
     }
 
-    pub(crate) fn iter(&self) -> impl Iterator<Item = &Sealed> {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &PreparedTransaction> {
         self.by_attempt.values()
     }
 
@@ -309,16 +309,20 @@ impl SealedTransactions {
         self.edits.get(key)?.0.after.as_ref()
     }
 
-    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Sealed> {
+    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut PreparedTransaction> {
         self.by_attempt.values_mut()
     }
 
     pub(crate) fn oldest(&self) -> Option<Timestamp> {
-        self.by_attempt.values().map(|sealed| sealed.prepared_at).min()
+        self.by_attempt.values().map(|prepared| prepared.prepared_at).min()
     }
 
     pub(crate) fn oldest_prepared(&self) -> Option<Timestamp> {
-        self.by_attempt.values().filter(|sealed| sealed.committed_at.is_none()).map(|sealed| sealed.prepared_at).min()
+        self.by_attempt
+            .values()
+            .filter(|prepared| prepared.committed_at.is_none())
+            .map(|prepared| prepared.prepared_at)
+            .min()
     }
 
     /// The latest prepare time that this primary has held.
@@ -333,10 +337,10 @@ impl SealedTransactions {
     /// Whether the commit that holds this document has written it, and has turns still to come.
     pub(crate) fn is_written_early(&self, key: &DocumentKey, locks: &Locks) -> bool {
         let holder = locks.holders(&LockKey::Document(key.clone())).first();
-        holder.and_then(|&holder| self.get(holder)).is_some_and(|sealed| sealed.has_staged(key))
+        holder.and_then(|&holder| self.get(holder)).is_some_and(|prepared| prepared.has_staged(key))
     }
 
-    pub(crate) fn edits_in(&self, collection: CollectionId) -> impl Iterator<Item = (&SealedEdit, Timestamp)> {
+    pub(crate) fn edits_in(&self, collection: CollectionId) -> impl Iterator<Item = (&FinishedEdit, Timestamp)> {
         keys::in_collection(&self.edits, collection).map(|(_, (edit, prepared_at))| (edit, *prepared_at))
     }
 
@@ -347,28 +351,28 @@ impl SealedTransactions {
 
     /// The lock to wait on, if a transaction that was prepared by this time is carrying out a retryable write that `matters`.
     pub(crate) fn receipt_prepared_by(&self, time: Timestamp, matters: impl Fn(&Receipt) -> bool) -> Option<LockKey> {
-        let carriers = self.by_attempt.values().filter(|sealed| sealed.prepared_at <= time);
-        let receipt = carriers.filter_map(|sealed| sealed.receipt.as_ref()).find(|receipt| matters(receipt))?;
+        let carriers = self.by_attempt.values().filter(|prepared| prepared.prepared_at <= time);
+        let receipt = carriers.filter_map(|prepared| prepared.receipt.as_ref()).find(|receipt| matters(receipt))?;
         Some(LockKey::Receipt(receipt.id, receipt.statement))
     }
 
     /// Its edits are added afterwards.
-    pub(crate) fn insert(&mut self, sealed: Sealed) {
-        if sealed.committed_at.is_none() {
-            self.receipts.extend(sealed.receipt.iter().map(|receipt| (receipt.id, receipt.statement)));
+    pub(crate) fn insert(&mut self, prepared: PreparedTransaction) {
+        if prepared.committed_at.is_none() {
+            self.receipts.extend(prepared.receipt.iter().map(|receipt| (receipt.id, receipt.statement)));
             self.prepared += 1;
-            self.burden.add(sealed.rows, sealed.held_since);
+            self.burden.add(prepared.rows, prepared.held_since);
         }
-        self.newest = self.newest.max(sealed.prepared_at);
-        self.by_id.insert(sealed.ballot.id, sealed.ballot.attempt);
-        self.by_attempt.insert(sealed.ballot.attempt, sealed);
+        self.newest = self.newest.max(prepared.prepared_at);
+        self.by_id.insert(prepared.ballot.id, prepared.ballot.attempt);
+        self.by_attempt.insert(prepared.ballot.attempt, prepared);
     }
 
-    fn held(&mut self, attempt: Attempt) -> &mut Sealed {
+    fn held(&mut self, attempt: Attempt) -> &mut PreparedTransaction {
         self.by_attempt.get_mut(&attempt).expect("the caller found it prepared")
     }
 
-    pub(crate) fn add_edit(&mut self, attempt: Attempt, edit: SealedEdit) {
+    pub(crate) fn add_edit(&mut self, attempt: Attempt, edit: FinishedEdit) {
         let prepared_at = self.held(attempt).prepared_at;
         self.unwritten_bytes += edit.stored.bytes();
         self.edits.insert(edit.stored.key.clone(), (edit, prepared_at));
@@ -386,10 +390,10 @@ impl SealedTransactions {
     /// Takes the first write that is left, for the caller to stage or drop.
     pub(crate) fn take_write(&mut self, attempt: Attempt) -> Option<PreparedWrite> {
         loop {
-            let sealed = self.held(attempt);
-            let key = sealed.unwritten.pop()?;
-            if sealed.shares.first() == Some(&key) {
-                return Some(PreparedWrite::Share(sealed.shares.remove(0)));
+            let prepared = self.held(attempt);
+            let key = prepared.unwritten.pop()?;
+            if prepared.shares.first() == Some(&key) {
+                return Some(PreparedWrite::Share(prepared.shares.remove(0)));
             }
             // A successor has none for a collection whose documents are gone.
             if let Some((edit, _)) = self.edits.remove(&key) {
@@ -401,16 +405,17 @@ impl SealedTransactions {
 
     /// For shares that were taken, in this order, and not staged.
     pub(crate) fn put_back(&mut self, attempt: Attempt, shares: Vec<DocumentKey>) {
-        let sealed = self.held(attempt);
-        sealed.unwritten.extend(shares.iter().rev().cloned());
-        sealed.shares.splice(..0, shares);
+        let prepared = self.held(attempt);
+        prepared.unwritten.extend(shares.iter().rev().cloned());
+        prepared.shares.splice(..0, shares);
     }
 
     pub(crate) fn ratify(&mut self, overlay: &mut Overlay, attempt: Attempt, ratification: Ratification) {
-        let is_news = |sealed: &&mut Sealed| sealed.is_undecided() && sealed.ratification < ratification;
-        if let Some(sealed) = self.by_attempt.get_mut(&attempt).filter(is_news) {
-            sealed.ratification = ratification;
-            overlay.log_record(&keys::ratified(sealed.prepared_at), &ratification);
+        let is_news =
+            |prepared: &&mut PreparedTransaction| prepared.is_undecided() && prepared.ratification < ratification;
+        if let Some(prepared) = self.by_attempt.get_mut(&attempt).filter(is_news) {
+            prepared.ratification = ratification;
+            overlay.log_record(&keys::ratified(prepared.prepared_at), &ratification);
             overlay.count_operation();
         }
     }
@@ -423,29 +428,35 @@ impl SealedTransactions {
         time: Timestamp,
         last: DocumentKey,
     ) -> bool {
-        let sealed = self.held(attempt);
-        let has_more = !sealed.unwritten.is_empty();
+        let prepared = self.held(attempt);
+        let has_more = !prepared.unwritten.is_empty();
         if has_more {
-            sealed.log_staged(overlay, time, Reach::Through(last));
+            prepared.log_staged(overlay, time, Reach::Through(last));
         }
         has_more
     }
 
     /// For a commit that has only increments left. Gives up the locks that those do not need, if it has any.
     pub(crate) fn unlock_staged(&mut self, overlay: &mut Overlay, attempt: Attempt, time: Timestamp) -> Option<Ending> {
-        let sealed = self.held(attempt);
-        assert_eq!(sealed.unwritten.len(), sealed.shares.len(), "{attempt:?} let go with edits left");
+        let prepared = self.held(attempt);
+        assert_eq!(prepared.unwritten.len(), prepared.shares.len(), "{attempt:?} let go with edits left");
         let is_spare = |lock: &mut LockKey| match lock {
-            LockKey::Document(key) => sealed.shares.binary_search(key).is_err(),
+            LockKey::Document(key) => prepared.shares.binary_search(key).is_err(),
             LockKey::Unique(_) => true,
             LockKey::Receipt(..) | LockKey::Turn(_) => false,
         };
-        let locks: Vec<_> = sealed.locks.extract_if(.., is_spare).collect();
+        let locks: Vec<_> = prepared.locks.extract_if(.., is_spare).collect();
         if locks.is_empty() {
             return None;
         }
-        sealed.log_staged(overlay, time, Reach::Unlocked);
-        Some(Ending { id: sealed.ballot.id, attempt, collections: sealed.collections.clone(), receipt: None, locks })
+        prepared.log_staged(overlay, time, Reach::Unlocked);
+        Some(Ending {
+            id: prepared.ballot.id,
+            attempt,
+            collections: prepared.collections.clone(),
+            receipt: None,
+            locks,
+        })
     }
 
     /// Replaces a prepare record with its outcome, or on an abort with nothing. Its writes must all have been taken.
@@ -456,29 +467,29 @@ impl SealedTransactions {
         committed_at: Option<Timestamp>,
         doubt_at: Instant,
     ) -> Ending {
-        let sealed = self.by_attempt.get_mut(&attempt).expect("the caller found it prepared");
-        assert!(sealed.unwritten.is_empty(), "{attempt:?} was ended with writes left");
-        (sealed.unwritten, sealed.shares) = Default::default();
-        let (locks, receipt) = (std::mem::take(&mut sealed.locks), sealed.receipt.take());
-        let (id, collections) = (sealed.ballot.id, std::mem::take(&mut sealed.collections));
+        let prepared = self.by_attempt.get_mut(&attempt).expect("the caller found it prepared");
+        assert!(prepared.unwritten.is_empty(), "{attempt:?} was ended with writes left");
+        (prepared.unwritten, prepared.shares) = Default::default();
+        let (locks, receipt) = (std::mem::take(&mut prepared.locks), prepared.receipt.take());
+        let (id, collections) = (prepared.ballot.id, std::mem::take(&mut prepared.collections));
         if let Some(receipt) = &receipt {
             self.receipts.remove(&(receipt.id, receipt.statement));
         }
-        if sealed.staged.take().is_some() {
-            overlay.log(Mutation::Delete { table: Table::Records, key: &keys::staged(sealed.prepared_at) });
+        if prepared.staged.take().is_some() {
+            overlay.log(Mutation::Delete { table: Table::Records, key: &keys::staged(prepared.prepared_at) });
         }
-        if std::mem::take(&mut sealed.ratification) != Ratification::Absent {
-            overlay.log(Mutation::Delete { table: Table::Records, key: &keys::ratified(sealed.prepared_at) });
+        if std::mem::take(&mut prepared.ratification) != Ratification::Absent {
+            overlay.log(Mutation::Delete { table: Table::Records, key: &keys::ratified(prepared.prepared_at) });
         }
         self.prepared -= 1;
-        self.burden.remove(sealed.rows);
+        self.burden.remove(prepared.rows);
         match committed_at.filter(|_| Rule::KeepOutcome.holds()) {
             Some(time) => {
-                (sealed.committed_at, sealed.doubt_at) = (Some(time), doubt_at);
-                let Sealed { ballot, prepared_at, .. } = sealed;
+                (prepared.committed_at, prepared.doubt_at) = (Some(time), doubt_at);
+                let PreparedTransaction { ballot, prepared_at, .. } = prepared;
                 let record =
                     Record { ballot: (&*ballot).into(), prepared_at: *prepared_at, stage: Stage::Committed(time) };
-                overlay.log_record(&keys::sealed(*prepared_at), &record);
+                overlay.log_record(&keys::prepared(*prepared_at), &record);
             }
             None => self.remove(overlay, attempt),
         }
@@ -486,48 +497,53 @@ impl SealedTransactions {
     }
 
     pub(crate) fn forget(&mut self, overlay: &mut Overlay, attempt: Attempt) {
-        if self.get(attempt).is_some_and(|sealed| sealed.committed_at.is_some()) {
+        if self.get(attempt).is_some_and(|prepared| prepared.committed_at.is_some()) {
             self.remove(overlay, attempt);
         }
     }
 
     fn remove(&mut self, overlay: &mut Overlay, attempt: Attempt) {
-        let sealed = self.by_attempt.remove(&attempt).expect("the caller found it");
-        self.by_id.remove(&sealed.ballot.id);
-        overlay.log(Mutation::Delete { table: Table::Records, key: &keys::sealed(sealed.prepared_at) });
+        let prepared = self.by_attempt.remove(&attempt).expect("the caller found it");
+        self.by_id.remove(&prepared.ballot.id);
+        overlay.log(Mutation::Delete { table: Table::Records, key: &keys::prepared(prepared.prepared_at) });
     }
 }
 
 impl Shard {
-    /// Logs the prepare record. `sealed` has its weight, its shares, its receipt, and the locks that the attempt holds.
-    pub(crate) fn prepare(&mut self, mut sealed: Sealed, edits: Vec<SealedEdit>, mut pinned: Vec<DocumentKey>) {
-        let (attempt, prepared_at) = (sealed.ballot.attempt, sealed.prepared_at);
-        let mut shares = std::mem::take(&mut sealed.shares);
+    /// Logs the prepare record. `prepared` has its weight, its shares, its receipt, and the locks that the attempt holds.
+    pub(crate) fn hold_prepared(
+        &mut self,
+        mut prepared: PreparedTransaction,
+        edits: Vec<FinishedEdit>,
+        mut pinned: Vec<DocumentKey>,
+    ) {
+        let (attempt, prepared_at) = (prepared.ballot.attempt, prepared.prepared_at);
+        let mut shares = std::mem::take(&mut prepared.shares);
         shares.sort();
-        sealed.list_writes(edits.iter().map(|edit| &edit.stored.key).chain(&shares));
+        prepared.list_writes(edits.iter().map(|edit| &edit.stored.key).chain(&shares));
         let increment = |key: &DocumentKey| (key.clone(), self.escrow.prepare(key, attempt, prepared_at));
         pinned.sort();
-        sealed.pinned_in = collections_of(pinned.iter());
-        let is_pin = |key: &DocumentKey| !sealed.has_to_write(key) || pinned.binary_search(key).is_ok();
-        let pins = sealed.locks.iter().filter_map(|lock| match lock {
+        prepared.pinned_in = collections_of(pinned.iter());
+        let is_pin = |key: &DocumentKey| !prepared.has_to_write(key) || pinned.binary_search(key).is_ok();
+        let pins = prepared.locks.iter().filter_map(|lock| match lock {
             LockKey::Document(key) if is_pin(key) => Some(key.clone()),
             _ => None,
         });
-        let prepare = Prepare {
-            rows: sealed.rows,
+        let prepare = PrepareRecord {
+            rows: prepared.rows,
             edits: edits.iter().map(|edit| edit.stored.clone()).collect(),
             increments: shares.iter().map(increment).collect(),
             pins: pins.collect(),
-            receipt: sealed.receipt.clone(),
+            receipt: prepared.receipt.clone(),
             unused: Vec::new(),
         };
-        let record = Record { ballot: (&sealed.ballot).into(), prepared_at, stage: Stage::Prepared(prepare) };
-        self.overlay.log_record(&keys::sealed(prepared_at), &record);
+        let record = Record { ballot: (&prepared.ballot).into(), prepared_at, stage: Stage::Prepared(prepare) };
+        self.overlay.log_record(&keys::prepared(prepared_at), &record);
         if !shares.is_empty() {
             self.locks.acquire(LockKey::Turn(attempt), Mode::Exclusive, attempt);
-            sealed.locks.push(LockKey::Turn(attempt));
+            prepared.locks.push(LockKey::Turn(attempt));
         }
-        self.sealed.insert(Sealed { shares, ..sealed });
-        edits.into_iter().for_each(|edit| self.sealed.add_edit(attempt, edit));
+        self.prepared.insert(PreparedTransaction { shares, ..prepared });
+        edits.into_iter().for_each(|edit| self.prepared.add_edit(attempt, edit));
     }
 }
