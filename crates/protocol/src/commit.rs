@@ -60,7 +60,7 @@ pub struct Receipt {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Vote {
     Prepared {
-        ballot: Ballot,
+        participant_list: ParticipantList,
         time: Timestamp,
     },
     /// `time` is the exact commit time. It is absent once every participant has finished.
@@ -72,7 +72,7 @@ pub enum Vote {
     Refused {
         reason: String,
     },
-    /// It is prepared, and some group on its ballot has been lost.
+    /// It is prepared, and some group on its participant list has been lost.
     Bereft(Box<Bereft>),
     /// It was bereft, and was let go because no group that was left had a write of it. The lost ones may have committed it.
     Abstained,
@@ -84,7 +84,7 @@ pub enum Vote {
 /// Only `DecideWithout` these groups can end the attempt.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bereft {
-    pub ballot: Ballot,
+    pub participant_list: ParticipantList,
     pub lost: BTreeSet<GroupId>,
     /// The earliest at which it can commit here, if its true time is not known.
     pub time: Timestamp,
@@ -118,7 +118,7 @@ impl Vote {
 
 /// All that is needed to collect an attempt's votes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ballot {
+pub struct ParticipantList {
     pub id: TransactionId,
     pub attempt: Attempt,
     pub groups: Vec<GroupId>,
@@ -137,13 +137,13 @@ pub enum Decision {
     Superseded,
 }
 
-/// Ballots that a primary wants settled: their router is silent, they were inherited, or they are overdue.
+/// Participant lists that a primary wants settled: their router is silent, they were inherited, or they are overdue.
 ///
 /// Any router will do. It polls the listed groups, sends each the decision, and when all have acknowledged that,
 /// tells them to forget the outcome. The primary asks again, and asks other routers, until that has happened.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct InDoubt {
-    pub ballots: Vec<Ballot>,
+    pub participant_lists: Vec<ParticipantList>,
 }
 
 /// Why an open transaction is making no progress, as told to the groups where it holds locks.

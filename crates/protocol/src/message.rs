@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use waybill_document::{Code, Error};
 
 use crate::{
-    Attempt, Ballot, Claim, CollectionId, CollectionRef, Decision, Entries, EntryCopy, Footprint, Founding, GroupId,
-    InDoubt, IndexId, IndexTraffic, Install, Lead, LiveSession, Lookup, MemberId, NameHash, Occupancy, Page,
+    Attempt, Claim, CollectionId, CollectionRef, Decision, Entries, EntryCopy, Footprint, Founding, GroupId, InDoubt,
+    IndexId, IndexTraffic, Install, Lead, LiveSession, Lookup, MemberId, NameHash, Occupancy, Page, ParticipantList,
     Participation, Pin, Placement, Post, Prepare, Probe, Ratification, Read, RequestId, Roster, RouterId, Ruling,
     SEATS_PER_BUCKET, SessionCursor, SessionId, SessionPage, Sighting, SightingKey, Stall, StatementResult, Survivors,
     Term, Timestamp, TransactionId, Transfer, Transferred, Vote, Write, Written,
@@ -162,7 +162,7 @@ pub enum Request {
     /// The catalog has begun an epoch at this time, and the group is to write nothing more beneath it. Answered with `Done`.
     JoinEpoch(Timestamp),
     /// That founding of another group has been lost. Every open transaction aborts, and each prepared one that names the
-    /// group is `Bereft` from now on. Answered with their `Ballots`.
+    /// group is `Bereft` from now on. Answered with their `ParticipantLists`.
     WriteOff { lost: GroupId, founding: Founding },
     /// As `Poll`, but a prepared attempt is first made `Bereft` of these groups.
     PollWithout { id: TransactionId, attempt: Attempt, lost: BTreeSet<GroupId> },
@@ -174,7 +174,7 @@ pub enum Request {
     /// As `Tally`, but the tally is that of this time. It fails with `SnapshotTooOld` unless this primary answered a
     /// `Tally` shortly before that.
     TallyAt { collection: CollectionRef, time: Timestamp },
-    /// Whether the group has refused or aborted this ID as one of the groups on its ballot. Changes nothing.
+    /// Whether the group has refused or aborted this ID as one of the groups on its participant list. Changes nothing.
     /// Answered with `Vetoed`.
     HasVetoed(TransactionId),
     /// The session's rows in every seat that has ever been here. Answered with `Claims`.
@@ -317,7 +317,7 @@ pub enum Reply {
     },
     /// No write here that had been acknowledged when the request arrived is later than this.
     Acknowledged(Timestamp),
-    Ballots(Vec<Ballot>),
+    ParticipantLists(Vec<ParticipantList>),
     /// While only one clock is wrong, it is no earlier than when the request arrived.
     Date(Timestamp),
     Vetoed(bool),

@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use waybill_document::{Code, Error};
 use waybill_protocol::{
-    Attempt, Ballot, CollectionRef, Decision, Failure, Instant, NameFilter, Prepare, Receipt, Reply, Rule, SessionId,
-    StatementResult, Timestamp, TransactionId, Vote,
+    Attempt, CollectionRef, Decision, Failure, Instant, NameFilter, ParticipantList, Prepare, Receipt, Reply, Rule,
+    SessionId, StatementResult, Timestamp, TransactionId, Vote,
 };
 use waybill_storage::{Store, StoreError};
 
@@ -99,11 +99,12 @@ impl Shard {
             self.end_committed(store, Ending { id, attempt, collections, receipt, locks }, time)?;
             return Ok(Vote::Committed { time: Some(time) });
         }
-        let (ballot, now) =
-            (Ballot { id, attempt, groups: prepare.groups.clone(), is_one_round: false }, self.now.instant);
+        let (participant_list, now) =
+            (ParticipantList { id, attempt, groups: prepare.groups.clone(), is_one_round: false }, self.now.instant);
         let documents = locks.iter().filter(|lock| matches!(lock, LockKey::Document(_)));
         documents.for_each(|lock| self.locks.note_prepared(lock));
-        let prepared = PreparedTransaction::new(ballot.clone(), time, now, now + self.config.decision_overdue);
+        let prepared =
+            PreparedTransaction::new(participant_list.clone(), time, now, now + self.config.decision_overdue);
         let (shares, is_contended) = (writes.shares, prepare.contended);
         let pinned = [pinned(prepare), writes.undone].concat();
         self.hold_prepared(
@@ -111,7 +112,7 @@ impl Shard {
             edits,
             pinned,
         );
-        Ok(Vote::Prepared { ballot, time })
+        Ok(Vote::Prepared { participant_list, time })
     }
 
     fn grounds_to_refuse(&mut self, store: &dyn Store, prepare: &Prepare) -> Result<Option<&'static str>, StoreError> {
@@ -157,7 +158,7 @@ impl Shard {
         }
         let vote = match self.vote_cast(store, id, attempt)? {
             Some(vote) => vote,
-            // Any client can ask a status. A ballot is polled only to free the locks that it holds elsewhere.
+            // Any client can ask a status. A participant list is polled only to free the locks that it holds elsewhere.
             None if attempt.is_none() && !self.has_room_to_rule() => return Err(disk_full()),
             None => self.refuse(store, id, FENCED)?,
         };
@@ -167,7 +168,7 @@ impl Shard {
         Ok(vote)
     }
 
-    /// For an attempt whose ballot lists this group, and which is refused here. That shows, even after a loss, that the ID
+    /// For an attempt whose participant list lists this group, and which is refused here. That shows, even after a loss, that the ID
     /// has committed nowhere.
     pub(crate) fn note_veto(&mut self, store: &dyn Store, id: TransactionId) -> Result<(), StoreError> {
         let view = self.overlay.view(store);
@@ -182,7 +183,7 @@ impl Shard {
         let mut found = committed_namesakes(self.overlay.view(store), of)?;
         found.extend(claiming_namesakes(self.overlay.view(store), of)?);
         let open = self.open.iter().map(|(_, open)| open.id.session);
-        let under_way = open.chain(self.prepared.iter().map(|prepared| prepared.ballot.id.session));
+        let under_way = open.chain(self.prepared.iter().map(|prepared| prepared.participant_list.id.session));
         found.extend(under_way.filter(|session| session.is_namesake_of(of)));
         self.effort +=
             (self.open.len() + self.prepared.undecided() + self.prepared.outcomes()) / SESSIONS_COMPARED_PER_ROW;
@@ -198,13 +199,14 @@ impl Shard {
         if let Some(prepared) = self.prepared.attempt_of(id).and_then(|held| self.prepared.get(held)) {
             let begun_at = prepared.staged.as_ref().map(|staged| staged.commit_time);
             return Ok(Some(match prepared.committed_at.or(begun_at) {
-                _ if attempt.is_some_and(|asked| asked != prepared.ballot.attempt) => {
+                _ if attempt.is_some_and(|asked| asked != prepared.participant_list.attempt) => {
                     refused("its number had already been used")
                 }
                 Some(time) => Vote::Committed { time: Some(time) },
-                None => self
-                    .bereft_vote(prepared.ballot.attempt)
-                    .unwrap_or_else(|| Vote::Prepared { ballot: prepared.ballot.clone(), time: prepared.prepared_at }),
+                None => self.bereft_vote(prepared.participant_list.attempt).unwrap_or_else(|| Vote::Prepared {
+                    participant_list: prepared.participant_list.clone(),
+                    time: prepared.prepared_at,
+                }),
             }));
         }
         Ok(match self.sessions.fate(self.overlay.view(store), id)? {

@@ -111,8 +111,9 @@ impl Shard {
 
     fn holder(&self, attempt: Attempt, now: Instant) -> Option<Party> {
         let open = self.open.get(attempt).map(|open| ("open", open.id, open.began));
-        let prepared =
-            || self.prepared.get(attempt).map(|prepared| ("prepared", prepared.ballot.id, prepared.held_since));
+        let prepared = || {
+            self.prepared.get(attempt).map(|prepared| ("prepared", prepared.participant_list.id, prepared.held_since))
+        };
         open.or_else(prepared).map(|(kind, id, since)| Party::new(kind, Some(id), since, now))
     }
 

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{
-    Attempt, Ballot, Bereft, CollectionId, Decision, Founding, GroupId, Ratification, Timestamp, Vote,
+    Attempt, Bereft, CollectionId, Decision, Founding, GroupId, ParticipantList, Ratification, Timestamp, Vote,
 };
 use waybill_storage::{Store, StoreError};
 
@@ -49,23 +49,23 @@ impl Losses {
 }
 
 impl Shard {
-    /// Returns the ballots that name the group. A repeat changes nothing, since it may come after the successor is listed.
-    pub(crate) fn write_off(&mut self, lost: GroupId, founding: Founding) -> Vec<Ballot> {
-        let naming = self.prepared.iter().filter(|it| it.is_undecided() && it.ballot.groups.contains(&lost));
-        let mut ballots: Vec<_> = naming.map(|prepared| prepared.ballot.clone()).collect();
-        ballots.sort_by_key(|ballot| ballot.attempt);
+    /// Returns the participant lists that name the group. A repeat changes nothing, since it may come after the successor is listed.
+    pub(crate) fn write_off(&mut self, lost: GroupId, founding: Founding) -> Vec<ParticipantList> {
+        let naming = self.prepared.iter().filter(|it| it.is_undecided() && it.participant_list.groups.contains(&lost));
+        let mut participant_lists: Vec<_> = naming.map(|prepared| prepared.participant_list.clone()).collect();
+        participant_lists.sort_by_key(|participant_list| participant_list.attempt);
         if self.losses.row.written_off.insert((lost, founding)) {
             // Then every attempt that the lost group may have voted for is bereft or refused, and the old numbers are complete.
             for attempt in self.open.iter().map(|(attempt, _)| attempt).collect::<BTreeSet<_>>() {
                 self.abort_open(attempt, "the loss of another group was accepted");
             }
             self.losses.row.bereft.retain(|&attempt, _| self.prepared.get(attempt).is_some());
-            for ballot in &ballots {
-                self.note_bereft(ballot.attempt, &BTreeSet::from([lost]));
+            for participant_list in &participant_lists {
+                self.note_bereft(participant_list.attempt, &BTreeSet::from([lost]));
             }
             self.overlay.log_record(keys::LOSSES, &self.losses.row);
         }
-        ballots
+        participant_lists
     }
 
     /// Does nothing unless the attempt is prepared here.
@@ -86,7 +86,7 @@ impl Shard {
     /// Aborts the attempt, and records that this proves nothing. Returns as `decide` does.
     pub(crate) fn abstain(&mut self, store: &dyn Store, attempt: Attempt, progress: &mut Progress) -> Result<bool> {
         if let Some(Vote::Bereft(bereft)) = self.bereft_vote(attempt) {
-            self.sessions.abstain(store, &mut self.overlay, bereft.ballot.id)?;
+            self.sessions.abstain(store, &mut self.overlay, bereft.participant_list.id)?;
         }
         self.decide(store, attempt, Decision::Abort, progress)
     }
@@ -127,9 +127,15 @@ impl Shard {
     pub(crate) fn bereft_vote(&self, attempt: Attempt) -> Option<Vote> {
         let Bereavement { lost, time } = self.losses.row.bereft.get(&attempt)?;
         let prepared = self.prepared.get(attempt).filter(|prepared| prepared.is_undecided())?;
-        let (ballot, has_writes) = (prepared.ballot.clone(), !prepared.collections.is_empty());
-        let presumed = if ballot.is_one_round { Ratification::Untimed } else { Ratification::Absent };
+        let (participant_list, has_writes) = (prepared.participant_list.clone(), !prepared.collections.is_empty());
+        let presumed = if participant_list.is_one_round { Ratification::Untimed } else { Ratification::Absent };
         let ratification = prepared.ratification.max(presumed);
-        Some(Vote::Bereft(Box::new(Bereft { ballot, lost: lost.clone(), time: *time, has_writes, ratification })))
+        Some(Vote::Bereft(Box::new(Bereft {
+            participant_list,
+            lost: lost.clone(),
+            time: *time,
+            has_writes,
+            ratification,
+        })))
     }
 }

@@ -38,7 +38,7 @@ impl Shard {
         resume: Option<&[u8]>,
     ) -> Result<Transferred> {
         let prepared = self.prepared.iter().filter(|_| with_prepared && resume.is_none());
-        let mut blocks: Vec<_> = prepared.map(|prepared| Outcomes::only(prepared.ballot.id)).collect();
+        let mut blocks: Vec<_> = prepared.map(|prepared| Outcomes::only(prepared.participant_list.id)).collect();
         let resume = self.walk_ledger(store, &KINDS, resume, |key, row| {
             blocks.extend(Some(committed_in_row(key, row)?).filter(|block| !block.bits.is_empty()));
             Ok(())

@@ -20,7 +20,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use waybill_protocol::{
-    Attempt, Ballot, CollectionId, GroupId, Instant, Ratification, Receipt, Rule, Term, Timestamp, TransactionId,
+    Attempt, CollectionId, GroupId, Instant, ParticipantList, Ratification, Receipt, Rule, Term, Timestamp,
+    TransactionId,
 };
 use waybill_storage::{Mutation, Rows, Scan, Store, StoreError, Table};
 
@@ -40,16 +41,18 @@ pub fn count_prepared(store: &dyn Store) -> Result<usize, StoreError> {
     let (mut rows, mut prepared) = (rows_from(store, &first_key(&Marks::load(store)?)), 0);
     while rows.advance()? {
         // Only the start of a `Record`, whose writes may run to megabytes.
-        let (_, _, stage): (StoredBallot, Timestamp, Stage<()>) = decode_row(rows.value())?;
+        let (_, _, stage): (StoredParticipantList, Timestamp, Stage<()>) = decode_row(rows.value())?;
         prepared += usize::from(matches!(stage, Stage::Prepared(())));
     }
     Ok(prepared)
 }
 
 /// What a row holds, unless its transaction has been decided.
-pub(crate) fn prepared_in(row: &[u8]) -> Result<Option<(Ballot, Timestamp, PrepareRecord)>, StoreError> {
-    let Record { ballot, prepared_at, stage: Stage::Prepared(prepare) } = decode_row(row)? else { return Ok(None) };
-    Ok(Some((ballot.into(), prepared_at, prepare)))
+pub(crate) fn prepared_in(row: &[u8]) -> Result<Option<(ParticipantList, Timestamp, PrepareRecord)>, StoreError> {
+    let Record { participant_list, prepared_at, stage: Stage::Prepared(prepare) } = decode_row(row)? else {
+        return Ok(None);
+    };
+    Ok(Some((participant_list.into(), prepared_at, prepare)))
 }
 
 /// Rows are keyed by time and a scan starts at a logged mark, or it would wade through millions of deleted ones.
@@ -63,14 +66,14 @@ pub(crate) fn rows_from<'a>(store: &'a dyn Store, start: &[u8]) -> Box<dyn Rows 
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Record {
-    pub(crate) ballot: StoredBallot,
+    pub(crate) participant_list: StoredParticipantList,
     pub(crate) prepared_at: Timestamp,
     pub(crate) stage: Stage<PrepareRecord>,
 }
 
-/// A `Ballot`, in the form that format 29 gave it.
+/// A `ParticipantList`, in the form that format 29 gave it.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct StoredBallot {
+pub(crate) struct StoredParticipantList {
     id: TransactionId,
     attempt: Attempt,
     groups: Vec<GroupId>,
@@ -79,14 +82,14 @@ pub(crate) struct StoredBallot {
     needs_ratifying: bool,
 }
 
-impl From<&Ballot> for StoredBallot {
-    fn from(&Ballot { id, attempt, ref groups, is_one_round }: &Ballot) -> Self {
+impl From<&ParticipantList> for StoredParticipantList {
+    fn from(&ParticipantList { id, attempt, ref groups, is_one_round }: &ParticipantList) -> Self {
         Self { id, attempt, groups: groups.clone(), unused: None, needs_ratifying: !is_one_round }
     }
 }
 
-impl From<StoredBallot> for Ballot {
-    fn from(StoredBallot { id, attempt, groups, needs_ratifying, .. }: StoredBallot) -> Self {
+impl From<StoredParticipantList> for ParticipantList {
+    fn from(StoredParticipantList { id, attempt, groups, needs_ratifying, .. }: StoredParticipantList) -> Self {
         Self { id, attempt, groups, is_one_round: !needs_ratifying }
     }
 }
@@ -142,7 +145,7 @@ impl Staged {
 }
 
 pub(crate) struct PreparedTransaction {
-    pub(crate) ballot: Ballot,
+    pub(crate) participant_list: ParticipantList,
     pub(crate) prepared_at: Timestamp,
     /// Present once all of it has been written.
     pub(crate) committed_at: Option<Timestamp>,
@@ -185,9 +188,14 @@ pub(crate) fn collections_of<'a>(keys: impl Iterator<Item = &'a DocumentKey>) ->
 }
 
 impl PreparedTransaction {
-    pub(crate) fn new(ballot: Ballot, prepared_at: Timestamp, held_since: Instant, doubt_at: Instant) -> Self {
+    pub(crate) fn new(
+        participant_list: ParticipantList,
+        prepared_at: Timestamp,
+        held_since: Instant,
+        doubt_at: Instant,
+    ) -> Self {
         Self {
-            ballot,
+            participant_list,
             prepared_at,
             committed_at: None,
             held_since,
@@ -364,8 +372,8 @@ impl PreparedTransactions {
             self.burden.add(prepared.rows, prepared.held_since);
         }
         self.newest = self.newest.max(prepared.prepared_at);
-        self.by_id.insert(prepared.ballot.id, prepared.ballot.attempt);
-        self.by_attempt.insert(prepared.ballot.attempt, prepared);
+        self.by_id.insert(prepared.participant_list.id, prepared.participant_list.attempt);
+        self.by_attempt.insert(prepared.participant_list.attempt, prepared);
     }
 
     fn held(&mut self, attempt: Attempt) -> &mut PreparedTransaction {
@@ -451,7 +459,7 @@ impl PreparedTransactions {
         }
         prepared.log_staged(overlay, time, Reach::Unlocked);
         Some(Ending {
-            id: prepared.ballot.id,
+            id: prepared.participant_list.id,
             attempt,
             collections: prepared.collections.clone(),
             receipt: None,
@@ -471,7 +479,7 @@ impl PreparedTransactions {
         assert!(prepared.unwritten.is_empty(), "{attempt:?} was ended with writes left");
         (prepared.unwritten, prepared.shares) = Default::default();
         let (locks, receipt) = (std::mem::take(&mut prepared.locks), prepared.receipt.take());
-        let (id, collections) = (prepared.ballot.id, std::mem::take(&mut prepared.collections));
+        let (id, collections) = (prepared.participant_list.id, std::mem::take(&mut prepared.collections));
         if let Some(receipt) = &receipt {
             self.receipts.remove(&(receipt.id, receipt.statement));
         }
@@ -486,9 +494,12 @@ impl PreparedTransactions {
         match committed_at.filter(|_| Rule::KeepOutcome.holds()) {
             Some(time) => {
                 (prepared.committed_at, prepared.doubt_at) = (Some(time), doubt_at);
-                let PreparedTransaction { ballot, prepared_at, .. } = prepared;
-                let record =
-                    Record { ballot: (&*ballot).into(), prepared_at: *prepared_at, stage: Stage::Committed(time) };
+                let PreparedTransaction { participant_list, prepared_at, .. } = prepared;
+                let record = Record {
+                    participant_list: (&*participant_list).into(),
+                    prepared_at: *prepared_at,
+                    stage: Stage::Committed(time),
+                };
                 overlay.log_record(&keys::prepared(*prepared_at), &record);
             }
             None => self.remove(overlay, attempt),
@@ -504,7 +515,7 @@ impl PreparedTransactions {
 
     fn remove(&mut self, overlay: &mut Overlay, attempt: Attempt) {
         let prepared = self.by_attempt.remove(&attempt).expect("the caller found it");
-        self.by_id.remove(&prepared.ballot.id);
+        self.by_id.remove(&prepared.participant_list.id);
         overlay.log(Mutation::Delete { table: Table::Records, key: &keys::prepared(prepared.prepared_at) });
     }
 }
@@ -517,7 +528,7 @@ impl Shard {
         edits: Vec<FinishedEdit>,
         mut pinned: Vec<DocumentKey>,
     ) {
-        let (attempt, prepared_at) = (prepared.ballot.attempt, prepared.prepared_at);
+        let (attempt, prepared_at) = (prepared.participant_list.attempt, prepared.prepared_at);
         let mut shares = std::mem::take(&mut prepared.shares);
         shares.sort();
         prepared.list_writes(edits.iter().map(|edit| &edit.stored.key).chain(&shares));
@@ -537,7 +548,11 @@ impl Shard {
             receipt: prepared.receipt.clone(),
             unused: Vec::new(),
         };
-        let record = Record { ballot: (&prepared.ballot).into(), prepared_at, stage: Stage::Prepared(prepare) };
+        let record = Record {
+            participant_list: (&prepared.participant_list).into(),
+            prepared_at,
+            stage: Stage::Prepared(prepare),
+        };
         self.overlay.log_record(&keys::prepared(prepared_at), &record);
         if !shares.is_empty() {
             self.locks.acquire(LockKey::Turn(attempt), Mode::Exclusive, attempt);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use waybill_protocol::{Ballot, Collection, CollectionId, Document, LogIndex, Timestamp};
+use waybill_protocol::{Collection, CollectionId, Document, LogIndex, ParticipantList, Timestamp};
 use waybill_storage::{Batch, Mutation, Scan, Store, StoreError, Table, split_version};
 
 use crate::documents::{DocumentScan, Version, load};
@@ -33,7 +33,7 @@ pub struct SalvagedWrite<'a> {
     pub namespace: Option<&'a str>,
     pub time: Timestamp,
     /// Present if the history ends before this transaction's outcome.
-    pub prepared: Option<&'a Ballot>,
+    pub prepared: Option<&'a ParticipantList>,
     pub deletes: bool,
     /// As the write left it or, for a deletion, as it was before.
     pub document: Result<Document, StoreError>,
@@ -130,12 +130,12 @@ impl<'a> Salvage<'a> {
             if self.touched.as_ref().is_some_and(|touched| !touched.records.contains(rows.key())) {
                 continue;
             }
-            let Some((ballot, time, prepare)) = prepared_in(rows.value())? else { continue };
+            let Some((participant_list, time, prepare)) = prepared_in(rows.value())? else { continue };
             let mut show = |key: &DocumentKey, deletes, document| {
                 visit(SalvagedWrite {
                     namespace: self.namespace(key),
                     time,
-                    prepared: Some(&ballot),
+                    prepared: Some(&participant_list),
                     deletes,
                     document,
                 })

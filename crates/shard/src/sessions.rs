@@ -78,7 +78,7 @@ struct Block {
     /// Those of `committed` that only a retryable write has.
     written: Bits,
     refused: Bits,
-    /// Refused by a voter on its ballot. Other refusals are left by status queries, even of a number that committed elsewhere.
+    /// Refused by a voter on its participant list. Other refusals are left by status queries, even of a number that committed elsewhere.
     vetoed: Bits,
     /// Refused only because the groups that had its writes were lost.
     abstained: Bits,

@@ -633,7 +633,7 @@ impl Shard {
                 (Reply::Done, self.gate_on_all())
             }
             Request::WriteOff { lost, founding } => {
-                (Reply::Ballots(self.write_off(*lost, *founding)), self.gate_on_all())
+                (Reply::ParticipantLists(self.write_off(*lost, *founding)), self.gate_on_all())
             }
             Request::PollWithout { id, attempt, lost } => {
                 self.bereave(*attempt, lost);

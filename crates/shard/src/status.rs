@@ -29,7 +29,7 @@ pub struct ShardCounters {
     pub transactions_committed: u64,
     /// Prepared transactions taken over from an earlier primary.
     pub inherited: u64,
-    /// Ballots reported as in doubt.
+    /// Participant lists reported as in doubt.
     pub doubts: u64,
     pub lock_waits: u64,
     pub wounds: u64,

@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use waybill_protocol::{Attempt, Ballot, GroupId, Instant, Now, Rule, Term, Timestamp, TransactionId};
+use waybill_protocol::{Attempt, GroupId, Instant, Now, ParticipantList, Rule, Term, Timestamp, TransactionId};
 use waybill_storage::{Store, StoreError};
 
 use crate::burden::{INHERITED_BYTES_PER_ROW, ROWS_PER_FETCH};
@@ -132,14 +132,14 @@ impl Heir {
                 break;
             }
             effort += 1 + rows.value().len() / INHERITED_BYTES_PER_ROW;
-            let Record { ballot, prepared_at, stage } = decode_row(rows.value())?;
-            let ballot = Ballot::from(ballot);
-            if self.shard.prepared.get(ballot.attempt).is_some() {
+            let Record { participant_list, prepared_at, stage } = decode_row(rows.value())?;
+            let participant_list = ParticipantList::from(participant_list);
+            if self.shard.prepared.get(participant_list.attempt).is_some() {
                 return Err(damaged("two prepare records of one attempt"));
             }
             // All are in doubt at once: their routers may have died too.
             let now = self.shard.now.instant;
-            let prepared = PreparedTransaction::new(ballot, prepared_at, now, now);
+            let prepared = PreparedTransaction::new(participant_list, prepared_at, now, now);
             match stage {
                 Stage::Committed(time) => {
                     self.shard.prepared.insert(PreparedTransaction { committed_at: Some(time), ..prepared })
@@ -158,9 +158,9 @@ impl Heir {
     /// A write that has been staged keeps only its locks, until the rest have been too or it has let them go.
     fn list(&mut self, mut prepared: PreparedTransaction, prepare: PrepareRecord) {
         let PrepareRecord { rows, mut edits, mut increments, mut pins, receipt, .. } = prepare;
-        let attempt = prepared.ballot.attempt;
+        let attempt = prepared.participant_list.attempt;
         let mut hold = |holding| self.holdings.push_back((attempt, holding));
-        hold(Holding::Session(prepared.ballot.id));
+        hold(Holding::Session(prepared.participant_list.id));
         if let Some(receipt) = &receipt {
             hold(Holding::Lock(LockKey::Receipt(receipt.id, receipt.statement), Mode::Exclusive));
         }

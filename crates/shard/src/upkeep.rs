@@ -17,7 +17,7 @@ pub(crate) const UPKEEP_PERIOD: Duration = Duration::from_millis(100);
 /// For clearing up that has fallen a whole cycle behind, and would otherwise never catch up with the writes.
 const HURRIED_PERIOD: Duration = Duration::from_millis(10);
 
-/// How long a router gets to settle a ballot before another is asked.
+/// How long a router gets to settle a participant list before another is asked.
 const DOUBT_PERIOD: Duration = Duration::from_millis(700);
 
 /// How often a router is asked about a transaction that stays open. Most have ended long before.
@@ -110,18 +110,22 @@ impl Shard {
         if alive.is_empty() {
             return;
         }
-        let mut ballots = Vec::new();
+        let mut participant_lists = Vec::new();
         for prepared in self.prepared.iter_mut() {
-            let orphaned = !prepared.doubted && alive.binary_search(&prepared.ballot.attempt.router).is_err();
+            let orphaned = !prepared.doubted && alive.binary_search(&prepared.participant_list.attempt.router).is_err();
             if orphaned || now >= prepared.doubt_at {
                 (prepared.doubted, prepared.doubt_at) = (true, now + DOUBT_PERIOD);
-                ballots.push(prepared.ballot.clone());
+                participant_lists.push(prepared.participant_list.clone());
             }
         }
-        self.counters.doubts += ballots.len() as u64;
-        for ballots in ballots.chunks(TRANSACTIONS_PER_MESSAGE) {
+        self.counters.doubts += participant_lists.len() as u64;
+        for participant_lists in participant_lists.chunks(TRANSACTIONS_PER_MESSAGE) {
             if let Some(link) = self.routers.next_link() {
-                self.outbox.send(link, NodeMessage::InDoubt(InDoubt { ballots: ballots.to_vec() }), Gate::default());
+                self.outbox.send(
+                    link,
+                    NodeMessage::InDoubt(InDoubt { participant_lists: participant_lists.to_vec() }),
+                    Gate::default(),
+                );
             }
         }
     }

@@ -1,6 +1,6 @@
 //! What becomes of a request for a group that has been removed.
 //!
-//! Ballots, recovery tokens and stale routes go on naming it. The catalog's group votes in its place, from a copy of its
+//! Participant lists, recovery tokens and stale routes go on naming it. The catalog's group votes in its place, from a copy of its
 //! ledger. Reads of its old versions still go to it for as long as its nodes are left running.
 
 use waybill_document::Code;
@@ -45,7 +45,7 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
         | Request::TallyAt { .. } => Err(Failure::StaleRouting),
         Request::HasVetoed(_) => Ok(Reply::Vetoed(false)),
         Request::FetchClaims(_) => Ok(Reply::Claims(Vec::new())),
-        Request::WriteOff { .. } => Ok(Reply::Ballots(Vec::new())),
+        Request::WriteOff { .. } => Ok(Reply::ParticipantLists(Vec::new())),
         Request::Decide { .. }
         | Request::DecideWithout { .. }
         | Request::JoinEpoch(_)

@@ -1,4 +1,4 @@
-//! Settling a ballot that names a group which has been lost, and its vote with it.
+//! Settling a participant list that names a group which has been lost, and its vote with it.
 //!
 //! Invariant: a transaction commits nowhere until every group has ratified it. So if none of those that are left has, it
 //! aborts. If any has, no group can have refused it, and it commits at the time that was ratified. The rest ratify it first, in
@@ -13,13 +13,15 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use waybill_catalog::{GroupEntry, Groups};
-use waybill_protocol::{Ballot, Bereft, Decision, GroupId, Ratification, Reply, Request, Rule, Timestamp, Vote};
+use waybill_protocol::{
+    Bereft, Decision, GroupId, ParticipantList, Ratification, Reply, Request, Rule, Timestamp, Vote,
+};
 
 use crate::Worker;
 use crate::error::{Cause, unexpected_reply};
 use crate::runtime::Calls;
 
-const BALLOTS_IN_FLIGHT_MAX: usize = 32;
+const PARTICIPANT_LISTS_IN_FLIGHT_MAX: usize = 32;
 
 impl Worker {
     /// Comes before a successor is listed, which would refuse every transaction that its predecessor had voted for.
@@ -36,19 +38,23 @@ impl Worker {
         self.record_old_numbers(&left).await?;
         let write_off = |_| Request::WriteOff { lost: lost.id, founding: lost.founding };
         let mut calls = self.call_each(&left, write_off);
-        let mut ballots = Vec::new();
+        let mut participant_lists = Vec::new();
         while let Some((_, answer)) = calls.next().await {
-            let Reply::Ballots(named) = answer.reply()? else { return Err(unexpected_reply()) };
-            ballots.extend(named);
+            let Reply::ParticipantLists(named) = answer.reply()? else { return Err(unexpected_reply()) };
+            participant_lists.extend(named);
         }
         // A group that was sent no statements could otherwise prepare later, and not know of the loss.
-        let close = async |ballot: Ballot| {
-            let voters: Groups = ballot.groups.iter().copied().filter(|group| left.contains(group)).collect();
-            self.call_each(&voters, |_| poll_without(&ballot, &BTreeSet::from([lost.id]))).all().await
+        let close = async |participant_list: ParticipantList| {
+            let voters: Groups = participant_list.groups.iter().copied().filter(|group| left.contains(group)).collect();
+            self.call_each(&voters, |_| poll_without(&participant_list, &BTreeSet::from([lost.id]))).all().await
         };
-        // The ballots may be the successor's, if another router has listed it meanwhile.
+        // The participant lists may be the successor's, if another router has listed it meanwhile.
         if self.load_groups().await?.iter().any(|it| (it.id, it.founding) == (lost.id, lost.founding)) {
-            stream::iter(ballots).map(close).buffer_unordered(BALLOTS_IN_FLIGHT_MAX).try_collect::<()>().await?;
+            stream::iter(participant_lists)
+                .map(close)
+                .buffer_unordered(PARTICIPANT_LISTS_IN_FLIGHT_MAX)
+                .try_collect::<()>()
+                .await?;
             self.record_numbers_reached(&left).await?;
         }
         Ok(())
@@ -56,14 +62,18 @@ impl Worker {
 
     /// Returns once the groups that are left have stored the decision. They forget it in the usual way.
     /// An abort may be an abstention, which `confirm_abort` finds out.
-    pub(super) async fn settle_bereft(&self, Bereft { ballot, mut lost, .. }: Bereft) -> Result<Decision, Cause> {
+    pub(super) async fn settle_bereft(
+        &self,
+        Bereft { participant_list, mut lost, .. }: Bereft,
+    ) -> Result<Decision, Cause> {
         loop {
-            let left: Groups = ballot.groups.iter().copied().filter(|group| !lost.contains(group)).collect();
-            let votes = votes_in(self.call_each(&left, |_| poll_without(&ballot, &lost))).await?;
+            let left: Groups = participant_list.groups.iter().copied().filter(|group| !lost.contains(group)).collect();
+            let votes = votes_in(self.call_each(&left, |_| poll_without(&participant_list, &lost))).await?;
             if note_further_losses(&mut lost, &votes) {
                 continue;
             }
-            let (id, attempt, ratification) = (ballot.id, ballot.attempt, ratification_among(&votes));
+            let (id, attempt, ratification) =
+                (participant_list.id, participant_list.attempt, ratification_among(&votes));
             let decision = decision_of(&votes, ratification)?;
             if let Some(Decision::Commit(time)) = decision {
                 let ratify = |_| Request::Ratify { id, attempt, lost: lost.clone(), ratification, time };
@@ -88,8 +98,8 @@ impl Worker {
     }
 }
 
-fn poll_without(ballot: &Ballot, lost: &BTreeSet<GroupId>) -> Request {
-    Request::PollWithout { id: ballot.id, attempt: ballot.attempt, lost: lost.clone() }
+fn poll_without(participant_list: &ParticipantList, lost: &BTreeSet<GroupId>) -> Request {
+    Request::PollWithout { id: participant_list.id, attempt: participant_list.attempt, lost: lost.clone() }
 }
 
 /// Whether there were any.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use waybill_catalog::{GroupEntry, Groups};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Ballot, Decision, GroupId, NameHash, Prepare, Receipt, Request, Rule, Vote};
+use waybill_protocol::{Decision, GroupId, NameHash, ParticipantList, Prepare, Receipt, Request, Rule, Vote};
 
 use super::settle::{Tally, vote_of};
 use super::status::lost_outcome;
@@ -24,7 +24,7 @@ pub(crate) const RECEIPT_MAY_BE_LOST: &str = "the write may or may not have been
 pub(crate) enum Outcome {
     Committed,
     Aborted(String),
-    Unknown(Ballot, Cause),
+    Unknown(ParticipantList, Cause),
 }
 
 struct Commit {
@@ -94,21 +94,22 @@ impl Commit {
             worker.call(self.groups[0], self.prepare(self.groups[0]), None).await;
             self.park(HoldPoint::AfterFirstPrepare).await;
         }
-        let ballot = || Ballot { id: self.transaction.id, attempt, groups: self.groups.to_vec(), is_one_round: false };
+        let participant_list =
+            || ParticipantList { id: self.transaction.id, attempt, groups: self.groups.to_vec(), is_one_round: false };
         let prepared_after = worker.process().foundings.successors_listed_by();
         let tally = match self.vote().await {
             Ok(tally) => tally,
-            Err(cause) => return report(Outcome::Unknown(ballot(), cause)),
+            Err(cause) => return report(Outcome::Unknown(participant_list(), cause)),
         };
         // A router's own transaction has no seats, and its number does not follow a document that changes its shard key.
         let is_replaced = |&group: &GroupId| worker.process().foundings.has_successor_since(group, prepared_after);
         if tally.refusal.is_some() && self.groups.iter().all(is_replaced) {
-            return report(Outcome::Unknown(ballot(), lost_outcome()));
+            return report(Outcome::Unknown(participant_list(), lost_outcome()));
         }
         if tally.refusal.is_some()
             && let Err(cause) = worker.check_refusal(self.transaction.id, &self.groups, prepared_after).await
         {
-            return report(Outcome::Unknown(ballot(), cause));
+            return report(Outcome::Unknown(participant_list(), cause));
         }
         self.park(HoldPoint::AfterVotes).await;
         if self.groups.len() > 1 && self.is_held(HoldPoint::AfterFirstDecide) {
@@ -116,12 +117,12 @@ impl Commit {
             self.park(HoldPoint::AfterFirstDecide).await;
         }
         if let Some(reason) = &tally.refusal
-            && worker.is_refusal_in_doubt(&ballot(), prepared_after)
+            && worker.is_refusal_in_doubt(&participant_list(), prepared_after)
         {
-            return report(match Box::pin(worker.confirm_abort(&ballot(), prepared_after)).await {
+            return report(match Box::pin(worker.confirm_abort(&participant_list(), prepared_after)).await {
                 Ok(Decision::Abort) => Outcome::Aborted(reason.clone()),
                 Ok(Decision::Commit(_) | Decision::Superseded) => Outcome::Committed,
-                Err(cause) => Outcome::Unknown(ballot(), cause),
+                Err(cause) => Outcome::Unknown(participant_list(), cause),
             });
         }
         report(tally.refusal.map_or(Outcome::Committed, Outcome::Aborted));

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use waybill_document::Code;
-use waybill_protocol::{Ballot, Decision, RouterMessage, Rule, TransactionId, Vote};
+use waybill_protocol::{Decision, ParticipantList, RouterMessage, Rule, TransactionId, Vote};
 
 use super::session::{IN_USE_PAUSE, Stage, aborted};
 use super::status::Sought;
@@ -26,7 +26,7 @@ enum Found {
     /// Now the caller's to commit.
     Open(Box<Transaction>),
     InUse,
-    InDoubt(Ballot),
+    InDoubt(ParticipantList),
     Ended(Verdict),
     Elsewhere,
 }
@@ -107,7 +107,9 @@ impl Worker {
                 }
                 Found::Open(_) => break false,
                 Found::Ended(verdict) => return Ok(verdict),
-                Found::InDoubt(ballot) => break Box::pin(self.settle(ballot)).await? != Decision::Abort,
+                Found::InDoubt(participant_list) => {
+                    break Box::pin(self.settle(participant_list)).await? != Decision::Abort;
+                }
                 Found::Elsewhere => break Box::pin(self.inquire(id, token, Sought::Transaction)).await?,
                 Found::InUse => {
                     self.sleep(pause).await;
@@ -163,7 +165,7 @@ impl Worker {
                 Found::Elsewhere
             }
             Stage::Claiming(_) | Stage::Running { .. } | Stage::Committing(_) => Found::InUse,
-            Stage::InDoubt(ballot) => Found::InDoubt(ballot.clone()),
+            Stage::InDoubt(participant_list) => Found::InDoubt(participant_list.clone()),
             Stage::Committed { .. } => Found::Ended(Verdict::Committed),
             Stage::Aborted { attempt: Some(_), reason } => Found::Ended(Verdict::Aborted(reason.clone())),
             Stage::Aborted { attempt: None, .. } | Stage::Lost(_) | Stage::Write => Found::Elsewhere,
@@ -189,7 +191,7 @@ impl Worker {
                     process.aborted.increment();
                     (Stage::aborted(Some(attempt), &reason), Ok(Verdict::Aborted(reason)))
                 }
-                Outcome::Unknown(ballot, cause) => (Stage::InDoubt(ballot), Err(cause)),
+                Outcome::Unknown(participant_list, cause) => (Stage::InDoubt(participant_list), Err(cause)),
             };
             let mut shard = process.sessions.0.shard(&id.session);
             if let Some(session) = shard.get_mut(&id.session).filter(|session| session.number == id.number) {

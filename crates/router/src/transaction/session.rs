@@ -9,7 +9,9 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 use waybill_catalog::Groups;
 use waybill_document::Code;
-use waybill_protocol::{Attempt, Ballot, GroupId, Instant, Rule, Ruling, SessionId, Stall, Timestamp, TransactionId};
+use waybill_protocol::{
+    Attempt, GroupId, Instant, ParticipantList, Rule, Ruling, SessionId, Stall, Timestamp, TransactionId,
+};
 
 use super::Transaction;
 use super::claim::defeat;
@@ -67,7 +69,7 @@ pub(super) enum Stage {
     },
     Committing(Attempt),
     /// Prepared, but some group's vote never came.
-    InDoubt(Ballot),
+    InDoubt(ParticipantList),
     Committed {
         wrote: bool,
     },
@@ -139,7 +141,7 @@ impl Stage {
         match self {
             Stage::Open(transaction) => Some(transaction.attempt),
             Stage::Running { attempt, .. } | Stage::Committing(attempt) => Some(*attempt),
-            Stage::InDoubt(ballot) => Some(ballot.attempt),
+            Stage::InDoubt(participant_list) => Some(participant_list.attempt),
             Stage::Aborted { attempt, .. } => *attempt,
             Stage::Write | Stage::Claiming(_) | Stage::Lost(_) | Stage::Committed { .. } => None,
         }

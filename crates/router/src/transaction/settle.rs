@@ -10,7 +10,8 @@ use smallvec::SmallVec;
 use waybill_catalog::{GroupEntry, Groups};
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, Ballot, Decision, GroupId, InDoubt, Ratification, Reply, Request, Rule, Timestamp, TransactionId, Vote,
+    Attempt, Decision, GroupId, InDoubt, ParticipantList, Ratification, Reply, Request, Rule, Timestamp, TransactionId,
+    Vote,
 };
 
 use super::HoldPoint;
@@ -42,44 +43,48 @@ impl Worker {
         if self.is_held(HoldPoint::BeforeSettle, &[]) {
             return;
         }
-        for ballot in doubt.ballots {
-            self.start_chore(Chore::Settle(ballot.attempt), async move |worker| {
-                let decision = worker.poll(&ballot).await?;
+        for participant_list in doubt.participant_lists {
+            self.start_chore(Chore::Settle(participant_list.attempt), async move |worker| {
+                let decision = worker.poll(&participant_list).await?;
                 worker.process().settled.increment();
-                worker.announce(ballot.attempt, &ballot.groups, decision).await;
+                worker.announce(participant_list.attempt, &participant_list.groups, decision).await;
                 Ok(())
             });
         }
     }
 
     /// Returns once the decision may be reported. The groups are told afterwards.
-    pub(super) async fn settle(&self, ballot: Ballot) -> Result<Decision, Cause> {
-        let decision = self.poll(&ballot).await?;
+    pub(super) async fn settle(&self, participant_list: ParticipantList) -> Result<Decision, Cause> {
+        let decision = self.poll(&participant_list).await?;
         if decision == Decision::Abort {
-            self.check_refusal(ballot.id, &ballot.groups, 0).await?;
-            if self.is_refusal_in_doubt(&ballot, 0) {
-                return self.confirm_abort(&ballot, 0).await;
+            self.check_refusal(participant_list.id, &participant_list.groups, 0).await?;
+            if self.is_refusal_in_doubt(&participant_list, 0) {
+                return self.confirm_abort(&participant_list, 0).await;
             }
         }
-        self.start_chore(Chore::Settle(ballot.attempt), async move |worker| {
-            worker.announce(ballot.attempt, &ballot.groups, decision).await;
+        self.start_chore(Chore::Settle(participant_list.attempt), async move |worker| {
+            worker.announce(participant_list.attempt, &participant_list.groups, decision).await;
             Ok(())
         });
         Ok(decision)
     }
 
     /// A group that has refused will never prepare, so nobody can ratify the attempt, and one refusal is enough. But a
-    /// successor refuses whatever its predecessor had voted for. And a ballot of one round would commit if the refusal were lost.
+    /// successor refuses whatever its predecessor had voted for. And a participant list of one round would commit if the refusal were lost.
     /// `prepared_after` is what `successors_listed_by` was before the first prepare, or zero if that is not known.
-    pub(super) fn is_refusal_in_doubt(&self, ballot: &Ballot, prepared_after: u64) -> bool {
+    pub(super) fn is_refusal_in_doubt(&self, participant_list: &ParticipantList, prepared_after: u64) -> bool {
         let is_new = |&group: &GroupId| self.process().foundings.has_successor_since(group, prepared_after);
-        let has_successor = ballot.groups.iter().any(is_new) && Rule::DoubtSuccessor.holds();
-        ballot.groups.len() > 1 && (ballot.is_one_round || has_successor)
+        let has_successor = participant_list.groups.iter().any(is_new) && Rule::DoubtSuccessor.holds();
+        participant_list.groups.len() > 1 && (participant_list.is_one_round || has_successor)
     }
 
     /// Returns once every group has refused too, or one shows that it has committed after all. It fails if one has abstained.
-    pub(super) async fn confirm_abort(&self, ballot: &Ballot, prepared_after: u64) -> Result<Decision, Cause> {
-        let (id, attempt, groups) = (ballot.id, ballot.attempt, &ballot.groups);
+    pub(super) async fn confirm_abort(
+        &self,
+        participant_list: &ParticipantList,
+        prepared_after: u64,
+    ) -> Result<Decision, Cause> {
+        let (id, attempt, groups) = (participant_list.id, participant_list.attempt, &participant_list.groups);
         'again: loop {
             let aborts = self.call_each(groups, |_| Request::Decide { attempt, decision: Decision::Abort });
             let mut polls = self.call_each(groups, |_| Request::Poll { id, attempt: Some(attempt) });
@@ -106,12 +111,15 @@ impl Worker {
         }
     }
 
-    async fn poll(&self, ballot: &Ballot) -> Result<Decision, Cause> {
-        if ballot.groups.is_empty() || !self.find_groups(&ballot.groups).await? {
+    async fn poll(&self, participant_list: &ParticipantList) -> Result<Decision, Cause> {
+        if participant_list.groups.is_empty() || !self.find_groups(&participant_list.groups).await? {
             return Err(Cause::new(Code::ShardNotFound, "a transaction names a group that the catalog lacks"));
         }
-        let polls = self.call_each(&ballot.groups, |_| Request::Poll { id: ballot.id, attempt: Some(ballot.attempt) });
-        Ok(self.tally(ballot.id, ballot.attempt, polls).await?.decision)
+        let polls = self.call_each(&participant_list.groups, |_| Request::Poll {
+            id: participant_list.id,
+            attempt: Some(participant_list.attempt),
+        });
+        Ok(self.tally(participant_list.id, participant_list.attempt, polls).await?.decision)
     }
 
     /// `votes` are the `Prepare`s, the `Poll`s or the `Ratify`s of every listed group. One refusal, or one commit record, decides.

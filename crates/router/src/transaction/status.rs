@@ -126,7 +126,7 @@ impl Worker {
     }
 
     /// Whether any of the groups has committed the ID, or has prepared an attempt that commits. Those that have not
-    /// voted refuse it from now on. If they are `all_voters`, an aborted ballot speaks for all. One refusal does not: its
+    /// voted refuse it from now on. If they are `all_voters`, an aborted participant list speaks for all. One refusal does not: its
     /// group may have replaced one that had voted otherwise.
     async fn canvass(
         &self,
@@ -138,15 +138,15 @@ impl Worker {
         let mut polls = self.call_each(groups, |_| Request::Poll { id, attempt: None });
         let (mut shown, mut missing) = (Shown::Nothing, None);
         while let Some((_, answer)) = polls.next().await {
-            let ballot = match vote_of(answer) {
+            let participant_list = match vote_of(answer) {
                 Ok(Vote::Committed { .. }) => return Ok(Shown::Commit),
                 Ok(Vote::Written) if sought == Sought::TransactionOrWrite => return Ok(Shown::Commit),
                 Ok(Vote::Written) => {
                     shown = Shown::OnlyWrite;
                     continue;
                 }
-                Ok(Vote::Prepared { ballot, .. }) => ballot,
-                Ok(Vote::Bereft(bereft)) => bereft.ballot,
+                Ok(Vote::Prepared { participant_list, .. }) => participant_list,
+                Ok(Vote::Bereft(bereft)) => bereft.participant_list,
                 Ok(Vote::Refused { .. }) => continue,
                 Ok(Vote::Abstained) => {
                     missing = missing.or_else(|| Some(lost_outcome()));
@@ -157,7 +157,7 @@ impl Worker {
                     continue;
                 }
             };
-            if self.settle(ballot).await? != Decision::Abort {
+            if self.settle(participant_list).await? != Decision::Abort {
                 return Ok(Shown::Commit);
             } else if all_voters {
                 // The others' refusals still matter, in that they free its locks.
@@ -168,7 +168,7 @@ impl Worker {
         missing.map_or(Ok(shown), Err)
     }
 
-    /// For a ballot that has been refused. Successors alone cannot say that their predecessors had not committed it.
+    /// For a participant list that has been refused. Successors alone cannot say that their predecessors had not committed it.
     /// `prepared_after` is as in `confirm_abort`.
     pub(super) async fn check_refusal(
         &self,

@@ -171,7 +171,11 @@ impl Shard {
                     || !is_elsewhere && is_in_range(key, self.prepared.prepared_body(key), &mut rows)?;
             }
             if holds {
-                holders.push(Holder { attempt: prepared.ballot.attempt, since: prepared.held_since, prepared: true });
+                holders.push(Holder {
+                    attempt: prepared.participant_list.attempt,
+                    since: prepared.held_since,
+                    prepared: true,
+                });
             }
         }
         Ok(holders)

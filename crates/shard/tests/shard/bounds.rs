@@ -193,12 +193,14 @@ fn a_large_read_that_meets_a_prepared_write_at_each_of_its_turns_is_answered() {
     let is_answered = (0..5).any(|_| {
         let mut transaction = primary.begin();
         primary.write_in(&mut transaction, update(rawdoc! { "_id": 0 }, rawdoc! { "$inc": { "n": 1 } }));
-        let Vote::Prepared { ballot, time } = primary.prepare(&transaction, &[GROUP, GroupId(1)]) else { panic!() };
+        let Vote::Prepared { participant_list, time } = primary.prepare(&transaction, &[GROUP, GroupId(1)]) else {
+            panic!()
+        };
         // Its turn comes, and others have filled the link again before the decision does.
         primary.shard.set_unsent([].into_iter());
         primary.pass(1);
         primary.shard.set_unsent([(LINK, 20 << 20)].into_iter());
-        primary.call(Request::Decide { attempt: ballot.attempt, decision: Decision::Commit(time) }).unwrap();
+        primary.call(Request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(time) }).unwrap();
         primary.pass(20);
         primary.answer(read).is_some()
     });

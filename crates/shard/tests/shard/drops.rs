@@ -75,14 +75,16 @@ fn a_transaction_prepared_before_a_drop_is_whole_in_a_backup() {
         let (mut primary, _) = with_a_pallet();
         let mut transaction = primary.begin();
         primary.write_in(&mut transaction, Change::Insert(bytes(rawdoc! { "_id": 2 })));
-        let Vote::Prepared { ballot, time } = primary.prepare(&transaction, &[GROUP, GroupId(1)]) else { panic!() };
+        let Vote::Prepared { participant_list, time } = primary.prepare(&transaction, &[GROUP, GroupId(1)]) else {
+            panic!()
+        };
         drop_collection(&mut primary);
         if fails_over {
             primary.fail_over();
         }
         let read = read_stored(&mut primary, time);
         primary.pass(10);
-        primary.call(Request::Decide { attempt: ballot.attempt, decision: Decision::Commit(time) }).unwrap();
+        primary.call(Request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(time) }).unwrap();
         assert_eq!(page(primary.await_answer(read)).documents.len(), 2);
     }
 }

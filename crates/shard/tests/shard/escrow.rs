@@ -33,8 +33,10 @@ fn share(primary: &mut Primary, transaction: &mut Transaction, change: Change) {
 }
 
 fn prepare(primary: &mut Primary, transaction: &Transaction) -> (Attempt, Timestamp) {
-    let Vote::Prepared { ballot, time } = primary.prepare(transaction, &TWO_GROUPS) else { panic!("refused") };
-    (ballot.attempt, time)
+    let Vote::Prepared { participant_list, time } = primary.prepare(transaction, &TWO_GROUPS) else {
+        panic!("refused")
+    };
+    (participant_list.attempt, time)
 }
 
 fn count_at(primary: &mut Primary, time: Timestamp) -> i32 {
@@ -254,8 +256,10 @@ fn an_increment_follows_a_prepared_write_only_if_it_holds_either_way_and_votes_a
 
     let committed_at = time.after(Duration::from_secs(1));
     primary.send(Request::Decide { attempt, decision: Decision::Commit(committed_at) });
-    let Ok(Reply::Vote(Vote::Prepared { ballot, time })) = primary.await_answer(vote) else { panic!("refused") };
-    primary.send(Request::Decide { attempt: ballot.attempt, decision: Decision::Commit(time) });
+    let Ok(Reply::Vote(Vote::Prepared { participant_list, time })) = primary.await_answer(vote) else {
+        panic!("refused")
+    };
+    primary.send(Request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(time) });
     assert_eq!([committed_at, time].map(|time| count_at(&mut primary, time)), [3, 1]);
 }
 

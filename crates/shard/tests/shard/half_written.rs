@@ -99,8 +99,10 @@ fn a_tally_counts_the_whole_of_a_commit_that_its_client_may_have_been_told_of() 
     for turns in [0, 1] {
         let mut primary = with_stock(0);
         let transaction = inserting(&mut primary, 0..2000);
-        let Vote::Prepared { ballot, time } = primary.prepare(&transaction, &[GROUP]) else { panic!("not prepared") };
-        let decision = Request::Decide { attempt: ballot.attempt, decision: Decision::Commit(time) };
+        let Vote::Prepared { participant_list, time } = primary.prepare(&transaction, &[GROUP]) else {
+            panic!("not prepared")
+        };
+        let decision = Request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(time) };
         assert!(turns == 0 || cut_short(&mut primary, &decision, turns));
         let measure = primary.send(Request::Tally(primary.collection.reference()));
         primary.pass(20);

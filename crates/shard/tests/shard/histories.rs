@@ -92,7 +92,8 @@ impl History {
 
     fn prepare(&mut self) {
         let Some((transaction, steps)) = self.open.pop() else { return };
-        let Vote::Prepared { ballot: Ballot { attempt, .. }, time } = self.primary.prepare(&transaction, &TWO_GROUPS)
+        let Vote::Prepared { participant_list: ParticipantList { attempt, .. }, time } =
+            self.primary.prepare(&transaction, &TWO_GROUPS)
         else {
             return;
         };

@@ -62,13 +62,13 @@ fn a_kept_page_waits_for_a_prepared_write_and_for_the_lead_to_be_confirmed() {
 
     let mut transaction = primary.begin();
     primary.write_in(&mut transaction, set_rank(9, -1));
-    let Vote::Prepared { ballot, time } = primary.prepare(&transaction, &[GROUP, GroupId(1)]) else {
+    let Vote::Prepared { participant_list, time } = primary.prepare(&transaction, &[GROUP, GroupId(1)]) else {
         panic!("refused")
     };
     let read = primary.send(read);
     primary.pass(50);
     assert!(primary.answer(read).is_none());
-    primary.send(Request::Decide { attempt: ballot.attempt, decision: Decision::Commit(time) });
+    primary.send(Request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(time) });
     assert_eq!(ids(primary.await_answer(read)), [9, 0]);
 }
 
@@ -112,14 +112,16 @@ fn the_earliest_fresh_time_waits_only_for_a_vote_that_has_been_given() {
     let prepare = primary.prepare_request(&transaction, &[GROUP, GroupId(1)], Vec::new());
     let (vote, early) = (primary.send(prepare), primary.send(at_earliest(&read, before)));
     let early = primary.await_answer(early);
-    let Ok(Reply::Vote(Vote::Prepared { ballot, time })) = primary.await_answer(vote) else { panic!("refused") };
+    let Ok(Reply::Vote(Vote::Prepared { participant_list, time })) = primary.await_answer(vote) else {
+        panic!("refused")
+    };
     assert!(ids(early.clone()) == [0, 1] && page(early).time < time);
 
     let late = primary.send(at_earliest(&read, before));
     primary.pass(50);
     assert!(primary.answer(late).is_none());
     let far_ahead = time.after(std::time::Duration::from_secs(60));
-    primary.send(Request::Decide { attempt: ballot.attempt, decision: Decision::Commit(far_ahead) });
+    primary.send(Request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(far_ahead) });
     assert_eq!(ids(primary.await_answer(late)), [9, 0]);
 }
 
@@ -187,13 +189,13 @@ fn a_kept_page_follows_a_document_that_was_committed_beneath_it_and_matches_only
     let read = Request::Read(Read { limit: Some(2), ..primary.read_request(query, FRESH, None) });
     let mut transaction = primary.begin();
     primary.write_in(&mut transaction, Change::Insert(bytes(rawdoc! { "_id": 10, "rank": -1, "held": true })));
-    let Vote::Prepared { ballot, time } = primary.prepare(&transaction, &[GROUP, GroupId(1)]) else {
+    let Vote::Prepared { participant_list, time } = primary.prepare(&transaction, &[GROUP, GroupId(1)]) else {
         panic!("refused")
     };
     // The prepared document does not match, so these do not wait for it.
     (0..3).for_each(|_| assert_eq!(ids(primary.call(read.clone())), [0, 1]));
 
-    primary.call(Request::Decide { attempt: ballot.attempt, decision: Decision::Commit(time) }).unwrap();
+    primary.call(Request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(time) }).unwrap();
     primary.write(update(rawdoc! { "_id": 10 }, rawdoc! { "$set": { "held": false } }));
     assert_eq!(ids(primary.call(read)), [10, 0]);
 }

@@ -27,8 +27,10 @@ pub(crate) fn add_one(id: i32) -> Change {
 }
 
 pub(crate) fn prepare(primary: &mut Primary, transaction: &Transaction) -> Request {
-    let Vote::Prepared { ballot, time } = primary.prepare(transaction, &TWO_GROUPS) else { panic!("refused") };
-    Request::Decide { attempt: ballot.attempt, decision: Decision::Commit(time) }
+    let Vote::Prepared { participant_list, time } = primary.prepare(transaction, &TWO_GROUPS) else {
+        panic!("refused")
+    };
+    Request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(time) }
 }
 
 /// Open transactions that each share the documents below `documents`, and add one to each.

@@ -132,15 +132,15 @@ fn transact(primary: &mut Primary, rng: &mut SmallRng, model: &mut Model) {
         assert!(matches!(result, StatementResult::Done { matched: true, .. }), "{result:?}");
         check(primary, rng, &draft, ReadTime::At(transaction.snapshot), Some(&transaction));
     }
-    let Vote::Prepared { ballot, time } = primary.prepare(&transaction, &[GROUP, GroupId(1)]) else {
+    let Vote::Prepared { participant_list, time } = primary.prepare(&transaction, &[GROUP, GroupId(1)]) else {
         panic!("refused")
     };
     if rng.random_ratio(1, 4) {
         primary.fail_over();
     }
     let decision = if rng.random_ratio(3, 4) { Decision::Commit(time) } else { Decision::Abort };
-    primary.call(Request::Decide { attempt: ballot.attempt, decision }).unwrap();
-    primary.tell(RouterMessage::Forget { attempt: ballot.attempt });
+    primary.call(Request::Decide { attempt: participant_list.attempt, decision }).unwrap();
+    primary.tell(RouterMessage::Forget { attempt: participant_list.attempt });
     if decision != Decision::Abort {
         *model = draft;
     }

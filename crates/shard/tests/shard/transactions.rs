@@ -40,8 +40,10 @@ fn count(primary: &mut Primary, id: i32) -> i32 {
 fn prepare(primary: &mut Primary, change: Change) -> (Attempt, Timestamp) {
     let mut transaction = primary.begin();
     primary.write_in(&mut transaction, change);
-    let Vote::Prepared { ballot, time } = primary.prepare(&transaction, &TWO_GROUPS) else { panic!("refused") };
-    (ballot.attempt, time)
+    let Vote::Prepared { participant_list, time } = primary.prepare(&transaction, &TWO_GROUPS) else {
+        panic!("refused")
+    };
+    (participant_list.attempt, time)
 }
 
 fn failed_with(result: StatementResult) -> Code {
@@ -116,10 +118,12 @@ fn status_outlives_the_outcome_and_thousands_of_later_numbers() {
         let mut transaction = primary.begin();
         transaction.participation.id = TransactionId { session, number };
         primary.write_in(&mut transaction, set(1, number as i32 + 1));
-        let Vote::Prepared { ballot, time } = primary.prepare(&transaction, &TWO_GROUPS) else { panic!("refused") };
+        let Vote::Prepared { participant_list, time } = primary.prepare(&transaction, &TWO_GROUPS) else {
+            panic!("refused")
+        };
         let decision = if number % 2 == 0 { Decision::Commit(time) } else { Decision::Abort };
-        primary.call(Request::Decide { attempt: ballot.attempt, decision }).unwrap();
-        primary.tell(RouterMessage::Forget { attempt: ballot.attempt });
+        primary.call(Request::Decide { attempt: participant_list.attempt, decision }).unwrap();
+        primary.tell(RouterMessage::Forget { attempt: participant_list.attempt });
     }
     primary.pass(20);
     primary.fail_over();
@@ -249,11 +253,11 @@ fn a_unique_key_is_found_on_whichever_document_had_it_then() {
     assert_eq!(holders(&mut primary, before, Some(&swap)), [1]);
     assert_eq!(holders(&mut primary, before, None), [2]);
 
-    let Vote::Prepared { ballot, time } = primary.prepare(&swap, &TWO_GROUPS) else { panic!("refused") };
+    let Vote::Prepared { participant_list, time } = primary.prepare(&swap, &TWO_GROUPS) else { panic!("refused") };
     let waiting = ask(&mut primary, FRESH, None);
     primary.pass(100);
     assert!(primary.answer(waiting).is_none());
-    primary.send(Request::Decide { attempt: ballot.attempt, decision: Decision::Commit(time) });
+    primary.send(Request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(time) });
     assert_eq!(ids(primary.await_answer(waiting)), [1]);
     assert_eq!(holders(&mut primary, before, None), [2]);
 
