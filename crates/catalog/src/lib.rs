@@ -5,6 +5,7 @@
 //! `CollectionEntry::revision`.
 
 mod balance;
+mod claim_replicas;
 mod collection;
 mod fields;
 mod forgotten;
@@ -22,12 +23,12 @@ mod packing;
 mod rename;
 mod role;
 mod route;
-mod seats;
 mod system;
 mod user;
 mod view;
 
 pub use balance::{Cut, Run, Shift};
+pub use claim_replicas::ClaimPlacement;
 pub use collection::{CollectionEntry, ComingKey, Relocation, Stage};
 pub use forgotten::Forgotten;
 pub use global::{Circumstances, Generation, Phase, Withdrawal};
@@ -42,7 +43,6 @@ pub use options::Modification;
 pub use rename::{Arrival, Departure, Replaced};
 pub use role::{ADMIN_DATABASE, Action, Role};
 pub use route::{Constraints, GlobalRoute, Groups, Route};
-pub use seats::Seating;
 pub use system::SystemCollection;
 pub use user::{OPERATOR, User, UserName};
 pub use view::{Sponsors, View};

@@ -30,8 +30,8 @@ pub enum SystemCollection {
     Outcomes,
     /// A record of each `dropDatabase` that has collections or views still to drop.
     Drops,
-    /// The one `Seating`.
-    Seating,
+    /// The one `ClaimPlacement`.
+    ClaimPlacement,
     /// Pages of the highest numbers that sessions had used when a group was lost.
     OldNumbers,
 }
@@ -50,7 +50,7 @@ impl SystemCollection {
         Self::Renames,
         Self::Outcomes,
         Self::Drops,
-        Self::Seating,
+        Self::ClaimPlacement,
         Self::OldNumbers,
     ];
 
@@ -66,7 +66,7 @@ impl SystemCollection {
             Self::Nothing => "catalog.nothing",
             Self::Settings => "catalog.settings",
             Self::Outcomes => "catalog.outcomes",
-            Self::Seating => "catalog.seating",
+            Self::ClaimPlacement => "catalog.seating",
             Self::Users => "catalog.users",
             Self::Keys => "catalog.keys",
             Self::Bulletins => "catalog.bulletins",

@@ -1,13 +1,13 @@
 //! The claims that give one transaction ID one fate, however many routers hear of it.
 //!
-//! A claim, once sent, may reach any seat any number of times or never, and any reply may be lost. A seat is taken to be
-//! one durable row, which `group` and `seats` justify. What follows a prepare is left to `commit`.
+//! A claim, once sent, may reach any claim replica any number of times or never, and any reply may be lost. A claim replica is taken to be
+//! one durable row, which `group` and `claim_replicas` justify. What follows a prepare is left to `commit`.
 
 use stateright::{Model, Property};
 
 #[derive(Debug)]
 pub(crate) struct Claims {
-    pub(crate) seats: usize,
+    pub(crate) claim_replicas: usize,
     pub(crate) routers: &'static [Errand],
     pub(crate) without: Option<Rule>,
 }
@@ -36,7 +36,7 @@ pub(crate) enum Rule {
     CommittingIsFinal,
     NoLabelIfCommitting,
     NoLabelIfPassed,
-    /// A seat that goes on to a later write still knows whether it gave the number to a transaction, or to a rival.
+    /// A claim replica that goes on to a later write still knows whether it gave the number to a transaction, or to a rival.
     RememberTransactions,
     /// If it did not, it gives the number to a write alone.
     OvertakenIsForWrites,
@@ -54,7 +54,7 @@ enum Row {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Ruling {
+enum ClaimResult {
     Granted,
     Refused,
     Passed,
@@ -63,8 +63,8 @@ enum Ruling {
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 struct Router {
-    /// The seats that have answered its present claim, and the gravest of their rulings. Absent once it has answered its client.
-    asking: Option<(u8, Ruling)>,
+    /// The claim replicas that have answered its present claim, and the gravest of their claim results. Absent once it has answered its client.
+    asking: Option<(u8, ClaimResult)>,
     /// It has run a statement, and may send its second claim.
     has_run: bool,
 }
@@ -84,32 +84,32 @@ pub(crate) struct State {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Deliver {
     router: usize,
-    seat: usize,
+    claim_replica: usize,
     is_committing: bool,
     is_heard: bool,
 }
 
-const UNANSWERED: Option<(u8, Ruling)> = Some((0, Ruling::Granted));
+const UNANSWERED: Option<(u8, ClaimResult)> = Some((0, ClaimResult::Granted));
 
 impl Claims {
     fn holds(&self, rule: Rule) -> bool {
         self.without != Some(rule)
     }
 
-    fn rule(&self, row: Row, router: usize, is_committing: bool) -> (Row, Ruling) {
-        let granted = (if is_committing { Row::Committing(router) } else { Row::Begun(router) }, Ruling::Granted);
+    fn rule(&self, row: Row, router: usize, is_committing: bool) -> (Row, ClaimResult) {
+        let granted = (if is_committing { Row::Committing(router) } else { Row::Begun(router) }, ClaimResult::Granted);
         match row {
-            Row::Overtaken if self.routers[router] == Errand::Write => (row, Ruling::Granted),
+            Row::Overtaken if self.routers[router] == Errand::Write => (row, ClaimResult::Granted),
             Row::Overtaken if !self.holds(Rule::OvertakenIsForWrites) => granted,
-            Row::Passed | Row::Overtaken => (row, Ruling::Passed),
+            Row::Passed | Row::Overtaken => (row, ClaimResult::Passed),
             Row::Blank => granted,
             Row::Begun(holder) if holder == router => granted,
             Row::Committing(holder) if holder == router && !self.holds(Rule::CommittingIsFinal) => granted,
-            Row::Committing(holder) if holder == router => (row, Ruling::Granted),
-            Row::Committing(_) => (row, Ruling::Committing),
-            Row::Begun(_) if !self.holds(Rule::RivalSpoilsRow) => (row, Ruling::Refused),
+            Row::Committing(holder) if holder == router => (row, ClaimResult::Granted),
+            Row::Committing(_) => (row, ClaimResult::Committing),
+            Row::Begun(_) if !self.holds(Rule::RivalSpoilsRow) => (row, ClaimResult::Refused),
             Row::Refused if !self.holds(Rule::RefusalIsFinal) => granted,
-            Row::Begun(_) | Row::Refused => (Row::Refused, Ruling::Refused),
+            Row::Begun(_) | Row::Refused => (Row::Refused, ClaimResult::Refused),
         }
     }
 
@@ -122,20 +122,20 @@ impl Claims {
         if has_met_only_writes || !self.holds(Rule::RememberTransactions) { Row::Overtaken } else { Row::Passed }
     }
 
-    fn hear(&self, state: &mut State, router: usize, seat: usize, ruling: Ruling) -> Option<()> {
+    fn hear(&self, state: &mut State, router: usize, claim_replica: usize, claim_result: ClaimResult) -> Option<()> {
         let (errand, own) = (self.routers[router], &mut state.routers[router]);
-        let (heard, gravest) = own.asking.filter(|(heard, _)| heard & 1 << seat == 0)?;
-        let (heard, gravest) = (heard | 1 << seat, gravest.max(ruling));
+        let (heard, gravest) = own.asking.filter(|(heard, _)| heard & 1 << claim_replica == 0)?;
+        let (heard, gravest) = (heard | 1 << claim_replica, gravest.max(claim_result));
         let skipped = if own.has_run { Rule::ClaimToCommit } else { Rule::ClaimToStart };
-        let gravest = if errand == Errand::Start && !self.holds(skipped) { Ruling::Granted } else { gravest };
-        let has_won = errand == Errand::Start && gravest == Ruling::Granted;
-        if heard.count_ones() as usize <= self.seats / 2 && (has_won || self.holds(Rule::RivalHearsMajority)) {
+        let gravest = if errand == Errand::Start && !self.holds(skipped) { ClaimResult::Granted } else { gravest };
+        let has_won = errand == Errand::Start && gravest == ClaimResult::Granted;
+        if heard.count_ones() as usize <= self.claim_replicas / 2 && (has_won || self.holds(Rule::RivalHearsMajority)) {
             own.asking = Some((heard, gravest));
             return Some(());
         }
         own.asking = None;
         if errand == Errand::Write {
-            state.is_written = gravest == Ruling::Granted;
+            state.is_written = gravest == ClaimResult::Granted;
             return Some(());
         }
         match (own.has_run, has_won) {
@@ -145,9 +145,9 @@ impl Claims {
             (false, false) => {
                 state.has_failed_early |= !state.is_commit_begun;
                 state.is_labelled_transient |= match gravest {
-                    Ruling::Committing => !self.holds(Rule::NoLabelIfCommitting),
-                    Ruling::Passed => !self.holds(Rule::NoLabelIfPassed),
-                    Ruling::Granted | Ruling::Refused => true,
+                    ClaimResult::Committing => !self.holds(Rule::NoLabelIfCommitting),
+                    ClaimResult::Passed => !self.holds(Rule::NoLabelIfPassed),
+                    ClaimResult::Granted | ClaimResult::Refused => true,
                 };
             }
         }
@@ -161,7 +161,7 @@ impl Model for Claims {
 
     fn init_states(&self) -> Vec<State> {
         vec![State {
-            rows: vec![Row::Blank; self.seats],
+            rows: vec![Row::Blank; self.claim_replicas],
             routers: vec![Router { asking: UNANSWERED, has_run: false }; self.routers.len()],
             is_commit_begun: false,
             has_failed_early: false,
@@ -173,26 +173,31 @@ impl Model for Claims {
 
     fn actions(&self, state: &State, actions: &mut Vec<Deliver>) {
         for (router, own) in state.routers.iter().enumerate() {
-            for seat in 0..self.seats {
-                let deliver = |is_committing, is_heard| Deliver { router, seat, is_committing, is_heard };
+            for claim_replica in 0..self.claim_replicas {
+                let deliver = |is_committing, is_heard| Deliver { router, claim_replica, is_committing, is_heard };
                 actions.extend([deliver(false, false), deliver(own.has_run, true)]);
                 actions.extend(own.has_run.then_some(deliver(true, false)));
             }
         }
     }
 
-    fn next_state(&self, state: &State, Deliver { router, seat, is_committing, is_heard }: Deliver) -> Option<State> {
+    fn next_state(
+        &self,
+        state: &State,
+        Deliver { router, claim_replica, is_committing, is_heard }: Deliver,
+    ) -> Option<State> {
         let mut state = state.clone();
         if let errand @ (Errand::NextNumber | Errand::NextWrite) = self.routers[router] {
-            state.rows[seat] = if errand == Errand::NextWrite { self.overtake(state.rows[seat]) } else { Row::Passed };
+            state.rows[claim_replica] =
+                if errand == Errand::NextWrite { self.overtake(state.rows[claim_replica]) } else { Row::Passed };
             return Some(state);
         }
         let is_write = self.routers[router] == Errand::Write;
-        let (row, ruling) = self.rule(state.rows[seat], router, is_committing || is_write);
-        state.rows[seat] = row;
+        let (row, claim_result) = self.rule(state.rows[claim_replica], router, is_committing || is_write);
+        state.rows[claim_replica] = row;
         state.is_commit_begun |= is_committing;
         if is_heard {
-            self.hear(&mut state, router, seat, ruling)?;
+            self.hear(&mut state, router, claim_replica, claim_result)?;
         }
         Some(state)
     }
@@ -221,12 +226,12 @@ pub(crate) const WITH_WRITES: &[Errand] = &[Errand::Start, Errand::Write, Errand
 
 #[test]
 fn an_id_has_one_fate() {
-    crate::report(Claims { seats: 3, routers: EVERY_ERRAND, without: None });
-    crate::report(Claims { seats: 3, routers: &[Errand::Start, Errand::Stray, Errand::Write], without: None });
-    crate::report(Claims { seats: 3, routers: WITH_WRITES, without: None });
+    crate::report(Claims { claim_replicas: 3, routers: EVERY_ERRAND, without: None });
+    crate::report(Claims { claim_replicas: 3, routers: &[Errand::Start, Errand::Stray, Errand::Write], without: None });
+    crate::report(Claims { claim_replicas: 3, routers: WITH_WRITES, without: None });
     let overtaken_by_both = &[Errand::Start, Errand::Write, Errand::NextWrite, Errand::NextNumber];
-    crate::report(Claims { seats: 3, routers: overtaken_by_both, without: None });
-    crate::report(Claims { seats: 5, routers: &[Errand::Start, Errand::Start], without: None });
+    crate::report(Claims { claim_replicas: 3, routers: overtaken_by_both, without: None });
+    crate::report(Claims { claim_replicas: 5, routers: &[Errand::Start, Errand::Start], without: None });
 }
 
 #[test]
@@ -241,9 +246,9 @@ fn each_rule_is_needed() {
         Rule::NoLabelIfCommitting,
         Rule::NoLabelIfPassed,
     ] {
-        crate::assert_breaks(Claims { seats: 3, routers: EVERY_ERRAND, without: Some(rule) });
+        crate::assert_breaks(Claims { claim_replicas: 3, routers: EVERY_ERRAND, without: Some(rule) });
     }
     for rule in [Rule::RememberTransactions, Rule::OvertakenIsForWrites] {
-        crate::assert_breaks(Claims { seats: 3, routers: WITH_WRITES, without: Some(rule) });
+        crate::assert_breaks(Claims { claim_replicas: 3, routers: WITH_WRITES, without: Some(rule) });
     }
 }

@@ -4,21 +4,21 @@
 //! prefix of a log. `commit` assumes that much, and checks two-phase commit across elections, rollbacks and dead
 //! coordinators. `escrow` assumes that in turn, and checks increments that share a document, as
 //! `read_locks` checks updates that a router answers by itself. `replacement` checks that a member's place can pass to a new node.
-//! `claims` checks that only one attempt at an ID gets as far as `commit`, and `seats` that its arbiters can move.
-//! `loss` checks what becomes of a commit when one of its groups is lost for good, `epochs` of a snapshot, and `lost_seats` of a claim.
+//! `claims` checks that only one attempt at an ID gets as far as `commit`, and `claim_replicas` that its arbiters can move.
+//! `loss` checks what becomes of a commit when one of its groups is lost for good, `epochs` of a snapshot, and `lost_claim_replicas` of a claim.
 //!
 //! `cargo test` checks small bounds, and that each rule is needed. `cargo run --release` checks larger ones.
 
+mod claim_replicas;
 mod claims;
 mod commit;
 mod epochs;
 mod escrow;
 mod group;
 mod loss;
-mod lost_seats;
+mod lost_claim_replicas;
 mod read_locks;
 mod replacement;
-mod seats;
 
 use std::fmt::Debug;
 use std::hash::Hash;
@@ -26,15 +26,15 @@ use std::hash::Hash;
 use stateright::{Checker, Expectation, Model};
 
 fn main() {
-    report(claims::Claims { seats: 5, routers: &claims::EVERY_ERRAND[1..], without: None });
-    report(claims::Claims { seats: 5, routers: &claims::EVERY_ERRAND[..3], without: None });
-    report(claims::Claims { seats: 5, routers: &claims::WITH_WRITES[..3], without: None });
-    report(seats::Seats { groups: 3, moves_max: 4, claims_max: 3, without: None });
+    report(claims::Claims { claim_replicas: 5, routers: &claims::EVERY_ERRAND[1..], without: None });
+    report(claims::Claims { claim_replicas: 5, routers: &claims::EVERY_ERRAND[..3], without: None });
+    report(claims::Claims { claim_replicas: 5, routers: &claims::WITH_WRITES[..3], without: None });
+    report(claim_replicas::ClaimReplicas { groups: 3, moves_max: 4, claims_max: 3, without: None });
     report(commit::Commit { groups: 2, elections_max: 3, without: None });
     report(commit::Commit { groups: 3, elections_max: 2, without: None });
     report(loss::Loss { groups: 4, without: None });
     report(epochs::Epochs { time_max: 12, without: None });
-    report(lost_seats::LostSeats { without: None });
+    report(lost_claim_replicas::LostClaimReplicas { without: None });
     report(escrow::Escrow { transactions: 4, other_writers: false, without: None });
     report(escrow::Escrow { transactions: 4, other_writers: true, without: None });
     report(read_locks::ReadLocks { without: None });
@@ -69,10 +69,10 @@ impl Checkable for epochs::Epochs {}
 impl Checkable for escrow::Escrow {}
 impl Checkable for group::Group {}
 impl Checkable for loss::Loss {}
-impl Checkable for lost_seats::LostSeats {}
+impl Checkable for lost_claim_replicas::LostClaimReplicas {}
 impl Checkable for read_locks::ReadLocks {}
 impl Checkable for replacement::Replacement {}
-impl Checkable for seats::Seats {}
+impl Checkable for claim_replicas::ClaimReplicas {}
 
 /// Returns how many states there are, and a property that fails: an invariant with the steps that break it, or else an
 /// interesting state that is never reached.

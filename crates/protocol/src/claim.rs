@@ -1,23 +1,23 @@
-//! Claims, by which one attempt wins a transaction's ID, and the seats that rule on them.
+//! Claims, by which one attempt wins a transaction's ID, and the claim replicas that rule on them.
 //!
-//! A session's hash picks a *bucket*, and each bucket has five *seats*. A seat is a set of rows, one for each session,
-//! that is open in at most one group at a time. Any three seats decide, and any two sets of three share one.
+//! A session's hash picks a *bucket*, and each bucket has five *claim replicas*. A claim replica is a set of rows, one for each session,
+//! that is open in at most one group at a time. Any three claim replicas decide, and any two sets of three share one.
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{Attempt, SessionId, TransactionId};
 
-pub const SEATS_PER_BUCKET: usize = 5;
+pub const CLAIM_REPLICAS_PER_BUCKET: usize = 5;
 const BUCKET_BITS: u32 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Seat(#[serde(deserialize_with = "seat_number")] u16);
+pub struct ClaimReplica(#[serde(deserialize_with = "claim_replica_number")] u16);
 
-/// A bucket's seats, in order.
-pub type Bucket = [Seat; SEATS_PER_BUCKET];
+/// A bucket's claim replicas, in order.
+pub type Bucket = [ClaimReplica; CLAIM_REPLICAS_PER_BUCKET];
 
-/// For whichever seats of the session's bucket are open in the group that it is sent to.
+/// For whichever claim replicas of the session's bucket are open in the group that it is sent to.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Claim {
     pub id: TransactionId,
@@ -26,14 +26,14 @@ pub struct Claim {
     pub is_committing: bool,
     /// As in `Prepare`.
     pub is_contended: bool,
-    /// The other seats have not been enough, so a group must rule even if it is short of disk or memory.
+    /// The other claim replicas have not been enough, so a group must rule even if it is short of disk or memory.
     pub insists: bool,
 }
 
 /// In order of gravity. Each states a fact that stays true, so it does not matter how late it comes, or from which primary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Ruling {
-    /// This seat has granted the ID to no other attempt, and never will.
+pub enum ClaimResult {
+    /// This claim replica has granted the ID to no other attempt, and never will.
     Granted,
     /// It has met two attempts, and will never let either commit.
     Refused,
@@ -43,7 +43,7 @@ pub enum Ruling {
     Committing,
 }
 
-/// What a seat knows of one session's highest number.
+/// What a claim replica knows of one session's highest number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClaimRow {
     number: u64,
@@ -70,11 +70,11 @@ enum Grant {
     Refused,
 }
 
-/// Some of the rows of seats that are moving.
-pub type ClaimRows = Vec<(Seat, SessionId, ClaimRow)>;
+/// Some of the rows of claim replicas that are moving.
+pub type ClaimRows = Vec<(ClaimReplica, SessionId, ClaimRow)>;
 
-impl Seat {
-    pub const COUNT: usize = SEATS_PER_BUCKET << BUCKET_BITS;
+impl ClaimReplica {
+    pub const COUNT: usize = CLAIM_REPLICAS_PER_BUCKET << BUCKET_BITS;
 
     pub fn all() -> impl Iterator<Item = Self> {
         (0..Self::COUNT as u16).map(Self)
@@ -98,12 +98,12 @@ impl Seat {
     }
 
     fn bucket(number: usize) -> Bucket {
-        std::array::from_fn(|place| Self((number * SEATS_PER_BUCKET + place) as u16))
+        std::array::from_fn(|place| Self((number * CLAIM_REPLICAS_PER_BUCKET + place) as u16))
     }
 }
 
 impl ClaimRow {
-    /// The seat has let no higher number commit.
+    /// The claim replica has let no higher number commit.
     pub fn highest_committable(&self) -> Option<u64> {
         if matches!(self.grant, Grant::Committing(_)) { Some(self.number) } else { self.number.checked_sub(1) }
     }
@@ -122,9 +122,9 @@ impl ClaimRow {
 }
 
 impl Claim {
-    /// A seat's ruling, and what its row must first become. Only the highest number is kept, since no lower is granted,
+    /// A claim replica's claim result, and what its row must first become. Only the highest number is kept, since no lower is granted,
     /// except to a retryable write that only others have overtaken. A group refuses that itself, if it has had those.
-    pub fn rule(&self, row: Option<ClaimRow>) -> (Ruling, ClaimRow) {
+    pub fn rule(&self, row: Option<ClaimRow>) -> (ClaimResult, ClaimRow) {
         let (number, attempt) = (self.id.number, self.attempt);
         let asked = if self.is_committing { Grant::Committing(attempt) } else { Grant::Begun(attempt) };
         let is_write = attempt == Attempt::ANY_WRITE;
@@ -132,23 +132,23 @@ impl Claim {
             let last_transaction = if is_write { row.and_then(|row| row.last_transaction) } else { Some(number) };
             let run = row.filter(|row| row.run.is_endless || row.number + 1 == number).map(|row| row.run);
             let run = run.unwrap_or(Run { from: number.saturating_add(is_write.into()), is_endless: false });
-            return (Ruling::Granted, ClaimRow { number, grant: asked, last_transaction, run });
+            return (ClaimResult::Granted, ClaimRow { number, grant: asked, last_transaction, run });
         };
         match row.grant {
-            _ if is_write && row.last_transaction < Some(number) => (Ruling::Granted, row),
-            _ if row.number > number => (Ruling::Passed, row),
+            _ if is_write && row.last_transaction < Some(number) => (ClaimResult::Granted, row),
+            _ if row.number > number => (ClaimResult::Passed, row),
             Grant::Begun(holder) if holder == attempt => {
                 let run = Run { is_endless: row.run.is_endless || self.is_committing, ..row.run };
-                (Ruling::Granted, ClaimRow { grant: asked, run, ..row })
+                (ClaimResult::Granted, ClaimRow { grant: asked, run, ..row })
             }
-            Grant::Committing(holder) if holder == attempt => (Ruling::Granted, row),
-            Grant::Committing(_) => (Ruling::Committing, row),
-            Grant::Begun(_) | Grant::Refused => (Ruling::Refused, ClaimRow { grant: Grant::Refused, ..row }),
+            Grant::Committing(holder) if holder == attempt => (ClaimResult::Granted, row),
+            Grant::Committing(_) => (ClaimResult::Committing, row),
+            Grant::Begun(_) | Grant::Refused => (ClaimResult::Refused, ClaimRow { grant: Grant::Refused, ..row }),
         }
     }
 }
 
-fn seat_number<'de, D: Deserializer<'de>>(input: D) -> Result<u16, D::Error> {
+fn claim_replica_number<'de, D: Deserializer<'de>>(input: D) -> Result<u16, D::Error> {
     let number = u16::deserialize(input)?;
-    if usize::from(number) < Seat::COUNT { Ok(number) } else { Err(D::Error::custom("there is no such seat")) }
+    if usize::from(number) < ClaimReplica::COUNT { Ok(number) } else { Err(D::Error::custom("there is no such seat")) }
 }

@@ -26,7 +26,7 @@ mod witnesses;
 mod write;
 
 pub use checked::{COUNT_MAX, Documents, countable, well_formed};
-pub use claim::{Bucket, Claim, ClaimRow, ClaimRows, Ruling, SEATS_PER_BUCKET, Seat};
+pub use claim::{Bucket, CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimReplica, ClaimResult, ClaimRow, ClaimRows};
 pub use clock::{Clock, Coasting, Instant, Now, Timestamp};
 pub use codec::{
     DecodeError, FORMAT_VERSION, LARGE_MESSAGE_BYTES, MESSAGE_BYTES_MAX, STORED_FORMATS, check_size, decode, encode,

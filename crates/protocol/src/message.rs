@@ -8,11 +8,11 @@ use serde::{Deserialize, Serialize};
 use waybill_document::{Code, Error};
 
 use crate::{
-    Attempt, Claim, CollectionId, CollectionRef, Decision, Entries, EntryCopy, Footprint, Founding, GroupId, InDoubt,
-    IndexId, IndexTraffic, Install, Lead, LiveSession, Lookup, MemberId, NameHash, Occupancy, Page, ParticipantList,
-    Participation, Pin, Placement, Post, Prepare, Probe, Ratification, Read, RequestId, Roster, RouterId, Ruling,
-    SEATS_PER_BUCKET, SessionCursor, SessionId, SessionPage, Sighting, SightingKey, Stall, StatementResult, Survivors,
-    Term, Timestamp, TransactionId, Transfer, Transferred, Vote, Write, Written,
+    Attempt, CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimResult, CollectionId, CollectionRef, Decision, Entries, EntryCopy,
+    Footprint, Founding, GroupId, InDoubt, IndexId, IndexTraffic, Install, Lead, LiveSession, Lookup, MemberId,
+    NameHash, Occupancy, Page, ParticipantList, Participation, Pin, Placement, Post, Prepare, Probe, Ratification,
+    Read, RequestId, Roster, RouterId, SessionCursor, SessionId, SessionPage, Sighting, SightingKey, Stall,
+    StatementResult, Survivors, Term, Timestamp, TransactionId, Transfer, Transferred, Vote, Write, Written,
 };
 
 pub const RELAY_NEWS_LIFETIME: Duration = Duration::from_secs(1);
@@ -146,7 +146,7 @@ pub enum Request {
     LookUp(Lookup),
     /// Answered with `IndexTraffic`. The counts start again, so some may be lost.
     TakeIndexTraffic,
-    /// Answered with `Rulings`, once they are majority-committed. Unless it insists, it may be declined with `Done`.
+    /// Answered with `ClaimResults`, once they are majority-committed. Unless it insists, it may be declined with `Done`.
     Claim(Claim),
     /// The last writes of idle sessions, whose receipts have expired: those that this group has yet to publish, or all
     /// that it knows of. Answered with `Expired`.
@@ -177,7 +177,7 @@ pub enum Request {
     /// Whether the group has refused or aborted this ID as one of the groups on its participant list. Changes nothing.
     /// Answered with `Vetoed`.
     HasVetoed(TransactionId),
-    /// The session's rows in every seat that has ever been here. Answered with `Claims`.
+    /// The session's rows in every claim replica that has ever been here. Answered with `Claims`.
     FetchClaims(SessionId),
     /// As `Poll`, but the group first logs the ratification, if the attempt is `Bereft` of exactly these groups. It is about
     /// to be acknowledged with this commit time, which any later primary's answer to a `RollCall` will cover.
@@ -309,8 +309,8 @@ pub enum Reply {
     /// Absent if the keeper has been told of an irregular document.
     Entries(Option<Entries>),
     IndexTraffic(Vec<(CollectionId, IndexId, IndexTraffic)>),
-    /// For each seat of the bucket that is open here.
-    Rulings([Option<Ruling>; SEATS_PER_BUCKET]),
+    /// For each claim replica of the bucket that is open here.
+    ClaimResults([Option<ClaimResult>; CLAIM_REPLICAS_PER_BUCKET]),
     Expired {
         ids: Vec<TransactionId>,
         next: Option<SessionId>,

@@ -86,16 +86,16 @@ pub enum Rule {
     EndOldSnapshots,
     /// A transaction commits only in the epoch in which it began.
     CommitInOwnEpoch,
-    /// An ID that may have committed before a loss is not claimed afresh, whatever a successor's seats say.
+    /// An ID that may have committed before a loss is not claimed afresh, whatever a successor's claim replicas say.
     RefuseOldClaims,
-    /// An attempt runs its first statement only once three seats have granted it the ID.
+    /// An attempt runs its first statement only once three claim replicas have granted it the ID.
     ClaimToStart,
     /// It is prepared only once three have granted it again.
     ClaimToCommit,
-    /// A seat's rows move with it.
+    /// A claim replica's rows move with it.
     CarryClaims,
-    /// A seat that moves is closed in the group that it leaves.
-    CloseSeats,
+    /// A claim replica that moves is closed in the group that it leaves.
+    CloseClaimReplicas,
     /// A document that changes while its range is being copied is sent again.
     CatchUp,
     /// A donor's new primary knows which documents are still to be sent again.
@@ -216,7 +216,7 @@ impl Rule {
         Rule::ClaimToStart,
         Rule::ClaimToCommit,
         Rule::CarryClaims,
-        Rule::CloseSeats,
+        Rule::CloseClaimReplicas,
         Rule::CatchUp,
         Rule::LogChanges,
         Rule::ResendParcel,

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClaimRows, Collection, CollectionId, CollectionRef, Document, Founding, GroupId, KeySpan, LiveSession, MoveId,
-    RouterId, Seat, SessionId, Tally, Term, Timestamp,
+    ClaimReplica, ClaimRows, Collection, CollectionId, CollectionRef, Document, Founding, GroupId, KeySpan,
+    LiveSession, MoveId, RouterId, SessionId, Tally, Term, Timestamp,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,13 +57,13 @@ pub enum Transfer {
     KeepLedger { of: GroupId, rows: Vec<(Bytes, Bytes)> },
     /// One page of what has committed in any group, for a backup. Answered with `Outcomes`.
     ListOutcomes { with_prepared: bool, resume: Option<Bytes> },
-    /// Closes these seats for the move with this version, and gives one page of their rows. Answered with `Claims`.
-    YieldSeats { version: u64, seats: Vec<Seat>, resume: Option<(Seat, SessionId)> },
-    /// Stores such a page, and then opens the seats that have no more to come. Answered with `Ready`.
-    TakeSeats { version: u64, rows: ClaimRows, open: Vec<Seat> },
-    /// One page of the rows of every seat that has ever been here.
+    /// Closes these claim replicas for the move with this version, and gives one page of their rows. Answered with `Claims`.
+    YieldClaimReplicas { version: u64, claim_replicas: Vec<ClaimReplica>, resume: Option<(ClaimReplica, SessionId)> },
+    /// Stores such a page, and then opens the claim replicas that have no more to come. Answered with `Ready`.
+    TakeClaimReplicas { version: u64, rows: ClaimRows, open: Vec<ClaimReplica> },
+    /// One page of the rows of every claim replica that has ever been here.
     /// Answered with `Claims`, by a primary that has made sure of its lead.
-    ListClaims { resume: Option<(Seat, SessionId)> },
+    ListClaims { resume: Option<(ClaimReplica, SessionId)> },
     /// One page of the highest number that each session has reached in this group. Answered as surely, with `Highest`.
     ListHighest { resume: Option<Bytes> },
 }
@@ -135,7 +135,7 @@ pub enum Transferred {
     },
     Claims {
         rows: ClaimRows,
-        resume: Option<(Seat, SessionId)>,
+        resume: Option<(ClaimReplica, SessionId)>,
     },
     Highest {
         numbers: Vec<(SessionId, u64)>,

@@ -15,7 +15,7 @@ use crate::epochs::Epochs;
 use crate::global::{Misses, Steward};
 use crate::memory::{Shares, Transit};
 use crate::read::{Cursors, KeptSessions, Pins};
-use crate::reshape::{KnownSeating, Sparing};
+use crate::reshape::{KnownClaimPlacement, Sparing};
 use crate::routing::{Directory, Foundings, Rosters, Routes};
 use crate::runtime::{SharedClock, lock};
 use crate::spread::Spread;
@@ -105,7 +105,7 @@ pub(crate) struct Process {
     pub(crate) directory: Directory,
     pub(crate) foundings: Foundings,
     pub(crate) epochs: Epochs,
-    pub(crate) seating: KnownSeating,
+    pub(crate) claim_placement: KnownClaimPlacement,
     pub(crate) rosters: Rosters,
     pub(crate) spread: Spread,
     pub(crate) routes: Routes,
@@ -198,7 +198,7 @@ impl Router {
             directory: Directory::default(),
             foundings: Foundings::default(),
             epochs: Epochs::default(),
-            seating: KnownSeating::default(),
+            claim_placement: KnownClaimPlacement::default(),
             rosters: Rosters::default(),
             spread: Spread::default(),
             routes: Routes::new(),

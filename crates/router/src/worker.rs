@@ -70,10 +70,10 @@ pub(crate) enum Chore {
     LoadGroups,
     ReadOldNumbers,
     ReportUnseated,
-    LoadSeating,
-    MoveSeats,
+    LoadClaimPlacement,
+    MoveClaimReplicas,
     StoreBookmark(GroupId),
-    RestateSeats(GroupId),
+    RestateClaimReplicas(GroupId),
     ForgetDropped,
     RenewSponsors,
     RenewCopies,
@@ -389,7 +389,7 @@ impl Worker {
         self.publish_expired_if_due();
         self.renew_copies_if_due();
         self.spread_primaries();
-        self.tend_seats();
+        self.tend_claim_replicas();
         self.report_unseated_if_any();
         self.renew_sponsors_if_due();
         process.cursors.expire(now, &process.config, &process.kept_sessions);

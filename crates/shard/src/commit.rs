@@ -15,6 +15,7 @@ use waybill_protocol::{
 use waybill_storage::{Store, StoreError};
 
 use crate::burden::rows_to_stage;
+use crate::claim_replicas::claiming_namesakes;
 use crate::edit::FinishedEdit;
 use crate::effort::{LOCKS_PER_ROW, ROWS_PER_STATEMENT, TRANSACTION_BYTES_PER_ROW};
 use crate::halt::{Halt, Result, disk_full};
@@ -25,7 +26,6 @@ use crate::open::LOST_WITH_PRIMARY;
 use crate::overlay::Secrecy;
 use crate::prepared::{Ending, PreparedTransaction, PreparedWrite, collections_of};
 use crate::read_locks::DEFERRED_TOO_LATE;
-use crate::seats::claiming_namesakes;
 use crate::sessions::{Fate, Session, committed_namesakes};
 use crate::shard::{Progress, Shard};
 use crate::waiting::Wait;

@@ -1,8 +1,8 @@
 //! One of each key and value that this crate encodes by hand, for `waybill-formats` to hold to their golden bytes.
 
 use waybill_protocol::{
-    CollectionId, Founding, GroupId, IndexId, MoveId, NameFilter, NameHash, Recipient, Seat, SessionId, Timestamp,
-    encode,
+    ClaimReplica, CollectionId, Founding, GroupId, IndexId, MoveId, NameFilter, NameHash, Recipient, SessionId,
+    Timestamp, encode,
 };
 
 use crate::keys::{self, DocumentKey, EntryKey};
@@ -18,7 +18,7 @@ pub fn format_samples() -> Vec<(&'static str, Vec<u8>)> {
         ("index entry's key", EntryKey::new(IndexId(7), b"key", &document).bytes().to_vec()),
         ("index state's key", keys::index_state(collection, IndexId(7))),
         ("changed session's key", keys::changed_session(6)),
-        ("claim's key", keys::claim(Seat::bucket_of(SessionId(*b"session of a van"))[1], session)),
+        ("claim's key", keys::claim(ClaimReplica::bucket_of(SessionId(*b"session of a van"))[1], session)),
         ("collection's key", keys::collection(collection)),
         ("custody's key", keys::custody(collection)),
         ("deletion's key", keys::deletion(time, document.bytes())),

@@ -33,8 +33,8 @@
 //!            r, session, n                            receipts beyond those in the `s` row
 //!            s, session                               its highest number, with that block and those receipts
 //!            t                                        the ceiling
-//!            u, seat, session                         who has claimed its highest number; see `seats`
-//!            v                                        the seats that have moved here, or away
+//!            u, claim replica, session                         who has claimed its highest number; see `claim_replicas`
+//!            v                                        the claim replicas that have moved here, or away
 //!            w, session                               a copy of its `x` row, until every group bars its expired write
 //!            x, session                               what is left of an `s` row once its session is idle
 //!            y                                        the group has closed, to leave the cluster
@@ -48,7 +48,7 @@ use bson::RawBsonRef;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, de};
 use waybill_document::{Error, encode_id};
-use waybill_protocol::{CollectionId, IndexId, MoveId, Recipient, Seat, SessionId, Timestamp};
+use waybill_protocol::{ClaimReplica, CollectionId, IndexId, MoveId, Recipient, SessionId, Timestamp};
 
 pub(crate) const SURVIVORS: &[u8] = b"a";
 pub(crate) const LOSSES: &[u8] = b"f";
@@ -56,7 +56,7 @@ pub(crate) const EPOCH: &[u8] = b"f\x01";
 pub(crate) const ENROLMENT: &[u8] = b"g";
 pub(crate) const RESTORES: &[u8] = b"g\0";
 pub(crate) const CEILING: &[u8] = b"t";
-pub(crate) const SEATS: &[u8] = b"v";
+pub(crate) const CLAIM_REPLICAS: &[u8] = b"v";
 pub(crate) const CLOSED: &[u8] = b"y";
 pub(crate) const MARKS: &[u8] = b"m";
 pub(crate) const DROPPED: [&[u8]; 2] = [b"b", b"c"];
@@ -314,17 +314,17 @@ pub(crate) fn receipts(session: SessionId, row: u32) -> Vec<u8> {
     [b"r".as_slice(), &session.0, &row.to_be_bytes()].concat()
 }
 
-pub(crate) fn claim(seat: Seat, session: SessionId) -> Vec<u8> {
-    [claims_prefix(seat).as_slice(), &session.0].concat()
+pub(crate) fn claim(claim_replica: ClaimReplica, session: SessionId) -> Vec<u8> {
+    [claims_prefix(claim_replica).as_slice(), &session.0].concat()
 }
 
-/// The start and end of a seat's rows.
-pub(crate) fn claims_of(seat: Seat) -> [Vec<u8>; 2] {
-    [claims_prefix(seat).into(), prefix_end(&claims_prefix(seat))]
+/// The start and end of a claim replica's rows.
+pub(crate) fn claims_of(claim_replica: ClaimReplica) -> [Vec<u8>; 2] {
+    [claims_prefix(claim_replica).into(), prefix_end(&claims_prefix(claim_replica))]
 }
 
-fn claims_prefix(seat: Seat) -> [u8; 3] {
-    let [high, low] = (seat.index() as u16).to_be_bytes();
+fn claims_prefix(claim_replica: ClaimReplica) -> [u8; 3] {
+    let [high, low] = (claim_replica.index() as u16).to_be_bytes();
     [b'u', high, low]
 }
 

@@ -26,12 +26,12 @@ impl Shard {
     }
 
     /// Likewise, for claims and the refusals that a status leaves, which may have more.
-    pub fn set_room_for_rulings(&mut self, room_bytes: u64) {
-        self.ruling_room_bytes = room_bytes;
+    pub fn set_room_for_claim_results(&mut self, room_bytes: u64) {
+        self.claim_result_room_bytes = room_bytes;
     }
 
     pub(crate) fn has_room_to_rule(&self) -> bool {
-        self.promised_bytes(0) < self.room_bytes.max(self.ruling_room_bytes)
+        self.promised_bytes(0) < self.room_bytes.max(self.claim_result_room_bytes)
     }
 
     /// For anything else that would grow without bound while statements are refused.

@@ -12,6 +12,7 @@ use waybill_protocol::{
 use waybill_storage::{Store, StoreError};
 
 use crate::acknowledged::Acknowledged;
+use crate::claim_replicas::{ClaimReplicas, claims_of};
 use crate::collections::{Collections, Definitions};
 use crate::contention::Contention;
 use crate::dating::DateCheck;
@@ -48,7 +49,6 @@ use crate::replaced::Closing;
 use crate::right_of_way::RightsOfWay;
 use crate::rota::Rota;
 use crate::routers::Routers;
-use crate::seats::{Seats, claims_of};
 use crate::sessions::Sessions;
 use crate::sightings::Sightings;
 use crate::status::ShardCounters;
@@ -81,7 +81,7 @@ pub struct Shard {
     pub(crate) filters: ParsedFilters,
     pub(crate) kept_pages: KeptPages,
     pub(crate) sessions: Sessions,
-    pub(crate) seats: Seats,
+    pub(crate) claim_replicas: ClaimReplicas,
     pub(crate) retirement: Retirement,
     pub(crate) open: OpenTransactions,
     pub(crate) prepared: PreparedTransactions,
@@ -123,7 +123,7 @@ pub struct Shard {
     pub(crate) disk_full: bool,
     /// See `reserve`.
     pub(crate) room_bytes: u64,
-    pub(crate) ruling_room_bytes: u64,
+    pub(crate) claim_result_room_bytes: u64,
     testimony: Testimony,
     pub(crate) drain: Drain,
     /// First statements that this drain has refused, counting repeats.
@@ -223,7 +223,7 @@ impl Shard {
             epoch: Epoch::load(store)?,
             timeline,
             sessions: Sessions::new(config.cache_bytes / 8, PassedOn::load(store)?),
-            seats: Seats::load(store, group)?,
+            claim_replicas: ClaimReplicas::load(store, group)?,
             retirement: Retirement::default(),
             open: OpenTransactions::default(),
             prepared: PreparedTransactions::default(),
@@ -254,7 +254,7 @@ impl Shard {
             counters: ShardCounters::default(),
             disk_full: false,
             room_bytes: u64::MAX,
-            ruling_room_bytes: 0,
+            claim_result_room_bytes: 0,
             testimony: Testimony::default(),
             drain: Drain::Off,
             turned_away: 0,
@@ -599,11 +599,11 @@ impl Shard {
                 (Reply::Done, Gate::default())
             }
             Request::Claim(claim) => {
-                let rulings = self.seats.rule(cached, &mut self.overlay, claim)?;
+                let claim_results = self.claim_replicas.rule(cached, &mut self.overlay, claim)?;
                 if claim.is_contended {
                     self.contended_entry = self.overlay.latest();
                 }
-                (Reply::Rulings(rulings), self.gate_on_all())
+                (Reply::ClaimResults(claim_results), self.gate_on_all())
             }
             Request::Poll { id, attempt } => (Reply::Vote(self.poll(store, *id, *attempt)?), self.gate_on_all()),
             Request::Look(id) => {

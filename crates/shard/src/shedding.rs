@@ -14,7 +14,7 @@ const REQUESTS_MAX: usize = 100_000;
 const LATENESS_MAX: Duration = Duration::from_secs(1);
 
 impl Shard {
-    /// Routers do not wait for a group whose seats they can do without, so nothing else would hold their claims back.
+    /// Routers do not wait for a group whose claim replicas they can do without, so nothing else would hold their claims back.
     pub(crate) fn is_short_of_room(&self) -> bool {
         self.disk_full
             || self.waiting.len() + self.outbox.held() >= REQUESTS_MAX

@@ -130,7 +130,7 @@ paths! {
     // Where clients stray between routers.
     StrayCommitted,
     SecondRunRefused,
-    SeatsMovedInPages,
+    ClaimReplicasMovedInPages,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

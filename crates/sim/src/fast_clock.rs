@@ -14,7 +14,7 @@ fn a_transaction_that_begins_after_two_writes_sees_both() -> Result<(), Violatio
     play(2, World::members(0).map(Process::Node).collect())
 }
 
-/// With so many groups that the one which has the earlier write often holds none of the seats that answer.
+/// With so many groups that the one which has the earlier write often holds none of the claim replicas that answer.
 #[test]
 fn so_it_does_if_the_earlier_came_through_a_fast_router() -> Result<(), Violation> {
     play(5, vec![Process::Router(0)])

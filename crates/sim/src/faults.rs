@@ -189,10 +189,10 @@ impl Nemesis {
             world.watch.awaited = None;
             if let Some((Process::Router(router), Process::Node(node))) = world.watch.sighting.take() {
                 world.run_for(self.dice.span(micros(1)..=4 * world.shape.latency_max))?;
-                return Ok((router, world.seat_of(node)));
+                return Ok((router, world.slot_of(node)));
             }
         }
-        let node = self.dice.within(world.seats());
+        let node = self.dice.within(world.slots());
         let node = world.primary(node).filter(|_| self.dice.chance(0.6)).unwrap_or(node);
         Ok((self.dice.within(0..world.routers.len()), node))
     }
@@ -297,7 +297,7 @@ impl Nemesis {
                 self.later(world, Repair::MendLinks);
             }
             Fault::Stutter => {
-                let zone = world.seats().filter(|seat| seat % MEMBERS == node % MEMBERS).map(Process::Node).collect();
+                let zone = world.slots().filter(|slot| slot % MEMBERS == node % MEMBERS).map(Process::Node).collect();
                 let victims = self.dice.pick(&[zone, vec![Process::Node(node)]]);
                 for _ in 0..self.dice.within(1..=4) {
                     let (pause, run) = (millis(self.dice.within(100..600)), self.dice.span(millis(1)..=millis(200)));
@@ -431,8 +431,8 @@ impl Nemesis {
             Repair::TimeOutLinks => world.time_out_links(),
             Repair::CalmClients => world.client_trouble = 0.0,
             // The disk may have been a predecessor's by now.
-            Repair::Disk(seat) => {
-                for node in world.claimants(seat) {
+            Repair::Disk(slot) => {
+                for node in world.claimants(slot) {
                     world.nodes[node].slow_disk = None;
                     let mut drive = world.nodes[node].disk.drive();
                     (drive.short_of_space, drive.full, drive.next_sync) = (false, false, None);

@@ -58,7 +58,7 @@ pub const BACKUP_SEEDS: std::ops::Range<u64> = 250_000_000..300_000_000;
 /// These also rename, index, modify and shard collections, with more pauses and late copies. The even ones move ranges too.
 pub const YARD_SEEDS: std::ops::Range<u64> = 800_000_000..900_000_000;
 
-/// These also send one transaction's commands to several routers. The even ones add and remove groups, so that seats move.
+/// These also send one transaction's commands to several routers. The even ones add and remove groups, so that claim replicas move.
 pub const STRAY_SEEDS: std::ops::Range<u64> = 100_000_000..200_000_000;
 
 /// In these, nobody asks about a transaction whose client has fallen silent. The even ones move ranges too.
@@ -144,7 +144,9 @@ fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violatio
         weather.stages.extend(Stage::OF_MOVES.repeat(3));
     }
     if has_strays {
-        weather.stages.extend([Stage::Claim].into_iter().chain(Stage::OF_SEATS.repeat(4 * usize::from(reshapes))));
+        weather
+            .stages
+            .extend([Stage::Claim].into_iter().chain(Stage::OF_CLAIM_REPLICAS.repeat(4 * usize::from(reshapes))));
     }
     if MEMBERSHIP_SEEDS.contains(&seed) {
         weather.faults.extend(vec![Fault::Replace; weather.faults.len().div_ceil(2)]);

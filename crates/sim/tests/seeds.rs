@@ -58,7 +58,7 @@ const PIPELINE_PATHS: [Path; 6] = [
 
 const YARD_PATHS: [Path; 3] = [Path::Renamed, Path::RenameUnanswered, Path::BuildRefused];
 
-const STRAY_PATHS: [Path; 3] = [Path::StrayCommitted, Path::SecondRunRefused, Path::SeatsMovedInPages];
+const STRAY_PATHS: [Path; 3] = [Path::StrayCommitted, Path::SecondRunRefused, Path::ClaimReplicasMovedInPages];
 
 fn assert_reached(batch: &Batch, paths: impl Iterator<Item = Path>) {
     let missed: Vec<_> = paths.filter(|&path| batch.coverage.times(path) == 0).collect();

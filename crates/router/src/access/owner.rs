@@ -117,7 +117,7 @@ impl Worker {
     }
 
     /// The sessions that clients have written or begun a transaction in under this ID, as any user or as none.
-    /// The catalog's group need not be asked: of three seats that have answered a claim, two are in data groups.
+    /// The catalog's group need not be asked: of three claim replicas that have answered a claim, two are in data groups.
     async fn used_as(&self, given: SessionId) -> Result<Vec<SessionId>, Cause> {
         let stem = SessionId(self.load_key().await?.stems.sign(&given.0));
         let groups = self.process().directory.groups();

@@ -126,7 +126,7 @@ impl Worker {
         self.record_inherited_ranges(&entry).await?;
         self.pass_on_fences(id).await?;
         self.pass_on_erasures(id).await?;
-        self.seat_group(id).await?;
+        self.give_claim_replicas_to(id).await?;
         // Any group has what every group must: the receipts of writes that found no collection, and all that is published.
         // One that has been lost as well is asked last, and fails: its own members may yet come back.
         let elders = self.load_groups().await?.into_iter().filter(GroupEntry::takes_data);

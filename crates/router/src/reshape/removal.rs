@@ -1,6 +1,6 @@
 //! Removing a group. `removeShard` only records the wish, and the balancer does the rest.
 //!
-//! Invariant: a group is listed as removed only when it owns nothing, holds no seat, can never vote for a transaction again, and the
+//! Invariant: a group is listed as removed only when it owns nothing, holds no claim replica, can never vote for a transaction again, and the
 //! catalog's group has its ledger. So every transaction's status outlives it. And at every moment some group is active.
 
 use std::collections::BTreeSet;
@@ -52,7 +52,7 @@ impl Operation {
                 "catalog" => Cause::new(Code::IllegalOperation, "the catalog's group cannot be removed"),
                 _ => cause,
             })?;
-            // It may have been given seats and receipts already, which only an ordinary removal passes on.
+            // It may have been given claim replicas and receipts already, which only an ordinary removal passes on.
             worker.finish_joining(group).await?;
             worker.removal(group, worker.begin_draining(group).await?).await
         })
@@ -203,7 +203,7 @@ impl Worker {
         if self.standing(group).await? != Standing::Closing {
             return Ok(());
         }
-        self.unseat_group(group).await?;
+        self.take_claim_replicas_from(group).await?;
         self.close(group).await?;
         self.replace_in_entries_from(group, true).await?;
         self.keep_ledger(group).await?;

@@ -143,7 +143,7 @@ impl Operation {
             if foundings.has_successors() && !Box::pin(self.check_for_successor(entry, group, is_write)).await? {
                 return Ok(Answer { request, result: Err(Failure::StaleRouting), was_sent: false });
             }
-            // A plain write's number follows its range, but may have been lost there, and no seat knows of it.
+            // A plain write's number follows its range, but may have been lost there, and no claim replica knows of it.
             let sent_under = foundings.successors_listed_by();
             if self.turned_away_under.get().is_some_and(|first| first != sent_under) {
                 return Err(Cause::new(Code::OutcomeUnknown, RECEIPT_MAY_BE_LOST));

@@ -1,23 +1,23 @@
-//! Winning a transaction's ID from every other router, by asking its session's five seats.
+//! Winning a transaction's ID from every other router, by asking its session's five claim replicas.
 //!
-//! Invariant: at most one attempt at an ID ever runs a statement, since that takes three grants and a seat grants an ID
-//! to one attempt only. It is prepared only after three more, and a seat that has met any other attempt gives none. So
-//! once any three seats have answered a *rival*, the ID can commit only if one of them said that it was committing.
+//! Invariant: at most one attempt at an ID ever runs a statement, since that takes three grants and a claim replica grants an ID
+//! to one attempt only. It is prepared only after three more, and a claim replica that has met any other attempt gives none. So
+//! once any three claim replicas have answered a *rival*, the ID can commit only if one of them said that it was committing.
 //!
-//! Three rulings of any kind end the wait. A split between two routers is never waited out: both lose.
+//! Three claim results of any kind end the wait. A split between two routers is never waited out: both lose.
 //!
 //! A retryable write claims its number too, once, as if it were committing. But it must be served while only its own group
-//! is well, so it goes on without three rulings if the seats cannot give them; see `unseated`.
+//! is well, so it goes on without three claim results if the claim replicas cannot give them; see `unseated`.
 
 use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::time::Duration;
 
-use waybill_catalog::{Groups, Seating};
+use waybill_catalog::{ClaimPlacement, Groups};
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, Bucket, Claim, GroupId, Reply, Request, RouterMessage, Rule, Ruling, SEATS_PER_BUCKET, Seat, Stall,
-    TransactionId,
+    Attempt, Bucket, CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimReplica, ClaimResult, GroupId, Reply, Request,
+    RouterMessage, Rule, Stall, TransactionId,
 };
 
 use super::Transaction;
@@ -26,21 +26,21 @@ use crate::Worker;
 use crate::error::Cause;
 use crate::runtime::{Calls, cut_off};
 
-pub(super) const MAJORITY: usize = SEATS_PER_BUCKET / 2 + 1;
-/// Before groups that have answered without a seat's ruling are asked again.
+pub(super) const MAJORITY: usize = CLAIM_REPLICAS_PER_BUCKET / 2 + 1;
+/// Before groups that have answered without a claim replica's claim result are asked again.
 const PAUSES: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::from_millis(100);
-/// A seat that has been missing for this long is sought in every group, whatever the catalog says.
+/// A claim replica that has been missing for this long is sought in every group, whatever the catalog says.
 const SEARCH_AFTER: Duration = Duration::from_secs(1);
-/// How long a retryable write waits for its seats. It does not wait for a group that has had no primary for as long, but a
+/// How long a retryable write waits for its claim replicas. It does not wait for a group that has had no primary for as long, but a
 /// shorter lack says little: every link begins that way.
 const WRITE_PATIENCE: Duration = Duration::from_millis(500);
 
-/// One claim on its way round the seats. Dropping it drops its requests, so a silent group builds up no backlog.
+/// One claim on its way round the claim replicas. Dropping it drops its requests, so a silent group builds up no backlog.
 struct Canvass<'w> {
     worker: &'w Worker,
     claim: Claim,
     bucket: Bucket,
-    rulings: [Option<Ruling>; SEATS_PER_BUCKET],
+    claim_results: [Option<ClaimResult>; CLAIM_REPLICAS_PER_BUCKET],
     calls: Calls<'w>,
     awaited: Groups,
     /// They are short of disk or memory.
@@ -49,26 +49,27 @@ struct Canvass<'w> {
 
 impl Worker {
     /// Before an attempt's first statement, or for a rival that will never run one. An error promises nothing.
-    pub(super) async fn claim(&self, id: TransactionId, attempt: Attempt) -> Result<Ruling, Cause> {
+    pub(super) async fn claim(&self, id: TransactionId, attempt: Attempt) -> Result<ClaimResult, Cause> {
         let claim = Claim { id, attempt, is_committing: false, is_contended: false, insists: false };
-        let ruling = Canvass::new(self, claim).run(&[]).await?;
-        // A successor's seats are empty, though their predecessors may have let another attempt commit.
-        let is_old = ruling < Ruling::Passed && Rule::RefuseOldClaims.holds() && self.may_precede_loss(id).await?;
-        Ok(if is_old { Ruling::Committing } else { ruling })
+        let claim_result = Canvass::new(self, claim).run(&[]).await?;
+        // A successor's claim replicas are empty, though their predecessors may have let another attempt commit.
+        let is_old =
+            claim_result < ClaimResult::Passed && Rule::RefuseOldClaims.holds() && self.may_precede_loss(id).await?;
+        Ok(if is_old { ClaimResult::Committing } else { claim_result })
     }
 
     pub(crate) async fn claim_for_write(&self, id: TransactionId) -> Result<(), Cause> {
         let claim = Claim { id, attempt: Attempt::ANY_WRITE, is_committing: true, is_contended: false, insists: false };
         let mut canvass = Canvass::new(self, claim);
         let reason = match canvass.run_briefly().await {
-            None | Some(Ruling::Granted) => {
+            None | Some(ClaimResult::Granted) => {
                 if !canvass.has_majority() {
                     self.note_unseated(id);
                 }
                 return Ok(());
             }
-            Some(Ruling::Passed) => "this session has started a later one",
-            Some(Ruling::Refused | Ruling::Committing) => "a transaction has used it",
+            Some(ClaimResult::Passed) => "this session has started a later one",
+            Some(ClaimResult::Refused | ClaimResult::Committing) => "a transaction has used it",
         };
         Err(Cause::new(
             Code::TransactionTooOld,
@@ -81,9 +82,9 @@ impl Worker {
         let (id, attempt, is_contended) = (transaction.id, transaction.attempt, transaction.is_contended());
         let claim = Claim { id, attempt, is_committing: true, is_contended, insists: false };
         match Canvass::new(self, claim).run(&transaction.groups()).await {
-            Ok(Ruling::Granted) => Ok(()),
-            Ok(Ruling::Passed) => Err("its session started another".to_owned()),
-            Ok(Ruling::Refused | Ruling::Committing) => Err(SPLIT.to_owned()),
+            Ok(ClaimResult::Granted) => Ok(()),
+            Ok(ClaimResult::Passed) => Err("its session started another".to_owned()),
+            Ok(ClaimResult::Refused | ClaimResult::Committing) => Err(SPLIT.to_owned()),
             Err(cause) => Err(cause.message),
         }
     }
@@ -92,14 +93,14 @@ impl Worker {
 const SPLIT: &str = "some of its commands were sent to another router";
 
 /// What a rival may tell its client. Only `NoSuchTransaction` says that the ID will never commit.
-pub(super) fn defeat(id: TransactionId, ruling: Ruling, reason: Option<&str>) -> Cause {
-    match ruling {
-        Ruling::Granted | Ruling::Refused => aborted(id, reason.unwrap_or(SPLIT)),
-        Ruling::Passed => {
+pub(super) fn defeat(id: TransactionId, claim_result: ClaimResult, reason: Option<&str>) -> Cause {
+    match claim_result {
+        ClaimResult::Granted | ClaimResult::Refused => aborted(id, reason.unwrap_or(SPLIT)),
+        ClaimResult::Passed => {
             let message = format!("transaction {} is too old: this session has started a later one", id.number);
             Cause::new(Code::TransactionTooOld, message)
         }
-        Ruling::Committing => {
+        ClaimResult::Committing => {
             let message = format!("transaction {} has been run before, and told to commit", id.number);
             Cause::new(Code::ConflictingOperationInProgress, message)
         }
@@ -108,21 +109,21 @@ pub(super) fn defeat(id: TransactionId, ruling: Ruling, reason: Option<&str>) ->
 
 impl<'w> Canvass<'w> {
     fn new(worker: &'w Worker, claim: Claim) -> Self {
-        let (bucket, rulings) = (Seat::bucket_of(claim.id.session), [None; SEATS_PER_BUCKET]);
+        let (bucket, claim_results) = (ClaimReplica::bucket_of(claim.id.session), [None; CLAIM_REPLICAS_PER_BUCKET]);
         Self {
             worker,
             claim,
             bucket,
-            rulings,
+            claim_results,
             calls: Calls::default(),
             awaited: Groups::new(),
             declined: Groups::new(),
         }
     }
 
-    /// Returns the gravest ruling, once a majority has ruled. While it waits for an election, the attempt's locks
+    /// Returns the gravest claim result, once a majority has ruled. While it waits for an election, the attempt's locks
     /// in `locked` go to whoever wants them.
-    async fn run(mut self, locked: &[GroupId]) -> Result<Ruling, Cause> {
+    async fn run(mut self, locked: &[GroupId]) -> Result<ClaimResult, Cause> {
         let (worker, began, attempt) = (self.worker, self.worker.now().instant, self.claim.attempt);
         let report = |stall| {
             for &group in locked.iter().filter(|&&group| !is_silent(worker, group)) {
@@ -131,13 +132,13 @@ impl<'w> Canvass<'w> {
         };
         let (mut pause, mut was_stranded) = (*PAUSES.start(), false);
         loop {
-            let (seating, now) = (worker.process().seating.get(), worker.now().instant);
-            if pause == *PAUSES.end() || !self.expects_majority(&seating) {
-                self.ask(&seating, now - began >= SEARCH_AFTER);
+            let (claim_placement, now) = (worker.process().claim_placement.get(), worker.now().instant);
+            if pause == *PAUSES.end() || !self.expects_majority(&claim_placement) {
+                self.ask(&claim_placement, now - began >= SEARCH_AFTER);
             }
-            if let Some(ruling) = worker.until(now + pause, pin!(self.listen(&seating))).await.flatten() {
+            if let Some(claim_result) = worker.until(now + pause, pin!(self.listen(&claim_placement))).await.flatten() {
                 was_stranded.then(|| report(Stall::Running));
-                return Ok(ruling);
+                return Ok(claim_result);
             }
             if self.claim.insists && self.awaited.is_empty() {
                 worker.sleep(pause).await;
@@ -149,7 +150,7 @@ impl<'w> Canvass<'w> {
                 let message = format!("too few of the groups that rule on its ID have answered in {patience:?}");
                 return Err(Cause::new(Code::HostUnreachable, message));
             }
-            if self.is_stranded(&seating) {
+            if self.is_stranded(&claim_placement) {
                 was_stranded = true;
                 report(Stall::Stranded);
             }
@@ -157,20 +158,22 @@ impl<'w> Canvass<'w> {
         }
     }
 
-    /// Returns the gravest ruling, once a majority has ruled or it seems that none will. It never insists.
-    async fn run_briefly(&mut self) -> Option<Ruling> {
+    /// Returns the gravest claim result, once a majority has ruled or it seems that none will. It never insists.
+    async fn run_briefly(&mut self) -> Option<ClaimResult> {
         let (worker, mut pause) = (self.worker, *PAUSES.start());
         let give_up_at = worker.now().instant + WRITE_PATIENCE;
         loop {
-            let (seating, now) = (worker.process().seating.get(), worker.now().instant);
+            let (claim_placement, now) = (worker.process().claim_placement.get(), worker.now().instant);
             let is_down = |group| worker.0.links.borrow().troubled_for(now, group) >= WRITE_PATIENCE;
             let may_rule = |group| !self.declined.contains(&group) && !is_down(group);
-            if now >= give_up_at || !self.is_majority_without(|seat| !seating.places_of(seat).any(may_rule)) {
-                return self.rulings.into_iter().flatten().max();
+            if now >= give_up_at
+                || !self.is_majority_without(|claim_replica| !claim_placement.places_of(claim_replica).any(may_rule))
+            {
+                return self.claim_results.into_iter().flatten().max();
             }
-            self.ask(&seating, false);
-            match worker.until(now + pause, pin!(self.listen(&seating))).await {
-                Some(Some(ruling)) => return Some(ruling),
+            self.ask(&claim_placement, false);
+            match worker.until(now + pause, pin!(self.listen(&claim_placement))).await {
+                Some(Some(claim_result)) => return Some(claim_result),
                 Some(None) => worker.sleep(pause).await,
                 None => {}
             }
@@ -178,10 +181,11 @@ impl<'w> Canvass<'w> {
         }
     }
 
-    /// Whichever groups may hold a seat that has not ruled, and have no request outstanding.
-    fn ask(&mut self, seating: &Seating, is_overdue: bool) {
+    /// Whichever groups may hold a claim replica that has not ruled, and have no request outstanding.
+    fn ask(&mut self, claim_placement: &ClaimPlacement, is_overdue: bool) {
         let worker = self.worker;
-        let mut groups: Groups = self.unruled().flat_map(|seat| seating.places_of(seat)).collect();
+        let mut groups: Groups =
+            self.unruled().flat_map(|claim_replica| claim_placement.places_of(claim_replica)).collect();
         let is_missing = self.claim.insists && groups.iter().any(|group| !self.awaited.contains(group));
         if is_missing && (is_overdue || is_silent(worker, GroupId::CATALOG)) {
             groups.extend(worker.process().directory.groups().into_iter().chain([GroupId::CATALOG]));
@@ -195,47 +199,55 @@ impl<'w> Canvass<'w> {
     }
 
     /// `None` if every group has answered, and that is not enough.
-    async fn listen(&mut self, seating: &Seating) -> Option<Ruling> {
+    async fn listen(&mut self, claim_placement: &ClaimPlacement) -> Option<ClaimResult> {
         while !self.has_majority() {
             let (group, answer) = self.calls.next().await?;
             self.awaited.retain(|awaited| *awaited != group);
             if matches!(answer.result, Ok(Reply::Done)) && !self.declined.contains(&group) {
                 self.declined.push(group);
             }
-            let Ok(Reply::Rulings(rulings)) = answer.result else { continue };
-            for ((seat, known), ruling) in self.bucket.into_iter().zip(&mut self.rulings).zip(rulings) {
-                *known = known.or(ruling);
-                let is_misplaced = match ruling {
-                    None => seating.places_of(seat).eq([group]),
-                    Some(_) => seating.places_of(seat).all(|place| place != group),
+            let Ok(Reply::ClaimResults(claim_results)) = answer.result else { continue };
+            for ((claim_replica, known), claim_result) in
+                self.bucket.into_iter().zip(&mut self.claim_results).zip(claim_results)
+            {
+                *known = known.or(claim_result);
+                let is_misplaced = match claim_result {
+                    None => claim_placement.places_of(claim_replica).eq([group]),
+                    Some(_) => claim_placement.places_of(claim_replica).all(|place| place != group),
                 };
                 if is_misplaced {
-                    self.worker.note_missed_seat();
+                    self.worker.note_missed_claim_replica();
                 }
             }
         }
-        self.rulings.iter().flatten().copied().max()
+        self.claim_results.iter().flatten().copied().max()
     }
 
     fn has_majority(&self) -> bool {
-        self.rulings.iter().flatten().count() >= MAJORITY
+        self.claim_results.iter().flatten().count() >= MAJORITY
     }
 
-    fn expects_majority(&self, seating: &Seating) -> bool {
+    fn expects_majority(&self, claim_placement: &ClaimPlacement) -> bool {
         let will_answer = |group| self.awaited.contains(&group) && !is_silent(self.worker, group);
-        self.is_majority_without(|seat| !seating.places_of(seat).any(will_answer))
+        self.is_majority_without(|claim_replica| !claim_placement.places_of(claim_replica).any(will_answer))
     }
 
-    fn is_stranded(&self, seating: &Seating) -> bool {
-        !self.is_majority_without(|seat| seating.places_of(seat).any(|group| is_silent(self.worker, group)))
+    fn is_stranded(&self, claim_placement: &ClaimPlacement) -> bool {
+        !self.is_majority_without(|claim_replica| {
+            claim_placement.places_of(claim_replica).any(|group| is_silent(self.worker, group))
+        })
     }
 
-    fn is_majority_without(&self, is_lacking: impl Fn(Seat) -> bool) -> bool {
-        SEATS_PER_BUCKET - self.unruled().filter(|&seat| is_lacking(seat)).count() >= MAJORITY
+    fn is_majority_without(&self, is_lacking: impl Fn(ClaimReplica) -> bool) -> bool {
+        CLAIM_REPLICAS_PER_BUCKET - self.unruled().filter(|&claim_replica| is_lacking(claim_replica)).count()
+            >= MAJORITY
     }
 
-    fn unruled(&self) -> impl Iterator<Item = Seat> {
-        self.bucket.into_iter().zip(self.rulings).filter_map(|(seat, ruling)| ruling.is_none().then_some(seat))
+    fn unruled(&self) -> impl Iterator<Item = ClaimReplica> {
+        self.bucket
+            .into_iter()
+            .zip(self.claim_results)
+            .filter_map(|(claim_replica, claim_result)| claim_result.is_none().then_some(claim_replica))
     }
 }
 

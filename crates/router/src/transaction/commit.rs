@@ -101,7 +101,7 @@ impl Commit {
             Ok(tally) => tally,
             Err(cause) => return report(Outcome::Unknown(participant_list(), cause)),
         };
-        // A router's own transaction has no seats, and its number does not follow a document that changes its shard key.
+        // A router's own transaction has no claim replicas, and its number does not follow a document that changes its shard key.
         let is_replaced = |&group: &GroupId| worker.process().foundings.has_successor_since(group, prepared_after);
         if tally.refusal.is_some() && self.groups.iter().all(is_replaced) {
             return report(Outcome::Unknown(participant_list(), lost_outcome()));
@@ -132,7 +132,7 @@ impl Commit {
         }
     }
 
-    /// In place of preparing it. Its seats have let it commit, so if the group that is missing is lost for good, only the
+    /// In place of preparing it. Its claim replicas have let it commit, so if the group that is missing is lost for good, only the
     /// others' refusals will show that it did not.
     fn give_up(&self) {
         let (worker, id, attempt) = (&self.worker, self.transaction.id, Some(self.transaction.attempt));
@@ -174,7 +174,7 @@ impl Commit {
             let id = self.receipt.as_ref().map_or(self.transaction.id, |(_, receipt)| receipt.id);
             Box::pin(self.worker.check_fence(id)).await?;
         }
-        // The seats that were lost may have refused it to a rival, or be about to grant it to one.
+        // The claim replicas that were lost may have refused it to a rival, or be about to grant it to one.
         if self.worker.process().epochs.has_ended(self.transaction.epoch) && Rule::CommitInOwnEpoch.holds() {
             return Err(Cause::new(Code::NoSuchTransaction, "the loss of a group was accepted while it was open"));
         }

@@ -66,7 +66,7 @@ impl Worker {
                 return Err(Error { cause: aborted(id, &reason), advice: Advice::RerunTransaction });
             }
             // Fencing it in every group would be a high price for a command whose result drivers ignore.
-            // A hint frees its locks, and its seats see that it never commits.
+            // A hint frees its locks, and its claim replicas see that it never commits.
             Found::Elsewhere if token.as_ref().is_none_or(|token| token.groups.is_empty()) => {
                 for group in self.process().directory.groups() {
                     self.tell(group, RouterMessage::Abandon { id });

@@ -1,7 +1,7 @@
 //! Transactions, from their first statement to their last commit record.
 //!
 //! Invariant: a client is told that a transaction can never commit only if this router has won its ID and will never
-//! prepare it, or its seats will let no router do so, or a group on its list has durably refused it. Anything less certain is
+//! prepare it, or its claim replicas will let no router do so, or a group on its list has durably refused it. Anything less certain is
 //! reported as unknown.
 
 mod advance;

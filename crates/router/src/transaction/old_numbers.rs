@@ -1,14 +1,14 @@
 //! The numbers that a lost group may have committed, unknown to any other.
 //!
-//! Invariant: before a successor is listed, the catalog has each session's highest number that the seats had let commit.
-//! Three seats grant that, so one that is left knows of it. A higher number has not committed in the lost group.
+//! Invariant: before a successor is listed, the catalog has each session's highest number that the claim replicas had let commit.
+//! Three claim replicas grant that, so one that is left knows of it. A higher number has not committed in the lost group.
 //!
-//! A retryable write may go on without its seats, so the catalog is also given the highest that each session has reached in
+//! A retryable write may go on without its claim replicas, so the catalog is also given the highest that each session has reached in
 //! the groups that are left. A group has that for every write that it has prepared, and passes it on with the document.
 //! So it is those that routers have reported as `unseated`, which wait in pages of their own until there is a loss.
 //!
-//! If three of a bucket's seats are lost at once, as with a cluster's only group, the bucket is *blind*: any of its IDs may
-//! have committed, unless a seat shows that it is new. That bears on statuses alone. A write that is left has its number.
+//! If three of a bucket's claim replicas are lost at once, as with a cluster's only group, the bucket is *blind*: any of its IDs may
+//! have committed, unless a claim replica shows that it is new. That bears on statuses alone. A write that is left has its number.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use waybill_catalog::SystemCollection;
 use waybill_document::trusted;
 use waybill_protocol::{
-    Document, GroupId, Reply, Request, Seat, SessionId, TransactionId, Transfer, Transferred, decode, encode,
+    ClaimReplica, Document, GroupId, Reply, Request, SessionId, TransactionId, Transfer, Transferred, decode, encode,
 };
 
 use super::claim::MAJORITY;
@@ -44,7 +44,7 @@ struct Highest {
     /// As in `Foundings`, before it was read.
     successors_listed_by: u64,
     by_session: BTreeMap<SessionId, u64>,
-    blind: BTreeSet<Seat>,
+    blind: BTreeSet<ClaimReplica>,
     claimed: BTreeMap<SessionId, u64>,
 }
 
@@ -52,18 +52,20 @@ struct Highest {
 #[derive(Default, Serialize, Deserialize)]
 struct Page {
     numbers: Vec<(SessionId, u64)>,
-    /// The seats of the buckets that are blind.
-    blind: Vec<Seat>,
-    /// The numbers in the rows that were left of those seats.
+    /// The claim replicas of the buckets that are blind.
+    blind: Vec<ClaimReplica>,
+    /// The numbers in the rows that were left of those claim replicas.
     claimed: Vec<(SessionId, u64)>,
 }
 
 impl Worker {
-    /// A group never deletes a seat's rows, so those of a seat that is moving are found too.
+    /// A group never deletes a claim replica's rows, so those of a claim replica that is moving are found too.
     pub(super) async fn record_old_numbers(&self, left: &[GroupId]) -> Result<(), Cause> {
-        let seating = self.load_seating().await?;
-        let is_lost = |seat: &&Seat| seating.places_of(**seat).any(|it| it != GroupId::CATALOG && !left.contains(&it));
-        let blind = Seat::buckets().filter(|bucket| bucket.iter().filter(is_lost).count() >= MAJORITY);
+        let claim_placement = self.load_claim_placement().await?;
+        let is_lost = |claim_replica: &&ClaimReplica| {
+            claim_placement.places_of(**claim_replica).any(|it| it != GroupId::CATALOG && !left.contains(&it))
+        };
+        let blind = ClaimReplica::buckets().filter(|bucket| bucket.iter().filter(is_lost).count() >= MAJORITY);
         let blind: Vec<_> = blind.flatten().collect();
         for &group in left.iter().chain([&GroupId::CATALOG]) {
             let mut next = Some(None);
@@ -71,7 +73,7 @@ impl Worker {
                 let listing = self.transfer(group, Transfer::ListClaims { resume: from }).await?;
                 let Transferred::Claims { rows, resume } = listing else { return Err(unexpected_reply()) };
                 let numbers = rows.iter().filter_map(|(_, session, row)| Some((*session, row.highest_committable()?)));
-                let claimed = rows.iter().filter(|(seat, ..)| blind.contains(seat));
+                let claimed = rows.iter().filter(|(claim_replica, ..)| blind.contains(claim_replica));
                 let claimed = claimed.map(|(_, session, row)| (*session, row.number())).collect();
                 self.store_old_numbers(Page { numbers: numbers.collect(), claimed, ..Page::default() }).await?;
                 next = resume.map(Some);
@@ -132,11 +134,11 @@ impl Worker {
     }
 
     pub(super) async fn is_blind(&self, session: SessionId) -> Result<bool, Cause> {
-        self.consult_old_numbers(|old| old.blind.contains(&Seat::bucket_of(session)[0])).await
+        self.consult_old_numbers(|old| old.blind.contains(&ClaimReplica::bucket_of(session)[0])).await
     }
 
-    /// Whether its bucket is blind, and no seat shows that it is new. The first that does ends the wait.
-    pub(super) async fn may_precede_loss_of_seats(&self, id: TransactionId) -> Result<bool, Cause> {
+    /// Whether its bucket is blind, and no claim replica shows that it is new. The first that does ends the wait.
+    pub(super) async fn may_precede_loss_of_claim_replicas(&self, id: TransactionId) -> Result<bool, Cause> {
         // Nobody runs anything as `anyones`.
         if !self.is_blind(id.session).await? || id.session == id.session.anyones() {
             return Ok(false);

@@ -10,7 +10,7 @@ use rustc_hash::FxHashSet;
 use waybill_catalog::Groups;
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, GroupId, Instant, ParticipantList, Rule, Ruling, SessionId, Stall, Timestamp, TransactionId,
+    Attempt, ClaimResult, GroupId, Instant, ParticipantList, Rule, SessionId, Stall, Timestamp, TransactionId,
 };
 
 use super::Transaction;
@@ -54,9 +54,9 @@ pub(super) struct Session {
 pub(super) enum Stage {
     /// The number is a retryable write's.
     Write,
-    /// Its first statement is waiting for the seats.
+    /// Its first statement is waiting for the claim replicas.
     Claiming(Attempt),
-    /// The seats have answered this router as a rival, and this is what it may say.
+    /// The claim replicas have answered this router as a rival, and this is what it may say.
     Lost(Cause),
     Open(Box<Transaction>),
     /// Checked out by a statement. This much stays behind so that it can still be aborted.
@@ -73,7 +73,7 @@ pub(super) enum Stage {
     Committed {
         wrote: bool,
     },
-    /// `attempt` is absent if this router never won the ID. Another may have, and only the seats can stop that.
+    /// `attempt` is absent if this router never won the ID. Another may have, and only the claim replicas can stop that.
     Aborted {
         attempt: Option<Attempt>,
         reason: String,
@@ -179,12 +179,12 @@ impl Worker {
                 CheckOut::Claim(attempt) => {
                     let _claimant = Claimant { worker: self, id, attempt };
                     let hearing = Hearing::new(Box::pin(self.join_roll_call()).await);
-                    let ruling = match Rule::ClaimToStart.holds() {
+                    let claim_result = match Rule::ClaimToStart.holds() {
                         true => Box::pin(self.claim(id, attempt)).await.map_err(hang_up)?,
-                        false => Ruling::Granted,
+                        false => ClaimResult::Granted,
                     };
-                    if ruling != Ruling::Granted || !self.open(id, attempt, at, hearing) {
-                        return Err(in_transaction(self.concede(id, attempt, ruling)));
+                    if claim_result != ClaimResult::Granted || !self.open(id, attempt, at, hearing) {
+                        return Err(in_transaction(self.concede(id, attempt, claim_result)));
                     }
                 }
                 CheckOut::Contest => return Err(Box::pin(self.contest(id)).await.map_or_else(hang_up, in_transaction)),
@@ -228,16 +228,16 @@ impl Worker {
         Ok(self.concede(id, rival, self.claim(id, rival).await?))
     }
 
-    /// For an attempt that the seats have ruled on, and that will never run.
-    fn concede(&self, id: TransactionId, attempt: Attempt, ruling: Ruling) -> Cause {
+    /// For an attempt that the claim replicas have ruled on, and that will never run.
+    fn concede(&self, id: TransactionId, attempt: Attempt, claim_result: ClaimResult) -> Cause {
         let mut shard = self.process().sessions.0.shard(&id.session);
         let Some(session) = shard.get_mut(&id.session).filter(|session| session.number == id.number) else {
-            return defeat(id, ruling, None);
+            return defeat(id, claim_result, None);
         };
         let cause = match &session.stage {
-            Stage::Aborted { attempt: None, reason } => defeat(id, ruling, Some(reason)),
-            _ if is_claiming(session, attempt) => defeat(id, ruling, None),
-            _ => return defeat(id, ruling, None),
+            Stage::Aborted { attempt: None, reason } => defeat(id, claim_result, Some(reason)),
+            _ if is_claiming(session, attempt) => defeat(id, claim_result, None),
+            _ => return defeat(id, claim_result, None),
         };
         session.stage = Stage::Lost(cause.clone());
         cause

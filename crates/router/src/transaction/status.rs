@@ -179,7 +179,7 @@ impl Worker {
         let foundings = &self.process().foundings;
         let is_unknown = match groups.iter().all(|&group| foundings.is_successor(group)) {
             false => false,
-            // No predecessor was sent a prepare. This spares a router's own transactions, of which no seat has heard.
+            // No predecessor was sent a prepare. This spares a router's own transactions, of which no claim replica has heard.
             true if foundings.successors_listed_by() == prepared_after => self.may_precede_loss(id).await?,
             true => self.may_have_committed_before_loss(id).await?,
         };
@@ -187,18 +187,20 @@ impl Worker {
     }
 
     async fn may_have_committed_before_loss(&self, id: TransactionId) -> Result<bool, Cause> {
-        Ok(self.may_precede_loss(id).await? || Box::pin(self.may_precede_loss_of_seats(id)).await?)
+        Ok(self.may_precede_loss(id).await? || Box::pin(self.may_precede_loss_of_claim_replicas(id)).await?)
     }
 
-    /// For an ID that no group has committed. A seat that has lost its rows takes any later claim for the ID's first use, so an
-    /// outcome that is unknown for want of seats is marked, and stays so.
+    /// For an ID that no group has committed. A claim replica that has lost its rows takes any later claim for the ID's first use, so an
+    /// outcome that is unknown for want of claim replicas is marked, and stays so.
     async fn check_outcome_known(&self, id: TransactionId, groups: &[GroupId]) -> Result<(), Cause> {
         if self.may_precede_loss(id).await? {
             return if self.is_known_aborted(id, groups).await? { Ok(()) } else { Err(lost_outcome()) };
         } else if !self.is_blind(id.session).await? || self.was_called_aborted(id).await? {
             return Ok(());
         } else if !self.has_fence_bit(id, "unknown").await? {
-            if !Box::pin(self.may_precede_loss_of_seats(id)).await? || self.is_known_aborted(id, groups).await? {
+            if !Box::pin(self.may_precede_loss_of_claim_replicas(id)).await?
+                || self.is_known_aborted(id, groups).await?
+            {
                 return Ok(());
             }
             let (filter, bit) = fence_of(id);

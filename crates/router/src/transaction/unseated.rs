@@ -1,7 +1,7 @@
-//! The numbers of retryable writes that went on without their seats, and that only their own groups may know of.
+//! The numbers of retryable writes that went on without their claim replicas, and that only their own groups may know of.
 //!
 //! The router tells the catalog as soon as it can, and the next loss makes them old; see `old_numbers`. It does not tell the
-//! seats, where a late claim would change rulings. A router that dies first leaves nothing to tell such a number from an unused one.
+//! claim replicas, where a late claim would change claim results. A router that dies first leaves nothing to tell such a number from an unused one.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
@@ -17,7 +17,7 @@ use crate::worker::Chore;
 /// About 50 MB. Further sessions go unreported, since their writes must be served.
 const SESSIONS_MAX: usize = 1_000_000;
 const SESSIONS_PER_REPORT: usize = 10_000;
-/// A busy session then takes a few bytes of the catalog for each second that its seats are silent.
+/// A busy session then takes a few bytes of the catalog for each second that its claim replicas are silent.
 const REPORT_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Default)]

@@ -1,4 +1,4 @@
-//! One ID through several routers, and the seats that give it one fate.
+//! One ID through several routers, and the claim replicas that give it one fate.
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ fn failure<T: std::fmt::Debug>(result: Result<T>) -> (Code, Advice) {
     (error.cause.code, error.advice)
 }
 
-/// A statement that touches no data, so that only the seats can refuse it.
+/// A statement that touches no data, so that only the claim replicas can refuse it.
 fn statement(cluster: &mut Cluster, router: usize, id: TransactionId, start: bool) -> Result<()> {
     let mode = Mode::Transaction { number: id.number, start, at: None };
     cluster.run(router, async move |client| Ok(_ = client.in_mode(id.session, mode).begin().await?.succeed()))
@@ -90,7 +90,7 @@ fn a_command_that_another_router_refused_stops_the_commit() {
 }
 
 #[test]
-fn a_router_that_hears_too_few_seats_promises_nothing() {
+fn a_router_that_hears_too_few_claim_replicas_promises_nothing() {
     let mut cluster = Cluster::with_stock();
     cluster.write_in(0, id(1), vec![add(0, 1)]).unwrap();
     lose_claims(&mut cluster, Lose::Request);
@@ -141,7 +141,7 @@ fn no_transaction_waits_for_one_silent_group_nor_from_four_groups_on_for_two() {
 }
 
 #[test]
-fn a_commit_that_waits_for_its_seats_gives_up_its_locks() {
+fn a_commit_that_waits_for_its_claim_replicas_gives_up_its_locks() {
     let mut cluster = Cluster::with_stock();
     let set = || update(rawdoc! { "site": 0, "_id": 0 }, rawdoc! { "$set": { "count": 7 } }, false, false);
     cluster.write_in(0, id(1), vec![add(0, 1)]).unwrap();
@@ -165,7 +165,7 @@ fn a_full_disk_takes_claims_only_if_it_must() {
 }
 
 #[test]
-fn claims_follow_their_seats_from_one_group_to_six_and_back() {
+fn claims_follow_their_claim_replicas_from_one_group_to_six_and_back() {
     let mut cluster = Cluster::with_balancer(1, Some(Duration::from_millis(200)));
     for (number, group) in (1..).zip((1..6).chain(0..5)) {
         commit_in_each_session(&mut cluster, number);
@@ -179,11 +179,11 @@ fn claims_follow_their_seats_from_one_group_to_six_and_back() {
 }
 
 #[test]
-fn a_move_of_seats_outlives_its_router_and_every_primary_at_any_step() {
+fn a_move_of_claim_replicas_outlives_its_router_and_every_primary_at_any_step() {
     for fatal_step in 0..12 {
         let mut cluster = Cluster::new(1);
         commit_in_each_session(&mut cluster, 1);
-        let is_step = |request: &Request| matches!(request, Request::Transfer(it) if matches!(**it, Transfer::YieldSeats { .. } | Transfer::TakeSeats { .. }));
+        let is_step = |request: &Request| matches!(request, Request::Transfer(it) if matches!(**it, Transfer::YieldClaimReplicas { .. } | Transfer::TakeClaimReplicas { .. }));
         cluster.requests.clear();
         cluster.start_group(G1);
         cluster.start(0, async |client| client.begin().await?.add_group("g1", vec!["g1".into()]).await);
@@ -202,7 +202,7 @@ fn a_move_of_seats_outlives_its_router_and_every_primary_at_any_step() {
 }
 
 #[test]
-fn seats_that_have_moved_are_found_without_the_catalog() {
+fn claim_replicas_that_have_moved_are_found_without_the_catalog() {
     let mut cluster = Cluster::new(1);
     cluster.add_group(1);
     cluster.run(2, async |client| client.begin().await?.list_groups().await).unwrap();
@@ -211,14 +211,14 @@ fn seats_that_have_moved_are_found_without_the_catalog() {
 }
 
 #[test]
-fn a_group_that_has_forgotten_its_seats_is_given_them_again() {
+fn a_group_that_has_forgotten_its_claim_replicas_is_given_them_again() {
     let mut cluster = Cluster::new(1);
     cluster.forget_everything(G0);
     commit_in_each_session(&mut cluster, 1);
 }
 
 #[test]
-fn a_group_that_was_formed_again_has_its_seats_before_they_are_needed() {
+fn a_group_that_was_formed_again_has_its_claim_replicas_before_they_are_needed() {
     let mut cluster = Cluster::new(2);
     cluster.form_again(G0);
     cluster.run(0, async |client| client.begin().await?.add_group_again("g0", vec!["g0".into()]).await).unwrap();
@@ -228,7 +228,7 @@ fn a_group_that_was_formed_again_has_its_seats_before_they_are_needed() {
 }
 
 #[test]
-fn a_group_that_has_forgotten_giving_seats_away_stops_ruling_for_them() {
+fn a_group_that_has_forgotten_giving_claim_replicas_away_stops_claim_result_for_them() {
     let mut cluster = Cluster::new(1);
     let disk = cluster.store_of(G0);
     cluster.add_group(1);
@@ -252,7 +252,7 @@ fn a_group_that_has_forgotten_giving_seats_away_stops_ruling_for_them() {
 }
 
 #[test]
-fn claims_pass_a_handover_and_seats_move_between_full_disks() {
+fn claims_pass_a_handover_and_claim_replicas_move_between_full_disks() {
     let mut cluster = Cluster::new(1);
     commit_in_each_session(&mut cluster, 1);
     cluster.set_disk_full(G0, true);
@@ -284,7 +284,8 @@ fn groups_that_are_added_and_removed_at_once_lose_no_claim() {
     }
     cluster.requests.clear();
     cluster.pass_until(|cluster| {
-        let is_step = |it: &Request| matches!(it, Request::Transfer(it) if matches!(**it, Transfer::YieldSeats { .. }));
+        let is_step =
+            |it: &Request| matches!(it, Request::Transfer(it) if matches!(**it, Transfer::YieldClaimReplicas { .. }));
         cluster.requests.iter().any(|(_, request)| is_step(request))
     });
     let added = [1, 2].map(|router| {
@@ -309,7 +310,7 @@ fn one_group_needs_no_catalog_for_its_claims() {
 }
 
 #[test]
-fn a_catalog_that_has_forgotten_moves_of_seats_is_reminded() {
+fn a_catalog_that_has_forgotten_moves_of_claim_replicas_is_reminded() {
     let mut cluster = Cluster::new(1);
     commit_in_each_session(&mut cluster, 1);
     let disk = cluster.store_of(GroupId::CATALOG);

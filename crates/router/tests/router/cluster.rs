@@ -236,7 +236,7 @@ impl Cluster {
     /// Not even in the reserve.
     pub(crate) fn set_no_room(&mut self, id: GroupId) {
         self.set_room(id, 0);
-        self.groups.get_mut(&id).unwrap().shard.as_mut().unwrap().set_room_for_rulings(0);
+        self.groups.get_mut(&id).unwrap().shard.as_mut().unwrap().set_room_for_claim_results(0);
     }
 
     pub(crate) fn begin_handover(&mut self, id: GroupId) {

@@ -57,7 +57,7 @@ async fn create_index(client: &Client, spec: RawDocumentBuf) -> Result<IndexesCr
     client.begin().await?.create_indexes(STOCK, vec![bytes(spec)]).await
 }
 
-/// Each copy of the sessions takes longer than the time between faults: the move's, the seats' and the ledger's.
+/// Each copy of the sessions takes longer than the time between faults: the move's, the claim replicas' and the ledger's.
 fn drain_with_many_sessions(mut fault: impl FnMut(&mut Cluster)) {
     let (mut cluster, mut sessions) = (with_stock_in_g1(1), 8000);
     (0..sessions).for_each(|session| count_up(&mut cluster, session));

@@ -132,7 +132,7 @@ fn keep_claims_from(cluster: &mut Cluster, deaf: GroupId) {
 }
 
 /// Of the groups that have heard the latest claims only G0 is left, and it hears no more.
-fn lose_seats(cluster: &mut Cluster) {
+fn lose_claim_replicas(cluster: &mut Cluster) {
     [G1, G2].into_iter().for_each(|group| cluster.form_again(group));
     [G1, G2].into_iter().for_each(|group| accept_loss_of(cluster, group));
     keep_claims_from(cluster, G0);
@@ -140,26 +140,26 @@ fn lose_seats(cluster: &mut Cluster) {
 
 /// The rival's statement was lost, so this would be half of a transaction. It had written nothing that a write-off could abort.
 #[test]
-pub(crate) fn a_transaction_that_lost_seats_have_refused_to_a_rival_does_not_commit() {
+pub(crate) fn a_transaction_that_lost_claim_replicas_have_refused_to_a_rival_does_not_commit() {
     let mut cluster = Cluster::with_stock();
     read(&mut cluster, 0, Mode::Transaction { number: 1, start: true, at: None }, 0).unwrap();
     keep_claims_from(&mut cluster, GroupId::CATALOG);
     let write = async |it: Client| it.in_mode(id(2).session, NEXT).write(add(0, 1)).await;
     assert_eq!(cluster.run(2, write).unwrap_err().advice, Advice::RerunTransaction);
-    lose_seats(&mut cluster);
+    lose_claim_replicas(&mut cluster);
     cluster.run(0, write).unwrap();
     assert_eq!(cluster.commit(0, id(2), None).unwrap_err().advice, Advice::RerunTransaction);
     assert_eq!(cluster.counts(), [0]);
 }
 
 #[test]
-pub(crate) fn an_id_that_lost_seats_have_let_commit_is_not_run_again_or_called_aborted() {
+pub(crate) fn an_id_that_lost_claim_replicas_have_let_commit_is_not_run_again_or_called_aborted() {
     for start in [false, true] {
         let mut cluster = Cluster::with_stock();
         keep_claims_from(&mut cluster, GroupId::CATALOG);
         cluster.write_in(0, id(2), vec![add(0, 1)]).unwrap();
         cluster.commit(0, id(2), None).unwrap();
-        lose_seats(&mut cluster);
+        lose_claim_replicas(&mut cluster);
         let stray = read(&mut cluster, 2, Mode::Transaction { number: 1, start, at: None }, 0);
         assert_eq!(stray, Err(Code::ConflictingOperationInProgress));
         assert_eq!(cluster.status(2, id(2)), Status::Committed);

@@ -37,7 +37,7 @@ fn a_write_that_only_its_router_and_a_lost_group_knew_of_is_not_called_aborted()
 }
 
 #[test]
-fn a_write_that_goes_on_without_its_seats_after_a_loss_is_not_made_old_by_that_loss() {
+fn a_write_that_goes_on_without_its_claim_replicas_after_a_loss_is_not_made_old_by_that_loss() {
     let mut cluster = Cluster::with_stock();
     cluster.form_again(G2);
     accept_loss_of(&mut cluster, G2);

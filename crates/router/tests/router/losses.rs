@@ -832,7 +832,7 @@ fn a_commit_whose_first_voter_is_electing_loses_its_locks_in_the_other_groups() 
     }
 }
 
-/// Its seats never hear of the write that takes its number.
+/// Its claim replicas never hear of the write that takes its number.
 #[test]
 fn another_use_of_its_number_is_not_taken_for_a_transactions_commit() {
     for has_lost in [false, true] {
@@ -908,9 +908,9 @@ fn but_it_is_if_a_group_that_is_left_refused_it() {
     assert_eq!(cluster.status(2, id(1)), Status::Aborted);
 }
 
-/// No seat hears of the write. Its document may have been in the lost group, and its group may have moved it on.
+/// No claim replica hears of the write. Its document may have been in the lost group, and its group may have moved it on.
 #[test]
-fn a_write_that_went_on_without_its_seats_is_not_applied_again() {
+fn a_write_that_went_on_without_its_claim_replicas_is_not_applied_again() {
     for (first_in, then_in, lost) in [("g0", "g0", &[G2][..]), ("g2", "g0", &[G2]), ("g0", "g1", &[G0, G2])] {
         for idles in [false, true] {
             let mut cluster = Cluster::with_stock();
@@ -975,7 +975,7 @@ fn numbered(session: u32, number: u64) -> TransactionId {
 
 /// Of a cluster's only group, or of two in three when the third has heard no claim.
 #[test]
-fn after_the_loss_of_most_seats_only_what_is_known_to_be_new_is_called_aborted() {
+fn after_the_loss_of_most_claim_replicas_only_what_is_known_to_be_new_is_called_aborted() {
     for lost in [&[G0][..], &[G2, G1]] {
         let mut cluster = if lost.len() == 1 { Cluster::new(1) } else { Cluster::with_stock() };
         let is_unheard = move |to, it: &Request| !lost.contains(&to) && matches!(it, Request::Claim(_));
@@ -1010,7 +1010,7 @@ fn after_the_loss_of_most_seats_only_what_is_known_to_be_new_is_called_aborted()
 /// Each is all that the cluster hears of a new session. The last two follow a first statement that was lost on its way.
 /// A client that had committed the ID before the loss could send the very same, so this is what a cure for that would cost.
 #[test]
-fn after_the_loss_of_most_seats_a_new_transaction_settles_whichever_of_its_commands_arrives() {
+fn after_the_loss_of_most_claim_replicas_a_new_transaction_settles_whichever_of_its_commands_arrives() {
     let mut cluster = Cluster::new(1);
     cluster.run(0, async |it| it.write(insert(rawdoc! {})).await).unwrap();
     cluster.form_again(G0);
@@ -1059,7 +1059,7 @@ fn an_only_groups_successor_does_not_speak_for_the_vote_that_a_router_was_waitin
     cluster.run(0, async |it| it.retryable(id(3)).write(add_without_key()).await).unwrap();
 }
 
-/// It is not retryable, so it has no receipt and its seats know nothing of it.
+/// It is not retryable, so it has no receipt and its claim replicas know nothing of it.
 #[test]
 fn a_search_that_committed_only_in_a_lost_group_is_not_run_again() {
     for steps in 0..60 {

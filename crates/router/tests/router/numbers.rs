@@ -1,4 +1,4 @@
-//! A retryable write and a transaction under one number, which takes a write that its seats never hear of.
+//! A retryable write and a transaction under one number, which takes a write that its claim replicas never hear of.
 
 use std::time::Duration;
 
@@ -29,7 +29,7 @@ fn first_statement(site: i32) -> WriteOp {
     insert(rawdoc! { "_id": 20, "site": site, "count": 8 })
 }
 
-fn write_without_seats(cluster: &mut Cluster, site: i32) {
+fn write_without_claim_replicas(cluster: &mut Cluster, site: i32) {
     lose_claims(cluster);
     let write = first_statement(site);
     cluster.run(1, async |it| it.retryable(id(1)).write(write).await).unwrap();
@@ -40,7 +40,7 @@ fn write_without_seats(cluster: &mut Cluster, site: i32) {
 fn with_number_taken(sites: &[i32]) -> (Cluster, RecoveryToken) {
     let mut cluster = Cluster::with_stock();
     let token = open_at(&mut cluster, sites);
-    write_without_seats(&mut cluster, 2);
+    write_without_claim_replicas(&mut cluster, 2);
     (cluster, token)
 }
 
@@ -137,7 +137,7 @@ fn a_removed_groups_ledger_tells_them_apart() {
         let mut cluster = with_balancer();
         let token = open_at(&mut cluster, &[0]);
         has_committed.then(|| commit(&mut cluster, 0, None).unwrap());
-        write_without_seats(&mut cluster, 2);
+        write_without_claim_replicas(&mut cluster, 2);
         ["g2", "g0"].into_iter().for_each(|name| remove(&mut cluster, name));
         for token in [Some(token), None] {
             assert_eq!(commit(&mut cluster, 2, token), if has_committed { Ok(()) } else { REFUSED });
@@ -362,7 +362,7 @@ fn a_write_does_not_turn_an_abstention_into_a_refusal() {
     let mut cluster = Cluster::with_stock();
     let unchanged = update(rawdoc! { "site": 0, "_id": 0 }, rawdoc! { "$set": { "count": 0 } }, false, false);
     let token = cluster.write_in(0, id(1), vec![add(2, 1), unchanged]).unwrap();
-    write_without_seats(&mut cluster, 1);
+    write_without_claim_replicas(&mut cluster, 1);
     cluster.lose(|to, it| match it {
         Request::Prepare(_) if to == G2 => Lose::Reply,
         Request::Decide { .. } if to != G2 => Lose::Request,

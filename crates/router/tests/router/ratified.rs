@@ -24,8 +24,12 @@ fn switching_off_any_rule_for_losses_is_caught() {
             Rule::EpochRaisesClocks => epochs::a_named_time_sees_no_half_of_a_successors_transaction,
             Rule::BoundNamedTimes => epochs::nor_does_one_that_is_far_above_the_catalogs_clock,
             Rule::EndOldSnapshots => epochs::nor_does_a_transaction_that_a_lost_group_has_answered,
-            Rule::CommitInOwnEpoch => epochs::a_transaction_that_lost_seats_have_refused_to_a_rival_does_not_commit,
-            Rule::RefuseOldClaims => epochs::an_id_that_lost_seats_have_let_commit_is_not_run_again_or_called_aborted,
+            Rule::CommitInOwnEpoch => {
+                epochs::a_transaction_that_lost_claim_replicas_have_refused_to_a_rival_does_not_commit
+            }
+            Rule::RefuseOldClaims => {
+                epochs::an_id_that_lost_claim_replicas_have_let_commit_is_not_run_again_or_called_aborted
+            }
             _ => panic!("{rule:?} has no story"),
         };
         Rule::switch_off(Some(rule));

@@ -152,7 +152,7 @@ fn a_retryable_write_may_be_overtaken_by_another_in_another_group_but_not_by_a_t
 
 /// As they also are in a router that has just started.
 #[test]
-fn a_retryable_write_waits_for_seats_whose_links_have_only_just_gone_down() {
+fn a_retryable_write_waits_for_claim_replicas_whose_links_have_only_just_gone_down() {
     let mut cluster = Cluster::with_stock();
     run(&mut cluster, 0, id(1), vec![add(0, 1)]).unwrap();
     let groups = [G0, G1, G2];

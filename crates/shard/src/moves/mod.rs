@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use waybill_document::Code;
 use waybill_protocol::{
-    CollectionId, Holding, Instant, Leg, MoveId, Parcel, Reply, Seat, SessionId, Tally, Timestamp, Transfer,
+    ClaimReplica, CollectionId, Holding, Instant, Leg, MoveId, Parcel, Reply, SessionId, Tally, Timestamp, Transfer,
     Transferred, Usage,
 };
 use waybill_storage::{Store, StoreError, Table};
@@ -38,6 +38,7 @@ pub(crate) use self::sizes::SizeChanges;
 use self::sizes::Sizes;
 use self::throttle::Throttle;
 use self::walk::{Limits, Stretch, Walk};
+use crate::claim_replicas::list_claims;
 use crate::collections::{CollectionState, Collections};
 use crate::deference::Deference;
 use crate::effort::KEYS_PER_ROW;
@@ -45,7 +46,6 @@ use crate::halt::{Result, disk_full, fail};
 use crate::keys::{self, DocumentKey};
 use crate::outbox::Gate;
 use crate::rota::Rota;
-use crate::seats::list_claims;
 use crate::shard::{Progress, Shard};
 use crate::waiting::Wait;
 
@@ -54,7 +54,7 @@ const GENTLE_STEPS_IN_ONE: usize = 32;
 /// Where a round trip takes long for everyone, a step may be larger, or a move would all but stop. This is several
 /// times what a row costs, so that a step's own cost cannot make the next one grow without end.
 const MICROS_PER_ROW: u128 = 150;
-/// Copying this many of a seat's rows takes about as long as examining a document.
+/// Copying this many of a claim replica's rows takes about as long as examining a document.
 const CLAIMS_PER_ROW: usize = 4;
 /// How soon a step looks again for documents that it has asked of the disk.
 const DISK_PAUSE: Duration = Duration::from_millis(1);
@@ -158,23 +158,23 @@ impl Shard {
                 self.list_outcomes(store, *with_prepared, resume.as_deref())?
             }
             Transfer::KeepLedger { .. } if !self.has_room() => return Err(disk_full()),
-            Transfer::TakeSeats { rows, .. } if !rows.is_empty() && !self.has_room() => return Err(disk_full()),
+            Transfer::TakeClaimReplicas { rows, .. } if !rows.is_empty() && !self.has_room() => return Err(disk_full()),
             Transfer::KeepLedger { of, rows } => self.keep_ledger(*of, rows)?,
-            Transfer::YieldSeats { version, seats, resume } => {
-                self.seats.close(&mut self.overlay, *version, seats);
-                self.claims_page(store, seats, *resume)?
+            Transfer::YieldClaimReplicas { version, claim_replicas, resume } => {
+                self.claim_replicas.close(&mut self.overlay, *version, claim_replicas);
+                self.claims_page(store, claim_replicas, *resume)?
             }
             Transfer::ListClaims { resume } => {
-                let page = self.claims_page(store, &Seat::all().collect::<Vec<_>>(), *resume)?;
+                let page = self.claims_page(store, &ClaimReplica::all().collect::<Vec<_>>(), *resume)?;
                 return Ok((Reply::Transferred(page), self.confirmed_if(true, self.gate_on_all())));
             }
             Transfer::ListHighest { resume } => {
                 let page = self.list_highest(store, resume.as_deref())?;
                 return Ok((Reply::Transferred(page), self.confirmed_if(true, self.gate_on_all())));
             }
-            Transfer::TakeSeats { version, rows, open } => {
-                self.seats.import(&mut self.overlay, *version, rows);
-                self.seats.open(&mut self.overlay, *version, open);
+            Transfer::TakeClaimReplicas { version, rows, open } => {
+                self.claim_replicas.import(&mut self.overlay, *version, rows);
+                self.claim_replicas.open(&mut self.overlay, *version, open);
                 self.effort += rows.len() / CLAIMS_PER_ROW;
                 Transferred::Ready(true)
             }
@@ -185,12 +185,12 @@ impl Shard {
     fn claims_page(
         &mut self,
         store: &dyn Store,
-        seats: &[Seat],
-        resume: Option<(Seat, SessionId)>,
+        claim_replicas: &[ClaimReplica],
+        resume: Option<(ClaimReplica, SessionId)>,
     ) -> Result<Transferred, StoreError> {
         let rows = self.config.rows_per_turn as usize;
         self.effort += rows;
-        list_claims(self.overlay.view(store), seats, resume, CLAIMS_PER_ROW * rows)
+        list_claims(self.overlay.view(store), claim_replicas, resume, CLAIMS_PER_ROW * rows)
     }
 
     /// The collection, unless the move has ended. The leg's router has brought the group up to the version that it saw.

@@ -87,11 +87,11 @@ fn the_last_room_is_for_a_status_and_for_a_claim_that_cannot_go_elsewhere() {
     let (asked_about, prepared) = (open_with_a_scan(&mut primary, 0), open_with_a_scan(&mut primary, 1));
     primary.shard.set_disk_full(true);
     primary.shard.set_room(0);
-    primary.shard.set_room_for_rulings(SCAN_BYTES * 10);
+    primary.shard.set_room_for_claim_results(SCAN_BYTES * 10);
     assert!(lacks_space(primary.prepare(&prepared, &[GROUP])));
     let Participation { id, attempt, .. } = asked_about.participation;
     let claim = |insists| Request::Claim(Claim { id, attempt, is_committing: false, is_contended: false, insists });
     assert!(matches!(primary.call(claim(false)), Ok(Reply::Done)));
-    assert!(matches!(primary.call(claim(true)), Ok(Reply::Rulings(_))));
+    assert!(matches!(primary.call(claim(true)), Ok(Reply::ClaimResults(_))));
     assert!(matches!(vote(primary.call(Request::Poll { id, attempt: None })), Vote::Refused { .. }));
 }

@@ -164,8 +164,8 @@ impl World {
     }
 
     pub(super) fn hang_up_on_peers(&mut self, node: usize) {
-        let seat = self.seat_of(node);
-        let peers = Self::members(seat).filter(|&peer| peer != seat).flat_map(|peer| self.claimants(peer));
+        let slot = self.slot_of(node);
+        let peers = Self::members(slot).filter(|&peer| peer != slot).flat_map(|peer| self.claimants(peer));
         for peer in peers.collect::<Vec<_>>() {
             let packet = Packet::PeerLost { node: peer, member: self.nodes[node].member };
             self.send(Process::Node(node), Process::Node(peer), packet);
@@ -305,7 +305,7 @@ impl World {
 
     fn fail_node(&mut self, node: usize, fatal: &Fatal) -> Result<(), Violation> {
         let host = &self.nodes[node];
-        if !self.seats().contains(&node) && fatal.0.contains("has been replaced") {
+        if !self.slots().contains(&node) && fatal.0.contains("has been replaced") {
             self.ledger.borrow_mut().coverage.count(Path::PredecessorStopped);
             // A supervisor may keep bringing it back.
             if self.dice.chance(0.6) {

@@ -10,57 +10,57 @@ use crate::network::Process;
 
 impl World {
     /// The indexes of the intended members, group after group.
-    pub(crate) fn seats(&self) -> Range<usize> {
+    pub(crate) fn slots(&self) -> Range<usize> {
         0..(self.shape.groups as usize + 1) * MEMBERS
     }
 
     pub(crate) fn groups(&self) -> impl Iterator<Item = &[NodeHost]> {
-        self.nodes[self.seats()].chunks(MEMBERS)
+        self.nodes[self.slots()].chunks(MEMBERS)
     }
 
     /// The node itself, or the one that is to replace it.
-    pub(crate) fn seat_of(&self, node: usize) -> usize {
+    pub(crate) fn slot_of(&self, node: usize) -> usize {
         self.node_index(self.nodes[node].group, self.nodes[node].member)
     }
 
     /// The intended member, and all its predecessors.
-    pub(crate) fn claimants(&self, seat: usize) -> Vec<usize> {
-        let predecessors = (self.seats().end..self.nodes.len()).filter(|&node| self.seat_of(node) == seat);
-        std::iter::once(seat).chain(predecessors).collect()
+    pub(crate) fn claimants(&self, slot: usize) -> Vec<usize> {
+        let predecessors = (self.slots().end..self.nodes.len()).filter(|&node| self.slot_of(node) == slot);
+        std::iter::once(slot).chain(predecessors).collect()
     }
 
     /// Once the intended member takes part, its predecessors' syncs make no write durable.
     pub(super) fn disown_predecessors(&self, node: usize) {
-        let claimants = self.claimants(self.seat_of(node));
-        if let [seat, predecessors @ ..] = &claimants[..]
+        let claimants = self.claimants(self.slot_of(node));
+        if let [slot, predecessors @ ..] = &claimants[..]
             && predecessors.iter().any(|&old| !self.nodes[old].disk.drive().is_disowned)
-            && self.nodes[*seat].has_caught_up()
+            && self.nodes[*slot].has_caught_up()
         {
             predecessors.iter().for_each(|&old| self.nodes[old].disk.drive().is_disowned = true);
         }
     }
 
     /// Routers restart with the founders' addresses, so each group keeps one founder for them to find.
-    pub(crate) fn may_replace(&self, seat: usize) -> bool {
-        let keeps_founder = Self::members(seat).any(|peer| peer != seat && self.nodes[peer].replaces.is_none());
-        keeps_founder && Self::members(seat).all(|member| self.nodes[member].is_seated())
+    pub(crate) fn may_replace(&self, slot: usize) -> bool {
+        let keeps_founder = Self::members(slot).any(|peer| peer != slot && self.nodes[peer].replaces.is_none());
+        keeps_founder && Self::members(slot).all(|member| self.nodes[member].is_seated())
     }
 
     /// Stops the node, and puts one with an empty disk and a new address in its place. Returns the old one's new index.
-    pub(crate) fn replace(&mut self, seat: usize, death: Death) -> usize {
-        self.stop(Process::Node(seat), death);
-        let old = &self.nodes[seat];
+    pub(crate) fn replace(&mut self, slot: usize, death: Death) -> usize {
+        self.stop(Process::Node(slot), death);
+        let old = &self.nodes[slot];
         let mut new = NodeHost::new(old.group, old.member, self.dice.fork());
         (new.address, new.replaces) = (format!("127.1.0.{}:7000", self.nodes.len()), Some(old.address.clone()));
-        // Events that are on their way name the seat and a run of its machine, and must find that run over.
+        // Events that are on their way name the slot and a run of its machine, and must find that run over.
         new.machine.run = old.machine.run + 1;
-        let old = std::mem::replace(&mut self.nodes[seat], new);
+        let old = std::mem::replace(&mut self.nodes[slot], new);
         self.nodes.push(old);
         let old = self.nodes.len() - 1;
-        self.move_links(seat, old);
+        self.move_links(slot, old);
         self.nodes[old].machine.wake_at = None;
         self.agenda.after(Default::default(), super::Event::Upkeep { node: old });
-        self.note(format_args!("{} is to replace {}", self.nodes[seat].name(), self.nodes[old].name()));
+        self.note(format_args!("{} is to replace {}", self.nodes[slot].name(), self.nodes[old].name()));
         old
     }
 }

@@ -204,7 +204,7 @@ impl World {
     }
 }
 
-/// A router hangs up on a transaction's statement if too few seats answer, and on nothing else. With no faults, only
+/// A router hangs up on a transaction's statement if too few claim replicas answer, and on nothing else. With no faults, only
 /// the statement's own time limit can cause that.
 fn may_hang_up(request: &[u8], patience: Patience) -> bool {
     crate::client::frame::decode(request).is_some_and(|(_, command)| {

@@ -63,13 +63,13 @@ pub(crate) enum Stage {
     LookUp,
     Install,
     Claim,
-    YieldSeats,
-    TakeSeats,
+    YieldClaimReplicas,
+    TakeClaimReplicas,
 }
 
 impl Stage {
     pub(crate) const OF_MOVES: [Stage; 4] = [Self::Import, Self::Pause, Self::HandOver, Self::Close];
-    pub(crate) const OF_SEATS: [Stage; 2] = [Self::YieldSeats, Self::TakeSeats];
+    pub(crate) const OF_CLAIM_REPLICAS: [Stage; 2] = [Self::YieldClaimReplicas, Self::TakeClaimReplicas];
     pub(crate) const OF_GLOBAL_INDEXES: [Stage; 3] = [Self::Post, Self::LookUp, Self::Install];
     pub(crate) const ALL: [Stage; 8] =
         [Self::Read, Self::Write, Self::Written, Self::Prepare, Self::Vote, Self::Poll, Self::Decide, Self::Forget];
@@ -101,10 +101,10 @@ impl World {
                 Transfer::HandOver { ref next, .. } => {
                     (Some(Stage::HandOver), next.ownership.begun.running.first().map(|_| Path::MovesAtOnce))
                 }
-                Transfer::YieldSeats { resume, .. } => {
-                    (Some(Stage::YieldSeats), resume.map(|_| Path::SeatsMovedInPages))
+                Transfer::YieldClaimReplicas { resume, .. } => {
+                    (Some(Stage::YieldClaimReplicas), resume.map(|_| Path::ClaimReplicasMovedInPages))
                 }
-                Transfer::TakeSeats { .. } => (Some(Stage::TakeSeats), None),
+                Transfer::TakeClaimReplicas { .. } => (Some(Stage::TakeClaimReplicas), None),
                 Transfer::Close { .. } => (Some(Stage::Close), None),
                 _ => (None, None),
             },
@@ -228,8 +228,8 @@ impl World {
         for write in self.ledger.borrow_mut().acknowledged.drain(..) {
             let has_synced = |node: usize| self.nodes[node].disk.drive().synced_writes.contains(&write);
             let holders =
-                |first| Self::members(first).filter(|&seat| self.claimants(seat).into_iter().any(has_synced)).count();
-            let copies = self.seats().step_by(MEMBERS).map(holders).max().unwrap_or(0);
+                |first| Self::members(first).filter(|&slot| self.claimants(slot).into_iter().any(has_synced)).count();
+            let copies = self.slots().step_by(MEMBERS).map(holders).max().unwrap_or(0);
             ensure!(
                 copies > MEMBERS / 2,
                 Promise::Durable,

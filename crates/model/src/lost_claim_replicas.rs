@@ -1,15 +1,15 @@
-//! One ID's claims, when a group with two of its five seats is lost, and its successor's seats begin empty.
+//! One ID's claims, when a group with two of its five claim replicas is lost, and its successor's claim replicas begin empty.
 //!
-//! The owner has begun, and claims to commit. One rival is refused before the loss or after it. Any ruling may be acted on late.
+//! The owner has begun, and claims to commit. One rival is refused before the loss or after it. Any claim result may be acted on late.
 
 use stateright::{Model, Property};
 
-const SEATS: usize = 5;
+const CLAIM_REPLICAS: usize = 5;
 const LOST: usize = 2;
 const MAJORITY: usize = 3;
 
 #[derive(Debug)]
-pub(crate) struct LostSeats {
+pub(crate) struct LostClaimReplicas {
     pub(crate) without: Option<Rule>,
 }
 
@@ -31,15 +31,15 @@ enum Row {
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub(crate) struct State {
-    rows: [Row; SEATS],
-    has_epoch: [bool; SEATS],
-    is_recorded: [bool; SEATS],
+    rows: [Row; CLAIM_REPLICAS],
+    has_epoch: [bool; CLAIM_REPLICAS],
+    is_recorded: [bool; CLAIM_REPLICAS],
     is_old: bool,
     is_lost: bool,
     is_succeeded: bool,
-    grants: [bool; SEATS],
+    grants: [bool; CLAIM_REPLICAS],
     owner_has_heard_of_epoch: bool,
-    refusals: [bool; SEATS],
+    refusals: [bool; CLAIM_REPLICAS],
     /// A rival that has heard from the successor has read the old numbers.
     rival_has_listed: bool,
 }
@@ -54,11 +54,11 @@ pub(crate) enum Action {
     ListSuccessor,
 }
 
-fn is_majority(seats: [bool; SEATS]) -> bool {
-    seats.into_iter().filter(|&it| it).count() >= MAJORITY
+fn is_majority(claim_replicas: [bool; CLAIM_REPLICAS]) -> bool {
+    claim_replicas.into_iter().filter(|&it| it).count() >= MAJORITY
 }
 
-impl LostSeats {
+impl LostClaimReplicas {
     fn holds(&self, rule: Rule) -> bool {
         self.without != Some(rule)
     }
@@ -68,7 +68,7 @@ impl LostSeats {
     }
 }
 
-impl Model for LostSeats {
+impl Model for LostClaimReplicas {
     type State = State;
     type Action = Action;
 
@@ -77,17 +77,20 @@ impl Model for LostSeats {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        let serving = if state.is_lost && !state.is_succeeded { LOST..SEATS } else { 0..SEATS };
+        let serving = if state.is_lost && !state.is_succeeded { LOST..CLAIM_REPLICAS } else { 0..CLAIM_REPLICAS };
         actions.extend(serving.clone().filter(|_| !is_majority(state.grants)).map(Action::OwnerClaims));
         actions.extend(serving.filter(|_| !is_majority(state.refusals)).map(Action::RivalClaims));
-        let left = || (LOST..SEATS).filter(|_| state.is_lost);
+        let left = || (LOST..CLAIM_REPLICAS).filter(|_| state.is_lost);
         actions.extend(left().map(Action::JoinEpoch));
-        if left().all(|seat| state.has_epoch[seat]) || !self.holds(Rule::EpochBeforeOldNumbers) {
-            actions.extend(left().filter(|&seat| !state.is_recorded[seat]).map(Action::RecordOldNumber));
+        if left().all(|claim_replica| state.has_epoch[claim_replica]) || !self.holds(Rule::EpochBeforeOldNumbers) {
+            actions
+                .extend(left().filter(|&claim_replica| !state.is_recorded[claim_replica]).map(Action::RecordOldNumber));
         }
         if !state.is_lost {
             actions.push(Action::Lose);
-        } else if !state.is_succeeded && left().all(|seat| state.has_epoch[seat] && state.is_recorded[seat]) {
+        } else if !state.is_succeeded
+            && left().all(|claim_replica| state.has_epoch[claim_replica] && state.is_recorded[claim_replica])
+        {
             actions.push(Action::ListSuccessor);
         }
     }
@@ -95,25 +98,25 @@ impl Model for LostSeats {
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut next = state.clone();
         match action {
-            Action::OwnerClaims(seat) if state.rows[seat] != Row::Refused => {
-                next.rows[seat] = Row::Committing;
-                next.owner_has_heard_of_epoch |= state.has_epoch[seat];
-                next.grants[seat] |= !(next.owner_has_heard_of_epoch && self.holds(Rule::CommitInOwnEpoch));
+            Action::OwnerClaims(claim_replica) if state.rows[claim_replica] != Row::Refused => {
+                next.rows[claim_replica] = Row::Committing;
+                next.owner_has_heard_of_epoch |= state.has_epoch[claim_replica];
+                next.grants[claim_replica] |= !(next.owner_has_heard_of_epoch && self.holds(Rule::CommitInOwnEpoch));
             }
-            Action::RivalClaims(seat) if state.rows[seat] != Row::Committing => {
-                (next.rows[seat], next.refusals[seat]) = (Row::Refused, true);
-                next.rival_has_listed |= seat < LOST && state.is_succeeded;
+            Action::RivalClaims(claim_replica) if state.rows[claim_replica] != Row::Committing => {
+                (next.rows[claim_replica], next.refusals[claim_replica]) = (Row::Refused, true);
+                next.rival_has_listed |= claim_replica < LOST && state.is_succeeded;
             }
             Action::OwnerClaims(_) | Action::RivalClaims(_) => return None,
             Action::Lose => next.is_lost = true,
-            Action::JoinEpoch(seat) => next.has_epoch[seat] = true,
-            Action::RecordOldNumber(seat) => {
-                next.is_recorded[seat] = true;
-                next.is_old |= state.rows[seat] == Row::Committing;
+            Action::JoinEpoch(claim_replica) => next.has_epoch[claim_replica] = true,
+            Action::RecordOldNumber(claim_replica) => {
+                next.is_recorded[claim_replica] = true;
+                next.is_old |= state.rows[claim_replica] == Row::Committing;
             }
             Action::ListSuccessor => {
                 // A router that reaches the successor has read the catalog, which names the epoch.
-                (next.is_succeeded, next.has_epoch) = (true, [true; SEATS]);
+                (next.is_succeeded, next.has_epoch) = (true, [true; CLAIM_REPLICAS]);
                 next.rows[..LOST].fill(Row::Open);
             }
         }
@@ -133,13 +136,13 @@ impl Model for LostSeats {
 }
 
 #[test]
-fn empty_seats_give_no_id_two_fates() {
-    crate::report(LostSeats { without: None });
+fn empty_claim_replicas_give_no_id_two_fates() {
+    crate::report(LostClaimReplicas { without: None });
 }
 
 #[test]
 fn each_rule_is_needed() {
     for rule in [Rule::CommitInOwnEpoch, Rule::RefuseOldClaims, Rule::EpochBeforeOldNumbers] {
-        crate::assert_breaks(LostSeats { without: Some(rule) });
+        crate::assert_breaks(LostClaimReplicas { without: Some(rule) });
     }
 }

@@ -1,14 +1,14 @@
-//! One seat that moves from group to group, and must go on acting as a single set of rows.
+//! One claim replica that moves from group to group, and must go on acting as a single set of rows.
 //!
 //! Routers keep nothing, so any step of any move that has ever begun may be taken again at any time, with any page that
-//! was ever listed for it. Each of the seat's two rows is a page.
+//! was ever listed for it. Each of the claim replica's two rows is a page.
 
 use std::collections::BTreeSet;
 
 use stateright::{Model, Property};
 
 #[derive(Debug)]
-pub(crate) struct Seats {
+pub(crate) struct ClaimReplicas {
     pub(crate) groups: usize,
     pub(crate) moves_max: usize,
     pub(crate) claims_max: u8,
@@ -43,7 +43,7 @@ pub(crate) struct State {
     /// By version and page.
     listed: BTreeSet<(usize, usize, u8)>,
     stored: BTreeSet<(usize, usize)>,
-    /// The rows as they would be if the seat had never moved.
+    /// The rows as they would be if the claim replica had never moved.
     truth: [u8; PAGES],
 }
 
@@ -65,19 +65,19 @@ pub(crate) enum Action {
         page: usize,
         row: u8,
     },
-    /// Also what a router sends for a move that has ended, if it finds the seat missing.
+    /// Also what a router sends for a move that has ended, if it finds the claim replica missing.
     Open {
         version: usize,
     },
 }
 
-impl Seats {
+impl ClaimReplicas {
     fn holds(&self, rule: Rule) -> bool {
         self.without != Some(rule)
     }
 }
 
-impl Model for Seats {
+impl Model for ClaimReplicas {
     type State = State;
     type Action = Action;
 
@@ -163,8 +163,8 @@ impl Model for Seats {
 }
 
 #[test]
-fn a_seat_moves_whole() {
-    crate::report(Seats { groups: 3, moves_max: 3, claims_max: 2, without: None });
+fn a_claim_replica_moves_whole() {
+    crate::report(ClaimReplicas { groups: 3, moves_max: 3, claims_max: 2, without: None });
 }
 
 #[test]
@@ -176,6 +176,6 @@ fn each_rule_is_needed() {
         Rule::IgnoreLateOpening,
         Rule::CopyEveryPage,
     ] {
-        crate::assert_breaks(Seats { groups: 2, moves_max: 3, claims_max: 2, without: Some(rule) });
+        crate::assert_breaks(ClaimReplicas { groups: 2, moves_max: 3, claims_max: 2, without: Some(rule) });
     }
 }

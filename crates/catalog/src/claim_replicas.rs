@@ -1,0 +1,266 @@
+//! Which group holds each claim replica, and which claim replicas should move next.
+//!
+//! No answer rests on this being fresh, since a group rules only for the claim replicas that are open in it. What matters is that
+//! moves are numbered by compare-and-set on `revision`, and that none begins before the last has ended.
+//!
+//! At rest, no group has more than two of a bucket's five claim replicas unless it is the only data group, so one election holds
+//! up nobody else. From four data groups on, none has more than one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, rawdoc};
+use waybill_document::Result;
+use waybill_protocol::{Bucket, CLAIM_REPLICAS_PER_BUCKET, ClaimReplica, GroupId};
+
+use crate::fields::{group_id, list, malformed, number};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClaimPlacement {
+    /// Raised by whoever stores it.
+    pub revision: u64,
+    /// Of the latest move.
+    pub version: u64,
+    /// The data groups that are to hold claim replicas.
+    members: BTreeSet<GroupId>,
+    /// So that a late `addShard` cannot bring one back.
+    departed: BTreeSet<GroupId>,
+    /// By `ClaimReplica::index`. A claim replica that is moving is still listed under its donor.
+    holders: Vec<GroupId>,
+    /// The move that is under way, with each claim replica's recipient.
+    moving: BTreeMap<ClaimReplica, GroupId>,
+}
+
+impl Default for ClaimPlacement {
+    fn default() -> Self {
+        let (members, departed, moving) = Default::default();
+        Self {
+            revision: 0,
+            version: 0,
+            members,
+            departed,
+            holders: vec![GroupId::CATALOG; ClaimReplica::COUNT],
+            moving,
+        }
+    }
+}
+
+impl ClaimPlacement {
+    /// Of its one document.
+    pub const ID: &str = "seating";
+
+    pub fn to_document(&self) -> RawDocumentBuf {
+        let destination =
+            |claim_replica| self.moving.get(&claim_replica).copied().unwrap_or(self.holder(claim_replica));
+        rawdoc! {
+            "_id": Self::ID,
+            "revision": self.revision as i64,
+            "version": self.version as i64,
+            "members": ids(self.members.iter().copied()),
+            "departed": ids(self.departed.iter().copied()),
+            "holders": ids(self.holders.iter().copied()),
+            "destinations": ids(ClaimReplica::all().map(destination)),
+        }
+    }
+
+    pub fn from_document(document: &RawDocument) -> Result<Self> {
+        let groups = |name| list(document, name, group_id);
+        let (holders, destinations) = (groups("holders")?, groups("destinations")?);
+        if holders.len() != ClaimReplica::COUNT || destinations.len() != ClaimReplica::COUNT {
+            return Err(malformed("holders"));
+        }
+        Ok(Self {
+            revision: number(document, "revision")?,
+            version: number(document, "version")?,
+            members: groups("members")?.into_iter().collect(),
+            departed: groups("departed")?.into_iter().collect(),
+            moving: ClaimReplica::all()
+                .zip(destinations)
+                .filter(|(claim_replica, to)| holders[claim_replica.index()] != *to)
+                .collect(),
+            holders,
+        })
+    }
+
+    /// Where the claim replica may be open: its holder, and its recipient if it is moving.
+    pub fn places_of(&self, claim_replica: ClaimReplica) -> impl Iterator<Item = GroupId> {
+        std::iter::once(self.holder(claim_replica)).chain(self.moving.get(&claim_replica).copied())
+    }
+
+    /// Those that hold a claim replica, or are being given one.
+    pub fn groups(&self) -> BTreeSet<GroupId> {
+        self.holders.iter().chain(self.moving.values()).copied().collect()
+    }
+
+    /// All that it may send a claim or a claim replica to, other than the catalog's.
+    pub fn data_groups(&self) -> Vec<GroupId> {
+        self.groups().union(&self.members).copied().filter(|&group| group != GroupId::CATALOG).collect()
+    }
+
+    /// The claim replicas that are not moving, by their groups.
+    pub fn at_rest(&self) -> BTreeMap<GroupId, Vec<ClaimReplica>> {
+        collect_by(
+            ClaimReplica::all()
+                .filter(|claim_replica| !self.moving.contains_key(claim_replica))
+                .map(|claim_replica| (self.holder(claim_replica), claim_replica)),
+        )
+    }
+
+    /// The others, by their donors and recipients.
+    pub fn in_transit(&self) -> BTreeMap<(GroupId, GroupId), Vec<ClaimReplica>> {
+        collect_by(
+            self.moving
+                .iter()
+                .map(|(&claim_replica, &recipient)| ((self.holder(claim_replica), recipient), claim_replica)),
+        )
+    }
+
+    /// `None` if nothing would change, here and below.
+    pub fn with_member(&self, group: GroupId) -> Option<Self> {
+        let mut next = self.clone();
+        (!self.departed.contains(&group) && next.members.insert(group)).then_some(next)
+    }
+
+    pub fn without_member(&self, group: GroupId) -> Option<Self> {
+        let mut next = self.clone();
+        next.members.remove(&group);
+        next.departed.insert(group).then_some(next)
+    }
+
+    /// Only once every recipient has opened its claim replicas.
+    pub fn with_move_ended(&self) -> Self {
+        let mut next = self.clone();
+        std::mem::take(&mut next.moving)
+            .into_iter()
+            .for_each(|(claim_replica, to)| next.holders[claim_replica.index()] = to);
+        next
+    }
+
+    /// Between groups that answer. A claim replica is silent while it moves, so each bucket moves one at a time.
+    pub fn with_move_begun(&self, answers: impl Fn(GroupId) -> bool) -> Option<Self> {
+        let mut loads: BTreeMap<_, _> = self.members.iter().chain([&GroupId::CATALOG]).map(|&it| (it, 0)).collect();
+        self.holders.iter().for_each(|&holder| *loads.entry(holder).or_default() += 1);
+        loads.retain(|&group, _| answers(group));
+        let mut next = Self { version: self.version + 1, ..self.clone() };
+        for bucket in ClaimReplica::buckets().filter(|_| self.moving.is_empty()) {
+            let Some((claim_replica, recipient)) = self.best_move(bucket, &loads) else { continue };
+            // A cluster's first group takes them all, before it has any data to hold up.
+            let is_first =
+                self.members.len() == 1 && self.count_in(bucket, GroupId::CATALOG) == CLAIM_REPLICAS_PER_BUCKET;
+            for claim_replica in bucket.into_iter().filter(|&other| other == claim_replica || is_first) {
+                next.moving.insert(claim_replica, recipient);
+                loads.entry(self.holder(claim_replica)).and_modify(|load| *load -= 1);
+                loads.entry(recipient).and_modify(|load| *load += 1);
+            }
+        }
+        (next.moving.len() > self.moving.len()).then_some(next)
+    }
+
+    /// Whether no group has more of any bucket than it should. They may not be even yet.
+    pub fn is_spread(&self) -> bool {
+        self.moving.is_empty()
+            && ClaimReplica::buckets()
+                .all(|bucket| bucket.iter().all(|&claim_replica| !self.is_excess(bucket, claim_replica)))
+    }
+
+    fn best_move(&self, bucket: Bucket, loads: &BTreeMap<GroupId, usize>) -> Option<(ClaimReplica, GroupId)> {
+        let has_room = |group| self.count_in(bucket, group) < self.share_of(group);
+        let with_room = loads.iter().filter(|&(&group, _)| has_room(group));
+        let (&recipient, &least) = with_room.min_by_key(|&(&group, &load)| (self.count_in(bucket, group), load))?;
+        let offers = bucket.into_iter().filter_map(|claim_replica| {
+            let (is_excess, load) = (self.is_excess(bucket, claim_replica), *loads.get(&self.holder(claim_replica))?);
+            let evens_out = self.members.len() > CLAIM_REPLICAS_PER_BUCKET && load > least + 1;
+            (is_excess || evens_out).then_some((is_excess, load, claim_replica))
+        });
+        offers.max().map(|(.., claim_replica)| (claim_replica, recipient))
+    }
+
+    /// The most of one bucket's claim replicas that the group should have.
+    fn share_of(&self, group: GroupId) -> usize {
+        let (each, catalog) = match self.members.len() {
+            0 => (0, CLAIM_REPLICAS_PER_BUCKET),
+            1 => (CLAIM_REPLICAS_PER_BUCKET, 0),
+            2 => (2, 1),
+            3 => (2, 0),
+            4 => (1, 1),
+            _ => (1, 0),
+        };
+        if group == GroupId::CATALOG { catalog } else { each * usize::from(self.members.contains(&group)) }
+    }
+
+    fn is_excess(&self, bucket: Bucket, claim_replica: ClaimReplica) -> bool {
+        self.count_in(bucket, self.holder(claim_replica)) > self.share_of(self.holder(claim_replica))
+    }
+
+    fn count_in(&self, bucket: Bucket, group: GroupId) -> usize {
+        bucket.into_iter().filter(|&claim_replica| self.holder(claim_replica) == group).count()
+    }
+
+    fn holder(&self, claim_replica: ClaimReplica) -> GroupId {
+        self.holders[claim_replica.index()]
+    }
+}
+
+fn ids(groups: impl Iterator<Item = GroupId>) -> RawArrayBuf {
+    groups.map(|group| i64::from(group.0)).collect()
+}
+
+fn collect_by<K: Ord>(claim_replicas: impl Iterator<Item = (K, ClaimReplica)>) -> BTreeMap<K, Vec<ClaimReplica>> {
+    let mut collected = BTreeMap::<_, Vec<_>>::new();
+    claim_replicas.for_each(|(key, claim_replica)| collected.entry(key).or_default().push(claim_replica));
+    collected
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn settled(mut claim_placement: ClaimPlacement) -> ClaimPlacement {
+        for _ in 0..10 {
+            let Some(moving) = claim_placement.with_move_begun(|_| true) else { return claim_placement };
+            assert!(moving.with_move_begun(|_| true).is_none());
+            assert!(claim_placement.version == 0 || moving.moving.len() <= ClaimReplica::buckets().count());
+            claim_placement = ClaimPlacement::from_document(&moving.with_move_ended().to_document()).unwrap();
+        }
+        panic!("the seats never come to rest")
+    }
+
+    fn assert_spread(claim_placement: &ClaimPlacement) {
+        let members = claim_placement.members.len();
+        let most = [5, 5, 2, 2, 1][members.min(4)];
+        assert!(claim_placement.is_spread());
+        for bucket in ClaimReplica::buckets() {
+            assert!(claim_placement.groups().into_iter().all(|group| claim_placement.count_in(bucket, group) <= most));
+        }
+        let loads = claim_placement.at_rest();
+        assert!(
+            members < 5
+                || loads
+                    .values()
+                    .all(|claim_replicas| claim_replicas.len() <= ClaimReplica::COUNT.div_ceil(members) + 1)
+        );
+    }
+
+    #[test]
+    fn claim_replicas_stay_spread_as_a_cluster_grows_and_shrinks() {
+        let mut claim_placement = ClaimPlacement::default();
+        for group in (0..40).map(GroupId) {
+            claim_placement = settled(claim_placement.with_member(group).unwrap());
+            assert_spread(&claim_placement);
+        }
+        for group in (0..39).map(GroupId) {
+            claim_placement = settled(claim_placement.without_member(group).unwrap());
+            assert_spread(&claim_placement);
+            assert!(!claim_placement.groups().contains(&group) && claim_placement.with_member(group).is_none());
+        }
+    }
+
+    #[test]
+    fn no_move_needs_a_group_that_is_silent() {
+        let claim_placement = (0..7).fold(ClaimPlacement::default(), |claim_placement, id| {
+            settled(claim_placement.with_member(GroupId(id)).unwrap())
+        });
+        let moving =
+            claim_placement.with_member(GroupId(7)).unwrap().with_move_begun(|group| group != GroupId(2)).unwrap();
+        assert!(moving.in_transit().keys().all(|&(donor, recipient)| donor != GroupId(2) && recipient == GroupId(7)));
+    }
+}
