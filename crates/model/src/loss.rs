@@ -31,7 +31,7 @@ enum Stage {
     Prepared {
         is_ratified: bool,
     },
-    Bereft {
+    InDoubtAfterLoss {
         is_ratified: bool,
     },
     Committed,
@@ -97,28 +97,33 @@ impl Loss {
     fn may_send(&self, state: &State, request: Request) -> bool {
         let (all, left) = (&state.groups[..], &state.groups[1..]);
         let [prepared, ratified] = [false, true].map(|is_ratified| Stage::Prepared { is_ratified });
-        let [bereft, bereft_ratified] = [false, true].map(|is_ratified| Stage::Bereft { is_ratified });
+        let [in_doubt_after_loss, in_doubt_after_loss_ratified] =
+            [false, true].map(|is_ratified| Stage::InDoubtAfterLoss { is_ratified });
         let are_all = |groups: &[Group], either: [Stage; 2]| {
             groups.iter().all(|group| either.iter().any(|vote| group.votes.contains(vote)))
         };
         let is_polled = state.sent.contains(&Request::PollWithout);
-        let is_presumed = any_voted(left, bereft_ratified) || !self.holds(Rule::AbortUnratified);
-        let would_commit = is_polled && are_all(left, [bereft, bereft_ratified]) && is_presumed;
+        let is_presumed = any_voted(left, in_doubt_after_loss_ratified) || !self.holds(Rule::AbortUnratified);
+        let would_commit =
+            is_polled && are_all(left, [in_doubt_after_loss, in_doubt_after_loss_ratified]) && is_presumed;
         match request {
             Request::Ratify => are_all(all, [prepared, ratified]),
             Request::Decide { commits: true } if !self.holds(Rule::RatifyCommit) => are_all(all, [prepared, ratified]),
             Request::Decide { commits: true } => any_voted(all, Stage::Committed) || all_voted(all, ratified),
             Request::Decide { commits: false } => any_voted(all, Stage::Refused) || any_voted(all, Stage::Forgotten),
             Request::WriteOff => state.first == First::Lost,
-            Request::PollWithout => any_voted(left, bereft) || any_voted(left, bereft_ratified),
+            Request::PollWithout => {
+                any_voted(left, in_doubt_after_loss) || any_voted(left, in_doubt_after_loss_ratified)
+            }
             Request::RatifyWithout => would_commit,
             Request::DecideWithout { commits: true } if !self.holds(Rule::RatifyTheRest) => would_commit,
             Request::DecideWithout { commits: true } => {
-                is_polled && (any_voted(left, Stage::Committed) || all_voted(left, bereft_ratified))
+                is_polled && (any_voted(left, Stage::Committed) || all_voted(left, in_doubt_after_loss_ratified))
             }
             Request::DecideWithout { commits: false } => {
                 is_polled
-                    && (any_voted(left, Stage::Refused) || all_voted(left, bereft) && self.holds(Rule::AbortUnratified))
+                    && (any_voted(left, Stage::Refused)
+                        || all_voted(left, in_doubt_after_loss) && self.holds(Rule::AbortUnratified))
             }
             Request::Prepare | Request::Poll => false,
         }
@@ -131,16 +136,18 @@ impl Loss {
             (Request::Prepare, Stage::Open) => Stage::Prepared { is_ratified: false },
             (Request::Poll | Request::PollWithout, Stage::Open) => Stage::Refused,
             (Request::WriteOff, Stage::Open) if is_news => Stage::Refused,
-            (Request::WriteOff, Stage::Prepared { is_ratified }) if is_news => Stage::Bereft { is_ratified },
-            (Request::PollWithout, Stage::Prepared { is_ratified }) => Stage::Bereft { is_ratified },
+            (Request::WriteOff, Stage::Prepared { is_ratified }) if is_news => Stage::InDoubtAfterLoss { is_ratified },
+            (Request::PollWithout, Stage::Prepared { is_ratified }) => Stage::InDoubtAfterLoss { is_ratified },
             (Request::Ratify, Stage::Prepared { .. }) => Stage::Prepared { is_ratified: true },
-            (Request::RatifyWithout, Stage::Bereft { .. }) => Stage::Bereft { is_ratified: true },
-            (Request::Ratify, Stage::Bereft { .. }) if !self.holds(Rule::IgnoreLateRatification) => {
-                Stage::Bereft { is_ratified: true }
+            (Request::RatifyWithout, Stage::InDoubtAfterLoss { .. }) => Stage::InDoubtAfterLoss { is_ratified: true },
+            (Request::Ratify, Stage::InDoubtAfterLoss { .. }) if !self.holds(Rule::IgnoreLateRatification) => {
+                Stage::InDoubtAfterLoss { is_ratified: true }
             }
             (Request::Decide { commits }, Stage::Prepared { .. })
-            | (Request::DecideWithout { commits }, Stage::Bereft { .. }) => outcome(commits),
-            (Request::Decide { commits }, Stage::Bereft { .. }) if !self.holds(Rule::IgnoreOtherDecisions) => {
+            | (Request::DecideWithout { commits }, Stage::InDoubtAfterLoss { .. }) => outcome(commits),
+            (Request::Decide { commits }, Stage::InDoubtAfterLoss { .. })
+                if !self.holds(Rule::IgnoreOtherDecisions) =>
+            {
                 outcome(commits)
             }
             (_, stage) => stage,
@@ -220,7 +227,7 @@ impl Model for Loss {
                 !(model.may_be_called_aborted(state) && state.is_left(Stage::Committed))
             }),
             Property::always("none commits what the loss of another could abort", |_, state: &State| {
-                !(state.is_left(Stage::Committed) && state.is_left(Stage::Bereft { is_ratified: false }))
+                !(state.is_left(Stage::Committed) && state.is_left(Stage::InDoubtAfterLoss { is_ratified: false }))
             }),
             Property::always("it settles", |model: &Self, state: &State| {
                 state.groups[1..].iter().all(|group| matches!(group.stage, Stage::Committed | Stage::Refused))

@@ -73,8 +73,8 @@ pub enum Vote {
         reason: String,
     },
     /// It is prepared, and some group on its participant list has been lost.
-    Bereft(Box<Bereft>),
-    /// It was bereft, and was let go because no group that was left had a write of it. The lost ones may have committed it.
+    InDoubtAfterLoss(Box<InDoubtAfterLoss>),
+    /// It was in doubt after a loss, and was let go because no group that was left had a write of it. The lost ones may have committed it.
     Abstained,
     /// A retryable write has committed under the number. To a transaction this is a refusal: none has committed under it
     /// here, and none will.
@@ -83,7 +83,7 @@ pub enum Vote {
 
 /// Only `DecideWithout` these groups can end the attempt.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Bereft {
+pub struct InDoubtAfterLoss {
     pub participant_list: ParticipantList,
     pub lost: BTreeSet<GroupId>,
     /// The earliest at which it can commit here, if its true time is not known.

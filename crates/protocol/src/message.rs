@@ -98,7 +98,7 @@ pub enum Request {
     /// Raises the group's count of restores to this. Answered with `Restores`, by a primary that has made sure of its lead.
     Restores(u64),
     /// Answered with `Done`, once the outcome is majority-committed. Locks are released at once. If the attempt is
-    /// `Bereft`, that `Vote` is the answer, and nothing is done.
+    /// `InDoubtAfterLoss`, that `Vote` is the answer, and nothing is done.
     Decide { attempt: Attempt, decision: Decision },
     /// Drops an attempt that was never prepared, and its locks. Its snapshot will never pass `floor`. Answered with `Done`.
     Release { attempt: Attempt, floor: Timestamp },
@@ -162,11 +162,11 @@ pub enum Request {
     /// The catalog has begun an epoch at this time, and the group is to write nothing more beneath it. Answered with `Done`.
     JoinEpoch(Timestamp),
     /// That founding of another group has been lost. Every open transaction aborts, and each prepared one that names the
-    /// group is `Bereft` from now on. Answered with their `ParticipantLists`.
+    /// group is `InDoubtAfterLoss` from now on. Answered with their `ParticipantLists`.
     WriteOff { lost: GroupId, founding: Founding },
-    /// As `Poll`, but a prepared attempt is first made `Bereft` of these groups.
+    /// As `Poll`, but a prepared attempt is first made `InDoubtAfterLoss` of these groups.
     PollWithout { id: TransactionId, attempt: Attempt, lost: BTreeSet<GroupId> },
-    /// As `Decide`, for an attempt that is `Bereft` of exactly these groups. With no decision it is let go, and the
+    /// As `Decide`, for an attempt that is `InDoubtAfterLoss` of exactly these groups. With no decision it is let go, and the
     /// group has `Abstained`.
     DecideWithout { attempt: Attempt, decision: Option<Decision>, lost: BTreeSet<GroupId> },
     /// Answered with `Date`, by a primary that has since checked its clock against a backup's.
@@ -179,7 +179,7 @@ pub enum Request {
     HasVetoed(TransactionId),
     /// The session's rows in every claim replica that has ever been here. Answered with `Claims`.
     FetchClaims(SessionId),
-    /// As `Poll`, but the group first logs the ratification, if the attempt is `Bereft` of exactly these groups. It is about
+    /// As `Poll`, but the group first logs the ratification, if the attempt is `InDoubtAfterLoss` of exactly these groups. It is about
     /// to be acknowledged with this commit time, which any later primary's answer to a `RollCall` will cover.
     Ratify { id: TransactionId, attempt: Attempt, lost: BTreeSet<GroupId>, ratification: Ratification, time: Timestamp },
 }

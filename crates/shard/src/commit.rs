@@ -203,9 +203,8 @@ impl Shard {
                     refused("its number had already been used")
                 }
                 Some(time) => Vote::Committed { time: Some(time) },
-                None => self.bereft_vote(prepared.participant_list.attempt).unwrap_or_else(|| Vote::Prepared {
-                    participant_list: prepared.participant_list.clone(),
-                    time: prepared.prepared_at,
+                None => self.in_doubt_after_loss_vote(prepared.participant_list.attempt).unwrap_or_else(|| {
+                    Vote::Prepared { participant_list: prepared.participant_list.clone(), time: prepared.prepared_at }
                 }),
             }));
         }

@@ -1,6 +1,6 @@
 //! Prepared transactions that name a group which has been lost, and its vote with it.
 //!
-//! Invariant: once one is *bereft*, it takes only a decision that was reached without exactly the groups that it is bereft
+//! Invariant: once one is *in doubt after a loss*, it takes only a decision that was reached without exactly the groups that it is in doubt after a loss
 //! of. A router may still hold the lost vote, or take the successor's silence for one, and its decision could reach some
 //! of the other groups and not the rest.
 
@@ -9,7 +9,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{
-    Attempt, Bereft, CollectionId, Decision, Founding, GroupId, ParticipantList, Ratification, Timestamp, Vote,
+    Attempt, CollectionId, Decision, Founding, GroupId, InDoubtAfterLoss, ParticipantList, Ratification, Timestamp,
+    Vote,
 };
 use waybill_storage::{Store, StoreError};
 
@@ -26,7 +27,7 @@ pub(crate) struct Losses {
 struct LossesRow {
     written_off: BTreeSet<(GroupId, Founding)>,
     /// Some may have been decided since.
-    bereft: BTreeMap<Attempt, Bereavement>,
+    in_doubt_after_loss: BTreeMap<Attempt, Bereavement>,
     /// The times at which some transaction may truly have committed, though its versions are later.
     uncertain: BTreeMap<CollectionId, Range<Timestamp>>,
 }
@@ -55,13 +56,13 @@ impl Shard {
         let mut participant_lists: Vec<_> = naming.map(|prepared| prepared.participant_list.clone()).collect();
         participant_lists.sort_by_key(|participant_list| participant_list.attempt);
         if self.losses.row.written_off.insert((lost, founding)) {
-            // Then every attempt that the lost group may have voted for is bereft or refused, and the old numbers are complete.
+            // Then every attempt that the lost group may have voted for is in doubt after a loss or refused, and the old numbers are complete.
             for attempt in self.open.iter().map(|(attempt, _)| attempt).collect::<BTreeSet<_>>() {
                 self.abort_open(attempt, "the loss of another group was accepted");
             }
-            self.losses.row.bereft.retain(|&attempt, _| self.prepared.get(attempt).is_some());
+            self.losses.row.in_doubt_after_loss.retain(|&attempt, _| self.prepared.get(attempt).is_some());
             for participant_list in &participant_lists {
-                self.note_bereft(participant_list.attempt, &BTreeSet::from([lost]));
+                self.note_in_doubt_after_loss(participant_list.attempt, &BTreeSet::from([lost]));
             }
             self.overlay.log_record(keys::LOSSES, &self.losses.row);
         }
@@ -70,23 +71,23 @@ impl Shard {
 
     /// Does nothing unless the attempt is prepared here.
     pub(crate) fn bereave(&mut self, attempt: Attempt, lost: &BTreeSet<GroupId>) {
-        if self.note_bereft(attempt, lost) {
+        if self.note_in_doubt_after_loss(attempt, lost) {
             self.overlay.log_record(keys::LOSSES, &self.losses.row);
         }
     }
 
-    /// Does nothing unless the attempt is prepared here, and bereft of exactly these groups. A router that knows of a further
+    /// Does nothing unless the attempt is prepared here, and in doubt after a loss of exactly these groups. A router that knows of a further
     /// loss may be aborting it, because none of the groups that are left had ratified it.
     pub(crate) fn ratify(&mut self, attempt: Attempt, lost: &BTreeSet<GroupId>, ratification: Ratification) {
-        if self.losses.row.bereft.get(&attempt).map_or(lost.is_empty(), |known| known.lost == *lost) {
+        if self.losses.row.in_doubt_after_loss.get(&attempt).map_or(lost.is_empty(), |known| known.lost == *lost) {
             self.prepared.ratify(&mut self.overlay, attempt, ratification);
         }
     }
 
     /// Aborts the attempt, and records that this proves nothing. Returns as `decide` does.
     pub(crate) fn abstain(&mut self, store: &dyn Store, attempt: Attempt, progress: &mut Progress) -> Result<bool> {
-        if let Some(Vote::Bereft(bereft)) = self.bereft_vote(attempt) {
-            self.sessions.abstain(store, &mut self.overlay, bereft.participant_list.id)?;
+        if let Some(Vote::InDoubtAfterLoss(in_doubt_after_loss)) = self.in_doubt_after_loss_vote(attempt) {
+            self.sessions.abstain(store, &mut self.overlay, in_doubt_after_loss.participant_list.id)?;
         }
         self.decide(store, attempt, Decision::Abort, progress)
     }
@@ -110,7 +111,7 @@ impl Shard {
     }
 
     /// Whether this is news.
-    fn note_bereft(&mut self, attempt: Attempt, lost: &BTreeSet<GroupId>) -> bool {
+    fn note_in_doubt_after_loss(&mut self, attempt: Attempt, lost: &BTreeSet<GroupId>) -> bool {
         let Some(prepared) = self.prepared.get(attempt).filter(|prepared| prepared.is_undecided()) else {
             return false;
         };
@@ -118,19 +119,20 @@ impl Shard {
         let heard = prepared.shares.first().and_then(|key| self.escrow.commit_time(key, attempt));
         // Otherwise the lost vote may be later than any read so far, and that group may have answered one without the writes.
         let time = heard.unwrap_or_else(|| self.tick());
-        let known = self.losses.row.bereft.entry(attempt).or_insert(Bereavement { lost: BTreeSet::new(), time });
+        let known =
+            self.losses.row.in_doubt_after_loss.entry(attempt).or_insert(Bereavement { lost: BTreeSet::new(), time });
         let is_news = !known.lost.is_superset(lost);
         known.lost.extend(lost);
         is_news
     }
 
-    pub(crate) fn bereft_vote(&self, attempt: Attempt) -> Option<Vote> {
-        let Bereavement { lost, time } = self.losses.row.bereft.get(&attempt)?;
+    pub(crate) fn in_doubt_after_loss_vote(&self, attempt: Attempt) -> Option<Vote> {
+        let Bereavement { lost, time } = self.losses.row.in_doubt_after_loss.get(&attempt)?;
         let prepared = self.prepared.get(attempt).filter(|prepared| prepared.is_undecided())?;
         let (participant_list, has_writes) = (prepared.participant_list.clone(), !prepared.collections.is_empty());
         let presumed = if participant_list.is_one_round { Ratification::Untimed } else { Ratification::Absent };
         let ratification = prepared.ratification.max(presumed);
-        Some(Vote::Bereft(Box::new(Bereft {
+        Some(Vote::InDoubtAfterLoss(Box::new(InDoubtAfterLoss {
             participant_list,
             lost: lost.clone(),
             time: *time,

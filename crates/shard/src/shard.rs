@@ -649,18 +649,18 @@ impl Shard {
                 }
                 (Reply::Vote(self.poll(store, *id, Some(*attempt))?), self.gate_on_all())
             }
-            Request::Decide { attempt, .. } if let Some(vote) = self.bereft_vote(*attempt) => {
+            Request::Decide { attempt, .. } if let Some(vote) = self.in_doubt_after_loss_vote(*attempt) => {
                 (Reply::Vote(vote), self.gate_on_all())
             }
             Request::DecideWithout { attempt, lost, .. }
-                if let Some(Vote::Bereft(bereft)) = self.bereft_vote(*attempt)
-                    && bereft.lost != *lost =>
+                if let Some(Vote::InDoubtAfterLoss(in_doubt_after_loss)) = self.in_doubt_after_loss_vote(*attempt)
+                    && in_doubt_after_loss.lost != *lost =>
             {
-                (Reply::Vote(Vote::Bereft(bereft)), self.gate_on_all())
+                (Reply::Vote(Vote::InDoubtAfterLoss(in_doubt_after_loss)), self.gate_on_all())
             }
             Request::Decide { attempt, decision }
             | Request::DecideWithout { attempt, decision: Some(decision), .. } => {
-                if self.bereft_vote(*attempt).is_some() {
+                if self.in_doubt_after_loss_vote(*attempt).is_some() {
                     self.note_guessed_time(*attempt, *decision);
                 }
                 let known = self.decide(store, *attempt, *decision, progress)?;

@@ -5,13 +5,13 @@
 //! reported as unknown.
 
 mod advance;
-mod bereft;
 mod claim;
 mod commit;
 mod copies;
 mod finish;
 mod habits;
 mod hold;
+mod in_doubt_after_loss;
 mod look;
 mod old_numbers;
 mod own;

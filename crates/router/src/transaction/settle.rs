@@ -2,7 +2,7 @@
 //! query and a primary's call for help all come through here, so they cannot disagree.
 //!
 //! Invariant: outcomes are forgotten only after every listed group has stored its own. And nobody learns of a
-//! commit until every listed group has ratified it, which `bereft` relies on, and so knows its time, which a `roll_call` relies on.
+//! commit until every listed group has ratified it, which `in_doubt_after_loss` relies on, and so knows its time, which a `roll_call` relies on.
 
 use std::collections::BTreeSet;
 
@@ -96,10 +96,12 @@ impl Worker {
                     Vote::Prepared { .. } => is_prepared = true,
                     Vote::Committed { time: None } => has_committed = true,
                     Vote::Committed { time: Some(time) } => return Ok(Decision::Commit(time)),
-                    Vote::Bereft(bereft) => match self.settle_bereft(*bereft).await? {
-                        Decision::Abort => continue 'again,
-                        decision => return Ok(decision),
-                    },
+                    Vote::InDoubtAfterLoss(in_doubt_after_loss) => {
+                        match self.settle_in_doubt_after_loss(*in_doubt_after_loss).await? {
+                            Decision::Abort => continue 'again,
+                            decision => return Ok(decision),
+                        }
+                    }
                 }
             }
             if !is_prepared {
@@ -146,8 +148,8 @@ impl Worker {
                 Ok(Vote::Abstained) => {
                     return Ok(Tally { decision: Decision::Abort, refusal: Some(GROUP_LOST.to_owned()), is_prepared });
                 }
-                Ok(Vote::Bereft(bereft)) => {
-                    let decision = Box::pin(self.settle_bereft(*bereft)).await?;
+                Ok(Vote::InDoubtAfterLoss(in_doubt_after_loss)) => {
+                    let decision = Box::pin(self.settle_in_doubt_after_loss(*in_doubt_after_loss)).await?;
                     let refusal = (decision == Decision::Abort).then(|| GROUP_LOST.to_owned());
                     return Ok(Tally { decision, refusal, is_prepared: true });
                 }
@@ -175,7 +177,9 @@ impl Worker {
         let (mut calls, mut is_stored) = (self.call_each(groups, |_| Request::Decide { attempt, decision }), true);
         while let Some((_, answer)) = calls.next().await {
             is_stored &= match answer.reply() {
-                Ok(Reply::Vote(Vote::Bereft(bereft))) => Box::pin(self.settle_bereft(*bereft)).await.is_ok(),
+                Ok(Reply::Vote(Vote::InDoubtAfterLoss(in_doubt_after_loss))) => {
+                    Box::pin(self.settle_in_doubt_after_loss(*in_doubt_after_loss)).await.is_ok()
+                }
                 reply => reply.is_ok(),
             };
         }

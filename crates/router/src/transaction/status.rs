@@ -146,7 +146,7 @@ impl Worker {
                     continue;
                 }
                 Ok(Vote::Prepared { participant_list, .. }) => participant_list,
-                Ok(Vote::Bereft(bereft)) => bereft.participant_list,
+                Ok(Vote::InDoubtAfterLoss(in_doubt_after_loss)) => in_doubt_after_loss.participant_list,
                 Ok(Vote::Refused { .. }) => continue,
                 Ok(Vote::Abstained) => {
                     missing = missing.or_else(|| Some(lost_outcome()));

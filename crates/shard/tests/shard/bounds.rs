@@ -259,11 +259,11 @@ fn a_ratification_outlasts_its_primary_and_goes_with_the_decision() {
         is_ratified.then(|| primary.call(ratify(id, attempt)).unwrap());
         primary.fail_over();
         let polled = vote(primary.call(Request::PollWithout { id, attempt, lost: [GroupId(1)].into() }));
-        let Vote::Bereft(bereft) = polled else { panic!("{polled:?}") };
+        let Vote::InDoubtAfterLoss(in_doubt_after_loss) = polled else { panic!("{polled:?}") };
         let expected = if is_ratified { (RATIFICATION, 1) } else { (Ratification::Absent, 0) };
-        assert_eq!((bereft.ratification, records(&primary, b'q')), expected);
-        let decision = Some(if commits { Decision::Commit(bereft.time) } else { Decision::Abort });
-        primary.call(Request::DecideWithout { attempt, decision, lost: bereft.lost }).unwrap();
+        assert_eq!((in_doubt_after_loss.ratification, records(&primary, b'q')), expected);
+        let decision = Some(if commits { Decision::Commit(in_doubt_after_loss.time) } else { Decision::Abort });
+        primary.call(Request::DecideWithout { attempt, decision, lost: in_doubt_after_loss.lost }).unwrap();
         assert_eq!(records(&primary, b'q'), 0);
     }
 }

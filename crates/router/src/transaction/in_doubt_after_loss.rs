@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use waybill_catalog::{GroupEntry, Groups};
 use waybill_protocol::{
-    Bereft, Decision, GroupId, ParticipantList, Ratification, Reply, Request, Rule, Timestamp, Vote,
+    Decision, GroupId, InDoubtAfterLoss, ParticipantList, Ratification, Reply, Request, Rule, Timestamp, Vote,
 };
 
 use crate::Worker;
@@ -62,9 +62,9 @@ impl Worker {
 
     /// Returns once the groups that are left have stored the decision. They forget it in the usual way.
     /// An abort may be an abstention, which `confirm_abort` finds out.
-    pub(super) async fn settle_bereft(
+    pub(super) async fn settle_in_doubt_after_loss(
         &self,
-        Bereft { participant_list, mut lost, .. }: Bereft,
+        InDoubtAfterLoss { participant_list, mut lost, .. }: InDoubtAfterLoss,
     ) -> Result<Decision, Cause> {
         loop {
             let left: Groups = participant_list.groups.iter().copied().filter(|group| !lost.contains(group)).collect();
@@ -106,8 +106,8 @@ fn poll_without(participant_list: &ParticipantList, lost: &BTreeSet<GroupId>) ->
 fn note_further_losses(lost: &mut BTreeSet<GroupId>, votes: &[Vote]) -> bool {
     let before = lost.len();
     for vote in votes {
-        if let Vote::Bereft(bereft) = vote {
-            lost.extend(&bereft.lost);
+        if let Vote::InDoubtAfterLoss(in_doubt_after_loss) = vote {
+            lost.extend(&in_doubt_after_loss.lost);
         }
     }
     lost.len() > before
@@ -126,7 +126,7 @@ async fn votes_in(mut calls: Calls<'_>) -> Result<Vec<Vote>, Cause> {
 /// The most that any of the groups has logged.
 fn ratification_among(votes: &[Vote]) -> Ratification {
     let logged = votes.iter().filter_map(|vote| match vote {
-        Vote::Bereft(bereft) => Some(bereft.ratification),
+        Vote::InDoubtAfterLoss(in_doubt_after_loss) => Some(in_doubt_after_loss.ratification),
         _ => None,
     });
     match logged.max().unwrap_or_default() {
@@ -145,8 +145,9 @@ fn decision_of(votes: &[Vote], ratification: Ratification) -> Result<Option<Deci
             Vote::Committed { time: Some(time) } => return Ok(Some(Decision::Commit(*time))),
             Vote::Committed { time: None } => is_superseded = true,
             Vote::Refused { .. } | Vote::Written => is_refused = true,
-            Vote::Bereft(bereft) => {
-                (latest, has_writes) = (latest.max(bereft.time), has_writes || bereft.has_writes);
+            Vote::InDoubtAfterLoss(in_doubt_after_loss) => {
+                (latest, has_writes) =
+                    (latest.max(in_doubt_after_loss.time), has_writes || in_doubt_after_loss.has_writes);
             }
             // Then none of the others has a write either.
             Vote::Abstained => has_abstained = true,
