@@ -15,10 +15,10 @@ pub(crate) struct Loss {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Rule {
-    RatifyCommit,
-    AbortUnratified,
-    RatifyTheRest,
-    IgnoreLateRatification,
+    PrecommitCommit,
+    AbortNotPrecommitted,
+    PrecommitTheRest,
+    IgnoreLatePrecommitRecord,
     DoubtSuccessor,
     WriteOffBeforeListing,
     IgnoreOtherDecisions,
@@ -29,10 +29,10 @@ pub(crate) enum Rule {
 enum Stage {
     Open,
     Prepared {
-        is_ratified: bool,
+        is_precommitted: bool,
     },
     InDoubtAfterLoss {
-        is_ratified: bool,
+        is_precommitted: bool,
     },
     Committed,
     Refused,
@@ -44,11 +44,11 @@ enum Stage {
 pub(crate) enum Request {
     Prepare,
     Poll,
-    Ratify,
+    Precommit,
     Decide { commits: bool },
     WriteOff,
     PollWithout,
-    RatifyWithout,
+    PrecommitWithout,
     DecideWithout { commits: bool },
 }
 
@@ -96,34 +96,36 @@ impl Loss {
 
     fn may_send(&self, state: &State, request: Request) -> bool {
         let (all, left) = (&state.groups[..], &state.groups[1..]);
-        let [prepared, ratified] = [false, true].map(|is_ratified| Stage::Prepared { is_ratified });
-        let [in_doubt_after_loss, in_doubt_after_loss_ratified] =
-            [false, true].map(|is_ratified| Stage::InDoubtAfterLoss { is_ratified });
+        let [prepared, precommitted] = [false, true].map(|is_precommitted| Stage::Prepared { is_precommitted });
+        let [in_doubt_after_loss, in_doubt_after_loss_precommitted] =
+            [false, true].map(|is_precommitted| Stage::InDoubtAfterLoss { is_precommitted });
         let are_all = |groups: &[Group], either: [Stage; 2]| {
             groups.iter().all(|group| either.iter().any(|vote| group.votes.contains(vote)))
         };
         let is_polled = state.sent.contains(&Request::PollWithout);
-        let is_presumed = any_voted(left, in_doubt_after_loss_ratified) || !self.holds(Rule::AbortUnratified);
+        let is_presumed = any_voted(left, in_doubt_after_loss_precommitted) || !self.holds(Rule::AbortNotPrecommitted);
         let would_commit =
-            is_polled && are_all(left, [in_doubt_after_loss, in_doubt_after_loss_ratified]) && is_presumed;
+            is_polled && are_all(left, [in_doubt_after_loss, in_doubt_after_loss_precommitted]) && is_presumed;
         match request {
-            Request::Ratify => are_all(all, [prepared, ratified]),
-            Request::Decide { commits: true } if !self.holds(Rule::RatifyCommit) => are_all(all, [prepared, ratified]),
-            Request::Decide { commits: true } => any_voted(all, Stage::Committed) || all_voted(all, ratified),
+            Request::Precommit => are_all(all, [prepared, precommitted]),
+            Request::Decide { commits: true } if !self.holds(Rule::PrecommitCommit) => {
+                are_all(all, [prepared, precommitted])
+            }
+            Request::Decide { commits: true } => any_voted(all, Stage::Committed) || all_voted(all, precommitted),
             Request::Decide { commits: false } => any_voted(all, Stage::Refused) || any_voted(all, Stage::Forgotten),
             Request::WriteOff => state.first == First::Lost,
             Request::PollWithout => {
-                any_voted(left, in_doubt_after_loss) || any_voted(left, in_doubt_after_loss_ratified)
+                any_voted(left, in_doubt_after_loss) || any_voted(left, in_doubt_after_loss_precommitted)
             }
-            Request::RatifyWithout => would_commit,
-            Request::DecideWithout { commits: true } if !self.holds(Rule::RatifyTheRest) => would_commit,
+            Request::PrecommitWithout => would_commit,
+            Request::DecideWithout { commits: true } if !self.holds(Rule::PrecommitTheRest) => would_commit,
             Request::DecideWithout { commits: true } => {
-                is_polled && (any_voted(left, Stage::Committed) || all_voted(left, in_doubt_after_loss_ratified))
+                is_polled && (any_voted(left, Stage::Committed) || all_voted(left, in_doubt_after_loss_precommitted))
             }
             Request::DecideWithout { commits: false } => {
                 is_polled
                     && (any_voted(left, Stage::Refused)
-                        || all_voted(left, in_doubt_after_loss) && self.holds(Rule::AbortUnratified))
+                        || all_voted(left, in_doubt_after_loss) && self.holds(Rule::AbortNotPrecommitted))
             }
             Request::Prepare | Request::Poll => false,
         }
@@ -133,15 +135,19 @@ impl Loss {
         let outcome = |commits| if commits { Stage::Committed } else { Stage::Refused };
         let is_news = request == Request::WriteOff && !std::mem::replace(&mut group.has_written_off, true);
         group.stage = match (request, group.stage) {
-            (Request::Prepare, Stage::Open) => Stage::Prepared { is_ratified: false },
+            (Request::Prepare, Stage::Open) => Stage::Prepared { is_precommitted: false },
             (Request::Poll | Request::PollWithout, Stage::Open) => Stage::Refused,
             (Request::WriteOff, Stage::Open) if is_news => Stage::Refused,
-            (Request::WriteOff, Stage::Prepared { is_ratified }) if is_news => Stage::InDoubtAfterLoss { is_ratified },
-            (Request::PollWithout, Stage::Prepared { is_ratified }) => Stage::InDoubtAfterLoss { is_ratified },
-            (Request::Ratify, Stage::Prepared { .. }) => Stage::Prepared { is_ratified: true },
-            (Request::RatifyWithout, Stage::InDoubtAfterLoss { .. }) => Stage::InDoubtAfterLoss { is_ratified: true },
-            (Request::Ratify, Stage::InDoubtAfterLoss { .. }) if !self.holds(Rule::IgnoreLateRatification) => {
-                Stage::InDoubtAfterLoss { is_ratified: true }
+            (Request::WriteOff, Stage::Prepared { is_precommitted }) if is_news => {
+                Stage::InDoubtAfterLoss { is_precommitted }
+            }
+            (Request::PollWithout, Stage::Prepared { is_precommitted }) => Stage::InDoubtAfterLoss { is_precommitted },
+            (Request::Precommit, Stage::Prepared { .. }) => Stage::Prepared { is_precommitted: true },
+            (Request::PrecommitWithout, Stage::InDoubtAfterLoss { .. }) => {
+                Stage::InDoubtAfterLoss { is_precommitted: true }
+            }
+            (Request::Precommit, Stage::InDoubtAfterLoss { .. }) if !self.holds(Rule::IgnoreLatePrecommitRecord) => {
+                Stage::InDoubtAfterLoss { is_precommitted: true }
             }
             (Request::Decide { commits }, Stage::Prepared { .. })
             | (Request::DecideWithout { commits }, Stage::InDoubtAfterLoss { .. }) => outcome(commits),
@@ -188,12 +194,12 @@ impl Model for Loss {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         for &request in &state.sent {
             let is_usual =
-                matches!(request, Request::Prepare | Request::Poll | Request::Ratify | Request::Decide { .. });
+                matches!(request, Request::Prepare | Request::Poll | Request::Precommit | Request::Decide { .. });
             let from = usize::from(state.first == First::Lost || !is_usual);
             actions.extend((from..self.groups).map(|group| Action::Deliver { group, request }));
         }
         let decisions = [false, true].map(|commits| [Request::Decide { commits }, Request::DecideWithout { commits }]);
-        let others = [Request::Ratify, Request::WriteOff, Request::PollWithout, Request::RatifyWithout];
+        let others = [Request::Precommit, Request::WriteOff, Request::PollWithout, Request::PrecommitWithout];
         let requests = decisions.into_iter().flatten().chain(others);
         actions.extend(requests.filter(|&request| self.may_send(state, request)).map(Action::Send));
         let are_told = state.groups[1..].iter().all(|group| group.has_written_off);
@@ -227,7 +233,7 @@ impl Model for Loss {
                 !(model.may_be_called_aborted(state) && state.is_left(Stage::Committed))
             }),
             Property::always("none commits what the loss of another could abort", |_, state: &State| {
-                !(state.is_left(Stage::Committed) && state.is_left(Stage::InDoubtAfterLoss { is_ratified: false }))
+                !(state.is_left(Stage::Committed) && state.is_left(Stage::InDoubtAfterLoss { is_precommitted: false }))
             }),
             Property::always("it settles", |model: &Self, state: &State| {
                 state.groups[1..].iter().all(|group| matches!(group.stage, Stage::Committed | Stage::Refused))
@@ -248,10 +254,10 @@ fn a_lost_vote_changes_no_outcome() {
 #[test]
 fn each_rule_is_needed() {
     for rule in [
-        Rule::RatifyCommit,
-        Rule::AbortUnratified,
-        Rule::RatifyTheRest,
-        Rule::IgnoreLateRatification,
+        Rule::PrecommitCommit,
+        Rule::AbortNotPrecommitted,
+        Rule::PrecommitTheRest,
+        Rule::IgnoreLatePrecommitRecord,
         Rule::DoubtSuccessor,
         Rule::WriteOffBeforeListing,
         Rule::IgnoreOtherDecisions,

@@ -1,4 +1,4 @@
-//! Two-phase commit, with two rounds before the reply: the votes, and their *ratification*.
+//! Two-phase commit, with two rounds before the reply: the votes, and their *pre-commit*.
 //!
 //! Invariant: an attempt is committed exactly when every group on its list has a majority-committed prepare record,
 //! and its time is then the highest of theirs. Each group votes once, by a prepare or a refusal, whichever its log
@@ -90,12 +90,12 @@ pub struct InDoubtAfterLoss {
     pub time: Timestamp,
     /// It has more than pins and a receipt here.
     pub has_writes: bool,
-    pub ratification: Ratification,
+    pub precommit_record: PrecommitRecord,
 }
 
 /// What a group has logged of the other groups' votes, from least to most. Format 29's rows decode as `Untimed`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Ratification {
+pub enum PrecommitRecord {
     /// The attempt has committed nowhere.
     #[default]
     Absent,
@@ -122,7 +122,7 @@ pub struct ParticipantList {
     pub id: TransactionId,
     pub attempt: Attempt,
     pub groups: Vec<GroupId>,
-    /// It was prepared under format 29, which acknowledged a commit without ratifying it.
+    /// It was prepared under format 29, which acknowledged a commit without pre-committing it.
     pub is_one_round: bool,
 }
 

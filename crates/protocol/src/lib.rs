@@ -35,7 +35,9 @@ pub use codec::{
 pub use collection::{
     Collection, CollectionRef, EntryCopy, Footprint, Index, Install, Occupancy, Placement, Probe, Survivors, Tally,
 };
-pub use commit::{Decision, InDoubt, InDoubtAfterLoss, ParticipantList, Prepare, Ratification, Receipt, Stall, Vote};
+pub use commit::{
+    Decision, InDoubt, InDoubtAfterLoss, ParticipantList, PrecommitRecord, Prepare, Receipt, Stall, Vote,
+};
 pub use global::{
     Entries, GLOBAL_ENTRY_BYTES_MAX, GlobalEntry, GlobalIndex, IndexTraffic, Keepers, Lookup, Post, Posting,
     PostingDigest,

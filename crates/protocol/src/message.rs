@@ -10,7 +10,7 @@ use waybill_document::{Code, Error};
 use crate::{
     Attempt, CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimResult, CollectionId, CollectionRef, Decision, Entries, EntryCopy,
     Footprint, Founding, GroupId, InDoubt, IndexId, IndexTraffic, Install, Lead, LiveSession, Lookup, MemberId,
-    NameHash, Occupancy, Page, ParticipantList, Participation, Pin, Placement, Post, Prepare, Probe, Ratification,
+    NameHash, Occupancy, Page, ParticipantList, Participation, Pin, Placement, Post, PrecommitRecord, Prepare, Probe,
     Read, RequestId, Roster, RouterId, SessionCursor, SessionId, SessionPage, Sighting, SightingKey, Stall,
     StatementResult, Survivors, Term, Timestamp, TransactionId, Transfer, Transferred, Vote, Write, Written,
 };
@@ -179,9 +179,15 @@ pub enum Request {
     HasVetoed(TransactionId),
     /// The session's rows in every claim replica that has ever been here. Answered with `Claims`.
     FetchClaims(SessionId),
-    /// As `Poll`, but the group first logs the ratification, if the attempt is `InDoubtAfterLoss` of exactly these groups. It is about
+    /// As `Poll`, but the group first logs the pre-commit, if the attempt is `InDoubtAfterLoss` of exactly these groups. It is about
     /// to be acknowledged with this commit time, which any later primary's answer to a `RollCall` will cover.
-    Ratify { id: TransactionId, attempt: Attempt, lost: BTreeSet<GroupId>, ratification: Ratification, time: Timestamp },
+    Precommit {
+        id: TransactionId,
+        attempt: Attempt,
+        lost: BTreeSet<GroupId>,
+        precommit_record: PrecommitRecord,
+        time: Timestamp,
+    },
 }
 
 impl Request {

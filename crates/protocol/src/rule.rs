@@ -70,12 +70,12 @@ pub enum Rule {
     SpareShares,
     /// After the first prepare is sent, only a refusal aborts.
     AbortOnlyOnRefusal,
-    /// A commit across groups is applied or reported only once all of them have ratified it.
-    RatifyCommit,
-    /// Once a group is lost, what none of the others has ratified aborts.
-    AbortUnratified,
-    /// What any of them has ratified commits at the time that was ratified.
-    KeepRatifiedTime,
+    /// A commit across groups is applied or reported only once all of them have pre-committed it.
+    PrecommitCommit,
+    /// Once a group is lost, what none of the others has pre-committed aborts.
+    AbortNotPrecommitted,
+    /// What any of them has pre-committed commits at the time that was pre-committed.
+    KeepPrecommittedTime,
     /// A successor's refusal is not taken for its predecessor's.
     DoubtSuccessor,
     /// An epoch begins far above the catalog's clock, and nothing more is written beneath it.
@@ -167,9 +167,9 @@ pub enum Rule {
 impl Rule {
     /// These matter once a group has been lost for good, which the router's tests stage and the simulator does not.
     pub const FOR_LOSSES: &[Rule] = &[
-        Rule::RatifyCommit,
-        Rule::AbortUnratified,
-        Rule::KeepRatifiedTime,
+        Rule::PrecommitCommit,
+        Rule::AbortNotPrecommitted,
+        Rule::KeepPrecommittedTime,
         Rule::DoubtSuccessor,
         Rule::EpochRaisesClocks,
         Rule::BoundNamedTimes,

@@ -2,7 +2,7 @@
 //!
 //! Invariant: every such write is at or beneath `time`, or belongs to a transaction that is still prepared here at or
 //! beneath it. A reply waits until its entry is majority-committed, so the writes and votes of later entries are nobody's
-//! knowledge yet. A decision is another matter: its client was told before this group was. Its ratification *foretells* its
+//! knowledge yet. A decision is another matter: its client was told before this group was. Its pre-commit *foretells* its
 //! time, so `bound` needs no exception for prepared transactions.
 
 use std::collections::VecDeque;

@@ -36,7 +36,7 @@ pub fn format_samples() -> Vec<(&'static str, Vec<u8>)> {
         ("session's key", keys::session(session)),
         ("size's key", keys::size(collection)),
         ("staged commit's key", keys::staged(time)),
-        ("ratified commit's key", keys::ratified(time)),
+        ("ratified commit's key", keys::precommitted(time)),
         ("unpublished session's key", keys::unpublished(session)),
     ]
 }

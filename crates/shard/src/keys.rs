@@ -29,7 +29,7 @@
 //!            o, collection                            the documents held here but not owned; see `moves`
 //!            p, prepare time                          a prepared transaction, then its outcome
 //!            q, prepare time                          how far its commit has got, if that takes several turns
-//!            q, prepare time, 0                       its ratification, while it is prepared
+//!            q, prepare time, 0                       its pre-commit, while it is prepared
 //!            r, session, n                            receipts beyond those in the `s` row
 //!            s, session                               its highest number, with that block and those receipts
 //!            t                                        the ceiling
@@ -286,7 +286,7 @@ pub(crate) fn staged(prepare_time: Timestamp) -> Vec<u8> {
     [b"q".as_slice(), &prepare_time.0.to_be_bytes()].concat()
 }
 
-pub(crate) fn ratified(prepare_time: Timestamp) -> Vec<u8> {
+pub(crate) fn precommitted(prepare_time: Timestamp) -> Vec<u8> {
     [staged(prepare_time).as_slice(), &[0]].concat()
 }
 

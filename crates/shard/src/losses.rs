@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{
-    Attempt, CollectionId, Decision, Founding, GroupId, InDoubtAfterLoss, ParticipantList, Ratification, Timestamp,
+    Attempt, CollectionId, Decision, Founding, GroupId, InDoubtAfterLoss, ParticipantList, PrecommitRecord, Timestamp,
     Vote,
 };
 use waybill_storage::{Store, StoreError};
@@ -77,10 +77,10 @@ impl Shard {
     }
 
     /// Does nothing unless the attempt is prepared here, and in doubt after a loss of exactly these groups. A router that knows of a further
-    /// loss may be aborting it, because none of the groups that are left had ratified it.
-    pub(crate) fn ratify(&mut self, attempt: Attempt, lost: &BTreeSet<GroupId>, ratification: Ratification) {
+    /// loss may be aborting it, because none of the groups that are left had pre-committed it.
+    pub(crate) fn precommit(&mut self, attempt: Attempt, lost: &BTreeSet<GroupId>, precommit_record: PrecommitRecord) {
         if self.losses.row.in_doubt_after_loss.get(&attempt).map_or(lost.is_empty(), |known| known.lost == *lost) {
-            self.prepared.ratify(&mut self.overlay, attempt, ratification);
+            self.prepared.precommit(&mut self.overlay, attempt, precommit_record);
         }
     }
 
@@ -92,11 +92,13 @@ impl Shard {
         self.decide(store, attempt, Decision::Abort, progress)
     }
 
-    /// Comes before a decision that was reached without the lost votes. Unless it was ratified with its time, one of those
+    /// Comes before a decision that was reached without the lost votes. Unless it was pre-committed with its time, one of those
     /// may have been the true one.
     pub(crate) fn note_guessed_time(&mut self, attempt: Attempt, decision: Decision) {
-        let prepared =
-            self.prepared.get(attempt).filter(|it| it.is_undecided() && it.ratification <= Ratification::Untimed);
+        let prepared = self
+            .prepared
+            .get(attempt)
+            .filter(|it| it.is_undecided() && it.precommit_record <= PrecommitRecord::Untimed);
         let (Some(prepared), Decision::Commit(time)) = (prepared, decision) else { return };
         let (uncertain, mut is_news) = (&mut self.losses.row.uncertain, false);
         uncertain.retain(|_, times| times.end > self.timeline.horizon());
@@ -130,14 +132,14 @@ impl Shard {
         let Bereavement { lost, time } = self.losses.row.in_doubt_after_loss.get(&attempt)?;
         let prepared = self.prepared.get(attempt).filter(|prepared| prepared.is_undecided())?;
         let (participant_list, has_writes) = (prepared.participant_list.clone(), !prepared.collections.is_empty());
-        let presumed = if participant_list.is_one_round { Ratification::Untimed } else { Ratification::Absent };
-        let ratification = prepared.ratification.max(presumed);
+        let presumed = if participant_list.is_one_round { PrecommitRecord::Untimed } else { PrecommitRecord::Absent };
+        let precommit_record = prepared.precommit_record.max(presumed);
         Some(Vote::InDoubtAfterLoss(Box::new(InDoubtAfterLoss {
             participant_list,
             lost: lost.clone(),
             time: *time,
             has_writes,
-            ratification,
+            precommit_record,
         })))
     }
 }

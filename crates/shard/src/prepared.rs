@@ -20,7 +20,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use waybill_protocol::{
-    Attempt, CollectionId, GroupId, Instant, ParticipantList, Ratification, Receipt, Rule, Term, Timestamp,
+    Attempt, CollectionId, GroupId, Instant, ParticipantList, PrecommitRecord, Receipt, Rule, Term, Timestamp,
     TransactionId,
 };
 use waybill_storage::{Mutation, Rows, Scan, Store, StoreError, Table};
@@ -79,18 +79,18 @@ pub(crate) struct StoredParticipantList {
     groups: Vec<GroupId>,
     /// Only format 29 set this.
     unused: Option<GroupId>,
-    needs_ratifying: bool,
+    needs_precommitting: bool,
 }
 
 impl From<&ParticipantList> for StoredParticipantList {
     fn from(&ParticipantList { id, attempt, ref groups, is_one_round }: &ParticipantList) -> Self {
-        Self { id, attempt, groups: groups.clone(), unused: None, needs_ratifying: !is_one_round }
+        Self { id, attempt, groups: groups.clone(), unused: None, needs_precommitting: !is_one_round }
     }
 }
 
 impl From<StoredParticipantList> for ParticipantList {
-    fn from(StoredParticipantList { id, attempt, groups, needs_ratifying, .. }: StoredParticipantList) -> Self {
-        Self { id, attempt, groups, is_one_round: !needs_ratifying }
+    fn from(StoredParticipantList { id, attempt, groups, needs_precommitting, .. }: StoredParticipantList) -> Self {
+        Self { id, attempt, groups, is_one_round: !needs_precommitting }
     }
 }
 
@@ -167,7 +167,7 @@ pub(crate) struct PreparedTransaction {
     /// Narrows that, if it is known.
     pub(crate) pinned_keys: Option<Box<PinnedKeys>>,
     pub(crate) staged: Option<Staged>,
-    pub(crate) ratification: Ratification,
+    pub(crate) precommit_record: PrecommitRecord,
     /// As in `Prepare`.
     pub(crate) is_contended: bool,
     pub(crate) locks: Vec<LockKey>,
@@ -208,7 +208,7 @@ impl PreparedTransaction {
             pinned_in: CollectionIds::new(),
             pinned_keys: None,
             staged: None,
-            ratification: Ratification::Absent,
+            precommit_record: PrecommitRecord::Absent,
             is_contended: false,
             locks: Vec::new(),
             receipt: None,
@@ -418,12 +418,13 @@ impl PreparedTransactions {
         prepared.shares.splice(..0, shares);
     }
 
-    pub(crate) fn ratify(&mut self, overlay: &mut Overlay, attempt: Attempt, ratification: Ratification) {
-        let is_news =
-            |prepared: &&mut PreparedTransaction| prepared.is_undecided() && prepared.ratification < ratification;
+    pub(crate) fn precommit(&mut self, overlay: &mut Overlay, attempt: Attempt, precommit_record: PrecommitRecord) {
+        let is_news = |prepared: &&mut PreparedTransaction| {
+            prepared.is_undecided() && prepared.precommit_record < precommit_record
+        };
         if let Some(prepared) = self.by_attempt.get_mut(&attempt).filter(is_news) {
-            prepared.ratification = ratification;
-            overlay.log_record(&keys::ratified(prepared.prepared_at), &ratification);
+            prepared.precommit_record = precommit_record;
+            overlay.log_record(&keys::precommitted(prepared.prepared_at), &precommit_record);
             overlay.count_operation();
         }
     }
@@ -486,8 +487,8 @@ impl PreparedTransactions {
         if prepared.staged.take().is_some() {
             overlay.log(Mutation::Delete { table: Table::Records, key: &keys::staged(prepared.prepared_at) });
         }
-        if std::mem::take(&mut prepared.ratification) != Ratification::Absent {
-            overlay.log(Mutation::Delete { table: Table::Records, key: &keys::ratified(prepared.prepared_at) });
+        if std::mem::take(&mut prepared.precommit_record) != PrecommitRecord::Absent {
+            overlay.log(Mutation::Delete { table: Table::Records, key: &keys::precommitted(prepared.prepared_at) });
         }
         self.prepared -= 1;
         self.burden.remove(prepared.rows);

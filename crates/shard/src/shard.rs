@@ -474,7 +474,7 @@ impl Shard {
             Request::Prepare(_)
             | Request::Poll { .. }
             | Request::PollWithout { .. }
-            | Request::Ratify { .. }
+            | Request::Precommit { .. }
             | Request::Decide { .. }
             | Request::DecideWithout { .. }
             | Request::Release { .. }
@@ -639,8 +639,8 @@ impl Shard {
                 self.bereave(*attempt, lost);
                 (Reply::Vote(self.poll(store, *id, Some(*attempt))?), self.gate_on_all())
             }
-            Request::Ratify { id, attempt, lost, ratification, time } => {
-                self.ratify(*attempt, lost, *ratification);
+            Request::Precommit { id, attempt, lost, precommit_record, time } => {
+                self.precommit(*attempt, lost, *precommit_record);
                 self.acknowledged.foretell(*time);
                 // A successor starts from the ceiling.
                 self.timeline.cover(&mut self.overlay, self.now, *time);

@@ -147,8 +147,8 @@ impl Heir {
                 Stage::Prepared(prepare) => {
                     let view = self.shard.overlay.view(store);
                     let staged = Staged::load(view, prepared_at)?;
-                    let ratification = view.record(&keys::ratified(prepared_at))?.unwrap_or_default();
-                    self.list(PreparedTransaction { staged, ratification, ..prepared }, prepare);
+                    let precommit_record = view.record(&keys::precommitted(prepared_at))?.unwrap_or_default();
+                    self.list(PreparedTransaction { staged, precommit_record, ..prepared }, prepare);
                 }
             }
         }

@@ -25,7 +25,7 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
         })
     };
     StandIn::Answer(match request {
-        Request::Poll { id, .. } | Request::PollWithout { id, .. } | Request::Ratify { id, .. } => return poll(*id),
+        Request::Poll { id, .. } | Request::PollWithout { id, .. } | Request::Precommit { id, .. } => return poll(*id),
         Request::Prepare(prepare) => return poll(prepare.participation.id),
         Request::Namesakes(session) => return StandIn::Catalog(Request::Namesakes(session.kept_for(group))),
         Request::Look(id) => {

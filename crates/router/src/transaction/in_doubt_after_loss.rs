@@ -1,10 +1,10 @@
 //! Settling a participant list that names a group which has been lost, and its vote with it.
 //!
-//! Invariant: a transaction commits nowhere until every group has ratified it. So if none of those that are left has, it
-//! aborts. If any has, no group can have refused it, and it commits at the time that was ratified. The rest ratify it first, in
+//! Invariant: a transaction commits nowhere until every group has pre-committed it. So if none of those that are left has, it
+//! aborts. If any has, no group can have refused it, and it commits at the time that was pre-committed. The rest pre-commit it first, in
 //! case that one is lost next. But if none of them has a write of it they abstain, and its outcome is unknown for good.
 //!
-//! Format 29 acknowledged most commits after one round. Its prepares count as ratified, but their time must be guessed.
+//! Format 29 acknowledged most commits after one round. Its prepares count as pre-committed, but their time must be guessed.
 //!
 //! Those groups are told of the loss before its successor is listed. From then on they take no decision but one that is
 //! reached here, from votes that no longer change; see `losses` in the shard's crate.
@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use waybill_catalog::{GroupEntry, Groups};
 use waybill_protocol::{
-    Decision, GroupId, InDoubtAfterLoss, ParticipantList, Ratification, Reply, Request, Rule, Timestamp, Vote,
+    Decision, GroupId, InDoubtAfterLoss, ParticipantList, PrecommitRecord, Reply, Request, Rule, Timestamp, Vote,
 };
 
 use crate::Worker;
@@ -72,12 +72,12 @@ impl Worker {
             if note_further_losses(&mut lost, &votes) {
                 continue;
             }
-            let (id, attempt, ratification) =
-                (participant_list.id, participant_list.attempt, ratification_among(&votes));
-            let decision = decision_of(&votes, ratification)?;
+            let (id, attempt, precommit_record) =
+                (participant_list.id, participant_list.attempt, precommit_record_among(&votes));
+            let decision = decision_of(&votes, precommit_record)?;
             if let Some(Decision::Commit(time)) = decision {
-                let ratify = |_| Request::Ratify { id, attempt, lost: lost.clone(), ratification, time };
-                let votes = votes_in(self.call_each(&left, ratify)).await?;
+                let precommit = |_| Request::Precommit { id, attempt, lost: lost.clone(), precommit_record, time };
+                let votes = votes_in(self.call_each(&left, precommit)).await?;
                 if note_further_losses(&mut lost, &votes) {
                     continue;
                 }
@@ -124,20 +124,20 @@ async fn votes_in(mut calls: Calls<'_>) -> Result<Vec<Vote>, Cause> {
 }
 
 /// The most that any of the groups has logged.
-fn ratification_among(votes: &[Vote]) -> Ratification {
+fn precommit_record_among(votes: &[Vote]) -> PrecommitRecord {
     let logged = votes.iter().filter_map(|vote| match vote {
-        Vote::InDoubtAfterLoss(in_doubt_after_loss) => Some(in_doubt_after_loss.ratification),
+        Vote::InDoubtAfterLoss(in_doubt_after_loss) => Some(in_doubt_after_loss.precommit_record),
         _ => None,
     });
     match logged.max().unwrap_or_default() {
-        Ratification::Absent if !Rule::AbortUnratified.holds() => Ratification::Untimed,
-        Ratification::At(_) if !Rule::KeepRatifiedTime.holds() => Ratification::Untimed,
+        PrecommitRecord::Absent if !Rule::AbortNotPrecommitted.holds() => PrecommitRecord::Untimed,
+        PrecommitRecord::At(_) if !Rule::KeepPrecommittedTime.holds() => PrecommitRecord::Untimed,
         most => most,
     }
 }
 
 /// `None` if they must abstain.
-fn decision_of(votes: &[Vote], ratification: Ratification) -> Result<Option<Decision>, Cause> {
+fn decision_of(votes: &[Vote], precommit_record: PrecommitRecord) -> Result<Option<Decision>, Cause> {
     let (mut latest, mut has_writes, mut is_refused, mut is_superseded) = (Timestamp::ZERO, false, false, false);
     let mut has_abstained = false;
     for vote in votes {
@@ -154,12 +154,12 @@ fn decision_of(votes: &[Vote], ratification: Ratification) -> Result<Option<Deci
             Vote::Prepared { .. } => return Err(unexpected_reply()),
         }
     }
-    Ok(match ratification {
+    Ok(match precommit_record {
         _ if is_refused => Some(Decision::Abort),
         _ if is_superseded => Some(Decision::Superseded),
-        Ratification::Absent if !has_abstained => Some(Decision::Abort),
-        Ratification::At(time) if has_writes => Some(Decision::Commit(time)),
-        Ratification::Untimed if has_writes => Some(Decision::Commit(latest)),
+        PrecommitRecord::Absent if !has_abstained => Some(Decision::Abort),
+        PrecommitRecord::At(time) if has_writes => Some(Decision::Commit(time)),
+        PrecommitRecord::Untimed if has_writes => Some(Decision::Commit(latest)),
         _ => None,
     })
 }

@@ -2,7 +2,7 @@
 //! query and a primary's call for help all come through here, so they cannot disagree.
 //!
 //! Invariant: outcomes are forgotten only after every listed group has stored its own. And nobody learns of a
-//! commit until every listed group has ratified it, which `in_doubt_after_loss` relies on, and so knows its time, which a `roll_call` relies on.
+//! commit until every listed group has pre-committed it, which `in_doubt_after_loss` relies on, and so knows its time, which a `roll_call` relies on.
 
 use std::collections::BTreeSet;
 
@@ -10,8 +10,8 @@ use smallvec::SmallVec;
 use waybill_catalog::{GroupEntry, Groups};
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, Decision, GroupId, InDoubt, ParticipantList, Ratification, Reply, Request, Rule, Timestamp, TransactionId,
-    Vote,
+    Attempt, Decision, GroupId, InDoubt, ParticipantList, PrecommitRecord, Reply, Request, Rule, Timestamp,
+    TransactionId, Vote,
 };
 
 use super::HoldPoint;
@@ -69,7 +69,7 @@ impl Worker {
         Ok(decision)
     }
 
-    /// A group that has refused will never prepare, so nobody can ratify the attempt, and one refusal is enough. But a
+    /// A group that has refused will never prepare, so nobody can pre-commit the attempt, and one refusal is enough. But a
     /// successor refuses whatever its predecessor had voted for. And a participant list of one round would commit if the refusal were lost.
     /// `prepared_after` is what `successors_listed_by` was before the first prepare, or zero if that is not known.
     pub(super) fn is_refusal_in_doubt(&self, participant_list: &ParticipantList, prepared_after: u64) -> bool {
@@ -124,7 +124,7 @@ impl Worker {
         Ok(self.tally(participant_list.id, participant_list.attempt, polls).await?.decision)
     }
 
-    /// `votes` are the `Prepare`s, the `Poll`s or the `Ratify`s of every listed group. One refusal, or one commit record, decides.
+    /// `votes` are the `Prepare`s, the `Poll`s or the `Precommit`s of every listed group. One refusal, or one commit record, decides.
     pub(super) async fn tally<'w>(
         &'w self,
         id: TransactionId,
@@ -132,10 +132,10 @@ impl Worker {
         mut votes: Calls<'w>,
     ) -> Result<Tally, Cause> {
         let mut prepared = SmallVec::<[(GroupId, Timestamp); 5]>::new();
-        let (mut superseded, mut is_ratified, mut missing) = (false, false, None);
+        let (mut superseded, mut is_precommitted, mut missing) = (false, false, None);
         while let Some((group, answer)) = votes.next().await {
             let preparing = matches!(answer.request, Request::Prepare(_));
-            is_ratified |= matches!(answer.request, Request::Ratify { .. });
+            is_precommitted |= matches!(answer.request, Request::Precommit { .. });
             let is_prepared = !prepared.is_empty();
             match vote_of(answer) {
                 Ok(Vote::Prepared { time, .. }) => prepared.push((group, time)),
@@ -162,11 +162,11 @@ impl Worker {
         }
         missing.map_or(Ok(()), Err)?;
         let time = prepared.iter().map(|&(_, time)| time).max().unwrap_or_default();
-        if !superseded && !is_ratified && prepared.len() > 1 && Rule::RatifyCommit.holds() {
-            let (groups, ratification): (Groups, _) =
-                (prepared.iter().map(|it| it.0).collect(), Ratification::At(time));
-            let ratify = |_| Request::Ratify { id, attempt, lost: BTreeSet::new(), ratification, time };
-            return Box::pin(self.tally(id, attempt, self.call_each(&groups, ratify))).await;
+        if !superseded && !is_precommitted && prepared.len() > 1 && Rule::PrecommitCommit.holds() {
+            let (groups, precommit_record): (Groups, _) =
+                (prepared.iter().map(|it| it.0).collect(), PrecommitRecord::At(time));
+            let precommit = |_| Request::Precommit { id, attempt, lost: BTreeSet::new(), precommit_record, time };
+            return Box::pin(self.tally(id, attempt, self.call_each(&groups, precommit))).await;
         }
         let decision = if superseded { Decision::Superseded } else { Decision::Commit(time) };
         Ok(Tally { decision, refusal: None, is_prepared: !prepared.is_empty() })

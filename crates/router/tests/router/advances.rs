@@ -550,8 +550,9 @@ fn a_commit_outlasts_a_failover_or_a_full_disk_between_a_vote_and_its_foretellin
         let commit = cluster.start(1, async |client| client.worker.commit_transaction(id(2), None, None).await);
         cluster.pass(10);
         cluster.set_clock_ahead(G0, std::time::Duration::from_secs(30));
-        cluster
-            .lose(|_, request| if matches!(request, Request::Ratify { .. }) { Lose::Request } else { Lose::Nothing });
+        cluster.lose(
+            |_, request| if matches!(request, Request::Precommit { .. }) { Lose::Request } else { Lose::Nothing },
+        );
         cluster.pass_until(|cluster| cluster.statuses().filter(|status| status.prepared == 1).count() == 2);
         if is_full {
             cluster.set_disk_full(G1, true)

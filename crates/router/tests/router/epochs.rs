@@ -1,4 +1,4 @@
-//! Snapshots and claims that a group had answered before it was lost. `ratified` also runs these without their rules.
+//! Snapshots and claims that a group had answered before it was lost. `precommitted` also runs these without their rules.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use waybill_router::{Advice, Batching, Mode, Status};
 use crate::client::*;
 use crate::cluster::Cluster;
 use crate::losses::accept_loss_of;
-use crate::ratified::hold_up;
+use crate::precommitted::hold_up;
 
 const MINUTE: Duration = Duration::from_secs(60);
 const FAR: Duration = EPOCH_LEAD.saturating_mul(5);

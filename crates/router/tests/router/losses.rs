@@ -8,7 +8,7 @@ use bson::rawdoc;
 use waybill_catalog::SystemCollection;
 use waybill_document::Code;
 use waybill_protocol::{
-    Decision, Document, GroupId, Ratification, Request, SessionId, TransactionId, Vote, WriteScope,
+    Decision, Document, GroupId, PrecommitRecord, Request, SessionId, TransactionId, Vote, WriteScope,
 };
 use waybill_router::{Advice, Inquiry, Mode, RangeChoice, RecoveryToken, Sought, Status, WriteOp};
 
@@ -425,13 +425,13 @@ fn an_acknowledged_change_of_shard_key_outlives_the_group_that_it_left() {
     }
 }
 
-/// G0 alone has ratified it when G2 is lost. G0 commits, which a status reports, and is lost before G1 has heard.
+/// G0 alone has pre-committed it when G2 is lost. G0 commits, which a status reports, and is lost before G1 has heard.
 #[test]
-fn a_change_of_shard_key_is_ratified_in_all_that_are_left_before_it_commits_in_any() {
+fn a_change_of_shard_key_is_precommitted_in_all_that_are_left_before_it_commits_in_any() {
     let mut cluster = Cluster::with_stock();
     cluster.write_in(0, id(1), vec![add(0, 1), send_to_site(2, 1)]).unwrap();
     cluster.lose(|to, it| match it {
-        Request::Ratify { lost, .. } if lost.is_empty() && to != G0 => Lose::Request,
+        Request::Precommit { lost, .. } if lost.is_empty() && to != G0 => Lose::Request,
         Request::DecideWithout { lost, .. } if lost.len() == 1 && to == G1 => Lose::Request,
         _ => Lose::Nothing,
     });
@@ -452,11 +452,11 @@ fn a_change_of_shard_key_is_ratified_in_all_that_are_left_before_it_commits_in_a
 
 /// G1 aborts it and is lost, so G0 has only its own vote to go by.
 #[test]
-fn a_late_request_to_ratify_does_not_undo_an_abort() {
+fn a_late_request_to_precommit_does_not_undo_an_abort() {
     let mut cluster = Cluster::with_stock();
     cluster.write_in(0, id(1), vec![add(2, 1), send_to_site(1, 0)]).unwrap();
     cluster.lose(|to, it| match it {
-        Request::Ratify { .. } => Lose::Request,
+        Request::Precommit { .. } => Lose::Request,
         Request::DecideWithout { lost, .. } if lost.len() == 1 && to == G0 => Lose::Request,
         _ => Lose::Nothing,
     });
@@ -465,7 +465,13 @@ fn a_late_request_to_ratify_does_not_undo_an_abort() {
     let late = cluster.requests.iter().rev().find_map(|(_, it)| match it {
         Request::Prepare(prepare) => {
             let (attempt, time) = (prepare.participation.attempt, prepare.snapshot.after(Duration::from_millis(50)));
-            Some(Request::Ratify { id: id(1), attempt, lost: [].into(), ratification: Ratification::At(time), time })
+            Some(Request::Precommit {
+                id: id(1),
+                attempt,
+                lost: [].into(),
+                precommit_record: PrecommitRecord::At(time),
+                time,
+            })
         }
         _ => None,
     });
@@ -514,7 +520,7 @@ fn a_change_of_shard_key_has_one_fate_wherever_its_router_and_its_primaries_fail
             cluster.write_in(0, id(1), vec![send_to_site(2, 0)]).unwrap();
             let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
             cluster.pass(steps);
-            let was_prepared = cluster.requests.iter().any(|(_, it)| matches!(it, Request::Ratify { .. }));
+            let was_prepared = cluster.requests.iter().any(|(_, it)| matches!(it, Request::Precommit { .. }));
             cluster.paused = Some(0);
             dies.then(|| cluster.kill_router(0));
             electing.iter().for_each(|&group| cluster.elect(group));
@@ -522,7 +528,9 @@ fn a_change_of_shard_key_has_one_fate_wherever_its_router_and_its_primaries_fail
             let has_committed = cluster.status(2, id(1)) == Status::Committed;
             assert!(has_committed || !was_prepared, "after {steps} steps");
             for group in [G0, G2].into_iter().filter(|_| has_committed) {
-                assert!(cluster.requests.iter().any(|(to, it)| *to == group && matches!(it, Request::Ratify { .. })));
+                assert!(
+                    cluster.requests.iter().any(|(to, it)| *to == group && matches!(it, Request::Precommit { .. }))
+                );
             }
             cluster.paused = None;
             if !dies {
@@ -535,20 +543,20 @@ fn a_change_of_shard_key_has_one_fate_wherever_its_router_and_its_primaries_fail
     }
 }
 
-/// G0 goes back to a disk that has the prepare and no more. It ratifies again, for the votes or for G1's ratification.
+/// G0 goes back to a disk that has the prepare and no more. It pre-commits again, for the votes or for G1's pre-commit.
 #[test]
-fn an_acknowledged_change_of_shard_key_outlives_a_ratification_that_vouching_gave_up() {
+fn an_acknowledged_change_of_shard_key_outlives_a_precommit_record_that_vouching_gave_up() {
     for loses_group in [false, true] {
         let mut cluster = Cluster::with_stock();
         cluster.write_in(0, id(1), vec![add(1, 1), send_to_site(2, 0)]).unwrap();
-        cluster.lose(|_, it| if matches!(it, Request::Ratify { .. }) { Lose::Request } else { Lose::Nothing });
+        cluster.lose(|_, it| if matches!(it, Request::Precommit { .. }) { Lose::Request } else { Lose::Nothing });
         cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
         cluster.pass(50);
-        let unratified = cluster.store_of(G0);
+        let not_precommitted = cluster.store_of(G0);
         cluster.kill_router(0);
         lose_decisions(&mut cluster);
         assert_eq!(cluster.status(1, id(1)), Status::Committed);
-        cluster.vouch_for(G0, unratified);
+        cluster.vouch_for(G0, not_precommitted);
         if loses_group {
             cluster.form_again(G2);
             accept_loss_of(&mut cluster, G2);
@@ -1572,7 +1580,7 @@ fn a_plain_write_that_a_lost_group_may_have_applied_is_not_sent_again() {
     }
 }
 
-/// The lost group answered the read, and never prepared. In `ratified` it goes on to, and the commit is acknowledged.
+/// The lost group answered the read, and never prepared. In `precommitted` it goes on to, and the commit is acknowledged.
 #[test]
 fn a_read_that_a_lost_group_has_answered_sees_no_half_of_a_transaction() {
     for mode in [Mode::Plain, Mode::Snapshot { at: None }] {

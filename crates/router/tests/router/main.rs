@@ -34,7 +34,7 @@ mod numbers;
 mod orders;
 mod outages;
 mod permits;
-mod ratified;
+mod precommitted;
 mod reads;
 mod receipts;
 mod renames;

@@ -30,7 +30,7 @@ fn a_commit_is_answered_after_its_claim_and_two_rounds_and_may_be_repeated_anywh
     let token = cluster.write_in(0, id(1), transfer()).unwrap();
     assert_eq!(read_in(&mut cluster, id(1), 1), [1]);
     cluster.lose(|_, request| {
-        if matches!(request, Request::Claim(_) | Request::Prepare(_) | Request::Ratify { .. }) {
+        if matches!(request, Request::Claim(_) | Request::Prepare(_) | Request::Precommit { .. }) {
             Lose::Nothing
         } else {
             Lose::Request

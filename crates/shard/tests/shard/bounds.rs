@@ -230,19 +230,19 @@ fn prepare_across_groups(primary: &mut Primary, id: i32) -> Participation {
     transaction.participation
 }
 
-const RATIFICATION: Ratification = Ratification::At(Timestamp(7));
+const PRECOMMIT_RECORD: PrecommitRecord = PrecommitRecord::At(Timestamp(7));
 
-fn ratify(id: TransactionId, attempt: Attempt) -> Request {
-    Request::Ratify { id, attempt, lost: [].into(), ratification: RATIFICATION, time: Timestamp(7) }
+fn precommit(id: TransactionId, attempt: Attempt) -> Request {
+    Request::Precommit { id, attempt, lost: [].into(), precommit_record: PRECOMMIT_RECORD, time: Timestamp(7) }
 }
 
 #[test]
-fn what_is_logged_to_ratify_does_not_grow_with_the_others_that_await_a_decision() {
+fn what_is_logged_to_precommit_does_not_grow_with_the_others_that_await_a_decision() {
     let logged_for_each = |count: i32| {
         let mut primary = Primary::new(ShardConfig::default());
         let prepared: Vec<_> = (0..count).map(|id| prepare_across_groups(&mut primary, id)).collect();
         for Participation { id, attempt, .. } in prepared {
-            primary.send(ratify(id, attempt));
+            primary.send(precommit(id, attempt));
         }
         let entries = std::iter::from_fn(|| primary.shard.take_entry(primary.now));
         entries.map(|(_, entry)| entry.len()).sum::<usize>() / count as usize
@@ -252,16 +252,16 @@ fn what_is_logged_to_ratify_does_not_grow_with_the_others_that_await_a_decision(
 }
 
 #[test]
-fn a_ratification_outlasts_its_primary_and_goes_with_the_decision() {
-    for (is_ratified, commits) in [(false, false), (true, false), (true, true)] {
+fn a_precommit_record_outlasts_its_primary_and_goes_with_the_decision() {
+    for (is_precommitted, commits) in [(false, false), (true, false), (true, true)] {
         let mut primary = Primary::new(ShardConfig::default());
         let Participation { id, attempt, .. } = prepare_across_groups(&mut primary, 1);
-        is_ratified.then(|| primary.call(ratify(id, attempt)).unwrap());
+        is_precommitted.then(|| primary.call(precommit(id, attempt)).unwrap());
         primary.fail_over();
         let polled = vote(primary.call(Request::PollWithout { id, attempt, lost: [GroupId(1)].into() }));
         let Vote::InDoubtAfterLoss(in_doubt_after_loss) = polled else { panic!("{polled:?}") };
-        let expected = if is_ratified { (RATIFICATION, 1) } else { (Ratification::Absent, 0) };
-        assert_eq!((in_doubt_after_loss.ratification, records(&primary, b'q')), expected);
+        let expected = if is_precommitted { (PRECOMMIT_RECORD, 1) } else { (PrecommitRecord::Absent, 0) };
+        assert_eq!((in_doubt_after_loss.precommit_record, records(&primary, b'q')), expected);
         let decision = Some(if commits { Decision::Commit(in_doubt_after_loss.time) } else { Decision::Abort });
         primary.call(Request::DecideWithout { attempt, decision, lost: in_doubt_after_loss.lost }).unwrap();
         assert_eq!(records(&primary, b'q'), 0);
@@ -269,17 +269,17 @@ fn a_ratification_outlasts_its_primary_and_goes_with_the_decision() {
 }
 
 #[test]
-fn a_ratification_is_answered_once_replicated_and_leaves_no_row_however_it_ends() {
+fn a_precommit_record_is_answered_once_replicated_and_leaves_no_row_however_it_ends() {
     for (ending, fails_over) in (0..4).flat_map(|ending| [(ending, false), (ending, true)]) {
         let mut primary = Primary::new(ShardConfig::default());
         let Participation { id, attempt, .. } = prepare_across_groups(&mut primary, 1);
-        let ratify = || ratify(id, attempt);
-        for copy in [primary.send(ratify()), primary.send(ratify())] {
+        let precommit = || precommit(id, attempt);
+        for copy in [primary.send(precommit()), primary.send(precommit())] {
             assert!(primary.answer(copy).is_none());
         }
         // The row is lost with its primary, so the next must log it again.
         primary.fail_over();
-        let Vote::Prepared { time, .. } = vote(primary.call(ratify())) else { panic!("it is not prepared") };
+        let Vote::Prepared { time, .. } = vote(primary.call(precommit())) else { panic!("it is not prepared") };
         assert_eq!(records(&primary, b'q'), 1);
         fails_over.then(|| primary.fail_over());
         let decision = [Decision::Commit(time), Decision::Abort, Decision::Superseded].get(ending).copied();
@@ -288,7 +288,7 @@ fn a_ratification_is_answered_once_replicated_and_leaves_no_row_however_it_ends(
             Request::DecideWithout { attempt, decision: None, lost: [GroupId(1)].into() }
         });
         primary.call(request).unwrap();
-        primary.call(ratify()).unwrap();
+        primary.call(precommit()).unwrap();
         assert_eq!(records(&primary, b'q'), 0, "after {decision:?}");
     }
 }

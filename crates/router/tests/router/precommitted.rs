@@ -1,4 +1,4 @@
-//! What ratifying a commit preserves when a group is lost. Each story is also run without the rule that it is about.
+//! What pre-committing a commit preserves when a group is lost. Each story is also run without the rule that it is about.
 
 use std::panic::catch_unwind;
 use std::time::Duration;
@@ -17,9 +17,9 @@ use crate::losses::accept_loss_of;
 fn switching_off_any_rule_for_losses_is_caught() {
     for &rule in Rule::FOR_LOSSES {
         let story: fn() = match rule {
-            Rule::RatifyCommit => an_acknowledged_commit_outlives_any_of_its_groups,
-            Rule::AbortUnratified => a_refusal_that_was_reported_outlives_its_group,
-            Rule::KeepRatifiedTime => a_read_that_a_lost_group_has_answered_misses_all_of_a_later_commit,
+            Rule::PrecommitCommit => an_acknowledged_commit_outlives_any_of_its_groups,
+            Rule::AbortNotPrecommitted => a_refusal_that_was_reported_outlives_its_group,
+            Rule::KeepPrecommittedTime => a_read_that_a_lost_group_has_answered_misses_all_of_a_later_commit,
             Rule::DoubtSuccessor => a_successors_refusal_is_not_reported_for_a_commit,
             Rule::EpochRaisesClocks => epochs::a_named_time_sees_no_half_of_a_successors_transaction,
             Rule::BoundNamedTimes => epochs::nor_does_one_that_is_far_above_the_catalogs_clock,
@@ -133,11 +133,11 @@ fn a_read_that_a_lost_group_has_answered_misses_all_of_a_later_commit() {
     }
 }
 
-/// The router is still waiting for G2's ratification, and asks the successor for it.
+/// The router is still waiting for G2's pre-commit, and asks the successor for it.
 #[test]
 fn a_successors_refusal_is_not_reported_for_a_commit() {
     let mut cluster = with_open_transaction();
-    hold_up(&mut cluster, |to, it| to == G2 && matches!(it, Request::Ratify { .. }));
+    hold_up(&mut cluster, |to, it| to == G2 && matches!(it, Request::Precommit { .. }));
     let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
     cluster.pass(50);
     cluster.form_again(G2);
@@ -147,7 +147,7 @@ fn a_successors_refusal_is_not_reported_for_a_commit() {
 }
 
 /// Rewrites the group's prepare as format 29 would have stored it, with a group to abort last and a foothold.
-fn put_in_format_29(cluster: &mut Cluster, group: GroupId, needs_ratifying: bool, is_ratified: bool) {
+fn put_in_format_29(cluster: &mut Cluster, group: GroupId, needs_precommitting: bool, is_precommitted: bool) {
     let (mut store, mut batch) = (cluster.store_of(group), Batch::default());
     let prepares = Scan { table: Table::Records, start: b"p", end: b"q", reverse: false, one_document: false };
     let mut rows = store.scan(prepares);
@@ -157,12 +157,12 @@ fn put_in_format_29(cluster: &mut Cluster, group: GroupId, needs_ratifying: bool
     let head = encode(&decode::<(TransactionId, Attempt, Vec<GroupId>)>(&row).unwrap());
     let value = [
         &head[..],
-        &encode(&(Some(G2), needs_ratifying)),
+        &encode(&(Some(G2), needs_precommitting)),
         &row[head.len() + 2..row.len() - 1],
         &encode(&vec![(G2, Term(1), Timestamp(1))]),
     ];
     batch.push(Mutation::Put { table: Table::Records, key: &key, value: &value.concat() });
-    if is_ratified {
+    if is_precommitted {
         batch.push(Mutation::Put {
             table: Table::Records,
             key: &[b"q", &key[1..], &[0]].concat(),
@@ -174,27 +174,33 @@ fn put_in_format_29(cluster: &mut Cluster, group: GroupId, needs_ratifying: bool
 }
 
 /// These groups have prepared it, and no router has settled it.
-fn with_prepares_of_format_29(prepared: &[GroupId], needs_ratifying: bool, ratified: &[GroupId]) -> Cluster {
+fn with_prepares_of_format_29(prepared: &[GroupId], needs_precommitting: bool, precommitted: &[GroupId]) -> Cluster {
     let mut cluster = with_open_transaction();
     (!prepared.contains(&G2)).then(|| cluster.deliver_again(G2, Request::Poll { id: id(1), attempt: None }));
     hold_up(&mut cluster, |to, it| {
-        is_decision(to, it) || matches!(it, Request::Ratify { lost, .. } if lost.is_empty())
+        is_decision(to, it) || matches!(it, Request::Precommit { lost, .. } if lost.is_empty())
     });
     cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
     cluster.pass(50);
     cluster.restart_router(0);
-    prepared.iter().for_each(|group| put_in_format_29(&mut cluster, *group, needs_ratifying, ratified.contains(group)));
+    prepared
+        .iter()
+        .for_each(|group| put_in_format_29(&mut cluster, *group, needs_precommitting, precommitted.contains(group)));
     cluster
 }
 
 #[test]
 fn a_prepare_of_format_29_commits_if_it_may_have_been_acknowledged() {
-    for (needs_ratifying, ratified) in [(false, &[][..]), (true, &[G0]), (true, &[])] {
+    for (needs_precommitting, precommitted) in [(false, &[][..]), (true, &[G0]), (true, &[])] {
         for lost in [&[][..], &[G2], &[G2, G0]] {
-            let mut cluster = with_prepares_of_format_29(&[G0, G1, G2], needs_ratifying, ratified);
+            let mut cluster = with_prepares_of_format_29(&[G0, G1, G2], needs_precommitting, precommitted);
             lose(&mut cluster, lost);
-            let commits = lost.is_empty() || !needs_ratifying || ratified.iter().any(|it| !lost.contains(it));
-            assert_eq!(cluster.counts(), vec![i32::from(commits); 3 - lost.len()], "{ratified:?}, without {lost:?}");
+            let commits = lost.is_empty() || !needs_precommitting || precommitted.iter().any(|it| !lost.contains(it));
+            assert_eq!(
+                cluster.counts(),
+                vec![i32::from(commits); 3 - lost.len()],
+                "{precommitted:?}, without {lost:?}"
+            );
             cluster.pass_until(Cluster::is_quiet);
         }
     }
