@@ -156,7 +156,7 @@ pub enum Request {
     /// Every group has barred these. Answered with `Done`.
     NotePublished(Vec<TransactionId>),
     /// Answered with `Acknowledged`, by a primary that has confirmed that it still leads.
-    RollCall,
+    FreshnessProbe,
     /// For the catalog, as a loss is accepted: begins an epoch, `EPOCH_LEAD` above its clock and `floor`. Answered with `Done`.
     ChooseEpoch { floor: Timestamp },
     /// The catalog has begun an epoch at this time, and the group is to write nothing more beneath it. Answered with `Done`.
@@ -180,7 +180,7 @@ pub enum Request {
     /// The session's rows in every claim replica that has ever been here. Answered with `Claims`.
     FetchClaims(SessionId),
     /// As `Poll`, but the group first logs the pre-commit, if the attempt is `InDoubtAfterLoss` of exactly these groups. It is about
-    /// to be acknowledged with this commit time, which any later primary's answer to a `RollCall` will cover.
+    /// to be acknowledged with this commit time, which any later primary's answer to a `FreshnessProbe` will cover.
     Precommit {
         id: TransactionId,
         attempt: Attempt,

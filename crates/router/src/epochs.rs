@@ -67,7 +67,7 @@ impl Epoch {
 impl Worker {
     /// `left` must all answer, so that an acceptance which keeps failing does not raise the clocks each time.
     pub(crate) async fn begin_epoch(&self, left: &[GroupId]) -> Result<(), Cause> {
-        self.call_each(left, |_| Request::RollCall).all().await?;
+        self.call_each(left, |_| Request::FreshnessProbe).all().await?;
         self.call(GroupId::CATALOG, Request::ChooseEpoch { floor: self.floor() }, None).await.reply()?;
         let began = self.process().epochs.current().began;
         self.call_each(left, |_| Request::JoinEpoch(began)).all().await

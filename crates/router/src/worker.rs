@@ -53,7 +53,7 @@ pub(crate) struct Core {
     /// The router's own sessions that no write is using, each with the last number that it used.
     pub(crate) spare_ids: RefCell<Vec<TransactionId>>,
     pub(crate) rivals: crate::write::Rivals,
-    pub(crate) roll_calls: crate::transaction::RollCalls,
+    pub(crate) freshness_probes: crate::transaction::FreshnessProbes,
     pub(crate) turnstile: crate::transaction::Turnstile,
     pub(crate) spacing: crate::reshape::Spacing,
     chores: RefCell<FxHashSet<Chore>>,
@@ -115,7 +115,7 @@ impl Worker {
             inspections: RefCell::default(),
             spare_ids: RefCell::default(),
             rivals: Default::default(),
-            roll_calls: Default::default(),
+            freshness_probes: Default::default(),
             turnstile: Default::default(),
             spacing: Default::default(),
             chores: RefCell::default(),

@@ -775,7 +775,7 @@ impl Shard {
                 let gate = self.gate_on_seen();
                 (Reply::Entries(entries), self.confirmed_if(is_fresh && Rule::ConfirmKeeper.holds(), gate))
             }
-            Request::RollCall => {
+            Request::FreshnessProbe => {
                 (Reply::Acknowledged(self.acknowledged.bound()), self.confirmed_if(true, Gate::default()))
             }
             Request::TakeIndexTraffic => (Reply::IndexTraffic(self.traffic.take(&self.collections)), Gate::default()),

@@ -27,7 +27,7 @@ impl Operation {
         let met = self.met_view.take();
         let met = met.as_deref().map(Route::entry);
         let resolved = self.worker.resolve_view(namespace, self.snapshot(), met).await?;
-        // No roll call goes to the catalog, so a change above the snapshot may have been acknowledged before it was taken.
+        // No freshness probe goes to the catalog, so a change above the snapshot may have been acknowledged before it was taken.
         if self.must_cover_earlier_writes() && self.worker.resolve_view(namespace, None, met).await? != resolved {
             return Err(replaced(namespace));
         }

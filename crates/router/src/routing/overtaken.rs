@@ -29,7 +29,7 @@ pub(crate) enum WayOut {
     Read,
     /// Outside a transaction; or a question about its receipt, which has gone with the range.
     Write,
-    /// For a transaction's write, which the group may have run before the handover, and for its roll call.
+    /// For a transaction's write, which the group may have run before the handover, and for its freshness probe.
     Abort,
     None,
 }

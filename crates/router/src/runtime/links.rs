@@ -825,7 +825,7 @@ fn large_requests_wait_while_their_relay_says_that_it_is_full() {
     for is_told_of_room in [true, false] {
         links.handle_relay_fullness(start, backup, true);
         links.send(start, group, Request::BarExpired(ids.clone()), None);
-        links.send(start, group, Request::RollCall, None);
+        links.send(start, group, Request::FreshnessProbe, None);
         assert_eq!([relayed(&mut links, start), relayed(&mut links, start)], [1, 0]);
         links.handle_relay_fullness(start, backup, !is_told_of_room);
         assert_eq!(relayed(&mut links, if is_told_of_room { start } else { start + Duration::from_secs(1) }), 1);

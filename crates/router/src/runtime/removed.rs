@@ -33,7 +33,7 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
         }
         Request::Restores(count) => return StandIn::Catalog(Request::Restores(*count)),
         // It may have closed while a transaction that had only read was open there.
-        Request::Read(_) | Request::RollCall | Request::Install(_) | Request::Release { .. } if still_running => {
+        Request::Read(_) | Request::FreshnessProbe | Request::Install(_) | Request::Release { .. } if still_running => {
             return StandIn::Itself;
         }
         Request::Read(_)

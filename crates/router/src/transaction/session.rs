@@ -15,7 +15,7 @@ use waybill_protocol::{
 
 use super::Transaction;
 use super::claim::defeat;
-use super::roll_call::Hearing;
+use super::freshness_probe::Hearing;
 use crate::error::{Cause, is_transient};
 use crate::operation::in_transaction;
 use crate::runtime::Sharded;
@@ -178,7 +178,7 @@ impl Worker {
                 CheckOut::Wait => self.sleep(IN_USE_PAUSE).await,
                 CheckOut::Claim(attempt) => {
                     let _claimant = Claimant { worker: self, id, attempt };
-                    let hearing = Hearing::new(Box::pin(self.join_roll_call()).await);
+                    let hearing = Hearing::new(Box::pin(self.join_freshness_probe()).await);
                     let claim_result = match Rule::ClaimToStart.holds() {
                         true => Box::pin(self.claim(id, attempt)).await.map_err(hang_up)?,
                         false => ClaimResult::Granted,

@@ -2,7 +2,7 @@
 //! query and a primary's call for help all come through here, so they cannot disagree.
 //!
 //! Invariant: outcomes are forgotten only after every listed group has stored its own. And nobody learns of a
-//! commit until every listed group has pre-committed it, which `in_doubt_after_loss` relies on, and so knows its time, which a `roll_call` relies on.
+//! commit until every listed group has pre-committed it, which `in_doubt_after_loss` relies on, and so knows its time, which a `freshness_probe` relies on.
 
 use std::collections::BTreeSet;
 

@@ -10,8 +10,8 @@ use waybill_protocol::{
 };
 
 use super::copies::Copies;
+use super::freshness_probe::Hearing;
 use super::habits::WatchedReads;
-use super::roll_call::Hearing;
 use super::shown::{Hold, Limit, Shown};
 use super::shut_out::Client;
 use super::turnstile::Pass;

@@ -488,7 +488,7 @@ fn a_snapshot_covers_a_commit_whose_time_came_from_a_group_that_it_never_hears()
 }
 
 #[test]
-fn a_write_after_the_roll_call_moves_no_snapshot() {
+fn a_write_after_the_freshness_probe_moves_no_snapshot() {
     let mut cluster = Cluster::with_stock();
     assert_eq!(count_at(&mut cluster, 1), [0]);
     write_alone(&mut cluster, STOCK, vec![add(0, 1), add(1, 1)]);

@@ -138,7 +138,7 @@ fn an_ordinary_read_of_a_view_uses_the_definition_that_held_at_its_time() {
     }
 }
 
-/// The catalog's clock jumps at each step of the change. No roll call goes there, so the snapshot may be beneath it.
+/// The catalog's clock jumps at each step of the change. No freshness probe goes there, so the snapshot may be beneath it.
 #[test]
 fn a_transaction_reads_no_view_as_it_was_before_a_change_that_had_been_acknowledged() {
     const ON_RATES: &str = "freight.on_rates";

@@ -23,80 +23,83 @@ use crate::routing::WayOut;
 use crate::runtime::{Answer, lock};
 use crate::{Operation, Worker};
 
-/// A large cluster's roll calls are a millisecond apart for each this many groups, which bounds what a thread spends on them.
+/// A large cluster's freshness probes are a millisecond apart for each this many groups, which bounds what a thread spends on them.
 const GROUPS_PER_MILLISECOND: usize = 16;
 /// So that a silent group builds up no backlog.
 const ANSWERS_WAIT: Duration = Duration::from_millis(500);
 
-/// The answers to one roll call, so far. Transactions that begin together share it.
+/// The answers to one freshness probe, so far. Transactions that begin together share it.
 #[derive(Default)]
-pub(super) struct Roll(Mutex<FxHashMap<GroupId, Timestamp>>);
+pub(super) struct Probed(Mutex<FxHashMap<GroupId, Timestamp>>);
 
 /// One worker's.
 #[derive(Default)]
-pub(crate) struct RollCalls {
+pub(crate) struct FreshnessProbes {
     /// None of its requests has been made yet.
-    next: RefCell<Option<Arc<Roll>>>,
+    next: RefCell<Option<Arc<Probed>>>,
     next_due: Cell<Instant>,
 }
 
 /// What one transaction knows of the groups.
 pub(super) struct Hearing {
-    roll: Arc<Roll>,
-    /// The snapshot covers these, whatever the roll has of them.
+    probed: Arc<Probed>,
+    /// The snapshot covers these, whatever the probe has of them.
     caught_up: Groups,
 }
 
-impl Roll {
+impl Probed {
     fn answer(&self, group: GroupId) -> Option<Timestamp> {
         lock(&self.0).get(&group).copied()
     }
 }
 
 impl Hearing {
-    pub(super) fn new(roll: Arc<Roll>) -> Self {
-        Self { roll, caught_up: Groups::new() }
+    pub(super) fn new(probed: Arc<Probed>) -> Self {
+        Self { probed, caught_up: Groups::new() }
     }
 
     fn covers(&self, group: GroupId, snapshot: Timestamp) -> bool {
-        self.caught_up.contains(&group) || self.roll.answer(group).is_some_and(|time| time <= snapshot)
+        self.caught_up.contains(&group) || self.probed.answer(group).is_some_and(|time| time <= snapshot)
     }
 }
 
 impl Worker {
     /// Returns when its requests are due, without waiting for any answer.
-    pub(super) async fn join_roll_call(&self) -> Arc<Roll> {
-        let calls = &self.0.roll_calls;
+    pub(super) async fn join_freshness_probe(&self) -> Arc<Probed> {
+        let calls = &self.0.freshness_probes;
         let due = calls.next_due.get();
         let start = || {
-            let (roll, worker) = (Arc::<Roll>::default(), self.under(None));
-            let shared = roll.clone();
-            self.spawn(async move { worker.call_roll(&shared, due).await });
-            roll
+            let (probed, worker) = (Arc::<Probed>::default(), self.under(None));
+            let shared = probed.clone();
+            self.spawn(async move { worker.probe_freshness(&shared, due).await });
+            probed
         };
-        let roll = calls.next.borrow_mut().get_or_insert_with(start).clone();
+        let probed = calls.next.borrow_mut().get_or_insert_with(start).clone();
         self.sleep(due - self.now().instant).await;
-        roll
+        probed
     }
 
-    async fn call_roll(&self, roll: &Roll, due: Instant) {
+    async fn probe_freshness(&self, probed: &Probed, due: Instant) {
         self.sleep(due - self.now().instant).await;
         let (mut groups, now) = (self.process().directory.groups(), self.now().instant);
         groups.retain(|&group| self.0.links.borrow().serving_term(group).is_some());
-        self.0.roll_calls.next.take();
-        self.0.roll_calls.next_due.set(now + Duration::from_millis((groups.len() / GROUPS_PER_MILLISECOND) as u64));
-        let mut calls = self.call_each(&groups, |_| Request::RollCall);
+        self.0.freshness_probes.next.take();
+        self.0
+            .freshness_probes
+            .next_due
+            .set(now + Duration::from_millis((groups.len() / GROUPS_PER_MILLISECOND) as u64));
+        let mut calls = self.call_each(&groups, |_| Request::FreshnessProbe);
         let listen = async {
             while let Some((group, answer)) = calls.next().await {
-                if let Ok(time) = self.heed_roll_call(answer) {
-                    lock(&roll.0).insert(group, time);
+                if let Ok(time) = self.heed_freshness_probe(answer) {
+                    lock(&probed.0).insert(group, time);
                 }
             }
         };
         self.until(now + ANSWERS_WAIT, pin!(listen)).await;
     }
 
-    fn heed_roll_call(&self, answer: Answer) -> Result<Timestamp, Cause> {
+    fn heed_freshness_probe(&self, answer: Answer) -> Result<Timestamp, Cause> {
         let Reply::Acknowledged(time) = answer.reply()? else { return Err(unexpected_reply()) };
         self.process().clock.observe(time, self.now());
         Ok(time)
@@ -120,13 +123,13 @@ impl Operation {
         let (Some(transaction), Some((hearing, _))) = (self.transaction(), self.hearing()) else { return Ok(false) };
         let worker = &self.worker;
         let hear = async |group| {
-            if let Some(time) = hearing.roll.answer(group) {
+            if let Some(time) = hearing.probed.answer(group) {
                 return Ok(Some((group, time)));
             }
-            let call = worker.call(group, Request::RollCall, transaction.watch(group));
-            match worker.heed_roll_call(worker.await_unless_overtaken(call, route, group, WayOut::Abort).await) {
-                // The roll's own answer has usually come meanwhile, and is the earlier.
-                Ok(late) => Ok(Some((group, hearing.roll.answer(group).unwrap_or(late)))),
+            let call = worker.call(group, Request::FreshnessProbe, transaction.watch(group));
+            match worker.heed_freshness_probe(worker.await_unless_overtaken(call, route, group, WayOut::Abort).await) {
+                // The probe's own answer has usually come meanwhile, and is the earlier.
+                Ok(late) => Ok(Some((group, hearing.probed.answer(group).unwrap_or(late)))),
                 // Nothing can be read or written there, and only a try at that replaces the route which names it.
                 Err(_) if worker.0.links.borrow().is_gone(group) => Ok(None),
                 Err(cause) => Err(or_conflict(cause)),
