@@ -120,8 +120,8 @@ pub enum Change {
     Reserve(#[serde(deserialize_with = "crate::well_formed")] Document),
     /// Matches nothing, unless an earlier copy has left a receipt. It is not sent in transactions.
     Miss,
-    /// As `Miss`, but its answer is `Forestalled`. It is only for `CollectionId::NOTHING`.
-    Forestall,
+    /// As `Miss`, but its answer is `TentativeMiss`. It is only for `CollectionId::NOTHING`.
+    MissTentatively,
     /// As `Insert`, for an upsert whose search by this filter has found nothing. It first waits for the transaction of any
     /// other such statement whose document matches. It is sent only in a router's own transaction, as its one insert.
     InsertUnmatched {
@@ -229,7 +229,7 @@ pub enum StatementResult {
     Refused(Error),
     /// No copy will run here, but one may have run or failed elsewhere. So it is no answer for a client, and no commit. It
     /// becomes `Missed` at a `Change::Miss`, or at any copy for a real collection, whose group would know of such a copy.
-    Forestalled,
+    TentativeMiss,
 }
 
 /// The whole answer to a read, with every document in it locked.
@@ -266,7 +266,7 @@ impl StatementResult {
     /// A full group has stored nothing, so while it says so no miss or error is final.
     pub fn outranks(&self, other: &Self) -> bool {
         let rank = |result: &Self| match result {
-            Self::Forestalled => 0,
+            Self::TentativeMiss => 0,
             Self::Missed => 1,
             Self::Refused(_) => 2,
             Self::Failed(error) if error.code != Code::OutOfDiskSpace => 3,

@@ -36,7 +36,7 @@ fn naming(statement: &Statement) -> Option<&Document> {
         Change::Update { target, .. } | Change::Delete { target, .. } | Change::Lock { target, .. } => {
             Some(&target.query.filter)
         }
-        Change::Fail(_) | Change::Miss | Change::Forestall => None,
+        Change::Fail(_) | Change::Miss | Change::MissTentatively => None,
     }
 }
 

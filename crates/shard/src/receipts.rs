@@ -33,7 +33,7 @@ impl ReceiptBytes {
                     self.documents += upserted_id.iter().chain(image).map(|document| document.len()).sum::<usize>();
                 }
                 StatementResult::Failed(error) | StatementResult::Refused(error) => self.errors += error_bytes(error),
-                StatementResult::Missed | StatementResult::Forestalled => {}
+                StatementResult::Missed | StatementResult::TentativeMiss => {}
                 // These leave no receipt.
                 StatementResult::SearchTooLong
                 | StatementResult::Departed { .. }

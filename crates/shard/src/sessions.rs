@@ -404,7 +404,7 @@ impl Session {
         held.into_iter().filter_map(|it| Some((it, self.receipt(number, it)?.clone()))).collect()
     }
 
-    /// A retryable write whose statements have all failed, or been forestalled, keeps their receipts, and has no fate yet.
+    /// A retryable write whose statements have all failed, or been missed tentatively, keeps their receipts, and has no fate yet.
     pub(crate) fn commit(
         &mut self,
         store: &dyn Store,
@@ -767,7 +767,7 @@ fn any_applied(receipts: &Receipts) -> bool {
 }
 
 fn is_applied(result: &StatementResult) -> bool {
-    !result.is_error() && *result != StatementResult::Forestalled
+    !result.is_error() && *result != StatementResult::TentativeMiss
 }
 
 fn results(receipts: &Receipts) -> impl Iterator<Item = &StatementResult> {

@@ -143,7 +143,7 @@ impl Shard {
             Change::Lock { .. } => return Err(fail(Code::BadValue, "only a transaction can lock a document")),
             Change::Reserve(id) => return self.reserve(context, id),
             Change::Fail(error) => return Err(error.clone().into()),
-            Change::Miss | Change::Forestall => {
+            Change::Miss | Change::MissTentatively => {
                 return Ok(Executed { result: StatementResult::NO_MATCH, edit: None, unchanged: None });
             }
         };

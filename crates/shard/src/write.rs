@@ -128,8 +128,8 @@ impl Shard {
             let receipt = session.receipt(id.number, statement.number).filter(|_| Rule::ReplayReceipts.holds());
             let is_real = collection.id() != CollectionId::NOTHING;
             // This copy's client will be told "no match", so the number must be committed first.
-            let confirms =
-                receipt == Some(&StatementResult::Forestalled) && (is_real || matches!(statement.change, Change::Miss));
+            let confirms = receipt == Some(&StatementResult::TentativeMiss)
+                && (is_real || matches!(statement.change, Change::Miss));
             let change = if confirms { &Change::Miss } else { &statement.change };
             if let Some(result) = receipt.filter(|_| !confirms) {
                 self.counters.replayed_statements += 1;
@@ -168,7 +168,9 @@ impl Shard {
             // A failure has a receipt too, or a late copy could succeed after its client was told of a duplicate key.
             // Only a full disk is spared, whose reserve is for decisions.
             let (logged, stops) = match &result {
-                StatementResult::Done { .. } | StatementResult::Missed | StatementResult::Forestalled => (true, false),
+                StatementResult::Done { .. } | StatementResult::Missed | StatementResult::TentativeMiss => {
+                    (true, false)
+                }
                 StatementResult::Failed(error) => (error.code != Code::OutOfDiskSpace, write.ordered),
                 StatementResult::Refused(_) => (true, write.ordered),
                 StatementResult::SearchTooLong
@@ -436,7 +438,7 @@ fn as_result(halt: Halt) -> Result<Executed> {
 fn unplaced(change: &Change, result: StatementResult) -> StatementResult {
     match result {
         StatementResult::Failed(error) if error.code != Code::OutOfDiskSpace => StatementResult::Refused(error),
-        StatementResult::Done { .. } if matches!(change, Change::Forestall) => StatementResult::Forestalled,
+        StatementResult::Done { .. } if matches!(change, Change::MissTentatively) => StatementResult::TentativeMiss,
         result if result == StatementResult::NO_MATCH => StatementResult::Missed,
         result => result,
     }

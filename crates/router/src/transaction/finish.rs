@@ -59,7 +59,7 @@ impl Worker {
         token: Option<RecoveryToken>,
         time_limit: Option<Duration>,
     ) -> Result<()> {
-        self.forestall(id, "its client aborted it");
+        self.miss_tentatively(id, "its client aborted it");
         match self.find(id, token.as_ref(), false) {
             Found::Open(_) => return Ok(()),
             Found::Ended(Verdict::Aborted(reason)) => {

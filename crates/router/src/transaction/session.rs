@@ -247,7 +247,7 @@ impl Worker {
     /// stopped, or was committing already. If not, the failure must not be reported: see `Advice::HangUp`.
     pub async fn abort_for_failure(&self, id: TransactionId, time_limit: Option<Duration>) -> bool {
         const REASON: &str = "one of its commands failed";
-        self.forestall(id, REASON);
+        self.miss_tentatively(id, REASON);
         self.abort_open(id, REASON);
         let has_won = |it: &Session| it.stage.attempt().is_some() || matches!(it.stage, Stage::Committed { .. });
         let shard = || self.process().sessions.0.shard(&id.session);
@@ -332,7 +332,7 @@ impl Worker {
 
     /// A driver that gives up on a first statement sends its abort on another connection, so that may arrive first.
     /// The statement must not then open a transaction, and take locks, that nobody will ever end.
-    pub(super) fn forestall(&self, id: TransactionId, reason: &str) {
+    pub(super) fn miss_tentatively(&self, id: TransactionId, reason: &str) {
         let now = self.now().instant;
         let aborted = || Stage::aborted(None, reason);
         let mut shard = self.process().sessions.0.shard(&id.session);

@@ -121,7 +121,7 @@ impl Shown {
             StatementResult::Failed(_)
             | StatementResult::Refused(_)
             | StatementResult::Missed
-            | StatementResult::Forestalled => {
+            | StatementResult::TentativeMiss => {
                 return self.fix_snapshot();
             }
         };
@@ -134,7 +134,7 @@ impl Shown {
             | Change::Fail(_)
             | Change::Reserve(_)
             | Change::Miss
-            | Change::Forestall => {
+            | Change::MissTentatively => {
                 return;
             }
         };
@@ -174,7 +174,7 @@ impl Reading {
 pub(crate) fn rests_on_its_lock(route: &Route, change: &Change) -> bool {
     match change {
         Change::Insert(_) | Change::InsertTwin(_) | Change::InsertUnmatched { .. } | Change::Reserve(_) => true,
-        Change::Fail(_) | Change::Miss | Change::Forestall => false,
+        Change::Fail(_) | Change::Miss | Change::MissTentatively => false,
         Change::Update { target, .. } | Change::Delete { target, .. } | Change::Lock { target, .. } => {
             target.only.is_some() || route.names_one_document(trusted(&target.query.filter))
         }

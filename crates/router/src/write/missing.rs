@@ -5,7 +5,7 @@
 //! empty. If a copy has run already, its group answers from that receipt instead; see `StatementResult::outranks`.
 //!
 //! A miss makes the write's status `committed`, and no group can tell by itself that the miss will not yield to an error. So a
-//! retryable one is only *forestalled* at first. It is stored as a miss, in the same way, once no group has given an error.
+//! retryable one is only *missed tentatively* at first. It is stored as a miss, in the same way, once no group has given an error.
 //!
 //! Copies can disagree on whether it misses or is refused, and need not reach the same groups. So the catalog's group, which every
 //! copy needs anyway, keeps the first verdict that it is offered, and no other is ever given to a group.
@@ -129,8 +129,8 @@ impl Operation {
             return self.spread(namespace, id, &statements_of(first, verdicts, &Change::Miss)).await;
         }
         let chosen = self.worker.choose_verdicts(id, statements_of(first, verdicts.clone(), &Change::Miss)).await?;
-        let forestalling = statements_of(first, up_to_surprise(&verdicts, chosen), &Change::Forestall);
-        let mut results = self.spread(namespace, id, &forestalling).await?;
+        let missing_tentatively = statements_of(first, up_to_surprise(&verdicts, chosen), &Change::MissTentatively);
+        let mut results = self.spread(namespace, id, &missing_tentatively).await?;
         if let Some(place) = results.iter().position(|result| ordered && result.is_error()) {
             results.truncate(place + 1);
         }

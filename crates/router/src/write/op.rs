@@ -253,7 +253,7 @@ impl Applied {
             StatementResult::SearchTooLong
             | StatementResult::Departed { .. }
             | StatementResult::Locked(_)
-            | StatementResult::Forestalled
+            | StatementResult::TentativeMiss
             | StatementResult::Next => Err(unexpected_reply()),
         }
     }

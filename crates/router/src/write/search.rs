@@ -378,7 +378,7 @@ impl Operation {
             return Err(Fault::Moved);
         }
         match answer.reply()? {
-            Reply::Receipt(Some(StatementResult::Forestalled)) => Box::pin(self.confirm_miss(home)).await.map(Some),
+            Reply::Receipt(Some(StatementResult::TentativeMiss)) => Box::pin(self.confirm_miss(home)).await.map(Some),
             Reply::Receipt(result) => Ok(result),
             _ => Err(unexpected_reply().into()),
         }

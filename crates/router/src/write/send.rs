@@ -424,7 +424,7 @@ fn note_posted(write: &mut Write, postings: &[Posting]) {
 fn is_sorted(change: &Change) -> bool {
     match change {
         Change::Insert(_) | Change::InsertTwin(_) | Change::Fail(_) | Change::Reserve(_) => false,
-        Change::InsertUnmatched { .. } | Change::Miss | Change::Forestall => false,
+        Change::InsertUnmatched { .. } | Change::Miss | Change::MissTentatively => false,
         Change::Update { target, .. } | Change::Delete { target, .. } | Change::Lock { target, .. } => {
             target.query.sort.is_some()
         }

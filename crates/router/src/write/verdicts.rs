@@ -95,7 +95,7 @@ fn statement_of(number: u32, verdict: Verdict, miss: &Change) -> Statement {
 /// If the receipt is of a kind that a write to a missing collection leaves.
 pub(super) fn verdict_in(receipt: &StatementResult) -> Option<Verdict> {
     match receipt {
-        StatementResult::Missed | StatementResult::Forestalled => Some(Ok(())),
+        StatementResult::Missed | StatementResult::TentativeMiss => Some(Ok(())),
         StatementResult::Refused(cause) => Some(Err(cause.clone())),
         _ => None,
     }

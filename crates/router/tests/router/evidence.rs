@@ -78,7 +78,9 @@ fn a_write_that_was_applied_is_not_told_that_it_missed() {
     cluster.run(0, async |it| it.begin().await?.drop_collection(STOCK).await).unwrap();
     assert_eq!(send(&mut cluster, 0, id(1), 1).unwrap().matched, 1);
     cluster.lose(|to, request| match request {
-        Request::Write(write) if to != G0 && matches!(write.statements[0].change, Change::Forestall) => Lose::Request,
+        Request::Write(write) if to != G0 && matches!(write.statements[0].change, Change::MissTentatively) => {
+            Lose::Request
+        }
         _ => Lose::Nothing,
     });
     let later = TransactionId { number: 2, ..id(1) };

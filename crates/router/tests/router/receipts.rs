@@ -1260,7 +1260,7 @@ fn nor_is_it_once_the_name_has_a_collection_in_the_group_that_stored_it() {
     }
 }
 
-/// The first copy is held up at each step. The other has only forestalled the write, without the group that gets the refusal,
+/// The first copy is held up at each step. The other has only missed tentatively the write, without the group that gets the refusal,
 /// and then waits in its turn. A third finds a collection.
 #[test]
 fn nor_is_it_against_a_miss_that_is_stored_only_afterwards() {

@@ -116,7 +116,7 @@ impl CollectionState {
                 return moves.iter().any(|moved| moved.keys.contains(&key));
             }
             Change::Update { target, .. } | Change::Delete { target, .. } | Change::Lock { target, .. } => target,
-            Change::Fail(_) | Change::Miss | Change::Forestall => return false,
+            Change::Fail(_) | Change::Miss | Change::MissTentatively => return false,
             Change::Reserve(_) => return true,
         };
         let (Some(key), Ok(filter)) = (&self.shard_key, Filter::parse(trusted(&target.query.filter))) else {
