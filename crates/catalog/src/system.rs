@@ -33,7 +33,7 @@ pub enum SystemCollection {
     /// The one `ClaimPlacement`.
     ClaimPlacement,
     /// Pages of the highest numbers that sessions had used when a group was lost.
-    OldNumbers,
+    LossWatermarks,
 }
 
 impl SystemCollection {
@@ -51,7 +51,7 @@ impl SystemCollection {
         Self::Outcomes,
         Self::Drops,
         Self::ClaimPlacement,
-        Self::OldNumbers,
+        Self::LossWatermarks,
     ];
 
     /// Users' collections have ids above this.
@@ -71,7 +71,7 @@ impl SystemCollection {
             Self::Keys => "catalog.keys",
             Self::Bulletins => "catalog.bulletins",
             Self::Renames => "catalog.renames",
-            Self::OldNumbers => "catalog.oldNumbers",
+            Self::LossWatermarks => "catalog.oldNumbers",
             Self::Drops => "catalog.drops",
         };
         let entry = CollectionEntry::new(namespace, CollectionId(self as u32 + 1), GroupId::CATALOG, None);

@@ -17,7 +17,7 @@ pub(crate) struct LostClaimReplicas {
 pub(crate) enum Rule {
     CommitInOwnEpoch,
     RefuseOldClaims,
-    EpochBeforeOldNumbers,
+    EpochBeforeLossWatermarks,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -50,7 +50,7 @@ pub(crate) enum Action {
     RivalClaims(usize),
     Lose,
     JoinEpoch(usize),
-    RecordOldNumber(usize),
+    RecordLossWatermark(usize),
     ListSuccessor,
 }
 
@@ -82,9 +82,10 @@ impl Model for LostClaimReplicas {
         actions.extend(serving.filter(|_| !is_majority(state.refusals)).map(Action::RivalClaims));
         let left = || (LOST..CLAIM_REPLICAS).filter(|_| state.is_lost);
         actions.extend(left().map(Action::JoinEpoch));
-        if left().all(|claim_replica| state.has_epoch[claim_replica]) || !self.holds(Rule::EpochBeforeOldNumbers) {
-            actions
-                .extend(left().filter(|&claim_replica| !state.is_recorded[claim_replica]).map(Action::RecordOldNumber));
+        if left().all(|claim_replica| state.has_epoch[claim_replica]) || !self.holds(Rule::EpochBeforeLossWatermarks) {
+            actions.extend(
+                left().filter(|&claim_replica| !state.is_recorded[claim_replica]).map(Action::RecordLossWatermark),
+            );
         }
         if !state.is_lost {
             actions.push(Action::Lose);
@@ -110,7 +111,7 @@ impl Model for LostClaimReplicas {
             Action::OwnerClaims(_) | Action::RivalClaims(_) => return None,
             Action::Lose => next.is_lost = true,
             Action::JoinEpoch(claim_replica) => next.has_epoch[claim_replica] = true,
-            Action::RecordOldNumber(claim_replica) => {
+            Action::RecordLossWatermark(claim_replica) => {
                 next.is_recorded[claim_replica] = true;
                 next.is_old |= state.rows[claim_replica] == Row::Committing;
             }
@@ -142,7 +143,7 @@ fn empty_claim_replicas_give_no_id_two_fates() {
 
 #[test]
 fn each_rule_is_needed() {
-    for rule in [Rule::CommitInOwnEpoch, Rule::RefuseOldClaims, Rule::EpochBeforeOldNumbers] {
+    for rule in [Rule::CommitInOwnEpoch, Rule::RefuseOldClaims, Rule::EpochBeforeLossWatermarks] {
         crate::assert_breaks(LostClaimReplicas { without: Some(rule) });
     }
 }

@@ -110,7 +110,7 @@ impl Operation {
             let (time, worker) = (self.snapshot_time().ok(), &self.worker);
             let (documents, next) = match Place::from_resume(resume)? {
                 Place::Group(group, resume) => self.list_in_group(group, resume, time).await?,
-                Place::Lost(after) => match worker.list_old_numbers(after).await? {
+                Place::Lost(after) => match worker.list_loss_watermarks(after).await? {
                     Some((highest, last)) => (describe_lost(highest), Some(Place::Lost(Some(last)))),
                     None => (Vec::new(), Some(Place::Inherited(String::new()))),
                 },

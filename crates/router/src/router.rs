@@ -122,7 +122,7 @@ pub(crate) struct Process {
     /// A term of the catalog's in whose era the groups have been given copies of all its entries.
     pub(crate) copies_renewed_in: Mutex<waybill_protocol::Term>,
     pub(crate) renewals: crate::ddl::Renewals,
-    pub(crate) old_numbers: crate::transaction::OldNumbers,
+    pub(crate) loss_watermarks: crate::transaction::LossWatermarks,
     pub(crate) unseated: crate::transaction::Unseated,
     pub(crate) restored: crate::replays::Restored,
     pub(crate) holds: Holds,
@@ -211,7 +211,7 @@ impl Router {
             forgetting: Default::default(),
             copies_renewed_in: Default::default(),
             renewals: Default::default(),
-            old_numbers: Default::default(),
+            loss_watermarks: Default::default(),
             unseated: Default::default(),
             restored: Default::default(),
             holds: Holds::default(),

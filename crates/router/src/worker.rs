@@ -68,7 +68,7 @@ pub(crate) struct Core {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Chore {
     LoadGroups,
-    ReadOldNumbers,
+    ReadLossWatermarks,
     ReportUnseated,
     LoadClaimPlacement,
     MoveClaimReplicas,
@@ -404,7 +404,7 @@ impl Worker {
         // A group asks any router to settle its transactions, so every router must come to know every group.
         self.start_chore(Chore::LoadGroups, async |worker| {
             worker.load_groups().await?;
-            worker.read_old_numbers_ahead();
+            worker.read_loss_watermarks_ahead();
             Ok(())
         });
     }

@@ -185,7 +185,7 @@ impl Operation {
                 worker.check_fence(id).await?;
             }
             // It was planned before this router had heard of the loss.
-            if is_write && self.old_number().await?.is_some() {
+            if is_write && self.loss_watermark().await?.is_some() {
                 return Err(Cause::new(Code::OutcomeUnknown, RECEIPT_MAY_BE_LOST));
             }
             if foundings.of(group) == founding {

@@ -35,7 +35,7 @@ impl Worker {
         let left: Vec<_> = listed.iter().map(|group| group.id).filter(is_left).collect();
         // A claim that the old numbers miss is answered in the new epoch, and so is not acted on.
         self.begin_epoch(&left).await?;
-        self.record_old_numbers(&left).await?;
+        self.record_loss_watermarks(&left).await?;
         let write_off = |_| Request::WriteOff { lost: lost.id, founding: lost.founding };
         let mut calls = self.call_each(&left, write_off);
         let mut participant_lists = Vec::new();

@@ -1,6 +1,6 @@
 //! The numbers of retryable writes that went on without their claim replicas, and that only their own groups may know of.
 //!
-//! The router tells the catalog as soon as it can, and the next loss makes them old; see `old_numbers`. It does not tell the
+//! The router tells the catalog as soon as it can, and the next loss makes them old; see `loss_watermarks`. It does not tell the
 //! claim replicas, where a late claim would change claim results. A router that dies first leaves nothing to tell such a number from an unused one.
 
 use std::collections::BTreeMap;

@@ -1,4 +1,4 @@
-//! Retryable writes whose numbers are from before a loss; see `old_numbers`.
+//! Retryable writes whose numbers are from before a loss; see `loss_watermarks`.
 //!
 //! Invariant: none of them runs, in any group or collection. It may have run already, and its receipt may be lost. So it is
 //! answered from a receipt that is left, or else its outcome is unknown. That answer leaves no receipt.
@@ -19,7 +19,7 @@ use crate::transaction::RECEIPT_MAY_BE_LOST;
 
 impl Operation {
     /// The ID of a retryable write, if it may precede a loss that this router has heard of.
-    pub(crate) async fn old_number(&self) -> Result<Option<TransactionId>, Cause> {
+    pub(crate) async fn loss_watermark(&self) -> Result<Option<TransactionId>, Cause> {
         match self.retryable_id().filter(|_| self.worker.process().foundings.has_successors()) {
             Some(id) => Ok(Box::pin(self.worker.may_precede_loss(id)).await?.then_some(id)),
             None => Ok(None),

@@ -86,7 +86,7 @@ impl Operation {
         }
         let (mut routed_by, mut pacer) = (None, self.worker.pacer());
         while let Some((index, _)) = batch.order.peek() {
-            if let Some(id) = self.old_number().await? {
+            if let Some(id) = self.loss_watermark().await? {
                 let number = batch.first_number + index as u32;
                 let numbers = number..number + batch.run_from(index) as u32;
                 let receipts = Box::pin(self.recall_after_loss(namespace, id, numbers)).await?;
@@ -114,7 +114,7 @@ impl Operation {
                     self.check_receipts_reach(&route)?;
                     if self.retryable_id().is_some() {
                         self.worker.hear_of_losses(&route).await?;
-                        if self.old_number().await?.is_some() {
+                        if self.loss_watermark().await?.is_some() {
                             continue;
                         }
                     }

@@ -99,7 +99,7 @@ impl Operation {
                 drop(loading);
                 return self.leave_receipts(namespace, id, numbers.start, verdicts, ordered).await;
             }
-            Recalled::Nothing(_) if self.old_number().await?.is_some() => return Ok(Vec::new()),
+            Recalled::Nothing(_) if self.loss_watermark().await?.is_some() => return Ok(Vec::new()),
             Recalled::Nothing(found) => found,
         };
         let mut tried = check_not_view(found.entry());

@@ -81,7 +81,7 @@ impl Workload {
 
     pub(super) fn pick(&mut self, dice: &mut Dice, oracle: &Oracle) -> Option<Command> {
         let [name, other] = [(); 2].map(|()| dice.below(self.names) as Name);
-        let [old, other_old] = [name, other].map(|name| self.old_number(dice, oracle, name));
+        let [old, other_old] = [name, other].map(|name| self.loss_watermark(dice, oracle, name));
         let (coin, key, group) = (dice.one_in(2), dice.below(KEYS as u64) as i32, dice.below(GROUPS.into()) as u32);
         let pause = dice.below(3) * dice.below(8);
         let write = |number, write| Command::Write { name, number, write, is_retryable: coin };
@@ -93,7 +93,8 @@ impl Workload {
             Kind::Increment => write(old, dice.pick(&[Write::Increment, Write::IncrementByIndex])),
             Kind::Delete => write(old, Write::Delete),
             Kind::WriteMany => {
-                let mut numbers = vec![old, self.old_number(dice, oracle, name), self.old_number(dice, oracle, name)];
+                let mut numbers =
+                    vec![old, self.loss_watermark(dice, oracle, name), self.loss_watermark(dice, oracle, name)];
                 numbers.sort_unstable();
                 numbers.dedup();
                 Command::WriteMany {
@@ -161,7 +162,7 @@ impl Workload {
     }
 
     /// Mostly of a document that is there, often a twin, and sometimes of one that may be on its way.
-    fn old_number(&self, dice: &mut Dice, oracle: &Oracle, name: Name) -> Number {
+    fn loss_watermark(&self, dice: &mut Dice, oracle: &Oracle, name: Name) -> Number {
         let mut likely = oracle.likely_numbers(name);
         if likely.iter().copied().any(may_be_twin) && dice.one_in(2) {
             likely.retain(|&number| may_be_twin(number));

@@ -33,7 +33,7 @@ const READ_PAUSE: Duration = Duration::from_millis(10);
 
 /// A router's copy, which is read once it hears of each loss.
 #[derive(Default)]
-pub(crate) struct OldNumbers {
+pub(crate) struct LossWatermarks {
     copy: Mutex<Highest>,
     /// Held by the one task that is reading it.
     reading: futures::lock::Mutex<()>,
@@ -60,7 +60,7 @@ struct Page {
 
 impl Worker {
     /// A group never deletes a claim replica's rows, so those of a claim replica that is moving are found too.
-    pub(super) async fn record_old_numbers(&self, left: &[GroupId]) -> Result<(), Cause> {
+    pub(super) async fn record_loss_watermarks(&self, left: &[GroupId]) -> Result<(), Cause> {
         let claim_placement = self.load_claim_placement().await?;
         let is_lost = |claim_replica: &&ClaimReplica| {
             claim_placement.places_of(**claim_replica).any(|it| it != GroupId::CATALOG && !left.contains(&it))
@@ -75,11 +75,11 @@ impl Worker {
                 let numbers = rows.iter().filter_map(|(_, session, row)| Some((*session, row.highest_committable()?)));
                 let claimed = rows.iter().filter(|(claim_replica, ..)| blind.contains(claim_replica));
                 let claimed = claimed.map(|(_, session, row)| (*session, row.number())).collect();
-                self.store_old_numbers(Page { numbers: numbers.collect(), claimed, ..Page::default() }).await?;
+                self.store_loss_watermarks(Page { numbers: numbers.collect(), claimed, ..Page::default() }).await?;
                 next = resume.map(Some);
             }
         }
-        self.store_old_numbers(Page { blind, ..Page::default() }).await
+        self.store_loss_watermarks(Page { blind, ..Page::default() }).await
     }
 
     /// Call it once these groups can no longer prepare anything that the lost one had voted for.
@@ -89,7 +89,7 @@ impl Worker {
             while let Some(from) = next {
                 let listing = self.transfer(group, Transfer::ListHighest { resume: from }).await?;
                 let Transferred::Highest { numbers, resume } = listing else { return Err(unexpected_reply()) };
-                self.store_old_numbers(Page { numbers, ..Page::default() }).await?;
+                self.store_loss_watermarks(Page { numbers, ..Page::default() }).await?;
                 next = resume.map(Some);
             }
         }
@@ -97,32 +97,32 @@ impl Worker {
         let make_old = async |document: Document| {
             let filter = rawdoc! { "_id": trusted(&document).get_i64("_id")? };
             let change = rawdoc! { "$rename": { "unseated": "page" } };
-            self.replace_in_catalog(SystemCollection::OldNumbers, filter, change).await.map(drop)
+            self.replace_in_catalog(SystemCollection::LossWatermarks, filter, change).await.map(drop)
         };
-        self.walk_catalog(SystemCollection::OldNumbers, rawdoc! { "unseated": { "$exists": true } }, make_old).await
+        self.walk_catalog(SystemCollection::LossWatermarks, rawdoc! { "unseated": { "$exists": true } }, make_old).await
     }
 
     pub(super) async fn store_unseated_numbers(&self, numbers: Vec<(SessionId, u64)>) -> Result<(), Cause> {
         let page = Binary { subtype: BinarySubtype::Generic, bytes: encode(&Page { numbers, ..Page::default() }) };
-        self.insert_numbered(SystemCollection::OldNumbers, rawdoc! { "unseated": page }).await.map(drop)
+        self.insert_numbered(SystemCollection::LossWatermarks, rawdoc! { "unseated": page }).await.map(drop)
     }
 
-    async fn store_old_numbers(&self, page: Page) -> Result<(), Cause> {
+    async fn store_loss_watermarks(&self, page: Page) -> Result<(), Cause> {
         if !(page.numbers.is_empty() && page.blind.is_empty() && page.claimed.is_empty()) {
             let document = rawdoc! { "page": Binary { subtype: BinarySubtype::Generic, bytes: encode(&page) } };
-            self.insert_numbered(SystemCollection::OldNumbers, document).await?;
+            self.insert_numbered(SystemCollection::LossWatermarks, document).await?;
         }
         Ok(())
     }
 
     /// One page of the highest numbers that a lost group may have committed, with the place that the next comes after.
-    pub(crate) async fn list_old_numbers(
+    pub(crate) async fn list_loss_watermarks(
         &self,
         after: Option<i64>,
     ) -> Result<Option<(Vec<TransactionId>, i64)>, Cause> {
         let mut filter = only_old();
         after.into_iter().for_each(|after| filter.append(cstr!("_id"), rawdoc! { "$gt": after }));
-        let Some(document) = self.read_catalog_page(SystemCollection::OldNumbers, filter, 1).await?.pop() else {
+        let Some(document) = self.read_catalog_page(SystemCollection::LossWatermarks, filter, 1).await?.pop() else {
             return Ok(None);
         };
         let ids = page_in(&document)?.numbers.into_iter().map(|(session, number)| TransactionId { session, number });
@@ -130,11 +130,11 @@ impl Worker {
     }
 
     pub(crate) async fn may_precede_loss(&self, id: TransactionId) -> Result<bool, Cause> {
-        self.consult_old_numbers(|old| old.by_session.get(&id.session).is_some_and(|&it| id.number <= it)).await
+        self.consult_loss_watermarks(|old| old.by_session.get(&id.session).is_some_and(|&it| id.number <= it)).await
     }
 
     pub(super) async fn is_blind(&self, session: SessionId) -> Result<bool, Cause> {
-        self.consult_old_numbers(|old| old.blind.contains(&ClaimReplica::bucket_of(session)[0])).await
+        self.consult_loss_watermarks(|old| old.blind.contains(&ClaimReplica::bucket_of(session)[0])).await
     }
 
     /// Whether its bucket is blind, and no claim replica shows that it is new. The first that does ends the wait.
@@ -143,7 +143,7 @@ impl Worker {
         if !self.is_blind(id.session).await? || id.session == id.session.anyones() {
             return Ok(false);
         }
-        let highest_then = self.consult_old_numbers(|old| old.claimed.get(&id.session).copied()).await?;
+        let highest_then = self.consult_loss_watermarks(|old| old.claimed.get(&id.session).copied()).await?;
         let groups: Vec<_> = self.process().directory.groups().into_iter().chain([GroupId::CATALOG]).collect();
         let (mut calls, mut missing) = (self.call_each(&groups, |_| Request::FetchClaims(id.session)), None);
         while let Some((_, answer)) = calls.next().await {
@@ -159,29 +159,29 @@ impl Worker {
     }
 
     /// Every retryable write needs them, and the first might come while the catalog is silent.
-    pub(crate) fn read_old_numbers_ahead(&self) {
+    pub(crate) fn read_loss_watermarks_ahead(&self) {
         if self.process().foundings.has_successors() {
-            self.start_chore(Chore::ReadOldNumbers, async |worker| worker.consult_old_numbers(|_| ()).await);
+            self.start_chore(Chore::ReadLossWatermarks, async |worker| worker.consult_loss_watermarks(|_| ()).await);
         }
     }
 
     /// Of every loss that this router knows of by the time that it returns. With none, it does not wait.
-    async fn consult_old_numbers<T: Default>(&self, look_up: impl FnOnce(&Highest) -> T) -> Result<T, Cause> {
+    async fn consult_loss_watermarks<T: Default>(&self, look_up: impl FnOnce(&Highest) -> T) -> Result<T, Cause> {
         loop {
             let listed_by = self.process().foundings.successors_listed_by();
             if listed_by == 0 {
                 return Ok(T::default());
-            } else if let copy = lock(&self.process().old_numbers.copy)
+            } else if let copy = lock(&self.process().loss_watermarks.copy)
                 && copy.successors_listed_by >= listed_by
             {
                 return Ok(look_up(&copy));
             }
-            Box::pin(self.read_old_numbers(listed_by)).await?;
+            Box::pin(self.read_loss_watermarks(listed_by)).await?;
         }
     }
 
-    async fn read_old_numbers(&self, successors_listed_by: u64) -> Result<(), Cause> {
-        let known = &self.process().old_numbers;
+    async fn read_loss_watermarks(&self, successors_listed_by: u64) -> Result<(), Cause> {
+        let known = &self.process().loss_watermarks;
         let Some(_alone) = known.reading.try_lock() else {
             self.sleep(READ_PAUSE).await;
             return Ok(());
@@ -194,7 +194,7 @@ impl Worker {
             old.blind.extend(page.blind);
             Ok(())
         };
-        self.walk_catalog(SystemCollection::OldNumbers, only_old(), note).await?;
+        self.walk_catalog(SystemCollection::LossWatermarks, only_old(), note).await?;
         *lock(&known.copy) = old;
         Ok(())
     }
