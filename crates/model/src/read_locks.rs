@@ -19,7 +19,7 @@ pub(crate) struct ReadLocks {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Rule {
     CheckDeferred,
-    CheckReadsOnAdvance,
+    CheckReadsOnRefresh,
     RaiseClockWhenLeaseExpires,
     LeaseBeneathCeiling,
     ReleaseCarriesSnapshot,
@@ -112,7 +112,7 @@ impl ReadLocks {
                 let trusts_notice = state.checked_to > 0 && !self.holds(Rule::CheckAgainIfLater);
                 let is_checked = !trusts_notice
                     && time > state.snapshot.max(state.leased_until).max(state.checked_to)
-                    && self.holds(Rule::CheckReadsOnAdvance);
+                    && self.holds(Rule::CheckReadsOnRefresh);
                 if is_checked && state.read_at(0, time) != state.seen[0] {
                     return Some(Stage::Aborted);
                 }
@@ -217,7 +217,7 @@ fn an_early_answer_is_a_true_one() {
 fn each_rule_is_needed() {
     for rule in [
         Rule::CheckDeferred,
-        Rule::CheckReadsOnAdvance,
+        Rule::CheckReadsOnRefresh,
         Rule::RaiseClockWhenLeaseExpires,
         Rule::LeaseBeneathCeiling,
         Rule::ReleaseCarriesSnapshot,

@@ -83,7 +83,7 @@ pub enum Request {
     Write(Write),
     /// Checks that a transaction still has its locks here, and so that what it wrote on is unchanged up to `snapshot`,
     /// which counts as read at; and that the guards of its shared increments hold then. Answered with `Done`.
-    Advance { participation: Participation, snapshot: Timestamp },
+    Refresh { participation: Participation, snapshot: Timestamp },
     /// Answered with `Vote`.
     Prepare(Prepare),
     /// Asks for the group's vote, and logs a refusal if it has none. With an attempt, a vote for any other attempt is

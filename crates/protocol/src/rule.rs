@@ -47,7 +47,7 @@ pub enum Rule {
     /// A repeated write is answered from its receipt.
     ReplayReceipts,
     /// A transaction's snapshot moves only if all that it has read still holds.
-    ValidateAdvance,
+    ValidateRefresh,
     /// Transactions share a counter only while every guard holds whichever of them commit.
     EscrowGuards,
     /// A transaction that shared a counter commits only if all that it read is still so.
@@ -201,7 +201,7 @@ impl Rule {
         Rule::KeptPagesHeedEntries,
         Rule::CountStatements,
         Rule::ReplayReceipts,
-        Rule::ValidateAdvance,
+        Rule::ValidateRefresh,
         Rule::EscrowGuards,
         Rule::PinReads,
         Rule::IncrementsInOrder,

@@ -37,10 +37,10 @@ pub enum WriteScope {
         /// Lower is older. Of two transactions that may be deadlocked, the younger is aborted.
         age: Timestamp,
         /// Whether a statement that finds its document changed since `snapshot` may run at a later time, in place of
-        /// failing. Not with a sort, unless it is the only statement in flight; see `Written::advanced_to`.
-        may_advance: bool,
+        /// failing. Not with a sort, unless it is the only statement in flight; see `Written::refreshed_to`.
+        may_refresh: bool,
         /// Whether a guarded `$inc` may share its document with other transactions' increments, in place of waiting.
-        /// Only with `may_advance`, and if every read so far has a pin; see `Written::shared`.
+        /// Only with `may_refresh`, and if every read so far has a pin; see `Written::shared`.
         may_share: bool,
         /// The pins of its reads in this group. Neither advancing nor sharing can help it with these documents.
         pins: Vec<Pin>,
@@ -49,7 +49,7 @@ pub enum WriteScope {
         /// For a write outside a transaction that keeps losing its document. It does not wait for an open transaction of
         /// this age or younger, but wounds it.
         wounds_from: Option<Timestamp>,
-        /// Whether the only statement may be answered with `StatementResult::Next`. Only with `may_advance`.
+        /// Whether the only statement may be answered with `StatementResult::Next`. Only with `may_refresh`.
         wants_notice: bool,
         /// These take effect first.
         deferred: Vec<DeferredWrite>,
@@ -182,7 +182,7 @@ pub struct Written {
     /// The results hold at this later snapshot, which is now the transaction's. Before it shows them, the
     /// router must check that every earlier read, and every other statement that matched nothing, is unchanged
     /// since the old one, and that its other groups still hold its locks; otherwise it must abort.
-    pub advanced_to: Option<Timestamp>,
+    pub refreshed_to: Option<Timestamp>,
     /// The statement shares its document, and takes effect on whatever that holds at the commit time. So the
     /// transaction may commit only if all its reads, earlier and later, are in some group's `Prepare::pins`.
     pub shared: bool,

@@ -75,12 +75,12 @@ impl Primary {
         let participation = Participation { id, attempt, sequence: 0, term: None };
         let query = Query { filter: bson::rawdoc! { "_id": 1 }.into_bytes().into(), sort: None, hint: None };
         let change = Change::Delete { target: Target { query, only: None }, image: false };
-        let (may_advance, may_share, pins, contended) = Default::default();
+        let (may_refresh, may_share, pins, contended) = Default::default();
         let scope = WriteScope::Transaction {
             participation,
             snapshot,
             age: snapshot,
-            may_advance,
+            may_refresh,
             may_share,
             pins,
             contended,

@@ -36,7 +36,7 @@ pub struct Operation {
     pub(crate) statements: u32,
     /// Nothing that it has sent could have changed anything.
     pub(crate) read_only: bool,
-    /// It has run something that notes what it returns in its transaction's `Shown`.
+    /// It has run something that notes what it returns in its transaction's `ReadSet`.
     pub(crate) is_noted: bool,
     /// For a write that may be repeated: a time from before any copy of it ran.
     pub(crate) sent_after: Option<Timestamp>,
@@ -338,7 +338,7 @@ impl Operation {
     /// For a reply that could be false at a later snapshot, with no reading to say so.
     pub(crate) fn fix_snapshot(&mut self) {
         if let Some(transaction) = self.transaction_mut() {
-            transaction.shown.fix_snapshot();
+            transaction.read_set.fix_snapshot();
         }
     }
 

@@ -51,7 +51,7 @@ pub(crate) struct Open {
     /// The entries of global indexes that those statements need.
     pub(crate) unposted: Vec<Posting>,
     /// The later snapshot that those statements have moved to.
-    pub(crate) advanced_to: Option<Timestamp>,
+    pub(crate) refreshed_to: Option<Timestamp>,
     /// For a repeat of the last request.
     pub(crate) last_reply: Option<Written>,
     /// The latest entry that its statements have seen.
@@ -292,7 +292,7 @@ impl Shard {
             sequence,
             partial: Vec::new(),
             unposted: Vec::new(),
-            advanced_to: None,
+            refreshed_to: None,
             last_reply: None,
             seen: EntryNumber::NONE,
             stall: (Stall::Running, self.now.instant),

@@ -91,7 +91,7 @@ impl Shard {
         context: Context<'_>,
         attempt: Attempt,
         change: &Change,
-        may_advance: bool,
+        may_refresh: bool,
     ) -> Result<StatementResult> {
         let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
         let (Change::Lock { target, limit }, false) = (change, std::mem::take(&mut open.read_locks.forgo)) else {
@@ -101,9 +101,9 @@ impl Shard {
         if self.disk_full || context.collection.has_moved_under(change, context.snapshot) {
             return Ok(StatementResult::NO_MATCH);
         }
-        let (mut claimed, mut advanced_to) = (self.claim_matches(context, attempt, target, *limit), None);
-        if may_advance && matches!(claimed, Err(Halt::Fail(_))) {
-            let time = *advanced_to.insert(self.timeline.clock());
+        let (mut claimed, mut refreshed_to) = (self.claim_matches(context, attempt, target, *limit), None);
+        if may_refresh && matches!(claimed, Err(Halt::Fail(_))) {
+            let time = *refreshed_to.insert(self.timeline.clock());
             claimed = self.claim_matches(context.at(time), attempt, target, *limit);
         }
         let Claimed { documents, pin } = match claimed {
@@ -113,8 +113,8 @@ impl Shard {
         };
 
         let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
-        let fought_over = advanced_to.is_some();
-        open.advanced_to = advanced_to.or(open.advanced_to);
+        let fought_over = refreshed_to.is_some();
+        open.refreshed_to = refreshed_to.or(open.refreshed_to);
         self.counters.snapshot_advances += u64::from(fought_over);
         for (key, _) in &documents {
             let lock = LockKey::Document(key.clone());

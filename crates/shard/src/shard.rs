@@ -478,7 +478,7 @@ impl Shard {
             | Request::Decide { .. }
             | Request::DecideWithout { .. }
             | Request::Release { .. }
-            | Request::Advance { .. }
+            | Request::Refresh { .. }
             | Request::Claim(_) => ("a vote or a decision", None),
             _ => ("a request", requester),
         };
@@ -563,14 +563,14 @@ impl Shard {
                     ref participation,
                     snapshot,
                     age,
-                    may_advance,
+                    may_refresh,
                     may_share,
                     wants_notice,
                     ref pins,
                     ref deferred,
                     ..
                 } => {
-                    let liberties = Liberties { may_advance, may_share, wants_notice, pins, deferred, rank: task.rank };
+                    let liberties = Liberties { may_refresh, may_share, wants_notice, pins, deferred, rank: task.rank };
                     self.routers.identify(task.link, participation.attempt.router, self.now.instant);
                     let written = self.write_in_transaction(cached, write, participation, snapshot, age, liberties);
                     self.open.get_mut(participation.attempt).into_iter().for_each(|open| open.link = Some(task.link));
@@ -578,7 +578,7 @@ impl Shard {
                     (Reply::Written(written.map_err(Halt::contained)?), self.gate_on_seen())
                 }
             },
-            Request::Advance { participation, snapshot } => {
+            Request::Refresh { participation, snapshot } => {
                 self.held_for(participation).map_err(aborted)?;
                 self.timeline.read_at(&mut self.overlay, self.now, *snapshot);
                 self.check_guards_at(store, participation.attempt, *snapshot)?;

@@ -30,7 +30,7 @@ const PARSED_BYTES_PER_ROW: usize = 256;
 /// What a transaction's statement may do in place of waiting or failing; see `WriteScope::Transaction`.
 #[derive(Clone, Copy)]
 pub(crate) struct Liberties<'a> {
-    pub(crate) may_advance: bool,
+    pub(crate) may_refresh: bool,
     pub(crate) may_share: bool,
     pub(crate) wants_notice: bool,
     pub(crate) pins: &'a [Pin],
@@ -72,7 +72,7 @@ impl Shard {
             unposted,
             results: std::mem::take(&mut progress.results),
             term: self.term,
-            advanced_to: None,
+            refreshed_to: None,
             shared: false,
             locked_until: Timestamp::ZERO,
         })
@@ -264,7 +264,7 @@ impl Shard {
             self.open.get_mut(attempt).into_iter().for_each(|open| open.add_result(StatementResult::Next));
             ran = Ok(());
         }
-        let read_at = self.open.get(attempt).and_then(|open| open.advanced_to).unwrap_or(snapshot);
+        let read_at = self.open.get(attempt).and_then(|open| open.refreshed_to).unwrap_or(snapshot);
         let locked_until = if ran.is_ok() { self.grant_lease(attempt, read_at) } else { Timestamp::ZERO };
         let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
         open.seen = open.seen.max(self.overlay.take_seen());
@@ -272,10 +272,10 @@ impl Shard {
         match ran {
             Ok(()) => {
                 (open.stall.0, open.answered) = (Stall::Running, self.now.instant);
-                let advanced_to = open.advanced_to.take();
+                let refreshed_to = open.refreshed_to.take();
                 let (results, shared) = (std::mem::take(&mut open.partial), !open.writes.shares.is_empty());
                 let unposted = std::mem::take(&mut open.unposted);
-                let written = Written { results, term: self.term, advanced_to, shared, locked_until, unposted };
+                let written = Written { results, term: self.term, refreshed_to, shared, locked_until, unposted };
                 open.sequence += 1;
                 open.keep_reply(written.clone());
                 let stall = if is_next { open.stall_elsewhere } else { std::mem::take(&mut open.stall_elsewhere) };
@@ -317,10 +317,10 @@ impl Shard {
                 return Err(Wait::Until(self.now.instant).into());
             }
             let context =
-                context.at(self.open.get(attempt).and_then(|open| open.advanced_to).unwrap_or(context.snapshot));
+                context.at(self.open.get(attempt).and_then(|open| open.refreshed_to).unwrap_or(context.snapshot));
             if let Change::Lock { .. } = statement.change {
-                let may_advance = liberties.may_advance && write.statements.len() == 1;
-                let result = self.lock_for_read(context, attempt, &statement.change, may_advance)?;
+                let may_refresh = liberties.may_refresh && write.statements.len() == 1;
+                let result = self.lock_for_read(context, attempt, &statement.change, may_refresh)?;
                 let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
                 open.add_result(result);
                 continue;
@@ -400,7 +400,7 @@ impl Shard {
         // A lock protects what an earlier statement found, but not its finding nothing.
         let matched = |result: &StatementResult| matches!(result, StatementResult::Done { matched: true, .. });
         if !(conflict
-            && liberties.may_advance
+            && liberties.may_refresh
             && self.open.get(attempt).is_some_and(|open| open.partial.iter().all(matched)))
         {
             return Err(obstacle);
@@ -408,7 +408,7 @@ impl Shard {
         let time = self.timeline.clock();
         let executed = self.execute_at_snapshot(context.at(time), change)?;
         if let Some(open) = self.open.get_mut(attempt) {
-            open.advanced_to = Some(time);
+            open.refreshed_to = Some(time);
         }
         self.counters.snapshot_advances += 1;
         Ok(executed)

@@ -43,7 +43,7 @@ impl Operation {
         match self.ask(route, group, Request::Write(write)).await? {
             (Request::Write(write), Reply::Written(written)) => {
                 if let WriteScope::Transaction { snapshot, .. } = write.scope {
-                    self.check_epoch(written.advanced_to.unwrap_or(snapshot))?;
+                    self.check_epoch(written.refreshed_to.unwrap_or(snapshot))?;
                 }
                 Ok((write, written))
             }

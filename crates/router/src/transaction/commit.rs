@@ -48,7 +48,7 @@ impl Worker {
         if groups.is_empty() {
             groups.extend(self.choose_witness(&transaction));
         }
-        let pinning = transaction.shown.pinning_groups().filter(|_| transaction.shared);
+        let pinning = transaction.read_set.pinning_groups().filter(|_| transaction.shared);
         for group in pinning.chain(receipt.as_ref().map(|(home, _)| *home)) {
             if !groups.contains(&group) {
                 groups.push(group);
@@ -188,7 +188,7 @@ impl Commit {
         for &group in self.groups.iter().filter(|_| self.groups.len() > 1) {
             let is_silent = worker.0.links.borrow().is_silent(worker.now().instant, group);
             if let Some(participation) = transaction.writes_at(group).filter(|_| is_silent) {
-                let request = Request::Advance { participation, snapshot: transaction.snapshot };
+                let request = Request::Refresh { participation, snapshot: transaction.snapshot };
                 worker.call(group, request, transaction.watch(group)).await.reply()?;
             }
         }
@@ -224,7 +224,7 @@ impl Commit {
     }
 
     fn prepare(&self, group: GroupId) -> Request {
-        let pins = || self.transaction.shown.pins_in(group).filter(|_| self.transaction.shared);
+        let pins = || self.transaction.read_set.pins_in(group).filter(|_| self.transaction.shared);
         let elsewhere = self.receipt.as_ref().filter(|(home, _)| *home != group);
         Request::Prepare(Prepare {
             pins: pins().map(|(read, pin)| (NameHash::of(&read.route.entry().namespace), pin.clone())).collect(),

@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use waybill_catalog::{Groups, Route};
 use waybill_protocol::{GroupId, Instant, ReadTime, Reply, Request, Timestamp};
 
-use super::advance::conflict;
+use super::refresh::conflict;
 use crate::error::{Cause, is_transient, unexpected_reply};
 use crate::routing::WayOut;
 use crate::runtime::{Answer, lock};
@@ -157,10 +157,10 @@ impl Operation {
         let to = self.worker.tick();
         let Some(transaction) = self.transaction_mut() else { return Ok(()) };
         if !transaction.start_no_earlier_than(to) {
-            if !transaction.may_advance() {
+            if !transaction.may_refresh() {
                 return Err(conflict());
             }
-            self.check_advance(to, &[]).await?;
+            self.check_refresh(to, &[]).await?;
             self.move_snapshot(to);
         }
         Ok(())

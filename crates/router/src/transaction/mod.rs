@@ -4,7 +4,6 @@
 //! prepare it, or its claim replicas will let no router do so, or a group on its list has durably refused it. Anything less certain is
 //! reported as unknown.
 
-mod advance;
 mod claim;
 mod commit;
 mod copies;
@@ -16,9 +15,10 @@ mod in_doubt_after_loss;
 mod look;
 mod loss_watermarks;
 mod own;
+mod read_set;
+mod refresh;
 mod session;
 mod settle;
-mod shown;
 mod shut_out;
 mod state;
 mod status;
@@ -33,9 +33,9 @@ pub use hold::HoldPoint;
 pub(crate) use hold::Holds;
 pub(crate) use loss_watermarks::LossWatermarks;
 pub(crate) use own::OwnAttempts;
+pub(crate) use read_set::{Limit, rests_on_its_lock};
 pub use session::OpenTransaction;
 pub(crate) use session::Sessions;
-pub(crate) use shown::{Limit, rests_on_its_lock};
 pub(crate) use shut_out::TurnedAway;
 pub(crate) use state::{Company, Transaction};
 pub(crate) use status::FENCED;

@@ -207,7 +207,7 @@ impl Worker {
         transaction.may_defer = !transaction.has_lost_twice;
         transaction.may_share = self.now().instant >= session.shares_from;
         if at.is_some() {
-            transaction.shown.fix_snapshot();
+            transaction.read_set.fix_snapshot();
         } else {
             transaction.hearing = Some(hearing);
         }

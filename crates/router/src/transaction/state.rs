@@ -12,7 +12,7 @@ use waybill_protocol::{
 use super::copies::Copies;
 use super::freshness_probe::Hearing;
 use super::habits::WatchedReads;
-use super::shown::{Hold, Limit, Shown};
+use super::read_set::{Hold, Limit, ReadSet};
 use super::shut_out::Client;
 use super::turnstile::Pass;
 use crate::epochs::Epoch;
@@ -33,7 +33,7 @@ pub(crate) struct Transaction {
     pub(super) client: Client,
     /// Every group that has been sent a write, entered before it is sent, so that an abort reaches it.
     pub(super) participants: SmallVec<[Participant; 5]>,
-    pub(crate) shown: Shown,
+    pub(crate) read_set: ReadSet,
     /// Absent if its client, or the router's own work, chose the snapshot.
     pub(super) hearing: Option<Hearing>,
     /// If its write statements reach no group, one of these votes, so that the commit has a record. No token names one,
@@ -102,7 +102,7 @@ impl Transaction {
             expires: worker.now().instant + worker.process().config.transaction_lifetime,
             client: Client::default(),
             participants: SmallVec::new(),
-            shown: Shown::default(),
+            read_set: ReadSet::default(),
             hearing: None,
             witnesses: Groups::new(),
             votes_first: None,
@@ -126,7 +126,7 @@ impl Transaction {
 
     /// Whether the snapshot is now at `time` or later. It moves freely until something has been read or written.
     pub(crate) fn start_no_earlier_than(&mut self, time: Timestamp) -> bool {
-        let untouched = self.shown.readings().is_some_and(<[_]>::is_empty)
+        let untouched = self.read_set.readings().is_some_and(<[_]>::is_empty)
             && self.participants.iter().all(|participant| participant.sequence == 0);
         if untouched {
             self.snapshot = self.snapshot.max(time);
@@ -148,7 +148,7 @@ impl Transaction {
     pub(crate) fn enlist(&mut self, worker: &Worker, route: &Route, group: GroupId) {
         // An open cursor's later pages may show this write, and so reach further than its limit would in committed data.
         if !self.cursors.is_empty() {
-            self.shown.fix_snapshot();
+            self.read_set.fix_snapshot();
         }
         match self.participants.iter_mut().find(|participant| participant.group == group) {
             Some(participant) => participant.locked_until = Timestamp::ZERO,
@@ -162,17 +162,17 @@ impl Transaction {
     }
 
     pub(crate) fn write_scope(&self, group: GroupId, company: Company) -> WriteScope {
-        let may_advance = company.is_movable && self.may_advance();
+        let may_refresh = company.is_movable && self.may_refresh();
         WriteScope::Transaction {
             participation: self.participation(group),
             snapshot: company.ahead_at.unwrap_or(self.snapshot),
             age: self.age,
-            may_advance,
+            may_refresh,
             contended: self.has_queued,
             wounds_from: self.wounds_from,
-            wants_notice: may_advance && company.is_repeatable && company.ahead_at.is_none(),
-            may_share: company.takes_any_match && self.may_advance() && self.may_share && self.is_all_pinned(),
-            pins: self.shown.pins_in(group).map(|(_, pin)| pin.clone()).collect(),
+            wants_notice: may_refresh && company.is_repeatable && company.ahead_at.is_none(),
+            may_share: company.takes_any_match && self.may_refresh() && self.may_share && self.is_all_pinned(),
+            pins: self.read_set.pins_in(group).map(|(_, pin)| pin.clone()).collect(),
             deferred: self.copies.deferred(group),
         }
     }
@@ -186,13 +186,13 @@ impl Transaction {
         self.shared || self.has_queued
     }
 
-    pub(crate) fn may_advance(&self) -> bool {
-        self.shown.readings().is_some() && self.cursors.is_empty()
+    pub(crate) fn may_refresh(&self) -> bool {
+        self.read_set.readings().is_some() && self.cursors.is_empty()
     }
 
     /// Whether groups could keep all that it has read from changing, as they must if it has shared a document.
     pub(super) fn is_all_pinned(&self) -> bool {
-        self.shown.is_all_pinned()
+        self.read_set.is_all_pinned()
     }
 
     /// `changed` is absent if the statements only took locks.
@@ -223,7 +223,7 @@ impl Transaction {
             Some((pin, _)) => Hold::Pin(pin),
             None => Hold::Nothing,
         };
-        self.shown.note_query(route, query, parts, hold);
+        self.read_set.note_query(route, query, parts, hold);
     }
 
     /// Whom to tell if a request to `group` is slow.

@@ -65,10 +65,10 @@ impl Operation {
     async fn search_in_transaction(&mut self, route: &Arc<Route>, write: &WriteOp) -> Result<StatementResult, Fault> {
         let query = write.query().ok_or_else(unexpected_reply)?;
         for _ in 0..TRIES_MAX {
-            let noted = self.transaction().map_or(0, |transaction| transaction.shown.count());
+            let noted = self.transaction().map_or(0, |transaction| transaction.read_set.count());
             let found = self.search(route, write).await?;
             if let Some(transaction) = self.transaction_mut().filter(|_| found.is_some() && query.sort.is_none()) {
-                transaction.shown.note_found(noted, route.names_one_document(trusted(&query.filter)));
+                transaction.read_set.note_found(noted, route.names_one_document(trusted(&query.filter)));
             }
             if let Some(result) = self.write_found(route, write, found, None).await? {
                 return Ok(result);

@@ -42,7 +42,7 @@ pub(crate) struct Ahead {
 pub(crate) struct LockAnswer {
     pub(crate) result: Option<StatementResult>,
     /// When it holds, if that is later than was asked.
-    pub(crate) advanced_to: Option<Timestamp>,
+    pub(crate) refreshed_to: Option<Timestamp>,
     /// As in `RunResult`.
     pub(crate) is_checked: bool,
 }
@@ -56,7 +56,7 @@ pub(super) struct RunResult {
     /// One of them was `Departed`, before its document was delivered.
     pub(super) has_departure: bool,
     /// As in `Written`. Only after a round of locks is the caller left to move the snapshot.
-    advanced_to: Option<Timestamp>,
+    refreshed_to: Option<Timestamp>,
     /// The round was sent `Ahead`, and the snapshot may move there.
     is_checked: bool,
 }
@@ -124,7 +124,7 @@ impl RunResult {
             numbers: statements.iter().map(|statement| statement.number).collect(),
             results: None,
             has_departure: false,
-            advanced_to: None,
+            refreshed_to: None,
             is_checked: false,
         }
     }
@@ -235,7 +235,7 @@ impl Operation {
             (_, Some(Ahead { time, answered })) => {
                 // If it fails, so will the check that is then made as usual.
                 let check =
-                    async { Ok(!Rule::CheckAhead.holds() || this.check_advance(*time, answered).await.is_ok()) };
+                    async { Ok(!Rule::CheckAhead.holds() || this.check_refresh(*time, answered).await.is_ok()) };
                 let answers;
                 (answers, is_checked) = Box::pin(async { try_join(try_join_all(&mut requests), check).await }).await?;
                 answers.into()
@@ -272,7 +272,7 @@ impl Operation {
         }
         if !only_locks {
             let written = || answers.iter().filter_map(|answer| Some((answer.group, answer.written.as_ref()?)));
-            let time_of = |written: &Written| written.advanced_to.or(company.ahead_at);
+            let time_of = |written: &Written| written.refreshed_to.or(company.ahead_at);
             if let Some((time, group)) = written().filter_map(|(group, it)| Some((time_of(it)?, group))).max() {
                 let locked = |result: &StatementResult| matches!(result, StatementResult::Done { matched: true, .. });
                 if !written().all(|(_, written)| time_of(written) == Some(time) || written.results.iter().all(locked)) {
@@ -282,7 +282,7 @@ impl Operation {
                     ));
                 }
                 if !(is_checked && company.ahead_at == Some(time)) {
-                    Box::pin(self.check_advance(time, &[group])).await?;
+                    Box::pin(self.check_refresh(time, &[group])).await?;
                 }
                 self.move_snapshot(time);
             }
@@ -291,7 +291,7 @@ impl Operation {
         if let Some(transaction) = self.transaction_mut() {
             for RunReply { group, statements, written, .. } in &answers {
                 for (statement, result) in statements.iter().zip(written.iter().flat_map(|it| &it.results)) {
-                    transaction.shown.note_result(route, *group, &statement.change, result);
+                    transaction.read_set.note_result(route, *group, &statement.change, result);
                 }
             }
         }
@@ -299,7 +299,7 @@ impl Operation {
         let run = |RunReply { group, numbers, written, .. }| RunResult {
             group,
             numbers,
-            advanced_to: written.as_ref().and_then(|written| written.advanced_to),
+            refreshed_to: written.as_ref().and_then(|written| written.refreshed_to),
             is_checked,
             has_departure: written.iter().flat_map(|written| &written.results).any(is_departure),
             results: written.map(|written| written.results),
@@ -367,14 +367,14 @@ impl Operation {
         let runs = self.send_round(route, round, None, true).await?;
         if runs.iter().any(|run| run.results.is_none()) {
             // It may now hold a lock on a document that has changed since its snapshot, which no pin would notice.
-            if is_ahead || runs.iter().any(|run| run.advanced_to.is_some()) {
+            if is_ahead || runs.iter().any(|run| run.refreshed_to.is_some()) {
                 self.fix_snapshot();
             }
             return Err(Fault::Moved);
         }
-        let answer = |RunResult { results, advanced_to, is_checked, .. }| LockAnswer {
+        let answer = |RunResult { results, refreshed_to, is_checked, .. }| LockAnswer {
             result: results.into_iter().flatten().next(),
-            advanced_to,
+            refreshed_to,
             is_checked,
         };
         Ok(runs.into_iter().map(answer).collect())

@@ -63,7 +63,7 @@ fn a_group_wrongly_taken_for_silent_costs_a_commit_nothing() {
     cluster.start(0, async |client| client.write(add(1, 0)).await);
     cluster.pass(30);
     cluster.commit(0, id(1), None).unwrap();
-    assert!(cluster.requests.iter().any(|(_, request)| matches!(request, Request::Advance { .. })));
+    assert!(cluster.requests.iter().any(|(_, request)| matches!(request, Request::Refresh { .. })));
     assert_eq!(cluster.counts(), [-1, 1, 0]);
 }
 

@@ -168,7 +168,7 @@ fn the_next_writer_is_given_notice_once_all_holders_are_prepared_and_keeps_its_p
     for (attempt, time) in votes {
         primary.call(Request::Decide { attempt, decision: Decision::Commit(time) }).unwrap();
     }
-    assert!(matches!(primary.await_answer(write), Ok(Reply::Written(Written { advanced_to: None, .. }))));
+    assert!(matches!(primary.await_answer(write), Ok(Reply::Written(Written { refreshed_to: None, .. }))));
     assert!(primary.answer(increment).is_none());
 }
 

@@ -84,7 +84,7 @@ impl History {
                 self.primary.send(Request::Release { attempt, floor: Timestamp::ZERO });
                 return;
             };
-            transaction.snapshot = written.advanced_to.unwrap_or(transaction.snapshot);
+            transaction.snapshot = written.refreshed_to.unwrap_or(transaction.snapshot);
             steps.push(step);
         }
         self.open.push((transaction, steps));

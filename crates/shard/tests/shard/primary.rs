@@ -223,15 +223,15 @@ impl Primary {
         }
     }
 
-    pub(crate) fn send_in(&mut self, transaction: &mut Transaction, change: Change, may_advance: bool) -> RequestId {
-        self.send_batch_in(transaction, vec![change], may_advance)
+    pub(crate) fn send_in(&mut self, transaction: &mut Transaction, change: Change, may_refresh: bool) -> RequestId {
+        self.send_batch_in(transaction, vec![change], may_refresh)
     }
 
     pub(crate) fn send_batch_in(
         &mut self,
         transaction: &mut Transaction,
         changes: Vec<Change>,
-        may_advance: bool,
+        may_refresh: bool,
     ) -> RequestId {
         let Transaction { participation, snapshot, .. } = *transaction;
         transaction.participation.sequence += 1;
@@ -241,7 +241,7 @@ impl Primary {
                 participation,
                 snapshot,
                 age: transaction.age,
-                may_advance,
+                may_refresh,
                 may_share: transaction.may_share,
                 contended: transaction.contended,
                 wounds_from: None,

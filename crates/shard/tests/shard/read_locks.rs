@@ -34,7 +34,7 @@ fn send_having_read(primary: &mut Primary, transaction: &Transaction, change: Ch
         participation,
         snapshot,
         age: snapshot,
-        may_advance: true,
+        may_refresh: true,
         may_share: false,
         pins,
         contended: false,
@@ -115,7 +115,7 @@ fn a_busy_document_stays_contended_only_while_its_readers_go_on_to_write_it() {
             primary.write(recount(count));
             let locking = primary.send_in(&mut transaction, lock(), true);
             let Ok(Reply::Written(written)) = primary.await_answer(locking) else { panic!("it was not locked") };
-            transaction.snapshot = written.advanced_to.unwrap();
+            transaction.snapshot = written.refreshed_to.unwrap();
             if writes {
                 assert!(is_done(primary.write_in(&mut transaction, recount(0))));
             }

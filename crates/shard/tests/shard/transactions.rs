@@ -187,7 +187,7 @@ fn a_changed_document_is_a_conflict_unless_the_snapshot_may_advance() {
     primary.write(set(1, 5));
     assert_eq!(failed_with(primary.write_in(&mut strict, set(1, 6))), Code::WriteConflict);
     let write = primary.send_in(&mut flexible, set(1, 6), true);
-    assert!(matches!(primary.await_answer(write), Ok(Reply::Written(Written { advanced_to: Some(_), .. }))));
+    assert!(matches!(primary.await_answer(write), Ok(Reply::Written(Written { refreshed_to: Some(_), .. }))));
 }
 
 #[test]

@@ -144,7 +144,7 @@ impl World {
                 }
                 Ok(Reply::Entries(None)) => (None, Some(Path::LookupRefused)),
                 Ok(Reply::Written(written)) => {
-                    (Some(Stage::Written), written.advanced_to.map(|_| Path::SnapshotAdvanced))
+                    (Some(Stage::Written), written.refreshed_to.map(|_| Path::SnapshotAdvanced))
                 }
                 Ok(Reply::Receipt(Some(_))) => (None, Some(Path::ReceiptRecalled)),
                 Ok(Reply::Transferred(Transferred::Ready(false))) => (None, Some(Path::MoveStepPutOff)),

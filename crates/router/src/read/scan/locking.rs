@@ -29,7 +29,7 @@ struct Grant {
 impl Scan {
     pub(super) async fn first_pages_in_transaction(&mut self, operation: &mut Operation) -> Result<Pages, Fault> {
         let transaction = operation.transaction().ok_or_else(unexpected_reply)?;
-        let (shape, may_lock) = (self.shape(transaction), transaction.may_advance());
+        let (shape, may_lock) = (self.shape(transaction), transaction.may_refresh());
         if !(may_lock && shape.is_some_and(|shape| operation.worker.process().habits.expects_writes(shape))) {
             let pages = self.first_pages(operation, first_time(operation)).await?;
             if !(may_lock && matches!(&pages[..], [only] if only.page.contended)) {
@@ -75,7 +75,7 @@ impl Scan {
         let mut advanced = None;
         if let Some(to) = grants.iter().map(|grant| grant.time).max().filter(|&to| to > snapshot) {
             let vouching = self.groups_at(&grants, to);
-            let check = async { if checked_to == to { Ok(()) } else { operation.check_advance(to, &vouching).await } };
+            let check = async { if checked_to == to { Ok(()) } else { operation.check_refresh(to, &vouching).await } };
             match join(check, self.pages_at(operation, &grants, to)).await {
                 (Ok(()), pages) => {
                     operation.move_snapshot(to);
@@ -127,7 +127,7 @@ impl Scan {
             let ahead = (time > snapshot).then(|| Ahead { time, answered: self.groups_at(&grants, time) });
             let answers = operation.lock_before_reading(&self.route, &groups, read, ahead).await?;
             let mut noticed = None;
-            for (&place, LockAnswer { result, advanced_to, is_checked }) in places.iter().zip(answers) {
+            for (&place, LockAnswer { result, refreshed_to, is_checked }) in places.iter().zip(answers) {
                 let locked = match result {
                     Some(StatementResult::Locked(locked)) => Some(locked),
                     Some(StatementResult::Next) => {
@@ -139,7 +139,7 @@ impl Scan {
                 let transaction = operation.transaction_mut().ok_or_else(unexpected_reply)?;
                 transaction.has_queued |= locked.as_ref().is_some_and(|it| it.contended);
                 checked_to = if is_checked { time } else { checked_to };
-                grants[place] = Grant { locked: locked.filter(|_| uses_documents), time: advanced_to.unwrap_or(time) };
+                grants[place] = Grant { locked: locked.filter(|_| uses_documents), time: refreshed_to.unwrap_or(time) };
             }
             time = grants.iter().map(|grant| grant.time).fold(time, Timestamp::max);
             if noticed.is_some() {

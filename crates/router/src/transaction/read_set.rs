@@ -23,7 +23,7 @@ const READINGS_MAX: usize = 64;
 const READINGS_BYTES_MAX: usize = 256 << 10;
 
 #[derive(Default)]
-pub(crate) struct Shown {
+pub(crate) struct ReadSet {
     readings: Vec<Reading>,
     is_fixed: bool,
     /// It has been shown something that is not among the readings, and that no lock holds.
@@ -56,7 +56,7 @@ pub(crate) struct Limit {
     pub(crate) index: Option<IndexId>,
 }
 
-impl Shown {
+impl ReadSet {
     /// For a reply that no move could check.
     pub(crate) fn fix_snapshot(&mut self) {
         *self = Self { readings: Vec::new(), is_fixed: true, has_unlisted: true };

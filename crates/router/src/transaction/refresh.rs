@@ -12,7 +12,7 @@ use futures::future::{try_join, try_join_all};
 use waybill_document::Code;
 use waybill_protocol::{GroupId, Read, ReadTime, Request, Rule, Timestamp, Yield};
 
-use super::shown::{Limit, Reading};
+use super::read_set::{Limit, Reading};
 use crate::Operation;
 use crate::error::{Cause, Fault, is_transient};
 use crate::runtime::Answer;
@@ -23,9 +23,9 @@ const PAGES_MAX: usize = 8;
 impl Operation {
     /// Nothing read at `to` may be shown before this has succeeded, and the groups `vouching` have each answered a write at
     /// that time, which shows that they still held the transaction's locks.
-    pub(crate) async fn check_advance(&self, to: Timestamp, vouching: &[GroupId]) -> Result<(), Cause> {
-        let Some(transaction) = self.transaction().filter(|_| Rule::ValidateAdvance.holds()) else { return Ok(()) };
-        let readings = transaction.shown.readings().ok_or_else(conflict)?;
+    pub(crate) async fn check_refresh(&self, to: Timestamp, vouching: &[GroupId]) -> Result<(), Cause> {
+        let Some(transaction) = self.transaction().filter(|_| Rule::ValidateRefresh.holds()) else { return Ok(()) };
+        let readings = transaction.read_set.readings().ok_or_else(conflict)?;
         // An abort gives up the leases at the router's time. One that comes later than this does so at or above `to`.
         let trusts_leases = self.worker.is_still_running(transaction);
         let is_leased = |group| trusts_leases && transaction.has_lease(group, to);
@@ -33,7 +33,7 @@ impl Operation {
             !vouching.contains(&group) && transaction.writes_at(group).is_some() && !is_leased(group)
         };
         let locks = transaction.groups().into_iter().filter(has_locks).map(|group| {
-            let request = Request::Advance { participation: transaction.participation(group), snapshot: to };
+            let request = Request::Refresh { participation: transaction.participation(group), snapshot: to };
             self.worker.call(group, request, transaction.watch(group)).map(Answer::reply)
         });
         let unlocked = readings.iter().filter(|reading| !reading.locked_in().is_some_and(is_leased));
