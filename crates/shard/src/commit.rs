@@ -14,7 +14,6 @@ use waybill_protocol::{
 };
 use waybill_storage::{Store, StoreError};
 
-use crate::burden::rows_to_stage;
 use crate::claim_replicas::claiming_namesakes;
 use crate::edit::FinishedEdit;
 use crate::effort::{LOCKS_PER_ROW, ROWS_PER_STATEMENT, TRANSACTION_BYTES_PER_ROW};
@@ -26,6 +25,7 @@ use crate::open::LOST_WITH_PRIMARY;
 use crate::overlay::Secrecy;
 use crate::prepared::{Ending, PreparedTransaction, PreparedWrite, collections_of};
 use crate::read_locks::DEFERRED_TOO_LATE;
+use crate::recovery_cost::rows_to_stage;
 use crate::sessions::{Fate, Session, committed_namesakes};
 use crate::shard::{Progress, Shard};
 use crate::waiting::Wait;
@@ -264,7 +264,7 @@ impl Shard {
                 return Ok(false);
             }
         };
-        self.prepared.burden.note_progress(rows, self.now.instant);
+        self.prepared.recovery_cost.note_progress(rows, self.now.instant);
         // A commit that has begun is finished, whoever asks.
         let decision = begun_at.map_or(decision, Decision::Commit);
         if decision == Decision::Superseded {

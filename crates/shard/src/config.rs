@@ -27,7 +27,7 @@ pub struct ShardConfig {
     pub transaction_bytes_max: usize,
     /// For all open transactions together; see `crowding`.
     pub open_bytes_max: usize,
-    /// For the ordinary transactions that are prepared, and again for the large ones; see `burden`.
+    /// For the ordinary transactions that are prepared, and again for the large ones; see `recovery_cost`.
     pub prepared_rows_max: usize,
     pub transaction_lifetime: Duration,
     /// How long a driver may go on retrying a write. Its receipt is kept at least twice as long.

@@ -9,7 +9,6 @@
 
 mod acknowledged;
 mod activity;
-mod burden;
 mod cache;
 mod claim_replicas;
 mod collections;
@@ -65,6 +64,7 @@ mod rank;
 mod read;
 mod read_locks;
 mod receipts;
+mod recovery_cost;
 mod replaced;
 mod reserve;
 mod restores;

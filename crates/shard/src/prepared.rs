@@ -25,7 +25,6 @@ use waybill_protocol::{
 };
 use waybill_storage::{Mutation, Rows, Scan, Store, StoreError, Table};
 
-use crate::burden::Burden;
 use crate::edit::{FinishedEdit, StoredEdit};
 use crate::halt::decode_row;
 use crate::increment::Increment;
@@ -33,6 +32,7 @@ use crate::keys::{self, DocumentKey};
 use crate::locks::{LockKey, Locks, Mode};
 use crate::moves::PinnedKeys;
 use crate::overlay::{Overlay, View};
+use crate::recovery_cost::RecoveryCost;
 use crate::shard::Shard;
 use crate::upkeep::Marks;
 
@@ -102,7 +102,7 @@ pub(crate) enum Stage<P> {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PrepareRecord {
-    /// Its weight; see `burden`.
+    /// Its weight; see `recovery_cost`.
     pub(crate) rows: usize,
     pub(crate) edits: Vec<StoredEdit>,
     pub(crate) increments: Vec<(DocumentKey, Increment)>,
@@ -283,7 +283,7 @@ pub(crate) struct PreparedTransactions {
     /// The retryable statements that prepared transactions are carrying out.
     receipts: BTreeSet<(TransactionId, u32)>,
     prepared: usize,
-    pub(crate) burden: Burden,
+    pub(crate) recovery_cost: RecoveryCost,
     newest: Timestamp,
 }
 
@@ -369,7 +369,7 @@ impl PreparedTransactions {
         if prepared.committed_at.is_none() {
             self.receipts.extend(prepared.receipt.iter().map(|receipt| (receipt.id, receipt.statement)));
             self.prepared += 1;
-            self.burden.add(prepared.rows, prepared.held_since);
+            self.recovery_cost.add(prepared.rows, prepared.held_since);
         }
         self.newest = self.newest.max(prepared.prepared_at);
         self.by_id.insert(prepared.participant_list.id, prepared.participant_list.attempt);
@@ -491,7 +491,7 @@ impl PreparedTransactions {
             overlay.log(Mutation::Delete { table: Table::Records, key: &keys::precommitted(prepared.prepared_at) });
         }
         self.prepared -= 1;
-        self.burden.remove(prepared.rows);
+        self.recovery_cost.remove(prepared.rows);
         match committed_at.filter(|_| Rule::KeepOutcome.holds()) {
             Some(time) => {
                 (prepared.committed_at, prepared.doubt_at) = (Some(time), doubt_at);

@@ -11,7 +11,6 @@ use std::collections::{BTreeSet, VecDeque};
 use waybill_protocol::{Attempt, GroupId, Instant, Now, ParticipantList, Rule, Term, Timestamp, TransactionId};
 use waybill_storage::{Store, StoreError};
 
-use crate::burden::{INHERITED_BYTES_PER_ROW, ROWS_PER_FETCH};
 use crate::collections::Definitions;
 use crate::documents::Version;
 use crate::edit::StoredEdit;
@@ -23,6 +22,7 @@ use crate::prefetch::{Prefetch, PrefetchId};
 use crate::prepared::{
     PrepareRecord, PreparedTransaction, Reach, Record, Stage, Staged, collections_of, first_key, rows_from,
 };
+use crate::recovery_cost::{INHERITED_BYTES_PER_ROW, ROWS_PER_FETCH};
 use crate::{Shard, ShardConfig};
 
 /// Call `take_turn` until it gives the shard, and `poll_prefetch` after each.

@@ -10,9 +10,9 @@ use waybill_protocol::{CollectionId, CollectionRef, KeySpan, Sample, Timestamp, 
 use waybill_storage::Store;
 
 use super::walk::{Limits, Walk, relist};
-use crate::burden::rows_to_stage;
 use crate::escrow::Pool;
 use crate::halt::Result;
+use crate::recovery_cost::rows_to_stage;
 use crate::shard::Shard;
 use crate::waiting::Wait;
 

@@ -31,7 +31,7 @@ const LOOK_AGAIN: Duration = Duration::from_millis(20);
 
 /// The rows that a group holds prepared, in ordinary transactions and in large ones.
 #[derive(Default)]
-pub(crate) struct Burden([Class; 2]);
+pub(crate) struct RecoveryCost([Class; 2]);
 
 #[derive(Default)]
 struct Class {
@@ -45,7 +45,7 @@ fn class_of(rows: usize) -> usize {
     usize::from(rows > ORDINARY_ROWS_MAX)
 }
 
-impl Burden {
+impl RecoveryCost {
     pub(crate) fn add(&mut self, rows: usize, now: Instant) {
         self.0[class_of(rows)].rows += rows;
         self.note_progress(rows, now);
@@ -84,12 +84,13 @@ impl Shard {
 
     /// The last to be let in may pass the limit, so that no transaction is refused for its size alone.
     pub(crate) fn lacks_room(&self, prepare: &Prepare, rows: usize) -> bool {
-        self.prepared.burden.0[class_of(rows)].rows >= self.config.prepared_rows_max && self.must_prepare(prepare, rows)
+        self.prepared.recovery_cost.0[class_of(rows)].rows >= self.config.prepared_rows_max
+            && self.must_prepare(prepare, rows)
     }
 
     /// Returns once there is room, or waiting for it has become pointless.
     pub(crate) fn await_room(&mut self, prepare: &Prepare) -> Result<(), Wait> {
-        if self.prepared.burden.0.iter().all(|class| class.rows < self.config.prepared_rows_max) {
+        if self.prepared.recovery_cost.0.iter().all(|class| class.rows < self.config.prepared_rows_max) {
             return Ok(());
         }
         // It may look many times, and needs to know only whether it is large.
@@ -101,7 +102,7 @@ impl Shard {
             }
         }
         self.effort += rows.min(self.config.rows_per_turn as usize) / KEYS_PER_ROW;
-        let is_moving = self.now.instant - self.prepared.burden.0[class_of(rows)].moved_at < STANDSTILL;
+        let is_moving = self.now.instant - self.prepared.recovery_cost.0[class_of(rows)].moved_at < STANDSTILL;
         if is_moving && self.lacks_room(prepare, rows) {
             Err(Wait::Until(self.now.instant + LOOK_AGAIN))
         } else {
