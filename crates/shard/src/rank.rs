@@ -5,7 +5,7 @@
 //! - One that has a busy document to itself gets a head start, since a whole queue waits for as long as it does.
 //! - By age alone, increments, which could all share a document, would alternate with writers that need it alone, and pass
 //!   in twos and threes. So the increments of each stretch of time count as being as old as its start, and pass as one
-//!   *convoy*. The longer they have waited, the longer the stretch. Every group draws the stretches alike, so a convoy that
+//!   *priority batch*. The longer they have waited, the longer the stretch. Every group draws the stretches alike, so a priority batch that
 //!   has one document is also first in line for the next.
 
 use std::ops::RangeInclusive;
@@ -15,12 +15,12 @@ use waybill_protocol::{Change, Request, Statement, Timestamp, Write, WriteScope}
 
 use crate::increment::{Increment, Roles};
 
-/// Within these, twice its age. If it were ever less than a stretch, it could lose to a convoy that was waiting for it.
+/// Within these, twice its age. If it were ever less than a stretch, it could lose to a priority batch that was waiting for it.
 const HEAD_START: RangeInclusive<Duration> = Duration::from_millis(500)..=Duration::from_secs(4);
 /// Powers of two, so that a longer stretch is made of shorter ones.
 const STRETCH_MS_MIN: u64 = 128;
 const STRETCH_MS_MAX: u64 = 1024;
-/// A convoy keeps its order of age, in this fraction of its stretch.
+/// A priority batch keeps its order of age, in this fraction of its stretch.
 const SQUEEZE: u32 = 128;
 /// Larger requests are not looked through.
 const STATEMENTS_MAX: usize = 8;
@@ -36,13 +36,13 @@ pub(crate) fn rank(request: &Request, now: Timestamp) -> Timestamp {
     }
 }
 
-/// The rank in the same convoy of one who came this much later.
+/// The rank in the same priority batch of one who came this much later.
 pub(crate) fn behind(rank: Timestamp, by: Duration) -> Timestamp {
     rank.after(by / SQUEEZE)
 }
 
-/// The rank of the request's convoy, if it belongs in one that is ahead of its `present` rank.
-pub(crate) fn convoy(request: &Request, present: Timestamp, now: Timestamp) -> Option<Timestamp> {
+/// The rank of the request's priority batch, if it belongs in one that is ahead of its `present` rank.
+pub(crate) fn priority_batch(request: &Request, present: Timestamp, now: Timestamp) -> Option<Timestamp> {
     let Request::Write(Write { scope, statements, .. }) = request else { return None };
     let WriteScope::Transaction { age, contended, may_share: true, .. } = scope else { return None };
     let waited_ms = now.to_unix().saturating_sub(age.to_unix()).as_millis() as u64;

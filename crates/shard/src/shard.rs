@@ -44,7 +44,7 @@ use crate::overlay::{EntryNumber, Overlay};
 use crate::passed_on::PassedOn;
 use crate::prefetch::{Cached, Parks, Prefetch, PrefetchId, Prefetches};
 use crate::prepared::PreparedTransactions;
-use crate::rank::{convoy, rank};
+use crate::rank::{priority_batch, rank};
 use crate::replaced::Closing;
 use crate::right_of_way::RightsOfWay;
 use crate::rota::Rota;
@@ -289,13 +289,13 @@ impl Shard {
                 let time = self.timeline.clock().max(now.wall);
                 let rank = rank(&request, time);
                 // With nobody to pass, it is not worth parsing.
-                let convoy = (self.waiting.len() > 0).then(|| {
+                let priority_batch = (self.waiting.len() > 0).then(|| {
                     self.show_activity(id, &request);
-                    let convoy = convoy(&request, rank, time);
+                    let priority_batch = priority_batch(&request, rank, time);
                     self.config.activity.end();
-                    convoy
+                    priority_batch
                 });
-                let rank = convoy.flatten().unwrap_or(rank);
+                let rank = priority_batch.flatten().unwrap_or(rank);
                 let (arrived, progress) = (now.instant, Progress::default());
                 let task = Task { link, id, request, rank, arrived, behind: None, reported: (0, arrived), progress };
                 if let Some(failure) = self.reason_to_shed(&task.request) {

@@ -21,7 +21,7 @@ use crate::halt::fail;
 use crate::locks::{LockKey, Locks};
 use crate::outbox::{Gate, Round};
 use crate::prepared::PreparedTransaction;
-use crate::rank::convoy;
+use crate::rank::priority_batch;
 use crate::read_locks::is_read_lock;
 use crate::shard::{Shard, Task};
 use crate::windows::{Need, Windows};
@@ -174,10 +174,15 @@ impl Waiting {
         now - task.behind.get_or_insert((holder, now)).1
     }
 
-    /// Moves an increment up to its convoy. Returns its transaction's new rank.
-    fn join_convoy(&mut self, locks: &mut Locks, ticket: Ticket, now: Timestamp) -> Option<(Attempt, Timestamp)> {
+    /// Moves an increment up to its priority batch. Returns its transaction's new rank.
+    fn join_priority_batch(
+        &mut self,
+        locks: &mut Locks,
+        ticket: Ticket,
+        now: Timestamp,
+    ) -> Option<(Attempt, Timestamp)> {
         let Some(Parked { task, wait: Wait::ToWrite(key), .. }) = self.parked.get_mut(&ticket) else { return None };
-        let rank = convoy(&task.request, task.rank, now)?;
+        let rank = priority_batch(&task.request, task.rank, now)?;
         locks.dequeue(key, ticket, std::mem::replace(&mut task.rank, rank));
         locks.enqueue(&Wait::ToWrite(key.clone()), ticket, task.rank, false);
         writer(&task.request).map(|(attempt, _)| (attempt, rank))
@@ -300,7 +305,7 @@ impl Shard {
 
     fn review_waiter(&mut self, store: &dyn Store, ticket: Ticket) -> Result<(), StoreError> {
         let time = self.timeline.clock().max(self.now.wall);
-        if let Some((attempt, rank)) = self.waiting.join_convoy(&mut self.locks, ticket, time) {
+        if let Some((attempt, rank)) = self.waiting.join_priority_batch(&mut self.locks, ticket, time) {
             self.open.get_mut(attempt).into_iter().for_each(|open| open.rank = open.rank.min(rank));
         }
         let Some(Parked { task, wait, .. }) = self.waiting.parked.get(&ticket) else { return Ok(()) };

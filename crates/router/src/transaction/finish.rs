@@ -9,9 +9,9 @@ use futures::channel::oneshot;
 use waybill_document::Code;
 use waybill_protocol::{Decision, ParticipantList, RouterMessage, Rule, TransactionId, Vote};
 
+use super::retry_limiter::Pass;
 use super::session::{IN_USE_PAUSE, Stage, aborted};
 use super::status::Sought;
-use super::turnstile::Pass;
 use super::{Outcome, Transaction};
 use crate::error::Cause;
 use crate::{Advice, Error, RecoveryToken, Result, Worker};

@@ -40,7 +40,7 @@ pub(super) struct Session {
     pub(super) stage: Stage,
     /// The age of a transaction that lost a conflict. The next keeps it, so that a rerun cannot starve.
     pub(super) age: Option<Timestamp>,
-    /// It lost to other work, and not to an outage, so its rerun goes through the `turnstile`.
+    /// It lost to other work, and not to an outage, so its rerun goes through the `retry_limiter`.
     pub(super) was_crowded_out: bool,
     /// The last to start was itself a rerun.
     was_rerun: bool,
@@ -165,7 +165,7 @@ impl Worker {
         at: Option<Timestamp>,
     ) -> Result<Box<Transaction>> {
         let pass = match start.then(|| self.process().sessions.crowded_out_age(id)).flatten() {
-            Some(age) => Box::pin(self.0.turnstile.enter(self, age)).await,
+            Some(age) => Box::pin(self.0.retry_limiter.enter(self, age)).await,
             None => None,
         };
         let hang_up = |cause| Error { cause, advice: Advice::HangUp };

@@ -27,7 +27,7 @@ use crate::Worker;
 const OLDEST: RangeInclusive<usize> = 8..=1024;
 /// More, so that one who has just lost need not wait for a whole crowd that is stuck on other documents.
 const YOUNGEST_MAX: usize = 2;
-/// A rerun that takes longer stops counting, so that idle or stranded ones cannot close the turnstile.
+/// A rerun that takes longer stops counting, so that idle or stranded ones cannot close the retry limiter.
 const PASS_LIFETIME: Duration = Duration::from_millis(500);
 /// Well within the two minutes for which drivers rerun a transaction.
 const WAIT_MAX: Duration = Duration::from_secs(30);
@@ -48,7 +48,7 @@ struct Window(AtomicUsize);
 type Rank = (Timestamp, u64);
 
 #[derive(Default)]
-pub(crate) struct Turnstile {
+pub(crate) struct RetryLimiter {
     oldest: Passes,
     youngest: Passes,
     window: Arc<Window>,
@@ -60,9 +60,9 @@ pub(crate) struct Turnstile {
 struct Passes(RefCell<Vec<(Weak<()>, Instant)>>);
 
 /// A place in line, given up when it is dropped.
-struct Place<'a>(&'a Turnstile, Rank);
+struct Place<'a>(&'a RetryLimiter, Rank);
 
-impl Turnstile {
+impl RetryLimiter {
     pub(crate) async fn enter(&self, worker: &Worker, age: Timestamp) -> Option<Pass> {
         let place = Place(self, (age, self.arrivals.replace(self.arrivals.get() + 1)));
         let arrived = worker.now().instant;
