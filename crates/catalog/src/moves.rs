@@ -57,7 +57,7 @@ pub struct Moves {
 pub struct Move {
     pub id: MoveId,
     /// Only the router that stored this number may carry the move under it.
-    pub leg: u32,
+    pub migration_attempt: u32,
     pub donor: GroupId,
     pub recipient: GroupId,
     pub min: Document,
@@ -118,7 +118,17 @@ impl CollectionEntry {
         let (donor, min) = (layout.ranges[places.start].group, layout.ranges[places.start].min.clone());
         let (max, keys) = (layout.max_of(places.end - 1)?, layout.keys_at(places)?);
         let id = MoveId(self.moves.last.0 + 1);
-        Ok((donor != to).then_some(Move { id, leg: 0, donor, recipient: to, min, max, keys, bytes: 0, by_hand: false }))
+        Ok((donor != to).then_some(Move {
+            id,
+            migration_attempt: 0,
+            donor,
+            recipient: to,
+            min,
+            max,
+            keys,
+            bytes: 0,
+            by_hand: false,
+        }))
     }
 
     /// For a move that this entry proposed. `by_hand` is the time, if an operator asked. `None` if it must wait for
@@ -136,9 +146,13 @@ impl CollectionEntry {
         Ok(Some(next))
     }
 
-    pub fn with_next_leg(&self, id: MoveId) -> Self {
+    pub fn with_next_migration_attempt(&self, id: MoveId) -> Self {
         let mut next = self.revised();
-        next.moves.running.iter_mut().filter(|running| running.id == id).for_each(|running| running.leg += 1);
+        next.moves
+            .running
+            .iter_mut()
+            .filter(|running| running.id == id)
+            .for_each(|running| running.migration_attempt += 1);
         next
     }
 
@@ -346,7 +360,7 @@ impl Move {
     fn to_document(&self) -> RawDocumentBuf {
         let document = rawdoc! {
             "id": self.id.0 as i64,
-            "leg": i64::from(self.leg),
+            "leg": i64::from(self.migration_attempt),
             "donor": i64::from(self.donor.0),
             "recipient": i64::from(self.recipient.0),
             "min": owned(&self.min),
@@ -361,7 +375,7 @@ impl Move {
         let document = value.as_document()?;
         Some(Self {
             id: move_id(document, "id").ok()?,
-            leg: number(document, "leg").ok()?,
+            migration_attempt: number(document, "leg").ok()?,
             donor: GroupId(number(document, "donor").ok()?),
             recipient: GroupId(number(document, "recipient").ok()?),
             min: shared(document.get_document("min").ok()?),

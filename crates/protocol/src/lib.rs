@@ -56,7 +56,8 @@ pub use roster::{Replacement, Roster};
 pub use rule::Rule;
 pub use session::{Glimpse, LiveSession, NameFilter, NameHash, Outcomes, SessionCursor, SessionPage};
 pub use transfer::{
-    Backlog, Holding, Leg, Pace, Parcel, Recipient, Sample, Sending, Step, Transfer, Transferred, Usage,
+    Backlog, Holding, MigrationAttempt, MigrationBatch, Pace, Recipient, Sample, Sending, Step, Transfer, Transferred,
+    Usage,
 };
 pub use wall_clock::WallClock;
 pub use witnesses::{Testimony, Witnesses, corrected};

@@ -60,8 +60,8 @@ pub enum RouterMessage {
     RightOfWay(RightOfWay),
     /// From the backup that relays for this router: what it has yet to send to it. Good for `RELAY_NEWS_LIFETIME`.
     RelayBacklog { unsent_bytes: usize },
-    /// Tells a donor that nobody carries this leg any longer, so that the move is resumed sooner. It may be lost.
-    GaveUp(crate::Leg),
+    /// Tells a donor that nobody carries this migration attempt any longer, so that the move is resumed sooner. It may be lost.
+    GaveUp(crate::MigrationAttempt),
 }
 
 /// Asks that a collection's writers wait, if they began after one write that keeps losing its document to them.

@@ -100,8 +100,8 @@ pub enum Rule {
     CatchUp,
     /// A donor's new primary knows which documents are still to be sent again.
     LogChanges,
-    /// A move that resumes sends again the parcel that was on its way.
-    ResendParcel,
+    /// A move that resumes sends again the batch that was on its way.
+    ResendMigrationBatch,
     /// A range is not handed over while a prepared transaction holds any of it.
     DrainPrepared,
     /// A range's receipts move with it.
@@ -219,7 +219,7 @@ impl Rule {
         Rule::CloseClaimReplicas,
         Rule::CatchUp,
         Rule::LogChanges,
-        Rule::ResendParcel,
+        Rule::ResendMigrationBatch,
         Rule::DrainPrepared,
         Rule::CarryReceipts,
         Rule::HideOrphans,

@@ -15,24 +15,24 @@ use crate::{
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Transfer {
-    /// The donor starts to note changes to these keys, or goes back to the last parcel that it knows was stored.
+    /// The donor starts to note changes to these keys, or goes back to the last batch that it knows was stored.
     /// Answered with `Offered`.
-    Offer { leg: Leg, keys: KeySpan, mover: RouterId, recipient: Recipient },
-    /// The recipient gets ready to hold these keys unseen, and shuts out earlier legs. Answered with `Receiving`.
-    Receive { leg: Leg, keys: KeySpan },
+    Offer { migration_attempt: MigrationAttempt, keys: KeySpan, mover: RouterId, recipient: Recipient },
+    /// The recipient gets ready to hold these keys unseen, and shuts out earlier migration attempts. Answered with `Receiving`.
+    Receive { migration_attempt: MigrationAttempt, keys: KeySpan },
     /// Whether the recipient has built all the collection's indexes. Answered with `Ready`.
-    CheckIndexes { leg: Leg },
-    /// Answered with `Parcel`. A `gentle` one is small, for a recipient that has live traffic. Steps may be larger where
+    CheckIndexes { migration_attempt: MigrationAttempt },
+    /// Answered with `MigrationBatch`. A `gentle` one is small, for a recipient that has live traffic. Steps may be larger where
     /// everything is slow, so this and `Survey` say how long the last one took.
     Export { step: Step, gentle: bool, last_took: Duration },
-    /// Parcels are applied once each, in order. Answered with `Imported`.
-    Import { leg: Leg, sequence: u64, parcel: Parcel },
+    /// Batches are applied once each, in order. Answered with `Imported`.
+    Import { migration_attempt: MigrationAttempt, sequence: u64, migration_batch: MigrationBatch },
     /// Holds the collection's new writes back for at most `lease`, and waits for transactions to let go of the keys.
     /// With `evict`, open ones that linger are aborted. Answered with `Ready`.
     Pause { step: Step, lease: Duration, evict: bool },
     /// Holds them back for `lease` from now, and waits for nothing. Answered with `Ready`.
     Prolong { step: Step, lease: Duration },
-    /// Installs `next` and gives its last move a time above `floor`, provided that every change is in the parcels
+    /// Installs `next` and gives its last move a time above `floor`, provided that every change is in the batches
     /// before this step. `size` is that of the recipient's copy. Answered with `Reply::Placement`, or else with `Ready(false)`.
     HandOver { step: Step, next: Box<Collection>, floor: Timestamp, size: Tally },
     /// One page of a sample of the documents that have these keys. Answered with `Samples`.
@@ -77,18 +77,18 @@ pub struct Recipient {
 
 /// One router's stretch of a move. When it is cut short, the catalog numbers another, which goes on from there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Leg {
+pub struct MigrationAttempt {
     pub collection: CollectionId,
     pub of: MoveId,
     pub number: u32,
 }
 
-/// A point in one leg, with one primary of the donor. Its successor refuses to go on until it has a new `Offer`.
+/// A point in one migration attempt, with one primary of the donor. Its successor refuses to go on until it has a new `Offer`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Step {
-    pub leg: Leg,
+    pub migration_attempt: MigrationAttempt,
     pub term: Term,
-    /// How many of the leg's parcels the recipient has stored.
+    /// How many of the migration attempt's batches the recipient has stored.
     #[serde(deserialize_with = "crate::countable")]
     pub sequence: u64,
 }
@@ -98,9 +98,9 @@ pub enum Transferred {
     Offered(Term),
     /// If false, ask again later.
     Ready(bool),
-    /// A group that has live traffic gives a `rest`: how long to wait before the next parcel, which may be no time.
-    Parcel {
-        parcel: Parcel,
+    /// A group that has live traffic gives a `rest`: how long to wait before the next batch, which may be no time.
+    MigrationBatch {
+        migration_batch: MigrationBatch,
         left: Backlog,
         rest: Option<Duration>,
     },
@@ -144,7 +144,7 @@ pub enum Transferred {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Parcel {
+pub struct MigrationBatch {
     /// Each replaces any earlier copy with its `_id` and shard key.
     #[serde(deserialize_with = "crate::well_formed")]
     pub documents: Vec<Document>,
@@ -153,13 +153,13 @@ pub struct Parcel {
     pub sessions: Vec<LiveSession>,
 }
 
-impl Parcel {
+impl MigrationBatch {
     pub fn is_empty(&self) -> bool {
         self.documents.is_empty() && self.departed.is_empty() && self.sessions.is_empty()
     }
 }
 
-/// What the donor had still to send, when it made a parcel.
+/// What the donor had still to send, when it made a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Backlog {
     FirstPass,

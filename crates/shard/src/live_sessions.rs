@@ -27,7 +27,7 @@ use crate::waiting::Wait;
 const SESSIONS_PER_TURN: usize = 200;
 /// Passing one over costs far less.
 const ROWS_PER_TURN: usize = 10 * SESSIONS_PER_TURN;
-/// Of receipts, on one page of sessions or in one parcel.
+/// Of receipts, on one page of sessions or in one batch.
 pub(crate) const PAGE_BYTES: usize = 1 << 20;
 
 #[derive(Default)]

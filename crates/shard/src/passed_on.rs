@@ -50,7 +50,7 @@ struct Feed {
 pub(crate) enum FeedPlace {
     /// The pass began when the log was about to get that `row`.
     Pass { next: SessionCursor, row: u64 },
-    /// `rest` is where to go on within the row's session, if its receipts did not fit in one parcel.
+    /// `rest` is where to go on within the row's session, if its receipts did not fit in one batch.
     Log { row: u64, rest: Option<SessionCursor> },
 }
 

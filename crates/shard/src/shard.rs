@@ -316,7 +316,7 @@ impl Shard {
             | RouterMessage::Unanswered { .. }
             | RouterMessage::Relay { .. }
             | RouterMessage::RelayBacklog { .. } => {}
-            RouterMessage::GaveUp(leg) => self.note_given_up(leg),
+            RouterMessage::GaveUp(migration_attempt) => self.note_given_up(migration_attempt),
             RouterMessage::RightOfWay(right) => self.rights_of_way.grant(right, now.instant),
             RouterMessage::KeepLock { attempt, key } => {
                 DocumentKey::from_row(&key.0).into_iter().for_each(|key| self.keep_lock(attempt, &key));

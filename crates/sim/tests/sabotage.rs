@@ -38,7 +38,7 @@ fn catch(rule: Rule) -> Option<String> {
         Rule::InheritLocks => "inherited_prepare",
         Rule::FreshAboveDecided => "fresh_after_decision",
         Rule::RestartGate => "restart_gate",
-        Rule::ResendParcel => return catch_by_answer("lost_parcel", |count| count.parse::<u32>().is_ok()),
+        Rule::ResendMigrationBatch => return catch_by_answer("lost_parcel", |count| count.parse::<u32>().is_ok()),
         Rule::Ceiling => return catch_by_answer("read_before_failover", |invoice| invoice == "sent"),
         Rule::HonourLeases => return catch_by_answer("wounded_leaseholder", |invoice| invoice == "sent"),
         Rule::SpareShares

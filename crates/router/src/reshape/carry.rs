@@ -1,4 +1,4 @@
-//! Carrying one leg of a move: from wherever the donor has got to, up to the moment that it hands the range over.
+//! Carrying one migration attempt of a move: from wherever the donor has got to, up to the moment that it hands the range over.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,7 +6,8 @@ use std::time::Duration;
 use waybill_catalog::{CollectionEntry, Move, Route, Turn};
 use waybill_document::Code;
 use waybill_protocol::{
-    Backlog, Instant, Leg, Placement, Recipient, Reply, Request, Step, Tally, Timestamp, Transfer, Transferred,
+    Backlog, Instant, MigrationAttempt, Placement, Recipient, Reply, Request, Step, Tally, Timestamp, Transfer,
+    Transferred,
 };
 
 use super::called_off;
@@ -21,8 +22,8 @@ const LEASE_MAX: Duration = Duration::from_secs(2);
 const RESPITE_MIN: Duration = Duration::from_millis(20);
 /// How long an open transaction may keep a range from moving before it is aborted.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// If writes outrun this many parcels of changes, they are paused all the same.
-const CATCH_UP_PARCELS_MAX: u32 = 100;
+/// If writes outrun this many batches of changes, they are paused all the same.
+const CATCH_UP_MIGRATION_BATCHES_MAX: u32 = 100;
 /// Well within the time after which a donor takes its router to have gone.
 const REST_MAX: Duration = Duration::from_secs(2);
 const SPACING_PAUSE: Duration = Duration::from_millis(250);
@@ -39,7 +40,7 @@ struct Carrier<'a> {
     /// How much of the range the recipient holds.
     size: Tally,
     recipient_is_busy: bool,
-    /// Either group had live traffic during the last parcel.
+    /// Either group had live traffic during the last batch.
     is_beside_traffic: bool,
     last_took: Duration,
     /// For how long it lets another move keep the turn.
@@ -50,7 +51,7 @@ enum Tried {
     HandedOver(Placement),
     /// Transactions were in the way.
     HeldUp,
-    /// The pause ran out first. So many changes were left after its first parcel, and after its last.
+    /// The pause ran out first. So many changes were left after its first batch, and after its last.
     Outrun {
         first: usize,
         last: usize,
@@ -68,15 +69,17 @@ pub(super) struct Handover {
 impl Worker {
     /// After an error in the move's turn, only the donor knows whether it handed over.
     pub(super) async fn carry(&self, entry: &CollectionEntry, current: &Move) -> Result<Handover, Cause> {
-        let leg = Leg { collection: entry.id, of: current.id, number: current.leg };
+        let migration_attempt =
+            MigrationAttempt { collection: entry.id, of: current.id, number: current.migration_attempt };
         let Move { donor, recipient, ref keys, .. } = *current;
         self.call_each(&[donor, recipient], |_| Request::Install(entry.install())).all().await?;
         let (term, size) = loop {
             let founding = self.process().foundings.of(recipient).ok_or_else(called_off)?;
             let to = Recipient { group: recipient, founding };
-            let offer = Transfer::Offer { leg, keys: keys.clone(), mover: self.process().id, recipient: to };
+            let offer =
+                Transfer::Offer { migration_attempt, keys: keys.clone(), mover: self.process().id, recipient: to };
             let Transferred::Offered(term) = self.transfer(donor, offer).await? else { return Err(unexpected_reply()) };
-            match self.transfer(recipient, Transfer::Receive { leg, keys: keys.clone() }).await? {
+            match self.transfer(recipient, Transfer::Receive { migration_attempt, keys: keys.clone() }).await? {
                 Transferred::Receiving(Some(size)) => break (term, size),
                 Transferred::Receiving(None) => self.sleep(RECIPIENT_PAUSE).await,
                 _ => return Err(unexpected_reply()),
@@ -90,7 +93,7 @@ impl Worker {
             worker: self,
             namespace: &entry.namespace,
             current,
-            step: Step { leg, term, sequence: 0 },
+            step: Step { migration_attempt, term, sequence: 0 },
             imported: 0,
             size,
             recipient_is_busy: true,
@@ -104,11 +107,11 @@ impl Worker {
 
 impl Carrier<'_> {
     async fn run(mut self) -> Result<Handover, Cause> {
-        while self.carry_parcel().await? == Backlog::FirstPass {
+        while self.carry_migration_batch().await? == Backlog::FirstPass {
             self.park(HoldPoint::MoveCopying).await;
         }
         if self.is_beside_traffic && !self.current.by_hand {
-            let due = self.worker.0.spacing.reserve(self.step.leg.collection, self.now());
+            let due = self.worker.0.spacing.reserve(self.step.migration_attempt.collection, self.now());
             while self.now() < due {
                 self.catch_up().await?;
                 self.worker.sleep((due.max(self.now()) - self.now()).min(SPACING_PAUSE)).await;
@@ -141,8 +144,8 @@ impl Carrier<'_> {
     }
 
     async fn catch_up(&mut self) -> Result<(), Cause> {
-        for _ in 0..CATCH_UP_PARCELS_MAX {
-            if self.carry_parcel().await? == Backlog::Changes(0) {
+        for _ in 0..CATCH_UP_MIGRATION_BATCHES_MAX {
+            if self.carry_migration_batch().await? == Backlog::Changes(0) {
                 break;
             }
         }
@@ -151,16 +154,21 @@ impl Carrier<'_> {
 
     /// Returns once the catalog gives this move the turn, and the donor holds that version.
     async fn take_turn(&mut self) -> Result<Arc<Route>, Cause> {
-        let (worker, leg) = (self.worker, self.step.leg);
+        let (worker, migration_attempt) = (self.worker, self.step.migration_attempt);
         let mut awaited: Option<(Turn, Instant)> = None;
         loop {
             let route = worker.load_route(self.namespace).await?.ok_or_else(called_off)?;
             let entry = route.entry();
-            if entry.id != leg.collection || entry.moves.get(leg.of).is_none_or(|it| it.leg != leg.number) {
+            if entry.id != migration_attempt.collection
+                || entry
+                    .moves
+                    .get(migration_attempt.of)
+                    .is_none_or(|it| it.migration_attempt != migration_attempt.number)
+            {
                 return Err(called_off());
             }
             let route = match entry.moves.turn {
-                Some(turn) if turn.of == leg.of => route,
+                Some(turn) if turn.of == migration_attempt.of => route,
                 Some(turn) => {
                     let (_, since) = *awaited.insert(awaited.filter(|it| it.0 == turn).unwrap_or((turn, self.now())));
                     if self.now() - since > self.turn_max {
@@ -178,7 +186,7 @@ impl Carrier<'_> {
                     continue;
                 }
                 None => {
-                    let next = worker.with_losses(entry.give_turn(leg.of));
+                    let next = worker.with_losses(entry.give_turn(migration_attempt.of));
                     if !worker.store_entry(&next).await? {
                         continue;
                     }
@@ -199,10 +207,12 @@ impl Carrier<'_> {
         // Also during the owners' builds, so that its own runs beside them.
         worker.call(recipient, Request::Install(entry.install()), None).await.reply()?;
         Ok(entry.building().is_empty()
-            && worker.is_ready(recipient, Transfer::CheckIndexes { leg: self.step.leg }).await?)
+            && worker
+                .is_ready(recipient, Transfer::CheckIndexes { migration_attempt: self.step.migration_attempt })
+                .await?)
     }
 
-    /// Pauses writes for one lease. If it `persists`, that begins again with each parcel that leaves less than any before.
+    /// Pauses writes for one lease. If it `persists`, that begins again with each batch that leaves less than any before.
     async fn try_handover(
         &mut self,
         entry: &CollectionEntry,
@@ -218,7 +228,7 @@ impl Carrier<'_> {
         self.park(HoldPoint::MovePaused).await;
         let (mut first, mut least) = (None, usize::MAX);
         loop {
-            let Backlog::Changes(left) = self.carry_parcel().await? else { return Err(unexpected_reply()) };
+            let Backlog::Changes(left) = self.carry_migration_batch().await? else { return Err(unexpected_reply()) };
             let first = *first.get_or_insert(left);
             if left == 0 {
                 let (step, next, floor, size) = (self.step, next.clone().into(), worker.floor(), self.size);
@@ -236,14 +246,20 @@ impl Carrier<'_> {
         }
     }
 
-    async fn carry_parcel(&mut self) -> Result<Backlog, Cause> {
+    async fn carry_migration_batch(&mut self) -> Result<Backlog, Cause> {
         let (worker, began) = (self.worker, self.now());
         let export = Transfer::Export { step: self.step, gentle: self.recipient_is_busy, last_took: self.last_took };
-        let Transferred::Parcel { parcel, left, mut rest } = worker.transfer(self.current.donor, export).await? else {
+        let Transferred::MigrationBatch { migration_batch, left, mut rest } =
+            worker.transfer(self.current.donor, export).await?
+        else {
             return Err(unexpected_reply());
         };
-        if !parcel.is_empty() {
-            let import = Transfer::Import { leg: self.step.leg, sequence: self.imported, parcel };
+        if !migration_batch.is_empty() {
+            let import = Transfer::Import {
+                migration_attempt: self.step.migration_attempt,
+                sequence: self.imported,
+                migration_batch,
+            };
             let Transferred::Imported { rest: wanted, size } = worker.transfer(self.current.recipient, import).await?
             else {
                 return Err(unexpected_reply());
@@ -256,7 +272,7 @@ impl Carrier<'_> {
         match rest.filter(|_| left == Backlog::FirstPass) {
             None => {}
             Some(Duration::ZERO) => worker.rest_after(began).await,
-            // Round trips are not what limits the pace, so parcels need not grow with them.
+            // Round trips are not what limits the pace, so batches need not grow with them.
             Some(rest) => {
                 self.last_took = Duration::ZERO;
                 worker.sleep(rest.min(REST_MAX)).await;

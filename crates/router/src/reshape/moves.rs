@@ -8,7 +8,8 @@ use futures::future::LocalBoxFuture;
 use waybill_catalog::{CollectionEntry, GroupEntry, Move, RangeChoice, Route};
 use waybill_document::Code;
 use waybill_protocol::{
-    CollectionId, GroupId, Holding, Install, Leg, MoveId, Placement, Reply, Request, RouterMessage, Timestamp,
+    CollectionId, GroupId, Holding, Install, MigrationAttempt, MoveId, Placement, Reply, Request, RouterMessage,
+    Timestamp,
 };
 
 use super::called_off;
@@ -16,12 +17,12 @@ use crate::error::{Cause, is_outage, unexpected_reply};
 use crate::{HoldPoint, Operation, Result, Worker};
 
 const WAIT_PAUSE: Duration = Duration::from_millis(50);
-/// A router that has recorded a leg tells its donor well within this.
+/// A router that has recorded a migration attempt tells its donor well within this.
 const START_WITHIN: Duration = Duration::from_secs(1);
 /// Each is a change to the collection that its moves cannot survive.
 const INTERRUPTIONS_MAX: u32 = 20;
-/// Legs that are cut short sooner than this, one after another, are begun ever more slowly.
-const SHORT_LEG: Duration = Duration::from_secs(1);
+/// Migration attempts that are cut short sooner than this, one after another, are begun ever more slowly.
+const SHORT_MIGRATION_ATTEMPT: Duration = Duration::from_secs(1);
 
 impl Operation {
     /// `moveChunk`, `moveRange` and `moveCollection`. `to` is a group's name. Waits for any move of the same keys.
@@ -172,14 +173,15 @@ impl Worker {
         }
     }
 
-    /// Only for the router that stored `entry`, and with it the move's latest leg. After an outage, a move of the
+    /// Only for the router that stored `entry`, and with it the move's latest migration attempt. After an outage, a move of the
     /// balancer's is left for it to resume.
     pub(super) async fn run_move(&self, entry: &CollectionEntry, id: MoveId) -> Result<(), Cause> {
         let (mut entry, mut pause) = (entry.clone(), Duration::ZERO);
         loop {
             let current = entry.moves.get(id).ok_or_else(unexpected_reply)?.clone();
             let (from, to) = (GroupEntry::name_of(current.donor), GroupEntry::name_of(current.recipient));
-            let (namespace, verb) = (&entry.namespace, if current.leg == 0 { "begun" } else { "resumed" });
+            let (namespace, verb) =
+                (&entry.namespace, if current.migration_attempt == 0 { "begun" } else { "resumed" });
             tracing::info!(namespace, from, to, id = id.0, bytes = current.bytes, "a move has {verb}");
             self.park(HoldPoint::MoveBegun, std::slice::from_ref(namespace)).await;
             let began = self.now().instant;
@@ -196,10 +198,11 @@ impl Worker {
             tracing::warn!(namespace, from, to, id = id.0, %cause, "a move was cut short");
             // Its donor would go on calling it carried, while writes that must wait for the move's end did so.
             if is_outage(cause.code) {
-                let leg = Leg { collection: entry.id, of: id, number: current.leg };
-                self.tell(current.donor, RouterMessage::GaveUp(leg));
+                let migration_attempt =
+                    MigrationAttempt { collection: entry.id, of: id, number: current.migration_attempt };
+                self.tell(current.donor, RouterMessage::GaveUp(migration_attempt));
             }
-            let is_short = self.now().instant - began < SHORT_LEG;
+            let is_short = self.now().instant - began < SHORT_MIGRATION_ATTEMPT;
             entry = loop {
                 let Some(route) = self.load_after_turn_of(&entry, id).await? else { return Err(called_off()) };
                 let now = route.entry();
@@ -208,13 +211,13 @@ impl Worker {
                 let resumes = cause.code == Code::Interrupted || is_unsettled && !is_outage(cause.code);
                 match now.moves.get(id) {
                     None if route.owner_of_key(&current.keys.start) == current.recipient => return Ok(()),
-                    Some(running) if running.leg == current.leg && resumes => {
-                        let next = now.with_next_leg(id);
+                    Some(running) if running.migration_attempt == current.migration_attempt && resumes => {
+                        let next = now.with_next_migration_attempt(id);
                         if self.store_entry(&next).await? {
                             break next;
                         }
                     }
-                    Some(running) if running.leg == current.leg => {
+                    Some(running) if running.migration_attempt == current.migration_attempt => {
                         if current.by_hand || !is_outage(cause.code) {
                             self.call_off_moves(now, &|running| running.id == id).await?;
                         }
@@ -226,7 +229,7 @@ impl Worker {
             if is_short && !pause.is_zero() {
                 self.sleep(pause).await;
             }
-            pause = if is_short { (pause + WAIT_PAUSE).min(SHORT_LEG / 2) } else { Duration::ZERO };
+            pause = if is_short { (pause + WAIT_PAUSE).min(SHORT_MIGRATION_ATTEMPT / 2) } else { Duration::ZERO };
         }
     }
 
@@ -265,7 +268,13 @@ impl Worker {
                 let route = self.load_route(&entry.namespace).await?;
                 match route.filter(|route| route.entry().id == entry.id && route.entry().version == entry.version) {
                     // The donor has been lost, and its word no longer counts.
-                    Some(route) if route.entry().moves.handing_over().is_some_and(|now| now.leg != current.leg) => {
+                    Some(route)
+                        if route
+                            .entry()
+                            .moves
+                            .handing_over()
+                            .is_some_and(|now| now.migration_attempt != current.migration_attempt) =>
+                    {
                         return Err(called_off());
                     }
                     Some(route) => next = route.entry().finish_turn(current, &chosen)?,
@@ -314,13 +323,13 @@ impl Worker {
 
     /// For a turn whose donor has been lost, and whose successor is not listed yet. The recipient may have been given the
     /// donor's choice, and have taken writes by it, so its word stands. A router may also have that choice in hand, and the
-    /// move's next leg is taken first, so that it cannot store it.
+    /// move's next migration attempt is taken first, so that it cannot store it.
     pub(crate) async fn settle_turn_without_donor(&self, entry: &CollectionEntry) -> Result<(), Cause> {
         let mut latest = entry.clone();
         while let Some(current) =
             latest.moves.handing_over().filter(|_| (latest.id, latest.version) == (entry.id, entry.version))
         {
-            let taken = latest.with_next_leg(current.id);
+            let taken = latest.with_next_migration_attempt(current.id);
             if self.store_entry(&taken).await? {
                 let chosen = self.ask_for_choice(&taken, current.recipient).await?;
                 return self.settle_turn(&taken, Some(chosen)).await;
@@ -374,7 +383,7 @@ impl Worker {
         Ok(is_stored)
     }
 
-    /// If the move's router has gone quiet, gives this one the next leg, in the entry that is returned.
+    /// If the move's router has gone quiet, gives this one the next migration attempt, in the entry that is returned.
     pub(super) async fn take_over_if_stalled(
         &self,
         entry: &CollectionEntry,
@@ -397,7 +406,7 @@ impl Worker {
             let Some(route) = route.filter(|route| route.entry().moves.get(stalled.id) == Some(stalled)) else {
                 return Ok(None);
             };
-            let next = route.entry().with_next_leg(stalled.id);
+            let next = route.entry().with_next_migration_attempt(stalled.id);
             if is_overdue && self.store_entry(&next).await? {
                 return Ok(Some(next));
             }

@@ -143,7 +143,7 @@ fn a_move_outlasts_any_number_of_elections() {
 fn copied_to(cluster: &Cluster, group: GroupId) -> usize {
     let documents = cluster.requests.iter().map(|request| match request {
         (to, Request::Transfer(transfer)) if *to == group => match &**transfer {
-            Transfer::Import { parcel, .. } => parcel.documents.len(),
+            Transfer::Import { migration_batch, .. } => migration_batch.documents.len(),
             _ => 0,
         },
         _ => 0,

@@ -61,7 +61,7 @@ fn sessions_carried(cluster: &mut Cluster, site: i32, to: &'static str) -> usize
     empty_and_move(cluster, site, to);
     let sessions = |(_, request): &(_, Request)| match request {
         Request::Transfer(transfer) => match &**transfer {
-            Transfer::Import { parcel, .. } => parcel.sessions.len(),
+            Transfer::Import { migration_batch, .. } => migration_batch.sessions.len(),
             _ => 0,
         },
         _ => 0,

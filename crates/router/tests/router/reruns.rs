@@ -24,11 +24,12 @@ fn move_site(cluster: &mut Cluster, site: i32, to: &'static str) {
     cluster.pass(100);
 }
 
-/// Leaves the next move to `group` stuck once a parcel with sessions has been packed.
+/// Leaves the next move to `group` stuck once a batch with sessions has been packed.
 fn stall_sessions_to(cluster: &mut Cluster, group: GroupId) {
     cluster.lose(move |to, request| match request {
         Request::Transfer(it)
-            if to == group && matches!(&**it, Transfer::Import { parcel, .. } if !parcel.sessions.is_empty()) =>
+            if to == group
+                && matches!(&**it, Transfer::Import { migration_batch, .. } if !migration_batch.sessions.is_empty()) =>
         {
             Lose::Request
         }
@@ -79,7 +80,11 @@ fn a_move_brings_what_its_collection_needs_though_the_move_beside_it_never_ends(
     let mut first = None;
     cluster.lose(move |_, request| match request {
         Request::Transfer(it) => match &**it {
-            Transfer::Import { leg, .. } if *first.get_or_insert(leg.collection) == leg.collection => Lose::Request,
+            Transfer::Import { migration_attempt, .. }
+                if *first.get_or_insert(migration_attempt.collection) == migration_attempt.collection =>
+            {
+                Lose::Request
+            }
             _ => Lose::Nothing,
         },
         _ => Lose::Nothing,

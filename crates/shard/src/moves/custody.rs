@@ -36,9 +36,9 @@ pub(crate) struct Custody {
 pub(super) struct Inbound {
     pub(super) id: MoveId,
     pub(super) keys: KeySpan,
-    /// The latest leg, and how many of its parcels have been stored.
-    pub(super) leg: u32,
-    pub(super) parcels: u64,
+    /// The latest migration attempt, and how many of its batches have been stored.
+    pub(super) migration_attempt: u32,
+    pub(super) migration_batches: u64,
 }
 
 /// A range whose documents are orphans, which are still to be deleted.

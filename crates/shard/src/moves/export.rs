@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use waybill_document::Code;
 use waybill_protocol::{
-    Backlog, CollectionId, Document, KeySpan, Leg, Parcel, Recipient, RouterId, Rule, Step, Timestamp, Transferred,
+    Backlog, CollectionId, Document, KeySpan, MigrationAttempt, MigrationBatch, Recipient, RouterId, Rule, Step,
+    Timestamp, Transferred,
 };
 use waybill_storage::Store;
 
@@ -21,32 +22,33 @@ use crate::shard::Shard;
 use crate::statement::key_of;
 use crate::twins::Places;
 
-/// During the first pass, one parcel in this many carries changes. More would send busy documents over and over.
+/// During the first pass, one batch in this many carries changes. More would send busy documents over and over.
 const CHANGES_EVERY: u64 = 8;
-/// Beyond this many changes every other parcel does, since a new primary must read them all before it serves.
+/// Beyond this many changes every other batch does, since a new primary must read them all before it serves.
 const CHANGES_AMPLE: usize = 10_000;
-/// After the first pass, parcels are this much larger, so that they outrun the writes.
+/// After the first pass, batches are this much larger, so that they outrun the writes.
 const CATCH_UP_HASTE: usize = 8;
-const PARCEL_BYTES_PER_ROW: usize = 4 << 10;
+const MIGRATION_BATCH_BYTES_PER_ROW: usize = 4 << 10;
 /// For a move whose sessions another is sending.
 const FEED_PAUSE: Duration = Duration::from_millis(20);
 
 impl Shard {
     pub(super) fn offer_range(
         &mut self,
-        leg: Leg,
+        migration_attempt: MigrationAttempt,
         keys: &KeySpan,
         mover: RouterId,
         recipient: Recipient,
     ) -> Result<Transferred> {
-        let (collection, name, now) = (self.moving(leg)?, (leg.collection, leg.of), self.now.instant);
+        let (collection, name, now) =
+            (self.moving(migration_attempt)?, (migration_attempt.collection, migration_attempt.of), self.now.instant);
         let outbound = self.moves.outbound.entry(name).or_insert_with(|| {
             Outbound::begin(&mut self.overlay, name, keys.clone(), Walk::over(&collection, keys), now)
         });
         match &mut outbound.carrier {
-            Some(carrier) if carrier.leg > leg.number => return Err(cut_short()),
-            Some(carrier) if carrier.leg == leg.number => carrier.asked_at = now,
-            _ => outbound.change_carrier(Some(Carrier::new(leg.number, mover, recipient, now))),
+            Some(carrier) if carrier.migration_attempt > migration_attempt.number => return Err(cut_short()),
+            Some(carrier) if carrier.migration_attempt == migration_attempt.number => carrier.asked_at = now,
+            _ => outbound.change_carrier(Some(Carrier::new(migration_attempt.number, mover, recipient, now))),
         }
         Ok(Transferred::Offered(self.term))
     }
@@ -110,40 +112,56 @@ impl Shard {
         require_latest_sessions(self.moves.outbound.values_mut());
     }
 
-    pub(crate) fn note_given_up(&mut self, leg: Leg) {
-        let carrier = self.moves.outbound.get_mut(&(leg.collection, leg.of)).and_then(|it| it.carrier.as_mut());
-        if let Some(carrier) = carrier.filter(|carrier| carrier.leg == leg.number) {
+    pub(crate) fn note_given_up(&mut self, migration_attempt: MigrationAttempt) {
+        let carrier = self
+            .moves
+            .outbound
+            .get_mut(&(migration_attempt.collection, migration_attempt.of))
+            .and_then(|it| it.carrier.as_mut());
+        if let Some(carrier) = carrier.filter(|carrier| carrier.migration_attempt == migration_attempt.number) {
             carrier.has_given_up = true;
         }
     }
 
-    /// The export that `step` belongs to, if this primary has had its leg from the start.
+    /// The export that `step` belongs to, if this primary has had its migration attempt from the start.
     pub(super) fn outbound(&mut self, step: Step) -> Result<&mut Outbound> {
-        let outbound = self.moves.outbound.get_mut(&(step.leg.collection, step.leg.of)).ok_or_else(cut_short)?;
-        let is_current = |it: &&mut Carrier| it.leg == step.leg.number && step.sequence <= it.parcels;
+        let outbound = self
+            .moves
+            .outbound
+            .get_mut(&(step.migration_attempt.collection, step.migration_attempt.of))
+            .ok_or_else(cut_short)?;
+        let is_current = |it: &&mut Carrier| {
+            it.migration_attempt == step.migration_attempt.number && step.sequence <= it.migration_batches
+        };
         let carrier = outbound.carrier.as_mut().filter(is_current).filter(|_| step.term == self.term);
         carrier.ok_or_else(cut_short)?.asked_at = self.now.instant;
         Ok(outbound)
     }
 
     pub(super) fn export(&mut self, store: &dyn Store, step: Step, first_pass_rows: usize) -> Result<Transferred> {
-        let collection = self.moving(step.leg)?;
-        if let Some(carrier) = self.outbound(step)?.carrier.as_ref().filter(|it| step.sequence < it.parcels) {
-            return carrier.last.clone().filter(|_| step.sequence + 1 == carrier.parcels).ok_or_else(cut_short);
+        let collection = self.moving(step.migration_attempt)?;
+        if let Some(carrier) = self.outbound(step)?.carrier.as_ref().filter(|it| step.sequence < it.migration_batches) {
+            return carrier
+                .last
+                .clone()
+                .filter(|_| step.sequence + 1 == carrier.migration_batches)
+                .ok_or_else(cut_short);
         }
-        let name = (step.leg.collection, step.leg.of);
+        let name = (step.migration_attempt.collection, step.migration_attempt.of);
         let mut outbound = self.moves.outbound.remove(&name).expect("it was just found");
         outbound.acknowledge(&mut self.overlay);
         outbound.carrier.iter().for_each(|carrier| self.advance_feed(carrier.recipient, &carrier.feeding));
         let packed =
             self.pack(store, &collection, &mut outbound, step.sequence, first_pass_rows).map_err(Halt::contained);
         let wait = outbound.carrier.as_ref().is_some_and(|it| it.feeding.is_waiting()).then_some(FEED_PAUSE);
-        let answer = packed.map(|parcel| {
-            let rest = self.rest_after(&parcel).max(wait);
-            Transferred::Parcel { rest, parcel, left: outbound.left() }
+        let answer = packed.map(|migration_batch| {
+            let rest = self.rest_after(&migration_batch).max(wait);
+            Transferred::MigrationBatch { rest, migration_batch, left: outbound.left() }
         });
         match (&answer, &mut outbound.carrier) {
-            (Ok(answer), Some(carrier)) => (carrier.parcels, carrier.last) = (step.sequence + 1, Some(answer.clone())),
+            (Ok(answer), Some(carrier)) => {
+                (carrier.migration_batches, carrier.last) = (step.sequence + 1, Some(answer.clone()))
+            }
             (Err(Halt::Wait(_)), _) => {}
             _ => outbound.change_carrier(None),
         }
@@ -158,30 +176,30 @@ impl Shard {
         outbound: &mut Outbound,
         sequence: u64,
         first_pass_rows: usize,
-    ) -> Result<Parcel> {
+    ) -> Result<MigrationBatch> {
         let is_first_pass = outbound.left() == Backlog::FirstPass;
         let rows = if is_first_pass { first_pass_rows } else { CATCH_UP_HASTE * first_pass_rows };
         let rows = rows.min(self.config.rows_per_turn as usize).max(1);
-        let limits = Limits { rows, bytes: (rows * PARCEL_BYTES_PER_ROW).min(2 * PAGE_BYTES) };
+        let limits = Limits { rows, bytes: (rows * MIGRATION_BATCH_BYTES_PER_ROW).min(2 * PAGE_BYTES) };
         let changes_every = if outbound.changes() > CHANGES_AMPLE { 2 } else { CHANGES_EVERY };
-        let mut parcel = Parcel::default();
+        let mut migration_batch = MigrationBatch::default();
         if !is_first_pass || sequence % changes_every == changes_every - 1 && outbound.changes() >= rows {
-            self.pack_changes(store, collection, outbound, limits, &mut parcel)?;
+            self.pack_changes(store, collection, outbound, limits, &mut migration_batch)?;
         } else if let Some(walk) = outbound.first_pass() {
             let stretch = self.stretch(store, walk, limits, |_| true)?;
             outbound.send_up_to(stretch.rest);
-            parcel.documents = stretch.documents.into_iter().map(|visit| visit.body).collect();
+            migration_batch.documents = stretch.documents.into_iter().map(|visit| visit.body).collect();
         }
         if outbound.first_pass().is_none()
             && let Some(carrier) = &mut outbound.carrier
         {
-            self.pack_sessions(store, carrier, rows, &mut parcel)?;
+            self.pack_sessions(store, carrier, rows, &mut migration_batch)?;
         }
         if !Rule::CarryReceipts.holds() {
-            parcel.sessions.clear();
+            migration_batch.sessions.clear();
         }
-        self.moves.sent.note(self.now.instant, parcel.documents.iter().map(Document::len).sum());
-        Ok(parcel)
+        self.moves.sent.note(self.now.instant, migration_batch.documents.iter().map(Document::len).sum());
+        Ok(migration_batch)
     }
 
     fn pack_changes(
@@ -190,10 +208,10 @@ impl Shard {
         collection: &CollectionState,
         outbound: &mut Outbound,
         limits: Limits,
-        parcel: &mut Parcel,
+        migration_batch: &mut MigrationBatch,
     ) -> Result<()> {
         let mut bytes = 0;
-        while parcel.documents.len() + parcel.departed.len() < limits.rows
+        while migration_batch.documents.len() + migration_batch.departed.len() < limits.rows
             && bytes < limits.bytes
             && (bytes == 0 || !self.break_is_overdue())
             && let Some((first, shard_key)) = outbound.send_change()
@@ -204,15 +222,15 @@ impl Shard {
             match places.holding().and_then(|(_, latest)| latest.body) {
                 Some(body) => {
                     bytes += body.len();
-                    parcel.documents.push(body);
+                    migration_batch.documents.push(body);
                 }
                 None => {
                     bytes += first.bytes().len() + shard_key.len();
-                    parcel.departed.push((first.bytes().clone(), shard_key.clone().into()));
+                    migration_batch.departed.push((first.bytes().clone(), shard_key.clone().into()));
                 }
             }
         }
-        self.effort += parcel.documents.len() + parcel.departed.len();
+        self.effort += migration_batch.documents.len() + migration_batch.departed.len();
         Ok(())
     }
 }

@@ -1,11 +1,11 @@
 //! A move's part in its recipient's feed of sessions; see `passed_on`.
 //!
-//! Invariant: a move is up to date only once the feed has passed every change that came before its leg, and every later one
+//! Invariant: a move is up to date only once the feed has passed every change that came before its migration attempt, and every later one
 //! that bears on its range. It need not wait for others, which may never stop coming.
 
 use std::time::Duration;
 
-use waybill_protocol::{Backlog, Instant, Parcel, Recipient, SessionCursor};
+use waybill_protocol::{Backlog, Instant, MigrationBatch, Recipient, SessionCursor};
 use waybill_storage::Store;
 
 use super::outbound::Carrier;
@@ -14,12 +14,12 @@ use crate::live_sessions::PAGE_BYTES;
 use crate::passed_on::FeedPlace;
 use crate::shard::Shard;
 
-/// Longer than a router rests between parcels. After this, another move sends the same page.
+/// Longer than a router rests between batches. After this, another move sends the same page.
 const PAGE_OVERDUE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy)]
 pub(super) struct Feeding {
-    /// Where the feed is, once the last parcel has been stored. Absent until the documents' first pass is over.
+    /// Where the feed is, once the last batch has been stored. Absent until the documents' first pass is over.
     reached: Option<FeedPlace>,
     phase: Phase,
     /// The end of the log when this move last needed all of it. Absent if it does now.
@@ -75,14 +75,14 @@ impl Shard {
         store: &dyn Store,
         Carrier { recipient, feeding, .. }: &mut Carrier,
         rows: usize,
-        parcel: &mut Parcel,
+        migration_batch: &mut MigrationBatch,
     ) -> Result<()> {
         let place = self.sessions.passed_on.place_of(&mut self.overlay, *recipient, self.now.wall);
         let end = self.sessions.passed_on.end();
         let needed = *feeding.needed.get_or_insert(end);
         let is_near = |place: FeedPlace| place.lag(needed).is_some_and(|lag| lag <= rows);
         let waits = feeding.phase != Phase::Level && !is_near(place) && self.is_being_fed(*recipient, self.now.instant);
-        let reached = if waits { place } else { self.pack_from(store, place, rows, parcel)? };
+        let reached = if waits { place } else { self.pack_from(store, place, rows, migration_batch)? };
         feeding.reached = Some(reached);
         if feeding.phase != Phase::Level && is_near(reached) {
             (feeding.phase, feeding.needed) = (Phase::Level, Some(end));
@@ -106,13 +106,13 @@ impl Shard {
         store: &dyn Store,
         place: FeedPlace,
         rows: usize,
-        parcel: &mut Parcel,
+        migration_batch: &mut MigrationBatch,
     ) -> Result<FeedPlace> {
         let (mut row, mut rest) = match place {
             FeedPlace::Log { row, rest } => (row, rest),
             FeedPlace::Pass { next, row } => {
                 let page = self.long_session_page(store, next)?;
-                parcel.sessions = page.sessions;
+                migration_batch.sessions = page.sessions;
                 return Ok(page.next.map_or(FeedPlace::Log { row, rest: None }, |next| FeedPlace::Pass { next, row }));
             }
         };
@@ -122,14 +122,14 @@ impl Shard {
             let from = rest.unwrap_or(SessionCursor::start_of(id));
             let summary;
             (summary, rest) = session.summary(self.overlay.view(store), from, &mut room)?;
-            parcel.sessions.push(summary);
+            migration_batch.sessions.push(summary);
             self.sessions.put_back(session);
             row += u64::from(rest.is_none());
             if room == 0 {
                 break;
             }
         }
-        self.effort += parcel.sessions.len();
+        self.effort += migration_batch.sessions.len();
         Ok(FeedPlace::Log { row, rest })
     }
 

@@ -67,7 +67,7 @@ impl Shard {
     /// Whether the range is free of transactions. If it is not, writes go on.
     pub(super) fn pause(&mut self, store: &dyn Store, step: Step, lease: Duration, evict: bool) -> Result<bool> {
         let (now, grace) = (self.now.instant, lease / 2);
-        let (collection, outbound) = (self.moving(step.leg)?, self.outbound(step)?);
+        let (collection, outbound) = (self.moving(step.migration_attempt)?, self.outbound(step)?);
         let (keys, paused) = (outbound.keys().clone(), outbound.pause.is_some_and(|(_, until)| now < until));
         let mut holders = self.holders(store, &collection, &keys)?;
         for holder in holders.extract_if(.., |holder| evict && !holder.prepared && now - holder.since >= grace / 2) {
@@ -106,13 +106,14 @@ impl Shard {
     ) -> Result<Option<Placement>> {
         // Once it has been removed, nobody could learn of the choice.
         self.check_not_closed()?;
-        let (collection, outbound) = (self.moving(step.leg)?, self.outbound(step)?);
+        let (collection, outbound) = (self.moving(step.migration_attempt)?, self.outbound(step)?);
         // Another router has ended this move's turn.
         if next.id != collection.id() || next.version.checked_sub(1) != Some(collection.definition.version) {
             return Err(cut_short());
         }
         let is_sent = outbound.left() == Backlog::Changes(0);
-        let Some(carrier) = outbound.carrier.as_ref().filter(|it| is_sent && it.parcels == step.sequence) else {
+        let Some(carrier) = outbound.carrier.as_ref().filter(|it| is_sent && it.migration_batches == step.sequence)
+        else {
             return Ok(None);
         };
         let (recipient, feeding) = (carrier.recipient, carrier.feeding);

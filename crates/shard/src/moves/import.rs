@@ -1,7 +1,7 @@
 //! The recipient's side of the copy.
 //!
-//! Invariant: a leg's parcels are stored once each and in order, on a range that holds nothing else, and none after the
-//! next leg has begun. Their count is logged with them, so the copy goes on across an election here.
+//! Invariant: a migration attempt's batches are stored once each and in order, on a range that holds nothing else, and none after the
+//! next migration attempt has begun. Their count is logged with them, so the copy goes on across an election here.
 //!
 //! Unique keys are not checked: a copy made over time may break them for a while, but ends as the donor's, and each
 //! begins with the shard key, so none can clash with another range.
@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use waybill_document::{Code, WorkMeter};
-use waybill_protocol::{Document, KeySpan, Leg, Parcel, Tally, Transferred};
+use waybill_protocol::{Document, KeySpan, MigrationAttempt, MigrationBatch, Tally, Transferred};
 use waybill_storage::Store;
 
 use super::custody::Inbound;
@@ -46,38 +46,49 @@ impl CollectionState {
 
 impl Shard {
     /// How much of the range is here. `None` until any orphans among these keys are gone.
-    pub(super) fn receive(&mut self, leg: Leg, keys: &KeySpan) -> Result<Option<Tally>> {
+    pub(super) fn receive(&mut self, migration_attempt: MigrationAttempt, keys: &KeySpan) -> Result<Option<Tally>> {
         self.check_not_closed()?;
-        let held = self.moving(leg)?;
-        match held.custody.inbound.iter().find(|inbound| inbound.id == leg.of) {
-            Some(inbound) if inbound.leg > leg.number => return Err(cut_short()),
-            Some(inbound) if inbound.leg == leg.number => {}
-            Some(_) => self.change_inbound(leg, |inbound| (inbound.leg, inbound.parcels) = (leg.number, 0)),
+        let held = self.moving(migration_attempt)?;
+        match held.custody.inbound.iter().find(|inbound| inbound.id == migration_attempt.of) {
+            Some(inbound) if inbound.migration_attempt > migration_attempt.number => return Err(cut_short()),
+            Some(inbound) if inbound.migration_attempt == migration_attempt.number => {}
+            Some(_) => self.change_inbound(migration_attempt, |inbound| {
+                (inbound.migration_attempt, inbound.migration_batches) = (migration_attempt.number, 0)
+            }),
             None => {
                 held.has_built_indexes()?;
                 if held.custody.sweeps.iter().any(|sweep| sweep.keys.meets(keys)) {
                     return Ok(None);
                 }
-                let inbound = Inbound { id: leg.of, keys: keys.clone(), leg: leg.number, parcels: 0 };
-                self.change_custody(leg.collection, |custody| custody.inbound.push(inbound));
+                let inbound = Inbound {
+                    id: migration_attempt.of,
+                    keys: keys.clone(),
+                    migration_attempt: migration_attempt.number,
+                    migration_batches: 0,
+                };
+                self.change_custody(migration_attempt.collection, |custody| custody.inbound.push(inbound));
             }
         }
-        Ok(Some(self.moves.sizes.of_spare(leg.collection, keys)))
+        Ok(Some(self.moves.sizes.of_spare(migration_attempt.collection, keys)))
     }
 
     pub(super) fn import(
         &mut self,
         store: &dyn Store,
-        leg: Leg,
+        migration_attempt: MigrationAttempt,
         sequence: u64,
-        parcel: &Parcel,
+        migration_batch: &MigrationBatch,
         progress: &mut Progress,
     ) -> Result<Transferred> {
-        let held = self.moving(leg)?;
-        let is_due = |it: &&Inbound| it.id == leg.of && it.leg == leg.number && sequence <= it.parcels;
+        let held = self.moving(migration_attempt)?;
+        let is_due = |it: &&Inbound| {
+            it.id == migration_attempt.of
+                && it.migration_attempt == migration_attempt.number
+                && sequence <= it.migration_batches
+        };
         let inbound = held.custody.inbound.iter().find(is_due).ok_or_else(cut_short)?;
-        let size = |shard: &Self| shard.moves.sizes.of_spare(leg.collection, &inbound.keys);
-        if sequence == inbound.parcels {
+        let size = |shard: &Self| shard.moves.sizes.of_spare(migration_attempt.collection, &inbound.keys);
+        if sequence == inbound.migration_batches {
             let mark_bytes = self.config.overlay_bytes_max / 4;
             if self.disk_full {
                 return Err(fail(Code::OutOfDiskSpace, "the recipient's disks are nearly full"));
@@ -87,44 +98,52 @@ impl Shard {
                 return Err(Wait::Until(self.now.instant + RETRY_PAUSE).into());
             }
             let bytes_before = size(self).bytes;
-            let stored = self.store_parcel(store, &held, &inbound.keys, parcel, progress);
-            self.change_inbound(leg, |inbound| inbound.parcels = sequence + u64::from(stored.is_ok()));
+            let stored = self.store_migration_batch(store, &held, &inbound.keys, migration_batch, progress);
+            self.change_inbound(migration_attempt, |inbound| {
+                inbound.migration_batches = sequence + u64::from(stored.is_ok())
+            });
             self.moves.received.note(self.now.instant, size(self).bytes.saturating_sub(bytes_before) as usize);
             stored?;
         }
-        Ok(Transferred::Imported { rest: self.rest_after(parcel), size: size(self) })
+        Ok(Transferred::Imported { rest: self.rest_after(migration_batch), size: size(self) })
     }
 
-    fn change_inbound(&mut self, leg: Leg, change: impl FnOnce(&mut Inbound)) {
-        self.change_custody(leg.collection, |custody| {
-            change(custody.inbound.iter_mut().find(|inbound| inbound.id == leg.of).expect("the caller found it"));
+    fn change_inbound(&mut self, migration_attempt: MigrationAttempt, change: impl FnOnce(&mut Inbound)) {
+        self.change_custody(migration_attempt.collection, |custody| {
+            change(
+                custody
+                    .inbound
+                    .iter_mut()
+                    .find(|inbound| inbound.id == migration_attempt.of)
+                    .expect("the caller found it"),
+            );
         });
     }
 
-    fn store_parcel(
+    fn store_migration_batch(
         &mut self,
         store: &dyn Store,
         held: &CollectionState,
         keys: &KeySpan,
-        parcel: &Parcel,
+        migration_batch: &MigrationBatch,
         progress: &mut Progress,
     ) -> Result<()> {
         let meter = WorkMeter::start();
         let misnamed = || fail(Code::BadValue, "a parcel has a document from outside its range");
         // Departures go first, so that a document whose shard key has changed is not taken for its own twin.
-        for (first, shard_key) in &parcel.departed {
+        for (first, shard_key) in &migration_batch.departed {
             let first = DocumentKey::from_row(first).filter(|key| key.collection() == held.id());
             let first = first.filter(|_| keys.contains(shard_key)).ok_or_else(misnamed)?;
             self.import_document(store, first, shard_key, None, &meter)?;
         }
-        for body in &parcel.documents {
+        for body in &migration_batch.documents {
             let shard_key = Some(held.shard_key_of(body)).filter(|key| keys.contains(key)).ok_or_else(misnamed)?;
             self.import_document(store, key_of(held, body)?, &shard_key, Some(body), &meter)?;
         }
-        self.for_each_session(&parcel.sessions, progress, |shard, session| shard.adopt_session(store, session))
+        self.for_each_session(&migration_batch.sessions, progress, |shard, session| shard.adopt_session(store, session))
     }
 
-    /// Safe to repeat, as it is when a later document of the parcel has had to wait.
+    /// Safe to repeat, as it is when a later document of the batch has had to wait.
     fn import_document(
         &mut self,
         store: &dyn Store,
@@ -156,7 +175,7 @@ impl Shard {
         }
         self.note_place(&first, &place);
         self.write_unseen(&collection, place, before, body.cloned())?;
-        // Costly indexes, or large documents that depart, could make one parcel take minutes.
+        // Costly indexes, or large documents that depart, could make one batch take minutes.
         if meter.read() >= STEP_WORK_MAX || self.break_is_overdue() {
             Err(Wait::Until(self.now.instant + RETRY_PAUSE).into())
         } else {

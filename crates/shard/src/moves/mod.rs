@@ -24,8 +24,8 @@ use std::time::Duration;
 
 use waybill_document::Code;
 use waybill_protocol::{
-    ClaimReplica, CollectionId, Holding, Instant, Leg, MoveId, Parcel, Reply, SessionId, Tally, Timestamp, Transfer,
-    Transferred, Usage,
+    ClaimReplica, CollectionId, Holding, Instant, MigrationAttempt, MigrationBatch, MoveId, Reply, SessionId, Tally,
+    Timestamp, Transfer, Transferred, Usage,
 };
 use waybill_storage::{Store, StoreError, Table};
 
@@ -118,13 +118,21 @@ impl Shard {
         progress: &mut Progress,
     ) -> Result<(Reply, Gate)> {
         let answer = match transfer {
-            Transfer::Offer { leg, keys, mover, recipient } => self.offer_range(*leg, keys, *mover, *recipient)?,
-            Transfer::Receive { leg, keys } => Transferred::Receiving(self.receive(*leg, keys)?),
-            Transfer::CheckIndexes { leg } => Transferred::Ready(self.moving(*leg)?.has_built_indexes()?),
+            Transfer::Offer { migration_attempt, keys, mover, recipient } => {
+                self.offer_range(*migration_attempt, keys, *mover, *recipient)?
+            }
+            Transfer::Receive { migration_attempt, keys } => {
+                Transferred::Receiving(self.receive(*migration_attempt, keys)?)
+            }
+            Transfer::CheckIndexes { migration_attempt } => {
+                Transferred::Ready(self.moving(*migration_attempt)?.has_built_indexes()?)
+            }
             Transfer::Export { step, gentle, last_took } => {
                 self.export(store, *step, self.rows_per_step(*gentle, *last_took))?
             }
-            Transfer::Import { leg, sequence, parcel } => self.import(store, *leg, *sequence, parcel, progress)?,
+            Transfer::Import { migration_attempt, sequence, migration_batch } => {
+                self.import(store, *migration_attempt, *sequence, migration_batch, progress)?
+            }
             Transfer::Pause { step, lease, evict } => {
                 let drained = self.pause(store, *step, *lease, *evict)?;
                 return Ok((Reply::Transferred(Transferred::Ready(drained)), Gate::default()));
@@ -193,10 +201,12 @@ impl Shard {
         list_claims(self.overlay.view(store), claim_replicas, resume, CLAIMS_PER_ROW * rows)
     }
 
-    /// The collection, unless the move has ended. The leg's router has brought the group up to the version that it saw.
-    fn moving(&self, leg: Leg) -> Result<Arc<CollectionState>> {
-        let held = self.collections.live(leg.collection);
-        held.filter(|held| !held.definition.ownership.begun.has_ended(leg.of)).cloned().ok_or_else(export::cut_short)
+    /// The collection, unless the move has ended. The migration attempt's router has brought the group up to the version that it saw.
+    fn moving(&self, migration_attempt: MigrationAttempt) -> Result<Arc<CollectionState>> {
+        let held = self.collections.live(migration_attempt.collection);
+        held.filter(|held| !held.definition.ownership.begun.has_ended(migration_attempt.of))
+            .cloned()
+            .ok_or_else(export::cut_short)
     }
 
     fn usage(&self, from: CollectionId, limit: u16) -> Usage {
@@ -266,8 +276,9 @@ impl Shard {
     }
 
     /// A group that has no live traffic goes flat out.
-    fn rest_after(&mut self, parcel: &Parcel) -> Option<Duration> {
-        self.is_busy().then(|| self.moves.throttle.charge(self.now.instant, parcel, self.config.move_bytes_per_second))
+    fn rest_after(&mut self, migration_batch: &MigrationBatch) -> Option<Duration> {
+        self.is_busy()
+            .then(|| self.moves.throttle.charge(self.now.instant, migration_batch, self.config.move_bytes_per_second))
     }
 
     fn rows_per_step(&self, gentle: bool, last_took: Duration) -> usize {

@@ -1,8 +1,8 @@
 //! What a donor has still to send of one range: the rest of a first pass, and the documents that have changed.
 //!
 //! Invariant: each document in the range is ahead of the logged pass, or is logged as changed, or the recipient has it
-//! as it now is. A change is logged in the entry of its write, and crossed off only once a parcel with it is known to be
-//! stored. So any primary, with any router, can go on from there, and repeats one parcel at most.
+//! as it now is. A change is logged in the entry of its write, and crossed off only once a batch with it is known to be
+//! stored. So any primary, with any router, can go on from there, and repeats one batch at most.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -32,7 +32,7 @@ pub(super) type Outbounds = BTreeMap<(CollectionId, MoveId), Outbound>;
 pub(super) struct Outbound {
     stored: Stored,
     changed: BTreeSet<Changed>,
-    /// What the last parcel took, until it is known to be stored.
+    /// What the last batch took, until it is known to be stored.
     in_flight: InFlight,
     began: Instant,
     /// Something in the range has been written since a transaction last committed.
@@ -57,28 +57,28 @@ struct InFlight {
     first_pass: Option<Option<Walk>>,
 }
 
-/// One leg, as this primary has seen it.
+/// One migration attempt, as this primary has seen it.
 pub(super) struct Carrier {
-    pub(super) leg: u32,
+    pub(super) migration_attempt: u32,
     mover: RouterId,
     pub(super) recipient: Recipient,
     pub(super) asked_at: Instant,
     pub(super) has_given_up: bool,
-    /// How many parcels have been made, and the last, for a repeated request.
-    pub(super) parcels: u64,
+    /// How many batches have been made, and the last, for a repeated request.
+    pub(super) migration_batches: u64,
     pub(super) last: Option<Transferred>,
     pub(super) feeding: Feeding,
 }
 
 impl Carrier {
-    pub(super) fn new(leg: u32, mover: RouterId, recipient: Recipient, now: Instant) -> Self {
+    pub(super) fn new(migration_attempt: u32, mover: RouterId, recipient: Recipient, now: Instant) -> Self {
         Self {
-            leg,
+            migration_attempt,
             mover,
             recipient,
             asked_at: now,
             has_given_up: false,
-            parcels: 0,
+            migration_batches: 0,
             last: None,
             feeding: Feeding::new(),
         }
@@ -180,9 +180,9 @@ impl Outbound {
         }
     }
 
-    /// The last parcel may or may not have been stored, so it is sent again.
+    /// The last batch may or may not have been stored, so it is sent again.
     pub(super) fn change_carrier(&mut self, carrier: Option<Carrier>) {
-        if Rule::ResendParcel.holds() {
+        if Rule::ResendMigrationBatch.holds() {
             self.changed.extend(std::mem::take(&mut self.in_flight).changed);
         }
         (self.carrier, self.pause) = (carrier, None);

@@ -360,23 +360,26 @@ fn sessions_that_hold_large_documents_are_passed_over_a_few_to_a_page() {
 }
 
 #[test]
-fn a_parcel_that_replaces_long_batches_receipts_takes_several_turns() {
+fn a_migration_batch_that_replaces_long_batches_receipts_takes_several_turns() {
     let (mut primary, ids) = after_long_batches(ShardConfig::default());
     primary.collection.id = CollectionId(8);
     primary.collection.shard_key = Some(bytes(rawdoc! { "site": 1 }));
     primary.collection.ownership = Ownership { starts: vec![(Default::default(), GroupId(9))], ..Ownership::default() };
     primary.install();
-    let leg = Leg { collection: primary.collection.id, of: MoveId(1), number: 0 };
-    primary.call(Request::Transfer(Transfer::Receive { leg, keys: KeySpan::default() }.into())).unwrap();
+    let migration_attempt = MigrationAttempt { collection: primary.collection.id, of: MoveId(1), number: 0 };
+    primary.call(Request::Transfer(Transfer::Receive { migration_attempt, keys: KeySpan::default() }.into())).unwrap();
     let documents = vec![bytes(rawdoc! { "_id": 0, "site": 0 })];
-    let parcel = Parcel { documents, sessions: ids.iter().map(later).collect(), ..Parcel::default() };
-    let import = |sequence, parcel| Request::Transfer(Transfer::Import { leg, sequence, parcel }.into());
-    let importing = primary.send(import(0, parcel));
+    let migration_batch =
+        MigrationBatch { documents, sessions: ids.iter().map(later).collect(), ..MigrationBatch::default() };
+    let import = |sequence, migration_batch| {
+        Request::Transfer(Transfer::Import { migration_attempt, sequence, migration_batch }.into())
+    };
+    let importing = primary.send(import(0, migration_batch));
     primary.replicate();
     assert!(primary.answer(importing).is_none());
     primary.await_answer(importing).unwrap();
     assert_eq!(sessions_with_receipts(&primary), 0);
-    let next = primary.call(import(1, Parcel::default()));
+    let next = primary.call(import(1, MigrationBatch::default()));
     assert!(matches!(next, Ok(Reply::Transferred(Transferred::Imported { size: Tally { documents: 1, .. }, .. }))));
 }
 
@@ -401,7 +404,7 @@ fn a_closed_groups_ledger_has_one_such_session_to_a_page() {
 }
 
 #[test]
-fn a_parcel_that_is_half_adopted_is_counted_once_and_never_stored_over_a_later_one() {
+fn a_migration_batch_that_is_half_adopted_is_counted_once_and_never_stored_over_a_later_one() {
     for upset in ["a second copy", "a failover", "a new leg"] {
         let (mut primary, ids) = after_long_batches(ShardConfig::default());
         primary.collection.id = CollectionId(8);
@@ -409,22 +412,26 @@ fn a_parcel_that_is_half_adopted_is_counted_once_and_never_stored_over_a_later_o
         primary.collection.ownership =
             Ownership { starts: vec![(Default::default(), GroupId(9))], ..Ownership::default() };
         primary.install();
-        let mut leg = Leg { collection: primary.collection.id, of: MoveId(1), number: 0 };
-        let receive = |leg| Request::Transfer(Transfer::Receive { leg, keys: KeySpan::default() }.into());
-        let import = |leg, sequence, parcel| Request::Transfer(Transfer::Import { leg, sequence, parcel }.into());
-        let parcel = |text: &str, ids: &[TransactionId]| Parcel {
+        let mut migration_attempt = MigrationAttempt { collection: primary.collection.id, of: MoveId(1), number: 0 };
+        let receive = |migration_attempt| {
+            Request::Transfer(Transfer::Receive { migration_attempt, keys: KeySpan::default() }.into())
+        };
+        let import = |migration_attempt, sequence, migration_batch| {
+            Request::Transfer(Transfer::Import { migration_attempt, sequence, migration_batch }.into())
+        };
+        let migration_batch = |text: &str, ids: &[TransactionId]| MigrationBatch {
             documents: vec![bytes(rawdoc! { "_id": 0, "site": 0, "text": text })],
             sessions: ids.iter().map(later).collect(),
-            ..Parcel::default()
+            ..MigrationBatch::default()
         };
         let size = |answer| match answer {
             Ok(Reply::Transferred(Transferred::Imported { size, .. })) => size,
             other => panic!("{upset}: {other:?}"),
         };
-        primary.call(receive(leg)).unwrap();
-        let first = primary.send(import(leg, 0, parcel("old", &ids)));
-        // The parcel is not counted yet.
-        let early = primary.send(import(leg, 1, parcel("early", &[])));
+        primary.call(receive(migration_attempt)).unwrap();
+        let first = primary.send(import(migration_attempt, 0, migration_batch("old", &ids)));
+        // The batch is not counted yet.
+        let early = primary.send(import(migration_attempt, 1, migration_batch("early", &[])));
         primary.send(Request::HasVetoed(ids[0]));
         primary.replicate();
         assert!(primary.answer(early).expect("it is refused at once").is_err());
@@ -432,25 +439,26 @@ fn a_parcel_that_is_half_adopted_is_counted_once_and_never_stored_over_a_later_o
         match upset {
             "a failover" => primary.fail_over(),
             "a new leg" => {
-                leg.number += 1;
-                primary.send(receive(leg));
+                migration_attempt.number += 1;
+                primary.send(receive(migration_attempt));
             }
             _ => {}
         }
         // Each copy keeps its own place in the list.
         let reversed = Vec::from_iter(ids.iter().rev().copied());
-        let copies = [&reversed, &ids].map(|ids| primary.send(import(leg, 0, parcel("old", ids))));
+        let copies =
+            [&reversed, &ids].map(|ids| primary.send(import(migration_attempt, 0, migration_batch("old", ids))));
         let is_answered = |primary: &mut Primary| (primary.pass(1), copies.iter().find_map(|&it| primary.answer(it))).1;
         let old = size((0..100).find_map(|_| is_answered(&mut primary)).expect("one has had its turns"));
         assert_eq!((old.documents, sessions_with_receipts(&primary)), (1, 0), "{upset}");
-        let newer = size(primary.call(import(leg, 1, parcel("newer", &[]))));
+        let newer = size(primary.call(import(migration_attempt, 1, migration_batch("newer", &[]))));
         assert_eq!((newer.documents, newer.bytes), (1, old.bytes + 2), "{upset}");
         primary.pass(20);
         let was_acknowledged = primary.answer(first).is_some_and(|answer| answer.is_ok());
         assert_eq!(was_acknowledged, upset == "a second copy");
         primary.fail_over();
-        assert_eq!(size(primary.call(import(leg, 0, parcel("old", &ids)))), newer, "{upset}");
-        assert_eq!(size(primary.call(import(leg, 2, Parcel::default()))), newer, "{upset}");
+        assert_eq!(size(primary.call(import(migration_attempt, 0, migration_batch("old", &ids)))), newer, "{upset}");
+        assert_eq!(size(primary.call(import(migration_attempt, 2, MigrationBatch::default()))), newer, "{upset}");
     }
 }
 

@@ -194,9 +194,9 @@ fn a_range_is_handed_over_only_with_all_of_the_commit() {
     assert!(cut_short(&mut primary, &decision, 1));
     primary.fail_over();
 
-    let leg = Leg { collection: primary.collection.id, of: MoveId(1), number: 0 };
+    let migration_attempt = MigrationAttempt { collection: primary.collection.id, of: MoveId(1), number: 0 };
     let offer = Transfer::Offer {
-        leg,
+        migration_attempt,
         keys: KeySpan::default(),
         mover: ROUTER,
         recipient: Recipient { group: GroupId(1), founding: Default::default() },
@@ -204,17 +204,17 @@ fn a_range_is_handed_over_only_with_all_of_the_commit() {
     let Ok(Reply::Transferred(Transferred::Offered(term))) = primary.call(Request::Transfer(offer.into())) else {
         panic!("no offer")
     };
-    let (mut step, mut sent, mut sessions) = (Step { leg, term, sequence: 0 }, Vec::new(), Vec::new());
+    let (mut step, mut sent, mut sessions) = (Step { migration_attempt, term, sequence: 0 }, Vec::new(), Vec::new());
     let mut is_handed_over = |primary: &mut Primary| loop {
         let export = Transfer::Export { step, gentle: false, last_took: Default::default() };
-        let Ok(Reply::Transferred(Transferred::Parcel { parcel, left, .. })) =
+        let Ok(Reply::Transferred(Transferred::MigrationBatch { migration_batch, left, .. })) =
             primary.call(Request::Transfer(export.into()))
         else {
             panic!("no parcel")
         };
         step.sequence += 1;
-        sent.extend(ids(&parcel.documents));
-        sessions.extend(parcel.sessions.iter().map(|it| it.id));
+        sent.extend(ids(&migration_batch.documents));
+        sessions.extend(migration_batch.sessions.iter().map(|it| it.id));
         if left == Backlog::Changes(0) {
             let next = Collection { version: 2, ..primary.collection.clone() }.into();
             let handover = Transfer::HandOver { step, next, floor: Timestamp::ZERO, size: Tally::default() };

@@ -166,17 +166,21 @@ fn a_kept_page_outlives_the_steps_of_a_move() {
     primary.collection.ownership.starts = vec![(Default::default(), GROUP), (keys.start.clone(), GroupId(9))];
     primary.collection.version += 1;
     primary.install();
-    let leg = Leg { collection: primary.collection.id, of: MoveId(1), number: 0 };
-    primary.call(Request::Transfer(Transfer::Receive { leg, keys }.into())).unwrap();
+    let migration_attempt = MigrationAttempt { collection: primary.collection.id, of: MoveId(1), number: 0 };
+    primary.call(Request::Transfer(Transfer::Receive { migration_attempt, keys }.into())).unwrap();
     let query = Query { sort: Some(bytes(rawdoc! { "rank": 1 })), ..query(rawdoc! {}) };
     let read = Request::Read(Read { limit: Some(2), ..primary.read_request(query, FRESH, None) });
     (0..2).for_each(|_| drop(primary.call(read.clone())));
 
     for (sequence, rank, is_kept) in [(0, 50, true), (1, -1, false)] {
         let before = served(&primary);
-        let parcel =
-            Parcel { documents: vec![bytes(rawdoc! { "_id": 200 + rank, "rank": rank })], ..Parcel::default() };
-        primary.call(Request::Transfer(Transfer::Import { leg, sequence, parcel }.into())).unwrap();
+        let migration_batch = MigrationBatch {
+            documents: vec![bytes(rawdoc! { "_id": 200 + rank, "rank": rank })],
+            ..MigrationBatch::default()
+        };
+        primary
+            .call(Request::Transfer(Transfer::Import { migration_attempt, sequence, migration_batch }.into()))
+            .unwrap();
         assert_eq!(ids(primary.call(read.clone())), [0, 1]);
         assert_eq!(served(&primary), before + u64::from(is_kept));
     }

@@ -49,19 +49,22 @@ fn a_survey_counts_the_long_shard_keys_that_it_passes_over() {
 }
 
 #[test]
-fn a_parcel_that_deletes_large_documents_takes_several_turns() {
+fn a_migration_batch_that_deletes_large_documents_takes_several_turns() {
     let mut primary = sharded(GroupId(9));
-    let leg = Leg { collection: primary.collection.id, of: MoveId(1), number: 0 };
-    let import = |sequence, parcel| Request::Transfer(Transfer::Import { leg, sequence, parcel }.into());
-    primary.call(Request::Transfer(Transfer::Receive { leg, keys: KeySpan::default() }.into())).unwrap();
+    let migration_attempt = MigrationAttempt { collection: primary.collection.id, of: MoveId(1), number: 0 };
+    let import = |sequence, migration_batch| {
+        Request::Transfer(Transfer::Import { migration_attempt, sequence, migration_batch }.into())
+    };
+    primary.call(Request::Transfer(Transfer::Receive { migration_attempt, keys: KeySpan::default() }.into())).unwrap();
     for id in 0..20_i32 {
         let documents = vec![bytes(rawdoc! { "_id": id, "site": 0, "text": "x".repeat(MIB) })];
-        primary.call(import(id as u64, Parcel { documents, ..Parcel::default() })).unwrap();
+        primary.call(import(id as u64, MigrationBatch { documents, ..MigrationBatch::default() })).unwrap();
     }
     let site = KeyPattern::parse(&rawdoc! { "site": 1 }).unwrap().shard_key(&rawdoc! { "site": 0 }).unwrap();
-    let name = |id: i32| [&leg.collection.0.to_be_bytes()[..], &encode_id(id.into()).unwrap(), &[0x80]].concat();
+    let name =
+        |id: i32| [&migration_attempt.collection.0.to_be_bytes()[..], &encode_id(id.into()).unwrap(), &[0x80]].concat();
     let departed = (0..20).map(|id| (name(id).into(), site.clone().into())).collect();
-    let deleting = primary.send(import(20, Parcel { departed, ..Parcel::default() }));
+    let deleting = primary.send(import(20, MigrationBatch { departed, ..MigrationBatch::default() }));
     primary.replicate();
     let early = primary.answer(deleting);
     assert!(early.is_none(), "{early:?}");
@@ -79,15 +82,19 @@ fn tally(primary: &mut Primary) -> u64 {
 #[test]
 fn a_tally_counts_an_arriving_range_only_once_it_is_owned() {
     let mut primary = sharded(GroupId(9));
-    let leg = Leg { collection: primary.collection.id, of: MoveId(1), number: 0 };
-    primary.call(Request::Transfer(Transfer::Receive { leg, keys: KeySpan::default() }.into())).unwrap();
+    let migration_attempt = MigrationAttempt { collection: primary.collection.id, of: MoveId(1), number: 0 };
+    primary.call(Request::Transfer(Transfer::Receive { migration_attempt, keys: KeySpan::default() }.into())).unwrap();
     let documents = (0..20).map(|id| bytes(rawdoc! { "_id": id, "site": 0 })).collect();
-    let import = Transfer::Import { leg, sequence: 0, parcel: Parcel { documents, ..Parcel::default() } };
+    let import = Transfer::Import {
+        migration_attempt,
+        sequence: 0,
+        migration_batch: MigrationBatch { documents, ..MigrationBatch::default() },
+    };
     primary.call(Request::Transfer(import.into())).unwrap();
     primary.fail_over();
     assert_eq!(tally(&mut primary), 0);
 
-    let begun = MovesBegun { last: leg.of, running: Vec::new() };
+    let begun = MovesBegun { last: migration_attempt.of, running: Vec::new() };
     primary.collection.ownership = Ownership { starts: vec![(Default::default(), GROUP)], begun, ..Default::default() };
     primary.collection.version += 1;
     primary.install();
@@ -107,19 +114,21 @@ fn transfer(primary: &mut Primary, transfer: Transfer) -> Reply {
 fn send_range(primary: &mut Primary) -> (Step, KeySpan) {
     let start = KeyPattern::parse(&rawdoc! { "site": 1 }).unwrap().shard_key(&rawdoc! { "site": 1 }).unwrap();
     let keys = KeySpan { start: start.into(), end: None };
-    let leg = Leg { collection: primary.collection.id, of: MoveId(1), number: 0 };
+    let migration_attempt = MigrationAttempt { collection: primary.collection.id, of: MoveId(1), number: 0 };
     let offer = Transfer::Offer {
-        leg,
+        migration_attempt,
         keys: keys.clone(),
         mover: ROUTER,
         recipient: Recipient { group: GroupId(1), founding: Default::default() },
     };
     let Reply::Transferred(Transferred::Offered(term)) = transfer(primary, offer) else { panic!("no offer") };
-    let mut step = Step { leg, term, sequence: 0 };
+    let mut step = Step { migration_attempt, term, sequence: 0 };
     loop {
-        let parcel = transfer(primary, Transfer::Export { step, gentle: false, last_took: Default::default() });
+        let migration_batch =
+            transfer(primary, Transfer::Export { step, gentle: false, last_took: Default::default() });
         step.sequence += 1;
-        if matches!(parcel, Reply::Transferred(Transferred::Parcel { left: Backlog::Changes(0), .. })) {
+        if matches!(migration_batch, Reply::Transferred(Transferred::MigrationBatch { left: Backlog::Changes(0), .. }))
+        {
             return (step, keys);
         }
     }
@@ -211,7 +220,10 @@ fn a_group_whose_build_of_an_index_has_failed_takes_no_range() {
     let build = primary.send(Request::AwaitIndex { collection, index });
     assert!(primary.await_answer(build).is_err());
 
-    let receive = Transfer::Receive { leg: Leg { collection, of: MoveId(1), number: 0 }, keys: KeySpan::default() };
+    let receive = Transfer::Receive {
+        migration_attempt: MigrationAttempt { collection, of: MoveId(1), number: 0 },
+        keys: KeySpan::default(),
+    };
     let answer = primary.call(Request::Transfer(receive.into()));
     assert!(matches!(&answer, Err(Failure::Error(error)) if error.code == Code::IndexBuildAborted), "{answer:?}");
 }
@@ -249,14 +261,14 @@ fn an_index_is_built_under_steady_load() {
 }
 
 #[test]
-fn a_parcel_is_stored_under_steady_load() {
+fn a_migration_batch_is_stored_under_steady_load() {
     let (mut primary, mut awaited) = (with_orphans(), None);
     primary.pass(1000);
-    let leg = Leg { collection: primary.collection.id, of: MoveId(2), number: 0 };
+    let migration_attempt = MigrationAttempt { collection: primary.collection.id, of: MoveId(2), number: 0 };
     let keys = KeySpan { start: primary.collection.ownership.starts[1].0.clone(), end: None };
-    transfer(&mut primary, Transfer::Receive { leg, keys });
-    let parcel = Parcel { documents: vec![pallet(1, 1)], ..Parcel::default() };
-    let import = Request::Transfer(Transfer::Import { leg, sequence: 0, parcel }.into());
+    transfer(&mut primary, Transfer::Receive { migration_attempt, keys });
+    let migration_batch = MigrationBatch { documents: vec![pallet(1, 1)], ..MigrationBatch::default() };
+    let import = Request::Transfer(Transfer::Import { migration_attempt, sequence: 0, migration_batch }.into());
     load_steadily(&mut primary, |primary| {
         let id = *awaited.get_or_insert_with(|| {
             let write =
@@ -273,19 +285,21 @@ fn a_parcel_is_stored_under_steady_load() {
 fn a_closed_group_refuses_to_hand_over() {
     // It has not heard that the catalog gives it these keys.
     let mut primary = sharded(GroupId(9));
-    let leg = Leg { collection: primary.collection.id, of: MoveId(1), number: 0 };
+    let migration_attempt = MigrationAttempt { collection: primary.collection.id, of: MoveId(1), number: 0 };
     let offer = Transfer::Offer {
-        leg,
+        migration_attempt,
         keys: KeySpan::default(),
         mover: ROUTER,
         recipient: Recipient { group: GroupId(1), founding: Default::default() },
     };
     let Reply::Transferred(Transferred::Offered(term)) = transfer(&mut primary, offer) else { panic!("no offer") };
-    let mut step = Step { leg, term, sequence: 0 };
+    let mut step = Step { migration_attempt, term, sequence: 0 };
     loop {
-        let parcel = transfer(&mut primary, Transfer::Export { step, gentle: false, last_took: Default::default() });
+        let migration_batch =
+            transfer(&mut primary, Transfer::Export { step, gentle: false, last_took: Default::default() });
         step.sequence += 1;
-        if matches!(parcel, Reply::Transferred(Transferred::Parcel { left: Backlog::Changes(0), .. })) {
+        if matches!(migration_batch, Reply::Transferred(Transferred::MigrationBatch { left: Backlog::Changes(0), .. }))
+        {
             break;
         }
     }

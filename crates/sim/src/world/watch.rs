@@ -30,7 +30,7 @@ pub(crate) struct Watch {
     last_late: BTreeMap<GroupId, Duration>,
     /// Present while the cluster settles.
     pub(super) renewals: Option<Renewals>,
-    /// Offers that routers have sent to donors, and parcels to recipients.
+    /// Offers that routers have sent to donors, and batches to recipients.
     pub move_steps: u64,
     /// Set by whoever wants to strike at this stage.
     pub awaited: Option<Stage>,
@@ -93,9 +93,9 @@ impl World {
             RouterMessage::HandOver { .. } => (None, Some(Path::Spread)),
             RouterMessage::Request { request: Request::Transfer(transfer), .. } => match **transfer {
                 Transfer::Import { .. } => (Some(Stage::Import), None),
-                Transfer::Offer { leg, .. } => {
+                Transfer::Offer { migration_attempt, .. } => {
                     self.watch.move_steps += 1;
-                    (None, (leg.number > 0).then_some(Path::MoveResumed))
+                    (None, (migration_attempt.number > 0).then_some(Path::MoveResumed))
                 }
                 Transfer::Pause { .. } => (Some(Stage::Pause), None),
                 Transfer::HandOver { ref next, .. } => {
@@ -148,9 +148,11 @@ impl World {
                 }
                 Ok(Reply::Receipt(Some(_))) => (None, Some(Path::ReceiptRecalled)),
                 Ok(Reply::Transferred(Transferred::Ready(false))) => (None, Some(Path::MoveStepPutOff)),
-                Ok(Reply::Transferred(Transferred::Parcel { parcel, left: Backlog::Changes(_), .. })) => {
-                    (None, parcel.documents.first().map(|_| Path::ChangesResent))
-                }
+                Ok(Reply::Transferred(Transferred::MigrationBatch {
+                    migration_batch,
+                    left: Backlog::Changes(_),
+                    ..
+                })) => (None, migration_batch.documents.first().map(|_| Path::ChangesResent)),
                 Err(Failure::StaleRouting) => (None, Some(Path::StaleRouting)),
                 Err(Failure::Error(error)) => match error.code {
                     Code::WriteConflict => (None, Some(Path::WriteConflict)),
