@@ -22,13 +22,13 @@ use crate::sessions::count_namesake;
 
 pub(crate) struct ClaimReplicas {
     /// Only those that have moved to or from this group.
-    moved: BTreeMap<ClaimReplica, Custody>,
+    moved: BTreeMap<ClaimReplica, OrphanRanges>,
     /// Every claim replica begins in the catalog's group.
     is_first_home: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Custody {
+struct OrphanRanges {
     /// Of the move that brought the claim replica here, or took it away.
     version: u64,
     is_open: bool,
@@ -51,7 +51,7 @@ impl ClaimReplicas {
         for (claim_replica, claim_result) in
             ClaimReplica::bucket_of(claim.id.session).into_iter().zip(&mut claim_results)
         {
-            if self.custody(claim_replica).is_open {
+            if self.orphan_ranges(claim_replica).is_open {
                 let key = keys::claim(claim_replica, claim.id.session);
                 let before: Option<ClaimRow> = overlay.view(store).record(&key)?;
                 let (verdict, after) = claim.rule(before);
@@ -68,30 +68,30 @@ impl ClaimReplicas {
 
     pub(crate) fn close(&mut self, overlay: &mut Overlay, version: u64, claim_replicas: &[ClaimReplica]) {
         if Rule::CloseClaimReplicas.holds() {
-            self.change(overlay, claim_replicas, Custody { version, is_open: false });
+            self.change(overlay, claim_replicas, OrphanRanges { version, is_open: false });
         }
     }
 
     pub(crate) fn open(&mut self, overlay: &mut Overlay, version: u64, claim_replicas: &[ClaimReplica]) {
-        self.change(overlay, claim_replicas, Custody { version, is_open: true });
+        self.change(overlay, claim_replicas, OrphanRanges { version, is_open: true });
     }
 
     pub(crate) fn import(&self, overlay: &mut Overlay, version: u64, rows: &ClaimRows) {
         for (claim_replica, session, row) in rows.iter().filter(|_| Rule::CarryClaims.holds()) {
-            if version > self.custody(*claim_replica).version {
+            if version > self.orphan_ranges(*claim_replica).version {
                 overlay.put_record(keys::claim(*claim_replica, *session), row);
             }
         }
     }
 
-    fn custody(&self, claim_replica: ClaimReplica) -> Custody {
-        self.moved.get(&claim_replica).copied().unwrap_or(Custody { version: 0, is_open: self.is_first_home })
+    fn orphan_ranges(&self, claim_replica: ClaimReplica) -> OrphanRanges {
+        self.moved.get(&claim_replica).copied().unwrap_or(OrphanRanges { version: 0, is_open: self.is_first_home })
     }
 
-    fn change(&mut self, overlay: &mut Overlay, claim_replicas: &[ClaimReplica], next: Custody) {
-        let is_news = |held: Custody| next.version > held.version && !(next.is_open && held.is_open);
+    fn change(&mut self, overlay: &mut Overlay, claim_replicas: &[ClaimReplica], next: OrphanRanges) {
+        let is_news = |held: OrphanRanges| next.version > held.version && !(next.is_open && held.is_open);
         let changed: Vec<_> =
-            claim_replicas.iter().filter(|&&claim_replica| is_news(self.custody(claim_replica))).collect();
+            claim_replicas.iter().filter(|&&claim_replica| is_news(self.orphan_ranges(claim_replica))).collect();
         if !changed.is_empty() {
             self.moved.extend(changed.into_iter().map(|&claim_replica| (claim_replica, next)));
             overlay.log_record(keys::CLAIM_REPLICAS, &self.moved);

@@ -17,7 +17,7 @@ use crate::effort::STEP_WORK_MAX;
 use crate::halt::{damaged, decode_row};
 use crate::keys;
 use crate::lingering::Lingering;
-use crate::moves::Custody;
+use crate::moves::OrphanRanges;
 use crate::overlay::{EntryNumber, Overlay};
 
 /// For one turn of reading definitions: a thousand or two ordinary ones.
@@ -39,7 +39,7 @@ pub(crate) struct CollectionState {
     pub(crate) shard_key: Option<Arc<KeyPattern>>,
     coming_shard_key: Option<Arc<KeyPattern>>,
     pub(crate) indexes: Vec<Index>,
-    pub(crate) custody: Custody,
+    pub(crate) orphan_ranges: OrphanRanges,
     pub(crate) validator: Option<Arc<Validator>>,
     /// The entry with the latest change that a plan or an answer could rest on. Whoever is routed here waits for it.
     pub(crate) written_in: EntryNumber,
@@ -97,7 +97,7 @@ impl CollectionState {
             coming_shard_key: coming_shard_key.map(Arc::new),
             indexes,
             validator,
-            custody: Custody::default(),
+            orphan_ranges: OrphanRanges::default(),
             written_in: EntryNumber::NONE,
             revision: 0,
         })
@@ -186,8 +186,8 @@ impl Definitions {
             };
             let states = definition.indexes.iter().map(state_of).collect::<Result<_, _>>()?;
             let mut state = CollectionState::new(definition, states, &self.filters).map_err(damaged)?;
-            if let Some(custody) = store.get(Table::Records, &keys::custody(state.id()))? {
-                state.custody = decode_row(&custody)?;
+            if let Some(orphan_ranges) = store.get(Table::Records, &keys::orphan_ranges(state.id()))? {
+                state.orphan_ranges = decode_row(&orphan_ranges)?;
             }
             self.by_id.insert(state.id(), Arc::new(state));
         }
@@ -296,13 +296,13 @@ impl Collections {
     }
 
     /// A row of its own, since it changes with every step of a move.
-    pub(crate) fn save_custody(&mut self, overlay: &mut Overlay, id: CollectionId, custody: Custody) {
-        overlay.log_record(&keys::custody(id), &custody);
+    pub(crate) fn save_orphan_ranges(&mut self, overlay: &mut Overlay, id: CollectionId, orphan_ranges: OrphanRanges) {
+        overlay.log_record(&keys::orphan_ranges(id), &orphan_ranges);
         if let Some(state) = self.by_id.get_mut(&id).map(Arc::make_mut) {
-            if !custody.is_a_step_from(&state.custody) {
+            if !orphan_ranges.is_a_step_from(&state.orphan_ranges) {
                 (state.revision, state.written_in) = (state.revision + 1, overlay.latest());
             }
-            state.custody = custody;
+            state.orphan_ranges = orphan_ranges;
         }
     }
 

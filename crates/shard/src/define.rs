@@ -160,7 +160,7 @@ impl Shard {
         let states = states.cloned().collect();
         let mut state = CollectionState::new(definition, states, &self.collections.filters)?;
         self.end_moves(&state);
-        state.custody = self.collections.known(id).map(|held| held.custody.clone()).unwrap_or_default();
+        state.orphan_ranges = self.collections.known(id).map(|held| held.orphan_ranges.clone()).unwrap_or_default();
 
         let is_altered = held.as_ref().is_some_and(|held| {
             held.definition.namespace != state.definition.namespace

@@ -20,7 +20,7 @@ pub fn format_samples() -> Vec<(&'static str, Vec<u8>)> {
         ("changed session's key", keys::changed_session(6)),
         ("claim's key", keys::claim(ClaimReplica::bucket_of(SessionId(*b"session of a van"))[1], session)),
         ("collection's key", keys::collection(collection)),
-        ("custody's key", keys::custody(collection)),
+        ("custody's key", keys::orphan_ranges(collection)),
         ("deletion's key", keys::deletion(time, document.bytes())),
         ("dropped block's key", keys::dropped(6)),
         ("dropped collection's bit", encode(&dropped::place(collection))),

@@ -261,7 +261,7 @@ pub(crate) fn changed_session(row: u64) -> Vec<u8> {
     [CHANGED_SESSIONS[0], &row.to_be_bytes()].concat()
 }
 
-pub(crate) fn custody(id: CollectionId) -> Vec<u8> {
+pub(crate) fn orphan_ranges(id: CollectionId) -> Vec<u8> {
     [b"o".as_slice(), &id.0.to_be_bytes()].concat()
 }
 

@@ -167,7 +167,7 @@ impl Search {
             plan.clip(&KeyRange { start, end });
         }
         let considered = usable.iter().map(|&(index, multikey)| (index.id, multikey)).collect();
-        let twinned = &collection.custody.twinned;
+        let twinned = &collection.orphan_ranges.twinned;
         let point = plan.point.as_ref().filter(|id| !twinned.may_contain(id));
         let goes_past_id =
             |sort: &Sort| sort.paths().skip_while(|path| *path != "_id").nth(1).is_some() || plan.point.is_some();
@@ -232,7 +232,7 @@ impl Search {
     /// Tests one document against the filter; see `Target::only`.
     pub(crate) fn only(collection: Arc<CollectionState>, filter: Arc<Filter>, only: &Document) -> Result<Self> {
         let first = key_of(&collection, only)?;
-        let access = if collection.custody.twinned.may_contain(first.encoded_id()) {
+        let access = if collection.orphan_ranges.twinned.may_contain(first.encoded_id()) {
             let leg = Leg { plan: Plan::of_id(first.encoded_id().to_vec()), index: None };
             Access::Ranges { legs: smallvec![leg], union: None, hints_id: false }
         } else {
@@ -492,7 +492,7 @@ impl Run<'_, '_, '_> {
                 Some(index) => self.entries(plan, index, &start, &end),
                 None if plan.listed
                     && *range == KeyRange::prefixed(range.start.clone())
-                    && !self.search.collection.custody.twinned.may_contain(&range.start) =>
+                    && !self.search.collection.orphan_ranges.twinned.may_contain(&range.start) =>
                 {
                     self.document(DocumentKey::new(self.search.collection.id(), &range.start), &start, &end)
                 }

@@ -312,7 +312,8 @@ impl Shard {
         let first = key_of(context.collection, id)?;
         let collection = self.collections.known(first.collection()).unwrap_or(context.collection).clone();
         if self.claim_place(context, &first)?.1.is_some()
-            || collection.custody.twinned.may_contain(first.encoded_id()) && self.has_numbered_twin(context, &first)?
+            || collection.orphan_ranges.twinned.may_contain(first.encoded_id())
+                && self.has_numbered_twin(context, &first)?
         {
             return Err(duplicate_id(&collection, id).into());
         }
@@ -337,7 +338,7 @@ impl Shard {
         if occupant.as_ref().is_some_and(is_duplicate) {
             return Err(duplicate().into());
         }
-        let is_twinned = collection.custody.twinned.may_contain(first.encoded_id());
+        let is_twinned = collection.orphan_ranges.twinned.may_contain(first.encoded_id());
         if !may_be_twin && is_twinned && self.has_numbered_twin(context, first)? {
             return Err(duplicate().into());
         }

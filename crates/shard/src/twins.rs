@@ -115,7 +115,7 @@ impl Places {
         first: DocumentKey,
         shard_key: &[u8],
     ) -> Result<Self, StoreError> {
-        let is_twinned = collection.custody.twinned.may_contain(first.encoded_id());
+        let is_twinned = collection.orphan_ranges.twinned.may_contain(first.encoded_id());
         let listed = if is_twinned { listed_places(view, &first, shard_key)? } else { Vec::new() };
         let mut places = Self { first: first.clone(), is_twinned, holding: None, vacant: None, bytes_read: 0 };
         let may_be_first = listed.is_empty() || listed_first(view, &first, shard_key)?;

@@ -39,7 +39,7 @@ impl Shard {
                 let moves = oldest_read.map_or(&[][..], |time| ownership.moves_after(time));
                 ownership.includes(self.group)
                     // Full disks are never swept, and these are about to be thrown away.
-                    || if self.disk_full { !held.custody.inbound.is_empty() } else { !held.custody.is_tidy() }
+                    || if self.disk_full { !held.orphan_ranges.inbound.is_empty() } else { !held.orphan_ranges.is_tidy() }
                     || moves.iter().any(|it| it.from == self.group)
             });
             if is_needed || self.now.instant - self.moves.primary_since < ROUTERS_HEARD_WITHIN {

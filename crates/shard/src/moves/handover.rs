@@ -12,9 +12,9 @@ use waybill_protocol::{
 };
 use waybill_storage::{Store, StoreError};
 
-use super::custody::Sweep;
 use super::export::cut_short;
 use super::moves_of;
+use super::orphan_ranges::Sweep;
 use crate::collections::CollectionState;
 use crate::effort::rows_in;
 use crate::halt::Result;
@@ -126,7 +126,9 @@ impl Shard {
         let (mut next, time) = (next.clone(), self.tick());
         next.ownership.moves.last_mut().into_iter().for_each(|moved| moved.time = time);
         self.redefine(next.clone())?;
-        self.change_custody(next.id, |custody| custody.sweeps.push(Sweep::new(&collection, keys.clone())));
+        self.change_orphan_ranges(next.id, |orphan_ranges| {
+            orphan_ranges.sweeps.push(Sweep::new(&collection, keys.clone()))
+        });
         self.moves.sizes.disown(&mut self.overlay, next.id, &keys, size);
         self.advance_feed(recipient, &feeding);
         self.counters.ranges_handed_over += 1;

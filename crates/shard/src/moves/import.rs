@@ -12,8 +12,8 @@ use waybill_document::{Code, WorkMeter};
 use waybill_protocol::{Document, KeySpan, MigrationAttempt, MigrationBatch, Tally, Transferred};
 use waybill_storage::Store;
 
-use super::custody::Inbound;
 use super::export::cut_short;
+use super::orphan_ranges::Inbound;
 use crate::collections::{Build, CollectionState};
 use crate::documents::Version;
 use crate::effort::STEP_WORK_MAX;
@@ -49,7 +49,7 @@ impl Shard {
     pub(super) fn receive(&mut self, migration_attempt: MigrationAttempt, keys: &KeySpan) -> Result<Option<Tally>> {
         self.check_not_closed()?;
         let held = self.moving(migration_attempt)?;
-        match held.custody.inbound.iter().find(|inbound| inbound.id == migration_attempt.of) {
+        match held.orphan_ranges.inbound.iter().find(|inbound| inbound.id == migration_attempt.of) {
             Some(inbound) if inbound.migration_attempt > migration_attempt.number => return Err(cut_short()),
             Some(inbound) if inbound.migration_attempt == migration_attempt.number => {}
             Some(_) => self.change_inbound(migration_attempt, |inbound| {
@@ -57,7 +57,7 @@ impl Shard {
             }),
             None => {
                 held.has_built_indexes()?;
-                if held.custody.sweeps.iter().any(|sweep| sweep.keys.meets(keys)) {
+                if held.orphan_ranges.sweeps.iter().any(|sweep| sweep.keys.meets(keys)) {
                     return Ok(None);
                 }
                 let inbound = Inbound {
@@ -66,7 +66,9 @@ impl Shard {
                     migration_attempt: migration_attempt.number,
                     migration_batches: 0,
                 };
-                self.change_custody(migration_attempt.collection, |custody| custody.inbound.push(inbound));
+                self.change_orphan_ranges(migration_attempt.collection, |orphan_ranges| {
+                    orphan_ranges.inbound.push(inbound)
+                });
             }
         }
         Ok(Some(self.moves.sizes.of_spare(migration_attempt.collection, keys)))
@@ -86,7 +88,7 @@ impl Shard {
                 && it.migration_attempt == migration_attempt.number
                 && sequence <= it.migration_batches
         };
-        let inbound = held.custody.inbound.iter().find(is_due).ok_or_else(cut_short)?;
+        let inbound = held.orphan_ranges.inbound.iter().find(is_due).ok_or_else(cut_short)?;
         let size = |shard: &Self| shard.moves.sizes.of_spare(migration_attempt.collection, &inbound.keys);
         if sequence == inbound.migration_batches {
             let mark_bytes = self.config.overlay_bytes_max / 4;
@@ -109,9 +111,9 @@ impl Shard {
     }
 
     fn change_inbound(&mut self, migration_attempt: MigrationAttempt, change: impl FnOnce(&mut Inbound)) {
-        self.change_custody(migration_attempt.collection, |custody| {
+        self.change_orphan_ranges(migration_attempt.collection, |orphan_ranges| {
             change(
-                custody
+                orphan_ranges
                     .inbound
                     .iter_mut()
                     .find(|inbound| inbound.id == migration_attempt.of)

@@ -1,16 +1,16 @@
 //! A group's part in moving ranges, and in leaving the cluster. The steps are in `waybill_protocol::Transfer`.
 //!
 //! To the store a move is ordinary writes: the recipient inserts copies, and afterwards the donor deletes its own. So
-//! indexes, history and the removal of old versions need no special case. In between, `custody` hides the spare copy.
+//! indexes, history and the removal of old versions need no special case. In between, `orphan_ranges` hides the spare copy.
 
 mod closing;
-mod custody;
 mod export;
 mod feeding;
 mod growth;
 mod handover;
 mod import;
 mod meter;
+mod orphan_ranges;
 mod outbound;
 mod pinned_keys;
 mod sizes;
@@ -29,9 +29,9 @@ use waybill_protocol::{
 };
 use waybill_storage::{Store, StoreError, Table};
 
-pub(crate) use self::custody::Custody;
 use self::growth::Growth;
 use self::meter::Meter;
+pub(crate) use self::orphan_ranges::OrphanRanges;
 use self::outbound::{Outbound, Outbounds};
 pub(crate) use self::pinned_keys::PinnedKeys;
 pub(crate) use self::sizes::SizeChanges;
@@ -84,7 +84,7 @@ impl Moves {
             throttle: Throttle::default(),
             sweeps: collections
                 .all_live()
-                .filter(|held| !held.custody.sweeps.is_empty())
+                .filter(|held| !held.orphan_ranges.sweeps.is_empty())
                 .map(|held| held.id())
                 .collect(),
             sweep_due: now,
@@ -221,12 +221,12 @@ impl Shard {
                 documents: size.documents,
                 requests_per_second: self.load.requests_per_second(held.id()),
                 owns_keys: held.definition.ownership.includes(self.group),
-                orphan_bytes: held.custody.sweeps.iter().map(|sweep| spare_bytes(&sweep.keys)).sum(),
-                sweeping: !held.custody.sweeps.is_empty(),
+                orphan_bytes: held.orphan_ranges.sweeps.iter().map(|sweep| spare_bytes(&sweep.keys)).sum(),
+                sweeping: !held.orphan_ranges.sweeps.is_empty(),
                 is_building: held.is_building(),
                 is_suspended: held.definition.is_suspended(),
                 receiving: held
-                    .custody
+                    .orphan_ranges
                     .inbound
                     .iter()
                     .map(|inbound| (inbound.id, spare_bytes(&inbound.keys)))

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use waybill_protocol::{CollectionId, Document, KeySpan, Tally, Timestamp, encode};
 use waybill_storage::{Batch, Mutation, Store, StoreError, Table};
 
-use super::Custody;
+use super::OrphanRanges;
 use crate::collections::{CollectionState, Collections};
 use crate::halt::decode_row;
 use crate::keys;
@@ -111,8 +111,13 @@ impl Sizes {
     }
 
     /// The documents of a range that is no longer spare have been deleted, or are owned now.
-    pub(super) fn forget_ended_ranges(&mut self, overlay: &mut Overlay, collection: CollectionId, custody: &Custody) {
-        let starts: BTreeSet<_> = custody.spare_ranges().map(|keys| &keys.start).collect();
+    pub(super) fn forget_ended_ranges(
+        &mut self,
+        overlay: &mut Overlay,
+        collection: CollectionId,
+        orphan_ranges: &OrphanRanges,
+    ) {
+        let starts: BTreeSet<_> = orphan_ranges.spare_ranges().map(|keys| &keys.start).collect();
         if self.0.get(&collection).is_some_and(|size| size.spare.keys().any(|start| !starts.contains(start))) {
             self.change(overlay, collection, |size| size.spare.retain(|start, _| starts.contains(start)));
         }

@@ -12,7 +12,7 @@ use waybill_document::WorkMeter;
 use waybill_protocol::{Failure, Timestamp};
 use waybill_storage::{Store, StoreError};
 
-use super::custody::Sweep;
+use super::orphan_ranges::Sweep;
 use super::walk::{Limits, Visit, Walk};
 use crate::collections::CollectionState;
 use crate::effort::STEP_WORK_MAX;
@@ -43,7 +43,7 @@ impl Shard {
             }
             self.moves.sweeps.take(id);
             let Some(collection) = self.collections.live(id).cloned() else { continue };
-            let Some(sweep) = collection.custody.sweeps.first() else { continue };
+            let Some(sweep) = collection.orphan_ranges.sweeps.first() else { continue };
             self.config.activity.begin("deleting orphans", Some(collection.clone()), None);
             let next = self.sweep_step(store, &collection, sweep);
             self.config.activity.end();
@@ -60,10 +60,10 @@ impl Shard {
             };
             let (time, next) = (self.tick(), next.map(|rest| Sweep { rest, ..sweep.clone() }));
             // They take turns, so that a small range need not wait for a large one before it can come back.
-            self.change_custody(id, |custody| {
-                custody.sweeps.remove(0);
-                custody.sweeps.extend(next);
-                custody.tidy_since = time;
+            self.change_orphan_ranges(id, |orphan_ranges| {
+                orphan_ranges.sweeps.remove(0);
+                orphan_ranges.sweeps.extend(next);
+                orphan_ranges.tidy_since = time;
             });
         }
         Ok(())

@@ -21,7 +21,7 @@ use crate::waiting::Wait;
 const ARRIVAL_PAUSE: std::time::Duration = std::time::Duration::from_millis(20);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Custody {
+pub(crate) struct OrphanRanges {
     /// This group. Absent until it first takes part in a move, and so hides nothing.
     keeper: Option<GroupId>,
     /// No two of these, nor one of these and one of `sweeps`, have a key in common.
@@ -48,7 +48,7 @@ pub(super) struct Sweep {
     pub(super) rest: Walk,
 }
 
-impl Custody {
+impl OrphanRanges {
     pub(super) fn is_tidy(&self) -> bool {
         self.inbound.is_empty() && self.sweeps.is_empty()
     }
@@ -72,15 +72,15 @@ impl Sweep {
 
 impl CollectionState {
     pub(crate) fn shows(&self, body: &[u8], time: Timestamp) -> bool {
-        let Some(keeper) = self.custody.keeper else { return true };
-        (self.custody.is_tidy() && time >= self.custody.tidy_since)
+        let Some(keeper) = self.orphan_ranges.keeper else { return true };
+        (self.orphan_ranges.is_tidy() && time >= self.orphan_ranges.tidy_since)
             || self.definition.ownership.owner(&self.shard_key_of(body), time) == Some(keeper)
             || !Rule::HideOrphans.holds()
     }
 
     /// A twin can arrive without changing the document in the first place, so a pin on that would not notice.
     pub(crate) fn can_pin(&self, key: &DocumentKey) -> bool {
-        !self.custody.twinned.may_contain(key.encoded_id())
+        !self.orphan_ranges.twinned.may_contain(key.encoded_id())
     }
 
     /// Since when the keys' owners had been as they were at `time`.
@@ -97,11 +97,11 @@ impl CollectionState {
     /// Absent if this group owns the document.
     pub(super) fn spare_range_of(&self, body: &[u8]) -> Option<&KeySpan> {
         let key = (!self.shows(body, Timestamp::MAX)).then(|| self.shard_key_of(body))?;
-        self.custody.spare_ranges().find(|keys| keys.contains(&key))
+        self.orphan_ranges.spare_ranges().find(|keys| keys.contains(&key))
     }
 
     pub(crate) fn is_arriving(&self, body: &[u8]) -> bool {
-        self.custody.inbound.iter().any(|inbound| inbound.keys.contains(&self.shard_key_of(body)))
+        self.orphan_ranges.inbound.iter().any(|inbound| inbound.keys.contains(&self.shard_key_of(body)))
     }
 
     /// Whether a range that the statement could touch has moved since `snapshot`. Its versions of that time are not here.
@@ -153,21 +153,23 @@ impl Shard {
 
     /// Must come before a document is put in `place`, which is one of those of `first`.
     pub(crate) fn note_place(&mut self, first: &DocumentKey, place: &DocumentKey) {
-        let is_noted = |held: &CollectionState| held.custody.twinned.may_contain(first.encoded_id());
+        let is_noted = |held: &CollectionState| held.orphan_ranges.twinned.may_contain(first.encoded_id());
         if place != first && !self.collections.known(first.collection()).is_some_and(|held| is_noted(held)) {
-            self.change_custody(first.collection(), |custody| custody.twinned.insert(first.encoded_id()));
+            self.change_orphan_ranges(first.collection(), |orphan_ranges| {
+                orphan_ranges.twinned.insert(first.encoded_id())
+            });
         }
     }
 
-    pub(super) fn change_custody(&mut self, id: CollectionId, change: impl FnOnce(&mut Custody)) {
-        let Some(mut custody) = self.collections.known(id).map(|held| held.custody.clone()) else { return };
-        custody.keeper = Some(self.group);
-        change(&mut custody);
-        if !custody.sweeps.is_empty() {
+    pub(super) fn change_orphan_ranges(&mut self, id: CollectionId, change: impl FnOnce(&mut OrphanRanges)) {
+        let Some(mut orphan_ranges) = self.collections.known(id).map(|held| held.orphan_ranges.clone()) else { return };
+        orphan_ranges.keeper = Some(self.group);
+        change(&mut orphan_ranges);
+        if !orphan_ranges.sweeps.is_empty() {
             self.moves.sweeps.insert(id);
         }
-        self.moves.sizes.forget_ended_ranges(&mut self.overlay, id, &custody);
-        self.collections.save_custody(&mut self.overlay, id, custody);
+        self.moves.sizes.forget_ended_ranges(&mut self.overlay, id, &orphan_ranges);
+        self.collections.save_orphan_ranges(&mut self.overlay, id, orphan_ranges);
     }
 
     /// Winds up the moves that the collection's next definition says have ended, one way or the other.
@@ -189,18 +191,18 @@ impl Shard {
         }
         if next.dropped {
             self.moves.sizes.forget(&mut self.overlay, next.id);
-            if held.custody != Custody::default() {
-                self.overlay.log(Mutation::Delete { table: Table::Records, key: &keys::custody(next.id) });
+            if held.orphan_ranges != OrphanRanges::default() {
+                self.overlay.log(Mutation::Delete { table: Table::Records, key: &keys::orphan_ranges(next.id) });
             }
-        } else if !held.custody.is_tidy() {
+        } else if !held.orphan_ranges.is_tidy() {
             let group = Some(self.group);
-            self.change_custody(next.id, |custody| {
-                for Inbound { keys, .. } in custody.inbound.extract_if(.., |inbound| has_ended(inbound.id)) {
+            self.change_orphan_ranges(next.id, |orphan_ranges| {
+                for Inbound { keys, .. } in orphan_ranges.inbound.extract_if(.., |inbound| has_ended(inbound.id)) {
                     if next.ownership.owner(&keys.start, Timestamp::MAX) != group {
-                        custody.sweeps.push(Sweep::new(&held, keys));
+                        orphan_ranges.sweeps.push(Sweep::new(&held, keys));
                     }
                 }
-                custody.tidy_since = custody.tidy_since.max(moved_at);
+                orphan_ranges.tidy_since = orphan_ranges.tidy_since.max(moved_at);
             });
         }
     }
