@@ -62,8 +62,8 @@ pub use transfer::{
 pub use wall_clock::WallClock;
 pub use witnesses::{Testimony, Witnesses, corrected};
 pub use write::{
-    Change, DeferredWrite, Image, Locked, LockedDocument, Participation, Statement, StatementResult, Target, Tenure,
-    Write, WriteScope, Written,
+    Change, DeferredWrite, DocumentIncarnation, Image, Locked, LockedDocument, Participation, Statement,
+    StatementResult, Target, Write, WriteScope, Written,
 };
 
 /// The bytes of one BSON document, validated where it entered the cluster.

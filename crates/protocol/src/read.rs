@@ -115,7 +115,7 @@ pub enum Yield {
     Distinct(#[serde(deserialize_with = "crate::well_formed")] Document),
     /// `{_id}`, and in a sharded collection the encoded shard key as `key`.
     Ids,
-    /// As `Ids`, for those that have had a `Tenure` since this time.
+    /// As `Ids`, for those that have had a `DocumentIncarnation` since this time.
     IdsPresentSince(Timestamp),
     /// Nothing but `Page::matched`.
     Count,

@@ -144,7 +144,7 @@ impl Change {
 pub struct Target {
     pub query: Query,
     /// Consider only this document, which an earlier read found: `{_id}`, and perhaps the `key` of `Yield::Ids`
-    /// and a `Tenure`.
+    /// and a `DocumentIncarnation`.
     #[serde(deserialize_with = "crate::well_formed")]
     pub only: Option<Document>,
 }
@@ -152,9 +152,9 @@ pub struct Target {
 /// Tells the document that a read found from another that has since taken its `_id` and shard key. It has been in its
 /// group, under that key and without a break, since this time.
 #[derive(Clone, Copy, Debug)]
-pub struct Tenure(pub Timestamp);
+pub struct DocumentIncarnation(pub Timestamp);
 
-impl Tenure {
+impl DocumentIncarnation {
     pub fn of(only: &Document) -> Option<Self> {
         trusted(only).get_i64("presentSince").ok().map(|time| Self(Timestamp(time.cast_unsigned())))
     }

@@ -28,7 +28,7 @@ pub(crate) struct Edit {
     pub(crate) after: Option<Document>,
     /// In order of their keys.
     pub(crate) entries: Vec<EntryChange>,
-    /// Its transaction has deleted `before`, so `after` is another document; see `tenure`.
+    /// Its transaction has deleted `before`, so `after` is another document; see `document_incarnation`.
     pub(crate) follows_deletion: bool,
 }
 

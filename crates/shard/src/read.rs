@@ -6,19 +6,19 @@ use std::ops::ControlFlow;
 use bson::RawDocumentBuf;
 use waybill_document::{Code, Partial, PatternMeter, Projection, field, trusted};
 use waybill_protocol::{
-    Document, MESSAGE_BYTES_MAX, Page, Pin, Read, ReadTime, Tenure, Timestamp, Yield, decode, encode,
+    Document, DocumentIncarnation, MESSAGE_BYTES_MAX, Page, Pin, Read, ReadTime, Timestamp, Yield, decode, encode,
 };
 use waybill_storage::Store;
 
 use crate::collections::CollectionState;
 use crate::describe::plan_page;
+use crate::document_incarnation::DocumentIncarnationTest;
 use crate::effort::{ROWS_PER_STATEMENT, rows_in};
 use crate::halt::{Result, fail};
 use crate::kept_pages::{KeptPage, PageKey};
 use crate::open::aborted;
 use crate::search::{Bookmark, Search, Source};
 use crate::shard::{Progress, Shard};
-use crate::tenure::TenureTest;
 use crate::trail::Trail;
 use crate::waiting::Wait;
 
@@ -62,7 +62,8 @@ impl Shard {
         let meter = PatternMeter::start();
         let mut search = Search::new(collection, &read.query, time, bookmark.as_ref())?;
         if let Yield::IdsPresentSince(time) = read.yields {
-            search.tenure = Some(TenureTest::new(Tenure(time), self.timeline.horizon()));
+            search.document_incarnation =
+                Some(DocumentIncarnationTest::new(DocumentIncarnation(time), self.timeline.horizon()));
         }
         let compiled_bytes = meter.bytes();
         let clear_through = self.admit(read, &search, time, progress)?;

@@ -15,6 +15,7 @@ use waybill_protocol::{Document, Expiry, IndexId, Query, Rule, Timestamp};
 use waybill_storage::{Scan, StoreError, Table, versions_end};
 
 use crate::collections::{Build, CollectionState, Index};
+use crate::document_incarnation::DocumentIncarnationTest;
 use crate::documents::{DocumentScan, Documents, Version};
 use crate::effort::{KEYS_PER_ROW, rows_in};
 use crate::entries::EntryScan;
@@ -29,7 +30,6 @@ use crate::passed::Passed;
 use crate::prefetch::READ_AHEAD;
 use crate::prepared::PreparedTransactions;
 use crate::statement::key_of;
-use crate::tenure::TenureTest;
 use crate::trail::Trail;
 use crate::twins::listed_places;
 
@@ -50,7 +50,7 @@ pub(crate) struct Search {
     access: Access,
     /// Tells a document from its twins.
     shard_key: Option<Vec<u8>>,
-    pub(crate) tenure: Option<TenureTest>,
+    pub(crate) document_incarnation: Option<DocumentIncarnationTest>,
     /// The plan's order takes an `_id` for unique, and in this group it is not.
     twins_spoil_order: bool,
     /// As in `Page`.
@@ -210,7 +210,7 @@ impl Search {
             sort,
             access,
             shard_key: None,
-            tenure: None,
+            document_incarnation: None,
             twins_spoil_order,
             may_have_twins,
             considered,
@@ -245,7 +245,7 @@ impl Search {
             sort: None,
             access,
             shard_key: trusted(only).get_binary("key").ok().map(|key| key.bytes.to_vec()),
-            tenure: None,
+            document_incarnation: None,
             twins_spoil_order: false,
             may_have_twins: false,
             considered: Considered::new(),
@@ -683,8 +683,13 @@ impl Run<'_, '_, '_> {
         let Some(body) = own.map_or(shown, |edit| edit.after.clone()).filter(has_key) else {
             return Ok(ControlFlow::Continue(()));
         };
-        if let Some(tenure) = self.search.tenure
-            && !tenure.passes(self.source.view, collection, (&key, &body, committed.time), &mut self.searched.rows)?
+        if let Some(document_incarnation) = self.search.document_incarnation
+            && !document_incarnation.passes(
+                self.source.view,
+                collection,
+                (&key, &body, committed.time),
+                &mut self.searched.rows,
+            )?
         {
             return Ok(ControlFlow::Continue(()));
         }

@@ -9,11 +9,14 @@ use waybill_document::{
     Code, Error, Filter, Origin, Update, UpdateContext, Validator, WorkMeter, check_stored, check_stored_as, field,
     trusted,
 };
-use waybill_protocol::{Attempt, Change, Document, Image, Pin, StatementResult, Target, Tenure, Timestamp};
+use waybill_protocol::{
+    Attempt, Change, Document, DocumentIncarnation, Image, Pin, StatementResult, Target, Timestamp,
+};
 use waybill_storage::{IndexEntry, Scan, Store, Table};
 
 use crate::collections::CollectionState;
 use crate::dead_runs::LeapingRows;
+use crate::document_incarnation::DocumentIncarnationTest;
 use crate::documents::Version;
 use crate::edit::Edit;
 use crate::effort::{KEYS_PER_ROW, ROWS_PER_STATEMENT, rows_in};
@@ -24,7 +27,6 @@ use crate::open::Writes;
 use crate::read::id_of;
 use crate::search::{Search, Searched, Source, Visit};
 use crate::shard::Shard;
-use crate::tenure::TenureTest;
 use crate::twins::{Places, listed_places, next_place_in_use};
 use crate::waiting::Wait;
 
@@ -221,7 +223,9 @@ impl Shard {
                 let (filter, effort) = self.filters.parse(&target.query.filter)?;
                 self.effort += effort;
                 let mut search = Search::only(collection, filter, only)?;
-                search.tenure = Tenure::of(only).map(|tenure| TenureTest::new(tenure, self.timeline.horizon()));
+                search.document_incarnation = DocumentIncarnation::of(only).map(|document_incarnation| {
+                    DocumentIncarnationTest::new(document_incarnation, self.timeline.horizon())
+                });
                 Ok(search)
             }
             None => Search::new(collection, &target.query, context.snapshot, None),

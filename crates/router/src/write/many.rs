@@ -6,7 +6,7 @@
 //! sought again by its `_id`, but only after its statement has matched nothing, which that statement's receipt makes final.
 //!
 //! Another document may take the `_id` and shard key that it left. So a statement matches only a document that has had
-//! a `Tenure` since it was found. A move's copy has none, so its donor is asked whether it had one until the handover.
+//! a `DocumentIncarnation` since it was found. A move's copy has none, so its donor is asked whether it had one until the handover.
 //!
 //! An `_id` is all that a document keeps when it changes its shard key. So a twin can be followed only if all the other
 //! matches with its `_id` have stayed where they were.
@@ -21,7 +21,8 @@ use bson::{RawArrayBuf, cstr, rawdoc};
 use waybill_catalog::Route;
 use waybill_document::{Code, field, trusted};
 use waybill_protocol::{
-    Document, GroupId, Query, Reply, Request, Rule, Statement, StatementResult, Tenure, Timestamp, TransactionId, Yield,
+    Document, DocumentIncarnation, GroupId, Query, Reply, Request, Rule, Statement, StatementResult, Timestamp,
+    TransactionId, Yield,
 };
 
 use super::batch::is_unsettled;
@@ -169,7 +170,7 @@ impl ManyWrite<'_> {
         while self.route.shard_key().is_none() && trusted(&id).get_binary("key").is_ok() {
             self.update_route().await?;
         }
-        Ok(Some(if self.follows() { Tenure(self.scanned_at).add_to(&id) } else { id }))
+        Ok(Some(if self.follows() { DocumentIncarnation(self.scanned_at).add_to(&id) } else { id }))
     }
 
     /// Returns those whose statements matched nothing.
@@ -279,7 +280,7 @@ impl ManyWrite<'_> {
     }
 
     /// Takes each document across its range's next move, if that came by `until` and it was still there and matched.
-    /// Returns those, with their new tenures, and then the others.
+    /// Returns those, with their new incarnations, and then the others.
     async fn cross_moves(
         &mut self,
         filter: Document,
@@ -300,8 +301,8 @@ impl ManyWrite<'_> {
             let before_move = Some(Timestamp(moved_at.0 - 1));
             let (present, _) = self.find_by_id(&filter, &ids, before_move, Yield::IdsPresentSince(since)).await?;
             let mut ids = BTreeSet::from_iter(ids);
-            let present = present.iter().filter(|id| ids.remove(&Tenure(since).add_to(id)));
-            carried.extend(present.map(|id| Tenure(moved_at).add_to(id)));
+            let present = present.iter().filter(|id| ids.remove(&DocumentIncarnation(since).add_to(id)));
+            carried.extend(present.map(|id| DocumentIncarnation(moved_at).add_to(id)));
             others.extend(ids);
         }
         Ok((carried, others))
@@ -318,21 +319,24 @@ impl ManyWrite<'_> {
             let stayed = self.stayed(families.scanned_twins(), found_at).await?;
             found = families.unwritten(&stayed)?;
         }
-        self.found.extend(found.iter().map(|id| Tenure(found_at).add_to(id)));
+        self.found.extend(found.iter().map(|id| DocumentIncarnation(found_at).add_to(id)));
         Ok(())
     }
 
     /// Those of the scan's documents that kept their shard keys until then, whether or not they still matched.
     async fn stayed(&mut self, scanned: Vec<Document>, until: Timestamp) -> Result<BTreeSet<Name>, Cause> {
         let (any, mut stayed) = (shared(rawdoc! {}), BTreeSet::new());
-        let mut ids = Vec::from_iter(scanned.iter().map(|id| Tenure(self.scanned_at).add_to(id)));
+        let mut ids = Vec::from_iter(scanned.iter().map(|id| DocumentIncarnation(self.scanned_at).add_to(id)));
         while !ids.is_empty() {
             let (carried, others) = self.cross_moves(any.clone(), ids, until).await?;
-            let mut by_tenure = BTreeMap::<_, Vec<_>>::new();
+            let mut by_document_incarnation = BTreeMap::<_, Vec<_>>::new();
             for id in others {
-                by_tenure.entry(Tenure::of(&id).ok_or_else(unexpected_reply)?.0).or_default().push(id);
+                by_document_incarnation
+                    .entry(DocumentIncarnation::of(&id).ok_or_else(unexpected_reply)?.0)
+                    .or_default()
+                    .push(id);
             }
-            for (since, ids) in by_tenure {
+            for (since, ids) in by_document_incarnation {
                 let (present, _) = self.find_by_id(&any, &ids, Some(until), Yield::IdsPresentSince(since)).await?;
                 let present = BTreeSet::from_iter(present.iter().map(name_of));
                 stayed.extend(ids.iter().map(name_of).filter(|name| present.contains(name)));
@@ -382,7 +386,7 @@ impl ManyWrite<'_> {
 
 /// The time since which the named document must have been there, and when its range first moved after that.
 fn next_move(route: &Route, id: &Document) -> Option<(Timestamp, Timestamp)> {
-    let Tenure(since) = Tenure::of(id)?;
+    let DocumentIncarnation(since) = DocumentIncarnation::of(id)?;
     let key = trusted(id).get_binary("key").ok()?;
     let moved = route.entry().moves.past.iter().find(|moved| moved.time > since && moved.keys.contains(key.bytes))?;
     Some((since, moved.time))

@@ -166,7 +166,7 @@ fn a_write_to_many_ends_though_one_of_its_documents_has_always_just_left() {
     }
 }
 
-/// Ends the tenure of document 1, and holds its lock for a while.
+/// Ends the incarnation of document 1, and holds its lock for a while.
 async fn take_away(client: &Client, id: TransactionId, changes_key: bool) -> Result<()> {
     let mut operation = client.begin().await?;
     let taking = match changes_key {

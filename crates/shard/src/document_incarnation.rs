@@ -3,7 +3,7 @@
 //! Invariant: a `Deleted` version lies between any two documents that a place has held in turn. If one commit both removes
 //! a document and puts another in its place, as a change of shard key may, that version lies just beneath the new one.
 
-use waybill_protocol::{Tenure, Timestamp};
+use waybill_protocol::{DocumentIncarnation, Timestamp};
 use waybill_storage::StoreError;
 
 use crate::collections::CollectionState;
@@ -14,13 +14,13 @@ use crate::overlay::View;
 
 /// It errs towards no, and its router then looks for the document again.
 #[derive(Clone, Copy)]
-pub(crate) struct TenureTest {
+pub(crate) struct DocumentIncarnationTest {
     since: Timestamp,
     has_history: bool,
 }
 
-impl TenureTest {
-    pub(crate) fn new(Tenure(since): Tenure, horizon: Timestamp) -> Self {
+impl DocumentIncarnationTest {
+    pub(crate) fn new(DocumentIncarnation(since): DocumentIncarnation, horizon: Timestamp) -> Self {
         Self { since, has_history: since >= horizon }
     }
 
