@@ -2,7 +2,7 @@
 
 use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, rawdoc};
 use waybill_document::{Code, Error, Result};
-use waybill_protocol::{CollectionId, Founding, GroupId};
+use waybill_protocol::{CollectionId, GroupId, GroupIncarnation};
 
 use crate::fields::{list, malformed, number};
 
@@ -10,7 +10,7 @@ use crate::fields::{list, malformed, number};
 pub struct GroupEntry {
     pub id: GroupId,
     /// Nodes of any other are not this group, though they have its name and addresses.
-    pub founding: Founding,
+    pub group_incarnation: GroupIncarnation,
     /// The last id that had been drawn when it took the place of a lost group, if it did. It cannot know which routes of
     /// those collections its predecessor would have refused.
     pub forgot_through: CollectionId,
@@ -79,7 +79,7 @@ impl GroupEntry {
         rawdoc! {
             "_id": i64::from(self.id.0),
             "name": Self::name_of(self.id),
-            "founding": self.founding.0.cast_signed(),
+            "founding": self.group_incarnation.0.cast_signed(),
             "forgot_through": i64::from(self.forgot_through.0),
             "losses": i64::from(self.losses),
             "addresses": addresses,
@@ -94,7 +94,7 @@ impl GroupEntry {
         let standing = Standing::ALL.into_iter().find(|known| known.name() == standing);
         Ok(Self {
             id: GroupId(number(document, "_id")?),
-            founding: Founding(document.get_i64("founding")?.cast_unsigned()),
+            group_incarnation: GroupIncarnation(document.get_i64("founding")?.cast_unsigned()),
             forgot_through: CollectionId(number(document, "forgot_through")?),
             losses: number(document, "losses")?,
             addresses: list(document, "addresses", |address| address.as_str().map(str::to_owned))?,

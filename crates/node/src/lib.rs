@@ -259,7 +259,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
 
     /// An operator declares this disk fit to vote with, although the restart gate cannot prove it. If it is in fact
     /// old, acknowledged writes may be lost. Returns false, and does nothing, if the gate was holding back
-    /// neither it nor both its peers, or if the disk is empty and no peer has told it which founding of the group to be part of.
+    /// neither it nor both its peers, or if the disk is empty and no peer has told it which incarnation of the group to be part of.
     pub fn vouch(&mut self, now: Now) -> bool {
         self.replica.vouch(now)
     }
@@ -417,7 +417,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     fn identity(&self) -> Identity {
         let cluster = self.primary.as_ref().and_then(|primary| primary.shard.cluster());
         Identity {
-            founding: self.replica.founding(),
+            group_incarnation: self.replica.group_incarnation(),
             members: self.replica.group_size(),
             is_primary: self.primary.is_some(),
             cluster,

@@ -23,7 +23,7 @@ number! {
     GroupId(u32);
     /// One forming of a group, drawn at random then. A group that is formed again under its old name has another.
     /// The catalog's stands for the whole cluster.
-    Founding(#[serde(with = "postcard::fixint::le")] u64);
+    GroupIncarnation(#[serde(with = "postcard::fixint::le")] u64);
     /// A node within its group, from 1.
     MemberId(u64);
     /// A group has at most one primary in each term.

@@ -43,7 +43,7 @@ pub use global::{
     PostingDigest,
 };
 pub use ids::{
-    Attempt, CollectionId, Founding, GroupId, IndexId, LinkId, LogIndex, MemberId, MoveId, RequestId, RouterId,
+    Attempt, CollectionId, GroupId, GroupIncarnation, IndexId, LinkId, LogIndex, MemberId, MoveId, RequestId, RouterId,
     SessionId, Term, TransactionId,
 };
 pub use message::{

@@ -9,7 +9,7 @@ use waybill_document::{Code, Error};
 
 use crate::{
     Attempt, CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimResult, CollectionId, CollectionRef, Decision, Entries, EntryCopy,
-    Footprint, Founding, GroupId, InDoubt, IndexId, IndexTraffic, Install, Lead, LiveSession, Lookup, MemberId,
+    Footprint, GroupId, GroupIncarnation, InDoubt, IndexId, IndexTraffic, Install, Lead, LiveSession, Lookup, MemberId,
     NameHash, Occupancy, Page, ParticipantList, Participation, Pin, Placement, Post, PrecommitRecord, Prepare, Probe,
     Read, RequestId, Roster, RouterId, SessionCursor, SessionId, SessionPage, Sighting, SightingKey, Stall,
     StatementResult, Survivors, Term, Timestamp, TransactionId, Transfer, Transferred, Vote, Write, Written,
@@ -120,9 +120,9 @@ pub enum Request {
     DropAllBut(Survivors),
     /// Answered with `LastCollection`: no collection that the group holds, or knows to be dropped, has a later id.
     LastCollection,
-    /// Makes the group part of the cluster whose catalog has this founding, for good. Answered with `Done`, or with an
+    /// Makes the group part of the cluster whose catalog has this incarnation, for good. Answered with `Done`, or with an
     /// error if it is part of another.
-    Enrol(Founding),
+    Enrol(GroupIncarnation),
     /// Answered with `Placement`.
     Install(Install),
     /// Answered with `Copy`: the latest that the group keeps under this name, unless its definition is no later than `known`.
@@ -161,9 +161,9 @@ pub enum Request {
     ChooseEpoch { floor: Timestamp },
     /// The catalog has begun an epoch at this time, and the group is to write nothing more beneath it. Answered with `Done`.
     JoinEpoch(Timestamp),
-    /// That founding of another group has been lost. Every open transaction aborts, and each prepared one that names the
+    /// That incarnation of another group has been lost. Every open transaction aborts, and each prepared one that names the
     /// group is `InDoubtAfterLoss` from now on. Answered with their `ParticipantLists`.
-    WriteOff { lost: GroupId, founding: Founding },
+    WriteOff { lost: GroupId, group_incarnation: GroupIncarnation },
     /// As `Poll`, but a prepared attempt is first made `InDoubtAfterLoss` of these groups.
     PollWithout { id: TransactionId, attempt: Attempt, lost: BTreeSet<GroupId> },
     /// As `Decide`, for an attempt that is `InDoubtAfterLoss` of exactly these groups. With no decision it is let go, and the
@@ -277,12 +277,12 @@ pub enum NodeMessage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     /// Absent while its disk is empty.
-    pub founding: Option<Founding>,
+    pub group_incarnation: Option<GroupIncarnation>,
     /// How many members the group has.
     pub members: usize,
     pub is_primary: bool,
-    /// The founding of the catalog that enrolled the group, if one has. Only a primary knows it.
-    pub cluster: Option<Founding>,
+    /// The incarnation of the catalog that enrolled the group, if one has. Only a primary knows it.
+    pub cluster: Option<GroupIncarnation>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClaimReplica, ClaimRows, Collection, CollectionId, CollectionRef, Document, Founding, GroupId, KeySpan,
+    ClaimReplica, ClaimRows, Collection, CollectionId, CollectionRef, Document, GroupId, GroupIncarnation, KeySpan,
     LiveSession, MoveId, RouterId, SessionId, Tally, Term, Timestamp,
 };
 
@@ -72,7 +72,7 @@ pub enum Transfer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Recipient {
     pub group: GroupId,
-    pub founding: Founding,
+    pub group_incarnation: GroupIncarnation,
 }
 
 /// One router's stretch of a move. When it is cut short, the catalog numbers another, which goes on from there.

@@ -118,7 +118,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             let index = LogIndex(self.applied().0 + entries.len() as u64);
             let through = LogPosition { term: self.log().term(index).expect("it was just read"), index };
             if first == LogIndex(1) {
-                entries[0] = self.founding_entry();
+                entries[0] = self.group_incarnation_entry();
             }
             let changes_roster = entries.iter().any(|entry| roster_in(entry).is_some());
             let frees_space = self.is_disk_full() && entries.iter().any(|entry| drops_documents(entry));

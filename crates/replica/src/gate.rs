@@ -85,7 +85,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 let holds = |mark: Mark| mark.token == standing.token && mark.syncs <= self.log().durable_sync();
                 let old = mark.is_some_and(|mark| !holds(mark) && standing.proven_by != Some(mark));
                 // A run that was wrongly told that its group is new has written a log, which holds nothing.
-                let is_empty = standing.founding.is_none() && !self.config.bootstrap;
+                let is_empty = standing.group_incarnation.is_none() && !self.config.bootstrap;
                 old.then_some("older than its last sync").or(is_empty.then_some("empty")).map(str::to_owned)
             }
         };
@@ -122,7 +122,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let unreadable = self.log().damaged_through().is_some_and(|index| index > self.majority_committed());
         let end = if unreadable { LogPosition::default() } else { self.log().end() };
         Report {
-            founding: self.founding(),
+            group_incarnation: self.group_incarnation(),
             term: self.term(),
             end,
             floor,
@@ -138,7 +138,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     /// It takes its empty disk for a new one, on the operator's word.
     pub(crate) fn is_founder(&self) -> bool {
-        self.config.bootstrap && self.founding().is_none() && self.gate.is_closed() && !self.gate.is_lost()
+        self.config.bootstrap && self.group_incarnation().is_none() && self.gate.is_closed() && !self.gate.is_lost()
     }
 
     pub(crate) fn try_proof_by_peers(&mut self) {
@@ -155,7 +155,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if std::mem::take(&mut self.membership.must_ask_again) {
             return self.discard_reports();
         }
-        if self.is_outranked() || !self.settle_founding(self.config.members.first() == Some(&self.config.member)) {
+        if self.is_outranked()
+            || !self.settle_group_incarnation(self.config.members.first() == Some(&self.config.member))
+        {
             return;
         }
         // A learner's floor counts: it may be all that is left to say that entries are missing.
@@ -174,12 +176,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     /// An operator declares this disk fit to vote with. Returns false if nothing was holding it or its group back,
-    /// or if it is empty and its peers have not told it which founding to be part of.
+    /// or if it is empty and its peers have not told it which incarnation to be part of.
     pub fn vouch(&mut self, now: Now) -> bool {
         self.now = now.instant;
         let closed = self.gate.is_closed();
         let is_held_back = closed || self.floor().is_some() || self.vetoed_for().is_some() || self.is_sole_survivor();
-        if !is_held_back || !self.is_member() || !self.settle_founding(true) {
+        if !is_held_back || !self.is_member() || !self.settle_group_incarnation(true) {
             return false;
         }
         tracing::warn!("an operator vouched for this member's disk");

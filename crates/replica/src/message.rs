@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{Founding, GroupId, LogIndex, MemberId, Place, Roster, Term, Timestamp};
+use waybill_protocol::{GroupId, GroupIncarnation, LogIndex, MemberId, Place, Roster, Term, Timestamp};
 use waybill_storage::{Admission, Admissions, CheckpointFile, LogPosition, TermHistory};
 
 use crate::Tunnel;
@@ -16,7 +16,7 @@ pub struct PeerMessage {
     pub to: MemberId,
     pub(crate) group: GroupId,
     /// Absent from an empty disk at the gate.
-    pub(crate) founding: Option<Founding>,
+    pub(crate) group_incarnation: Option<GroupIncarnation>,
     /// The one that the sender holds or, at the gate, asks for.
     pub(crate) admission: Admission,
     /// Of the sender's roster.
@@ -226,7 +226,7 @@ pub(crate) struct Rival {
 /// A member's word on its own disk. All that it says of that is durable before it is sent.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
-    pub(crate) founding: Option<Founding>,
+    pub(crate) group_incarnation: Option<GroupIncarnation>,
     pub(crate) term: Term,
     pub(crate) end: LogPosition,
     /// Its floor, if it is a learner, or a later entry that it lacks and has heard to be majority-committed.

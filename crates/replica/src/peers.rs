@@ -26,7 +26,7 @@ pub(crate) struct Peer {
     told_outranked: Option<Incarnation>,
     /// When the run with its latest admission was last heard of.
     pub(crate) active_at: Option<Instant>,
-    /// Its latest message was from another founding of the group.
+    /// Its latest message was from another incarnation of the group.
     pub(crate) is_foreign: bool,
     /// From its latest answer, even one that was not heeded.
     pub(crate) reported_term: Term,
@@ -96,7 +96,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if self.has_stopped() || (message.group, message.to) != (self.config.group, self.config.member) {
             return None;
         }
-        let is_foreign = self.is_foreign(message.founding);
+        let is_foreign = self.is_foreign(message.group_incarnation);
         let peer = self.peers.iter_mut().find(|peer| peer.member == message.from)?;
         if !std::mem::replace(&mut peer.is_foreign, is_foreign) && is_foreign && peer.active_at.is_none() {
             tracing::warn!(member = message.from.0, "that member's disk is from another founding of the group");
@@ -272,7 +272,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             from: self.config.member,
             to,
             group: self.config.group,
-            founding: self.founding(),
+            group_incarnation: self.group_incarnation(),
             admission: self.admission(),
             roster_version: self.membership.version,
             wall: self.clocks.wall,

@@ -169,7 +169,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     fn recovery_waits_for(&self) -> Option<String> {
         if let Some(wait) =
-            self.founding_waits_for().or_else(|| self.dispute_waits_for()).or_else(|| self.hearsay_waits_for())
+            self.group_incarnation_waits_for().or_else(|| self.dispute_waits_for()).or_else(|| self.hearsay_waits_for())
         {
             return Some(wait);
         }

@@ -16,7 +16,7 @@ use crate::global::{Misses, Steward};
 use crate::memory::{Shares, Transit};
 use crate::read::{Cursors, KeptSessions, Pins};
 use crate::reshape::{KnownClaimPlacement, Sparing};
-use crate::routing::{Directory, Foundings, Rosters, Routes};
+use crate::routing::{Directory, GroupIncarnations, Rosters, Routes};
 use crate::runtime::{SharedClock, lock};
 use crate::spread::Spread;
 use crate::transaction::{Habits, Holds, Sessions};
@@ -103,7 +103,7 @@ pub(crate) struct Process {
     pub(crate) secrets: Secrets,
     pub(crate) accounts: Accounts,
     pub(crate) directory: Directory,
-    pub(crate) foundings: Foundings,
+    pub(crate) group_incarnations: GroupIncarnations,
     pub(crate) epochs: Epochs,
     pub(crate) claim_placement: KnownClaimPlacement,
     pub(crate) rosters: Rosters,
@@ -196,7 +196,7 @@ impl Router {
             secrets: Secrets::default(),
             accounts: Accounts::default(),
             directory: Directory::default(),
-            foundings: Foundings::default(),
+            group_incarnations: GroupIncarnations::default(),
             epochs: Epochs::default(),
             claim_placement: KnownClaimPlacement::default(),
             rosters: Rosters::default(),

@@ -171,9 +171,9 @@ impl Worker {
             }
             NodeMessage::Busy => self.0.links.borrow_mut().handle_busy(from),
             NodeMessage::Leadership { term, primary, clock, wall, identity } => {
-                let is_foreign = self.process().foundings.is_foreign(from.group, identity);
+                let is_foreign = self.process().group_incarnations.is_foreign(from.group, identity);
                 let mut links = self.0.links.borrow_mut();
-                links.note_listing(from.group, self.process().foundings.of(from.group));
+                links.note_listing(from.group, self.process().group_incarnations.of(from.group));
                 links.handle_introduction(now.instant, from, via, Introduction { identity, is_foreign });
                 if !is_foreign {
                     if from.group == GroupId::CATALOG && identity.is_primary {
@@ -193,7 +193,7 @@ impl Worker {
             | NodeMessage::InDoubt(_)
             | NodeMessage::CatalogServes
                 if !self.0.links.borrow().is_trusted(NodeId { member: via.unwrap_or(from.member), ..from }) => {}
-            NodeMessage::InDoubt(_) if self.process().foundings.of(from.group).is_none() => {}
+            NodeMessage::InDoubt(_) if self.process().group_incarnations.of(from.group).is_none() => {}
             NodeMessage::Reply { id, clock, epoch, result } => {
                 epoch.into_iter().for_each(|began| self.process().epochs.hear(began));
                 self.process().clock.observe(clock, now);

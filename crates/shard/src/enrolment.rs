@@ -4,25 +4,25 @@
 //! second would take the first's documents for its own. `addShard` enrols a group before it lists it.
 
 use waybill_document::{Code, Error};
-use waybill_protocol::Founding;
+use waybill_protocol::GroupIncarnation;
 use waybill_storage::{Store, StoreError};
 
 use crate::keys;
 use crate::overlay::Overlay;
 
-/// The founding of that catalog.
-pub(crate) struct Enrolment(Option<Founding>);
+/// The incarnation of that catalog.
+pub(crate) struct Enrolment(Option<GroupIncarnation>);
 
 impl Enrolment {
     pub(crate) fn load(store: &dyn Store) -> Result<Self, StoreError> {
         Overlay::default().view(store).record(keys::ENROLMENT).map(Self)
     }
 
-    pub(crate) fn cluster(&self) -> Option<Founding> {
+    pub(crate) fn cluster(&self) -> Option<GroupIncarnation> {
         self.0
     }
 
-    pub(crate) fn enrol(&mut self, overlay: &mut Overlay, cluster: Founding) -> Result<(), Error> {
+    pub(crate) fn enrol(&mut self, overlay: &mut Overlay, cluster: GroupIncarnation) -> Result<(), Error> {
         match self.0 {
             None => {
                 self.0 = Some(cluster);

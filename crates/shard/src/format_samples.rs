@@ -1,7 +1,7 @@
 //! One of each key and value that this crate encodes by hand, for `waybill-formats` to hold to their golden bytes.
 
 use waybill_protocol::{
-    ClaimReplica, CollectionId, Founding, GroupId, IndexId, MoveId, NameFilter, NameHash, Recipient, SessionId,
+    ClaimReplica, CollectionId, GroupId, GroupIncarnation, IndexId, MoveId, NameFilter, NameHash, Recipient, SessionId,
     Timestamp, encode,
 };
 
@@ -24,7 +24,7 @@ pub fn format_samples() -> Vec<(&'static str, Vec<u8>)> {
         ("deletion's key", keys::deletion(time, document.bytes())),
         ("dropped block's key", keys::dropped(6)),
         ("dropped collection's bit", encode(&dropped::place(collection))),
-        ("feed's key", keys::feed(Recipient { group: GroupId(6), founding: Founding(7) })),
+        ("feed's key", keys::feed(Recipient { group: GroupId(6), group_incarnation: GroupIncarnation(7) })),
         ("idle session's key", keys::idle_session(session)),
         ("ledger's key", keys::ledger(session, 6)),
         ("ledger's bits", sessions::sample_bits(&[0, 9, 515])),

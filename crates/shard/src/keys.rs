@@ -6,7 +6,7 @@
 //!            (a key of over 8 KiB is cut there, and ends with a hash; see `stored_key`)
 //!            (in both, a twin's _id is followed by 0xFFFF and the number of its place; see `twins`)
 //!            collection, generation, key, shard key, two lengths    an entry of a global index
-//! Records    N, 0, group, founding                    how far the live sessions have been sent to that group; see `passed_on`
+//! Records    N, 0, group, incarnation                    how far the live sessions have been sent to that group; see `passed_on`
 //!            N, 1, n                                  a session that has changed since
 //!            a                                        which of the older collections have not been dropped
 //!            b, block                                 which of 128 collections have been dropped
@@ -14,7 +14,7 @@
 //!            d, time, document                        a deletion whose versions await removal
 //!            e, collection                            when it was dropped, while its documents await removal
 //!            f                                        the groups that have been lost, and the transactions that name them
-//!            f, 0, group, founding                    left by format 29, and never read
+//!            f, 0, group, incarnation                    left by format 29, and never read
 //!            f, 1                                     when the latest epoch began
 //!            g                                        the cluster that has enrolled the group
 //!            g, 0                                     its count of restores; see `restores`
@@ -253,8 +253,8 @@ pub(crate) fn outbound(collection: CollectionId, id: MoveId) -> Vec<u8> {
     [b"n".as_slice(), &collection.0.to_be_bytes(), &id.0.to_be_bytes()].concat()
 }
 
-pub(crate) fn feed(Recipient { group, founding }: Recipient) -> Vec<u8> {
-    [FEEDS[0], &group.0.to_be_bytes(), &founding.0.to_be_bytes()].concat()
+pub(crate) fn feed(Recipient { group, group_incarnation }: Recipient) -> Vec<u8> {
+    [FEEDS[0], &group.0.to_be_bytes(), &group_incarnation.0.to_be_bytes()].concat()
 }
 
 pub(crate) fn changed_session(row: u64) -> Vec<u8> {

@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{
-    Attempt, CollectionId, Decision, Founding, GroupId, InDoubtAfterLoss, ParticipantList, PrecommitRecord, Timestamp,
-    Vote,
+    Attempt, CollectionId, Decision, GroupId, GroupIncarnation, InDoubtAfterLoss, ParticipantList, PrecommitRecord,
+    Timestamp, Vote,
 };
 use waybill_storage::{Store, StoreError};
 
@@ -25,7 +25,7 @@ pub(crate) struct Losses {
 
 #[derive(Default, Serialize, Deserialize)]
 struct LossesRow {
-    written_off: BTreeSet<(GroupId, Founding)>,
+    written_off: BTreeSet<(GroupId, GroupIncarnation)>,
     /// Some may have been decided since.
     in_doubt_after_loss: BTreeMap<Attempt, Bereavement>,
     /// The times at which some transaction may truly have committed, though its versions are later.
@@ -51,11 +51,11 @@ impl Losses {
 
 impl Shard {
     /// Returns the participant lists that name the group. A repeat changes nothing, since it may come after the successor is listed.
-    pub(crate) fn write_off(&mut self, lost: GroupId, founding: Founding) -> Vec<ParticipantList> {
+    pub(crate) fn write_off(&mut self, lost: GroupId, group_incarnation: GroupIncarnation) -> Vec<ParticipantList> {
         let naming = self.prepared.iter().filter(|it| it.is_undecided() && it.participant_list.groups.contains(&lost));
         let mut participant_lists: Vec<_> = naming.map(|prepared| prepared.participant_list.clone()).collect();
         participant_lists.sort_by_key(|participant_list| participant_list.attempt);
-        if self.losses.row.written_off.insert((lost, founding)) {
+        if self.losses.row.written_off.insert((lost, group_incarnation)) {
             // Then every attempt that the lost group may have voted for is in doubt after a loss or refused, and the old numbers are complete.
             for attempt in self.open.iter().map(|(attempt, _)| attempt).collect::<BTreeSet<_>>() {
                 self.abort_open(attempt, "the loss of another group was accepted");

@@ -5,9 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, CollectionId, EPOCH_LEAD, Failure, Footprint, Founding, GroupId, IndexId, Instant, LinkId, NodeMessage,
-    Now, Reply, Request, RequestId, RouterMessage, Rule, StatementResult, Term, Testimony, Timestamp, Vote, WriteScope,
-    check_size, encoded_size,
+    Attempt, CollectionId, EPOCH_LEAD, Failure, Footprint, GroupId, GroupIncarnation, IndexId, Instant, LinkId,
+    NodeMessage, Now, Reply, Request, RequestId, RouterMessage, Rule, StatementResult, Term, Testimony, Timestamp,
+    Vote, WriteScope, check_size, encoded_size,
 };
 use waybill_storage::{Store, StoreError};
 
@@ -330,8 +330,8 @@ impl Shard {
         crate::foresight::note_uncached(&self.documents, request, documents);
     }
 
-    /// The founding of the catalog that has enrolled this group.
-    pub fn cluster(&self) -> Option<Founding> {
+    /// The incarnation of the catalog that has enrolled this group.
+    pub fn cluster(&self) -> Option<GroupIncarnation> {
         self.enrolment.cluster()
     }
 
@@ -632,8 +632,8 @@ impl Shard {
                 self.epoch.join(&mut self.overlay, &mut self.timeline, self.now, *began);
                 (Reply::Done, self.gate_on_all())
             }
-            Request::WriteOff { lost, founding } => {
-                (Reply::ParticipantLists(self.write_off(*lost, *founding)), self.gate_on_all())
+            Request::WriteOff { lost, group_incarnation } => {
+                (Reply::ParticipantLists(self.write_off(*lost, *group_incarnation)), self.gate_on_all())
             }
             Request::PollWithout { id, attempt, lost } => {
                 self.bereave(*attempt, lost);

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use waybill_protocol::{LogIndex, decode, encode};
-use waybill_replica::FOUNDING_KEY;
+use waybill_replica::GROUP_INCARNATION_KEY;
 use waybill_storage::{
     Batch, CheckpointFile, FileNumber, GivenUp, LogFiles, LogPosition, Mark, MarkFile, Mutation, ROSTER_KEY,
     ReplicaStore, Rows, Scan, Store, StoreError, Table,
@@ -67,7 +67,7 @@ pub(crate) fn entry(write: u64) -> Bytes {
 }
 
 fn writes_in(entry: &[u8]) -> impl Iterator<Item = u64> {
-    let writes = rows_in(entry).filter(|(key, _)| ![FOUNDING_KEY, ROSTER_KEY].contains(key));
+    let writes = rows_in(entry).filter(|(key, _)| ![GROUP_INCARNATION_KEY, ROSTER_KEY].contains(key));
     writes.map(|(key, _)| u64::from_le_bytes(key.try_into().unwrap()))
 }
 
@@ -144,7 +144,7 @@ fn write_at(file: &mut Vec<u8>, offset: u64, bytes: &[u8]) {
 impl Store for Disk {
     fn get(&self, _: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
         let image = self.0.borrow();
-        Ok(if key == FOUNDING_KEY { image.store.2.clone() } else { image.roster.clone() })
+        Ok(if key == GROUP_INCARNATION_KEY { image.store.2.clone() } else { image.roster.clone() })
     }
 
     fn scan<'a>(&'a self, _: Scan<'_>) -> Box<dyn Rows + 'a> {
@@ -174,7 +174,7 @@ impl ReplicaStore for Disk {
         }
         assert_eq!(image.store.0.index.0 + entries.len() as u64, through.index.0, "entries are applied in order");
         image.store.1.extend(entries.iter().flat_map(|entry| writes_in(entry)));
-        if let Some((_, row)) = rows_in(&entries[0]).find(|(key, _)| *key == FOUNDING_KEY) {
+        if let Some((_, row)) = rows_in(&entries[0]).find(|(key, _)| *key == GROUP_INCARNATION_KEY) {
             image.store.2 = Some(row.to_vec());
         }
         if let Some((_, row)) = entries.iter().flat_map(|entry| rows_in(entry)).find(|(key, _)| *key == ROSTER_KEY) {

@@ -25,7 +25,7 @@ fn start_new_machine(group: &mut Group, member: usize, image: Image) {
     group.start(member);
 }
 
-/// A disk from another founding, with a higher term and a longer log than a young group's.
+/// A disk from another incarnation, with a higher term and a longer log than a young group's.
 fn foreign_image(seed: u64, id: GroupId, member: usize) -> Image {
     let mut group = Group::new(!seed, |config| {
         crate::resync::tiny(config);
@@ -114,7 +114,7 @@ fn of_two_machines_that_run_as_one_member_one_waits_until_the_other_stops() {
 }
 
 #[test]
-fn a_disk_from_an_earlier_founding_is_neither_heeded_nor_overwritten() {
+fn a_disk_from_an_earlier_group_incarnation_is_neither_heeded_nor_overwritten() {
     for has_log in [true, false] {
         let mut group = Group::new(3, crate::resync::tiny);
         group.write(10);
@@ -139,7 +139,7 @@ fn a_disk_from_an_earlier_founding_is_neither_heeded_nor_overwritten() {
 }
 
 #[test]
-fn an_empty_disk_does_not_choose_between_two_foundings() {
+fn an_empty_disk_does_not_choose_between_two_group_incarnations() {
     let mut group = Group::new(4, |_| {});
     group.write(10);
     let [_, empty, old] = group.roles();
@@ -156,7 +156,7 @@ fn an_empty_disk_does_not_choose_between_two_foundings() {
 }
 
 #[test]
-fn a_store_of_another_group_or_founding_is_refused() {
+fn a_store_of_another_group_or_group_incarnation_is_refused() {
     let mut group = Group::new(5, |_| {});
     group.write(10);
     group.crash(0);

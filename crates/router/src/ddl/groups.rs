@@ -5,7 +5,7 @@ use std::time::Duration;
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, GroupEntry, Stage, Standing, SystemCollection};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Document, Founding, GroupId, Identity, Request};
+use waybill_protocol::{Document, GroupId, GroupIncarnation, Identity, Request};
 
 use crate::error::{Cause, unexpected_reply};
 use crate::operation::perform;
@@ -95,13 +95,13 @@ impl Worker {
                 }
                 None => {
                     self.forget_roster(id);
-                    let (founding, addresses) = (self.identify(id, &addresses).await?, addresses.clone());
+                    let (group_incarnation, addresses) = (self.identify(id, &addresses).await?, addresses.clone());
                     // Of two clusters that add it at once, only one may list it.
                     self.enrol(id).await?;
                     let (standing, forgot_through) = (Standing::Active, Default::default());
                     let entry = GroupEntry {
                         id,
-                        founding,
+                        group_incarnation,
                         forgot_through,
                         losses: 0,
                         addresses,
@@ -134,27 +134,30 @@ impl Worker {
             self.pass_on_all_sessions(elder.id, id).await?;
         }
         // A successor that has been listed meanwhile has been told none of this.
-        let filter = rawdoc! { "_id": i64::from(id.0), "founding": entry.founding.0.cast_signed() };
+        let filter = rawdoc! { "_id": i64::from(id.0), "founding": entry.group_incarnation.0.cast_signed() };
         self.replace_in_catalog(SystemCollection::Groups, filter, rawdoc! { "$set": { "joining": false } })
             .await
             .map(drop)
     }
 
     /// A listed group is needed until it is removed, so a wrong address must be caught before it is listed. Returns the
-    /// founding of the group whose members are exactly these, in this order.
-    async fn identify(&self, id: GroupId, given: &[String]) -> Result<Founding, Cause> {
+    /// incarnation of the group whose members are exactly these, in this order.
+    async fn identify(&self, id: GroupId, given: &[String]) -> Result<GroupIncarnation, Cause> {
         let mut deadline = self.now().instant + self.process().config.election_wait;
         loop {
             let (now, addresses) = (self.now().instant, self.current_addresses(id, given));
             self.0.links.borrow_mut().add_group(now, id, &addresses);
             let identities = self.0.links.borrow().identities(id);
             check_identities(&identities, self.cluster()?)?;
-            let silent = identities.iter().position(|identity| identity.is_none_or(|it| it.founding.is_none()));
+            let silent =
+                identities.iter().position(|identity| identity.is_none_or(|it| it.group_incarnation.is_none()));
             // Only a primary can say whether the group is another cluster's.
             let has_primary = identities.iter().flatten().any(|identity| identity.is_primary);
             if has_primary {
-                if let (None, Some(Identity { founding: Some(founding), .. })) = (silent, identities[0]) {
-                    return Ok(founding);
+                if let (None, Some(Identity { group_incarnation: Some(group_incarnation), .. })) =
+                    (silent, identities[0])
+                {
+                    return Ok(group_incarnation);
                 }
                 deadline = deadline.min(now + BACKUP_WAIT);
             }
@@ -174,8 +177,8 @@ impl Worker {
     }
 
     /// Known once the catalog has been read.
-    pub(super) fn cluster(&self) -> Result<Founding, Cause> {
-        self.process().foundings.of(GroupId::CATALOG).ok_or_else(unexpected_reply)
+    pub(super) fn cluster(&self) -> Result<GroupIncarnation, Cause> {
+        self.process().group_incarnations.of(GroupId::CATALOG).ok_or_else(unexpected_reply)
     }
 
     async fn enrol(&self, id: GroupId) -> Result<(), Cause> {
@@ -220,7 +223,7 @@ impl Worker {
                 }
             } else if let Some(current) = entry.moves.handing_over().filter(|current| current.donor == lost.id)
                 // Or the turn may be the successor's own.
-                && self.load_groups().await?.iter().any(|it| (it.id, it.founding) == (lost.id, lost.founding))
+                && self.load_groups().await?.iter().any(|it| (it.id, it.group_incarnation) == (lost.id, lost.group_incarnation))
                 && !self.0.links.borrow().is_usurped(current.recipient)
             {
                 self.settle_turn_without_donor(&entry).await?;
@@ -233,15 +236,15 @@ impl Worker {
 
     /// Lists the group that is now at the entry's addresses in its place, if that is another. Says whether it is.
     async fn adopt_successor(&self, entry: &GroupEntry) -> Result<bool, Cause> {
-        let founding = self.identify(entry.id, &entry.addresses).await?;
-        if founding != entry.founding {
+        let group_incarnation = self.identify(entry.id, &entry.addresses).await?;
+        if group_incarnation != entry.group_incarnation {
             self.write_off_votes_of(entry).await?;
             self.settle_choices_of(entry).await?;
             self.write_off(entry.id, false).await?;
             self.record_lost_ranges(entry).await?;
-            let filter = rawdoc! { "_id": i64::from(entry.id.0), "founding": entry.founding.0.cast_signed() };
+            let filter = rawdoc! { "_id": i64::from(entry.id.0), "founding": entry.group_incarnation.0.cast_signed() };
             let fields = rawdoc! {
-                "founding": founding.0.cast_signed(),
+                "founding": group_incarnation.0.cast_signed(),
                 "forgot_through": i64::from(self.last_collection_id().await?.0),
                 "losses": i64::from(entry.losses + 1),
                 "roster_version": 0_i64,
@@ -249,18 +252,18 @@ impl Worker {
             };
             self.replace_in_catalog(SystemCollection::Groups, filter, rawdoc! { "$set": fields }).await?;
         }
-        Ok(founding != entry.founding)
+        Ok(group_incarnation != entry.group_incarnation)
     }
 }
 
 /// Of the nodes that have answered so far.
-fn check_identities(identities: &[Option<Identity>], cluster: Founding) -> Result<(), Cause> {
+fn check_identities(identities: &[Option<Identity>], cluster: GroupIncarnation) -> Result<(), Cause> {
     let heard = || identities.iter().flatten();
-    let mut foundings = heard().filter_map(|identity| identity.founding);
-    let first = foundings.next();
+    let mut group_incarnations = heard().filter_map(|identity| identity.group_incarnation);
+    let first = group_incarnations.next();
     let mistake = if let Some(Identity { members, .. }) = heard().find(|it| it.members != identities.len()) {
         format!("the group has {members} members; give the addresses of all, in the order of their numbers")
-    } else if foundings.any(|other| Some(other) != first) {
+    } else if group_incarnations.any(|other| Some(other) != first) {
         "these nodes have the same name, but were not formed as one group".to_owned()
     } else if heard().any(|identity| identity.cluster.is_some_and(|other| other != cluster)) {
         "the group has been added to another cluster, or to this one before its catalog was formed again, and may hold \

@@ -108,7 +108,7 @@ impl Worker {
             let entry = CollectionEntry::from_document(trusted(&document))?;
             let Some(ranges) = LostRanges::of(&entry.layout, group.id)? else { return Ok(()) };
             // This router may have been paused, while another went on and the layout changed.
-            let stage = |it: &GroupEntry| (it.id, it.founding, it.joining);
+            let stage = |it: &GroupEntry| (it.id, it.group_incarnation, it.joining);
             if !self.load_groups().await?.iter().any(|it| stage(it) == stage(group)) {
                 return Ok(());
             }

@@ -320,7 +320,7 @@ impl Worker {
         let probe = Probe { collection: sponsors.reference(), evicts: drops, time };
         let (said, term) = self.probe_with_term(group, probe).await?;
         // Its predecessor may have dropped the token, so it can no more speak for the view than one that has closed.
-        let is_unsure = self.process().foundings.may_have_forgotten(group, sponsors.token);
+        let is_unsure = self.process().group_incarnations.may_have_forgotten(group, sponsors.token);
         Ok((if is_unsure { Occupancy::Closed } else { said }, term))
     }
 

@@ -74,8 +74,8 @@ impl Worker {
         let Move { donor, recipient, ref keys, .. } = *current;
         self.call_each(&[donor, recipient], |_| Request::Install(entry.install())).all().await?;
         let (term, size) = loop {
-            let founding = self.process().foundings.of(recipient).ok_or_else(called_off)?;
-            let to = Recipient { group: recipient, founding };
+            let group_incarnation = self.process().group_incarnations.of(recipient).ok_or_else(called_off)?;
+            let to = Recipient { group: recipient, group_incarnation };
             let offer =
                 Transfer::Offer { migration_attempt, keys: keys.clone(), mover: self.process().id, recipient: to };
             let Transferred::Offered(term) = self.transfer(donor, offer).await? else { return Err(unexpected_reply()) };

@@ -142,7 +142,8 @@ impl Worker {
     async fn carry_claim_replicas(&self, claim_placement: &ClaimPlacement) -> Result<(), Cause> {
         let version = claim_placement.version;
         let carry = async |((donor, recipient), claim_replicas): ((GroupId, GroupId), Vec<ClaimReplica>)| {
-            let task = (version, &claim_replicas, [donor, recipient].map(|group| self.process().foundings.of(group)));
+            let task =
+                (version, &claim_replicas, [donor, recipient].map(|group| self.process().group_incarnations.of(group)));
             // The catalog's group has no entry.
             let (keeper, name) = match recipient {
                 GroupId::CATALOG => (donor, "seats_out".to_owned()),

@@ -225,7 +225,7 @@ impl Worker {
 
     async fn keep_ledger(&self, closed: GroupId) -> Result<(), Cause> {
         let (mut next, mut bookmark) =
-            (None, Bookmark::new(self, closed, "ledger", &self.process().foundings.of(closed)));
+            (None, Bookmark::new(self, closed, "ledger", &self.process().group_incarnations.of(closed)));
         loop {
             let Transferred::Ledger { rows, resume } =
                 self.transfer(closed, Transfer::ListLedger { resume: next }).await?
@@ -254,7 +254,7 @@ impl Worker {
         }
         let heir = self.active_groups().await?[0];
         // That includes the receipts of writes that found no collection, which every other group has too.
-        let task = (heir, [closed, heir].map(|group| self.process().foundings.of(group)));
+        let task = (heir, [closed, heir].map(|group| self.process().group_incarnations.of(group)));
         let bookmark = is_settled.then(|| Bookmark::new(self, closed, "receipts", &task));
         let retries_after = self.pass_on_receipts_of(closed, None, &[heir], bookmark).await?;
         for namespace in namespaces {

@@ -24,7 +24,7 @@ impl Operation {
                 }
                 // A successor has seen none of the changes from before its time, and only the page's own has been checked.
                 if self.worker.may_be_successor_since(group, route.entry().id, page.unchanged_since) {
-                    let listed_by = Timestamp(self.worker.process().foundings.successors_listed_by());
+                    let listed_by = Timestamp(self.worker.process().group_incarnations.successors_listed_by());
                     page.unchanged_since = page.time.min(listed_by);
                 }
                 Ok(page)
@@ -59,10 +59,11 @@ impl Operation {
         lookup: Lookup,
     ) -> Result<Option<Entries>, Fault> {
         // A successor has none of its predecessor's entries, and is sure to know that only once it has joined.
-        let foundings = &self.worker.process().foundings;
-        let (successors, is_joining) = (foundings.successors_listed_by(), foundings.is_joining_successor(keeper));
+        let group_incarnations = &self.worker.process().group_incarnations;
+        let (successors, is_joining) =
+            (group_incarnations.successors_listed_by(), group_incarnations.is_joining_successor(keeper));
         match self.ask(route, keeper, Request::LookUp(lookup)).await? {
-            (_, Reply::Entries(_)) if is_joining || foundings.successors_listed_by() != successors => Ok(None),
+            (_, Reply::Entries(_)) if is_joining || group_incarnations.successors_listed_by() != successors => Ok(None),
             (_, Reply::Entries(entries)) => Ok(entries),
             _ => Err(unexpected_reply().into()),
         }
@@ -132,7 +133,7 @@ impl Operation {
 
     /// A group that has replaced a lost one cannot tell that a route is stale, so the catalog does in its place.
     async fn call_by(&self, route: &Arc<Route>, group: GroupId, mut request: Request) -> Result<Answer, Cause> {
-        let (foundings, entry) = (&self.worker.process().foundings, route.entry());
+        let (group_incarnations, entry) = (&self.worker.process().group_incarnations, route.entry());
         let (is_write, way_out) = (matches!(request, Request::Write(_)), WayOut::of(&request));
         let is_plain_write = self.retryable_id().is_none()
             && matches!(request, Request::Write(Write { scope: WriteScope::Alone { .. }, .. }));
@@ -140,11 +141,13 @@ impl Operation {
             self.worker.hear_of_losses(route).await?;
         }
         let mut answer = loop {
-            if foundings.has_successors() && !Box::pin(self.check_for_successor(entry, group, is_write)).await? {
+            if group_incarnations.has_successors()
+                && !Box::pin(self.check_for_successor(entry, group, is_write)).await?
+            {
                 return Ok(Answer { request, result: Err(Failure::StaleRouting), was_sent: false });
             }
             // A plain write's number follows its range, but may have been lost there, and no claim replica knows of it.
-            let sent_under = foundings.successors_listed_by();
+            let sent_under = group_incarnations.successors_listed_by();
             if self.turned_away_under.get().is_some_and(|first| first != sent_under) {
                 return Err(Cause::new(Code::OutcomeUnknown, RECEIPT_MAY_BE_LOST));
             }
@@ -158,7 +161,10 @@ impl Operation {
             }
         };
         // Anything but a write may have gone on to a successor that the router has heard of only since.
-        if !is_write && foundings.is_unconfirmed(group, entry) && !Box::pin(self.worker.confirm_route(entry)).await? {
+        if !is_write
+            && group_incarnations.is_unconfirmed(group, entry)
+            && !Box::pin(self.worker.confirm_route(entry)).await?
+        {
             if !matches!(answer.result, Err(Failure::UnknownCollection | Failure::StaleRouting)) {
                 return Err(replaced_meanwhile());
             }
@@ -167,28 +173,29 @@ impl Operation {
         Ok(answer)
     }
 
-    /// False if the route is stale. Otherwise a write that is sent at once goes to the founding that was checked, or to none.
+    /// False if the route is stale. Otherwise a write that is sent at once goes to the incarnation that was checked, or to none.
     async fn check_for_successor(
         &self,
         entry: &CollectionEntry,
         group: GroupId,
         is_write: bool,
     ) -> Result<bool, Cause> {
-        let (worker, foundings) = (&self.worker, &self.worker.process().foundings);
+        let (worker, group_incarnations) = (&self.worker, &self.worker.process().group_incarnations);
         loop {
-            let founding = foundings.of(group);
-            worker.0.links.borrow_mut().note_listing(group, founding);
-            if foundings.is_unconfirmed(group, entry) && !worker.confirm_route(entry).await? {
+            let group_incarnation = group_incarnations.of(group);
+            worker.0.links.borrow_mut().note_listing(group, group_incarnation);
+            if group_incarnations.is_unconfirmed(group, entry) && !worker.confirm_route(entry).await? {
                 return Ok(false);
             }
-            if let Some(id) = self.retryable_id().filter(|_| is_write && foundings.is_joining_successor(group)) {
+            if let Some(id) = self.retryable_id().filter(|_| is_write && group_incarnations.is_joining_successor(group))
+            {
                 worker.check_fence(id).await?;
             }
             // It was planned before this router had heard of the loss.
             if is_write && self.loss_watermark().await?.is_some() {
                 return Err(Cause::new(Code::OutcomeUnknown, RECEIPT_MAY_BE_LOST));
             }
-            if foundings.of(group) == founding {
+            if group_incarnations.of(group) == group_incarnation {
                 return Ok(true);
             }
         }

@@ -45,12 +45,12 @@ impl Worker {
         let entries = documents.iter().map(|document| GroupEntry::from_document(trusted(document)));
         let mut entries = entries.collect::<Result<Vec<_>, _>>()?;
         for entry in &mut entries {
-            if self.process().foundings.list(entry, self.floor()) {
+            if self.process().group_incarnations.list(entry, self.floor()) {
                 self.forget_roster(entry.id);
             }
             self.correct_addresses(entry);
         }
-        self.process().foundings.count_losses(&entries);
+        self.process().group_incarnations.count_losses(&entries);
         self.process().routes.note_listing(last_route);
         entries.sort_by_key(|entry| entry.id);
         let removed = entries.iter().filter(|entry| entry.standing == Standing::Removed);

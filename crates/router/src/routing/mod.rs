@@ -9,14 +9,14 @@ mod catalog;
 mod collection_ids;
 mod copies;
 mod directory;
-mod foundings;
+mod group_incarnations;
 mod overtaken;
 mod permit;
 mod rosters;
 mod routes;
 
 pub(crate) use directory::Directory;
-pub(crate) use foundings::Foundings;
+pub(crate) use group_incarnations::GroupIncarnations;
 pub(crate) use overtaken::WayOut;
 pub use permit::Permit;
 pub(crate) use rosters::Rosters;

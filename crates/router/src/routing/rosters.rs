@@ -33,7 +33,7 @@ impl Worker {
         self.dial_new_groups();
     }
 
-    /// It may have come from another founding. The group's members repeat theirs with every ping.
+    /// It may have come from another incarnation. The group's members repeat theirs with every ping.
     pub(crate) fn forget_roster(&self, group: GroupId) {
         lock(&self.process().rosters.0).remove(&group);
     }
@@ -55,9 +55,8 @@ impl Worker {
 
         let (mut addresses, version) = (RawArrayBuf::new(), i64::from(entry.roster_version));
         entry.addresses.iter().for_each(|address| addresses.push(address.as_str()));
-        let founding = entry.founding.0.cast_signed();
-        let filter =
-            rawdoc! { "_id": i64::from(entry.id.0), "founding": founding, "roster_version": { "$lt": version } };
+        let group_incarnation = entry.group_incarnation.0.cast_signed();
+        let filter = rawdoc! { "_id": i64::from(entry.id.0), "founding": group_incarnation, "roster_version": { "$lt": version } };
         let update = rawdoc! { "$set": { "addresses": addresses, "roster_version": version } };
         self.start_chore(Chore::RecordRoster(entry.id), async |worker| {
             worker.replace_in_catalog(SystemCollection::Groups, filter, update).await.map(drop)

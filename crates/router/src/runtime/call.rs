@@ -27,7 +27,7 @@ impl Worker {
             self.dial_new_groups();
         }
         if matches!(request, Request::Install(_) | Request::WriteOff { .. }) {
-            self.0.links.borrow_mut().note_listing(group, self.process().foundings.of(group));
+            self.0.links.borrow_mut().note_listing(group, self.process().group_incarnations.of(group));
         }
         if let Request::Install(install) = &mut request {
             install.floor = self.floor();

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use waybill_protocol::{Attempt, Founding, Identity, Instant, MemberId, RouterMessage, Sighting, Term};
+use waybill_protocol::{Attempt, GroupIncarnation, Identity, Instant, MemberId, RouterMessage, Sighting, Term};
 
 use super::detour::Detour;
 
@@ -34,9 +34,9 @@ pub(super) struct Group {
     /// From each member, on its present link.
     pub(super) introductions: Vec<Option<Introduction>>,
     /// The one whose terms it is counting.
-    founding: Option<Founding>,
+    group_incarnation: Option<GroupIncarnation>,
     /// The one that the definitions on their way to it were meant for.
-    pub(super) listed: Option<Founding>,
+    pub(super) listed: Option<GroupIncarnation>,
     /// The latest in which some member is known to have led.
     pub(super) term: Term,
     /// Kept while it is merely silent, since it may still hear us.
@@ -65,7 +65,7 @@ impl Group {
             addresses: addresses.to_vec(),
             up: vec![false; addresses.len()],
             introductions: vec![None; addresses.len()],
-            founding: None,
+            group_incarnation: None,
             listed: None,
             term: Term(0),
             primary: None,
@@ -121,7 +121,11 @@ impl Group {
             if self.primary == Some(from) && self.detour.via() == via {
                 self.lose_primary(now);
             }
-        } else if new.identity.founding.is_some_and(|new| self.founding.replace(new).is_some_and(|old| old != new)) {
+        } else if new
+            .identity
+            .group_incarnation
+            .is_some_and(|new| self.group_incarnation.replace(new).is_some_and(|old| old != new))
+        {
             self.term = Term(0);
             self.lose_primary(now);
         }

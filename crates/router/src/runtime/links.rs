@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use waybill_catalog::{GroupEntry, Groups};
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, CollectionId, Failure, Founding, GroupId, Identity, Instant, LARGE_MESSAGE_BYTES, MemberId, Reply,
+    Attempt, CollectionId, Failure, GroupId, GroupIncarnation, Identity, Instant, LARGE_MESSAGE_BYTES, MemberId, Reply,
     Request, RequestId, RouterId, RouterMessage, Sighting, Stall, Term, Timestamp, Write, WriteScope, check_size,
     encode, encoded_size,
 };
@@ -395,9 +395,10 @@ impl Links {
 
     /// Comes before a node is believed. A lost group's successor cannot tell a stale definition or route, nor at first an ID
     /// that was called aborted. So nothing that rests on those goes on to it, if it was meant for its predecessor.
-    pub(crate) fn note_listing(&mut self, group: GroupId, founding: Option<Founding>) {
-        let before = self.groups.get_mut(&group).and_then(|group| std::mem::replace(&mut group.listed, founding));
-        if before.is_none() || before == founding {
+    pub(crate) fn note_listing(&mut self, group: GroupId, group_incarnation: Option<GroupIncarnation>) {
+        let before =
+            self.groups.get_mut(&group).and_then(|group| std::mem::replace(&mut group.listed, group_incarnation));
+        if before.is_none() || before == group_incarnation {
             return;
         }
         for id in self.flights.unanswered_by(group) {

@@ -96,13 +96,14 @@ impl Commit {
         }
         let participant_list =
             || ParticipantList { id: self.transaction.id, attempt, groups: self.groups.to_vec(), is_one_round: false };
-        let prepared_after = worker.process().foundings.successors_listed_by();
+        let prepared_after = worker.process().group_incarnations.successors_listed_by();
         let tally = match self.vote().await {
             Ok(tally) => tally,
             Err(cause) => return report(Outcome::Unknown(participant_list(), cause)),
         };
         // A router's own transaction has no claim replicas, and its number does not follow a document that changes its shard key.
-        let is_replaced = |&group: &GroupId| worker.process().foundings.has_successor_since(group, prepared_after);
+        let is_replaced =
+            |&group: &GroupId| worker.process().group_incarnations.has_successor_since(group, prepared_after);
         if tally.refusal.is_some() && self.groups.iter().all(is_replaced) {
             return report(Outcome::Unknown(participant_list(), lost_outcome()));
         }
@@ -170,7 +171,7 @@ impl Commit {
         {
             return Err(Cause::new(Code::OutcomeUnknown, RECEIPT_MAY_BE_LOST));
         }
-        if self.groups.iter().any(|&group| self.worker.process().foundings.is_joining_successor(group)) {
+        if self.groups.iter().any(|&group| self.worker.process().group_incarnations.is_joining_successor(group)) {
             let id = self.receipt.as_ref().map_or(self.transaction.id, |(_, receipt)| receipt.id);
             Box::pin(self.worker.check_fence(id)).await?;
         }

@@ -28,7 +28,7 @@ impl Worker {
     /// It needs every other group, but for those that have been formed again too.
     pub(crate) async fn write_off_votes_of(&self, lost: &GroupEntry) -> Result<(), Cause> {
         let listed = self.load_groups().await?;
-        if self.process().foundings.of(lost.id) != Some(lost.founding) {
+        if self.process().group_incarnations.of(lost.id) != Some(lost.group_incarnation) {
             return Ok(());
         }
         let is_left = |group: &GroupId| *group != lost.id && !self.0.links.borrow().is_usurped(*group);
@@ -36,7 +36,7 @@ impl Worker {
         // A claim that the old numbers miss is answered in the new epoch, and so is not acted on.
         self.begin_epoch(&left).await?;
         self.record_loss_watermarks(&left).await?;
-        let write_off = |_| Request::WriteOff { lost: lost.id, founding: lost.founding };
+        let write_off = |_| Request::WriteOff { lost: lost.id, group_incarnation: lost.group_incarnation };
         let mut calls = self.call_each(&left, write_off);
         let mut participant_lists = Vec::new();
         while let Some((_, answer)) = calls.next().await {
@@ -49,7 +49,8 @@ impl Worker {
             self.call_each(&voters, |_| poll_without(&participant_list, &BTreeSet::from([lost.id]))).all().await
         };
         // The participant lists may be the successor's, if another router has listed it meanwhile.
-        if self.load_groups().await?.iter().any(|it| (it.id, it.founding) == (lost.id, lost.founding)) {
+        if self.load_groups().await?.iter().any(|it| (it.id, it.group_incarnation) == (lost.id, lost.group_incarnation))
+        {
             stream::iter(participant_lists)
                 .map(close)
                 .buffer_unordered(PARTICIPANT_LISTS_IN_FLIGHT_MAX)
@@ -92,7 +93,7 @@ impl Worker {
 
     /// Whether any of the groups may have taken the place of a lost one, since `successors_listed_by` was this.
     pub(super) async fn has_successor(&self, groups: &[GroupId], since: u64) -> Result<bool, Cause> {
-        let is_new = |group: GroupId| self.process().foundings.has_successor_since(group, since);
+        let is_new = |group: GroupId| self.process().group_incarnations.has_successor_since(group, since);
         Ok(self.load_groups().await?.iter().any(|it| groups.contains(&it.id) && is_new(it.id))
             || groups.iter().any(|&group| self.0.links.borrow().is_usurped(group)))
     }

@@ -41,7 +41,7 @@ pub(crate) struct LossWatermarks {
 
 #[derive(Default)]
 struct Highest {
-    /// As in `Foundings`, before it was read.
+    /// As in `GroupIncarnations`, before it was read.
     successors_listed_by: u64,
     by_session: BTreeMap<SessionId, u64>,
     blind: BTreeSet<ClaimReplica>,
@@ -160,7 +160,7 @@ impl Worker {
 
     /// Every retryable write needs them, and the first might come while the catalog is silent.
     pub(crate) fn read_loss_watermarks_ahead(&self) {
-        if self.process().foundings.has_successors() {
+        if self.process().group_incarnations.has_successors() {
             self.start_chore(Chore::ReadLossWatermarks, async |worker| worker.consult_loss_watermarks(|_| ()).await);
         }
     }
@@ -168,7 +168,7 @@ impl Worker {
     /// Of every loss that this router knows of by the time that it returns. With none, it does not wait.
     async fn consult_loss_watermarks<T: Default>(&self, look_up: impl FnOnce(&Highest) -> T) -> Result<T, Cause> {
         loop {
-            let listed_by = self.process().foundings.successors_listed_by();
+            let listed_by = self.process().group_incarnations.successors_listed_by();
             if listed_by == 0 {
                 return Ok(T::default());
             } else if let copy = lock(&self.process().loss_watermarks.copy)

@@ -73,7 +73,7 @@ impl Worker {
     /// successor refuses whatever its predecessor had voted for. And a participant list of one round would commit if the refusal were lost.
     /// `prepared_after` is what `successors_listed_by` was before the first prepare, or zero if that is not known.
     pub(super) fn is_refusal_in_doubt(&self, participant_list: &ParticipantList, prepared_after: u64) -> bool {
-        let is_new = |&group: &GroupId| self.process().foundings.has_successor_since(group, prepared_after);
+        let is_new = |&group: &GroupId| self.process().group_incarnations.has_successor_since(group, prepared_after);
         let has_successor = participant_list.groups.iter().any(is_new) && Rule::DoubtSuccessor.holds();
         participant_list.groups.len() > 1 && (participant_list.is_one_round || has_successor)
     }

@@ -105,14 +105,15 @@ impl Worker {
         {
             let has_committed = self.canvass(id, &token.groups, true, sought).await? == Shown::Commit;
             // A successor refuses whatever its predecessor had voted for, and the token may lack the other voters.
-            if has_committed || !token.groups.iter().all(|&group| self.process().foundings.is_successor(group)) {
+            if has_committed || !token.groups.iter().all(|&group| self.process().group_incarnations.is_successor(group))
+            {
                 return Ok(has_committed);
             }
         }
         // The groups known already come first, so that a commit is found even while the catalog elects.
         let known = self.process().directory.groups();
-        let founding_of = |group| (group, self.process().foundings.of(group));
-        let asked: Vec<_> = known.iter().copied().map(founding_of).collect();
+        let group_incarnation_of = |group| (group, self.process().group_incarnations.of(group));
+        let asked: Vec<_> = known.iter().copied().map(group_incarnation_of).collect();
         let shown = self.canvass(id, &known, false, sought).await?;
         if shown == Shown::Commit {
             return Ok(true);
@@ -121,7 +122,7 @@ impl Worker {
         self.add_fence(id, shown).await?;
         self.load_groups().await?;
         let listed = self.process().directory.groups().into_iter();
-        let unasked: Vec<_> = listed.filter(|&group| !asked.contains(&founding_of(group))).collect();
+        let unasked: Vec<_> = listed.filter(|&group| !asked.contains(&group_incarnation_of(group))).collect();
         Ok(self.canvass(id, &unasked, false, sought).await? == Shown::Commit)
     }
 
@@ -176,11 +177,11 @@ impl Worker {
         groups: &[GroupId],
         prepared_after: u64,
     ) -> Result<(), Cause> {
-        let foundings = &self.process().foundings;
-        let is_unknown = match groups.iter().all(|&group| foundings.is_successor(group)) {
+        let group_incarnations = &self.process().group_incarnations;
+        let is_unknown = match groups.iter().all(|&group| group_incarnations.is_successor(group)) {
             false => false,
             // No predecessor was sent a prepare. This spares a router's own transactions, of which no claim replica has heard.
-            true if foundings.successors_listed_by() == prepared_after => self.may_precede_loss(id).await?,
+            true if group_incarnations.successors_listed_by() == prepared_after => self.may_precede_loss(id).await?,
             true => self.may_have_committed_before_loss(id).await?,
         };
         if is_unknown { Err(lost_outcome()) } else { Ok(()) }
@@ -214,7 +215,8 @@ impl Worker {
     async fn is_known_aborted(&self, id: TransactionId, groups: &[GroupId]) -> Result<bool, Cause> {
         let mut calls = self.call_each(groups, |_| Request::HasVetoed(id));
         while let Some((group, answer)) = calls.next().await {
-            if matches!(answer.reply()?, Reply::Vetoed(true)) && !self.process().foundings.is_successor(group) {
+            if matches!(answer.reply()?, Reply::Vetoed(true)) && !self.process().group_incarnations.is_successor(group)
+            {
                 return Ok(true);
             }
         }

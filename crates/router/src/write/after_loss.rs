@@ -20,7 +20,7 @@ use crate::transaction::RECEIPT_MAY_BE_LOST;
 impl Operation {
     /// The ID of a retryable write, if it may precede a loss that this router has heard of.
     pub(crate) async fn loss_watermark(&self) -> Result<Option<TransactionId>, Cause> {
-        match self.retryable_id().filter(|_| self.worker.process().foundings.has_successors()) {
+        match self.retryable_id().filter(|_| self.worker.process().group_incarnations.has_successors()) {
             Some(id) => Ok(Box::pin(self.worker.may_precede_loss(id)).await?.then_some(id)),
             None => Ok(None),
         }

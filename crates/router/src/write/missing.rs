@@ -201,8 +201,9 @@ impl Operation {
         statements: &[Statement],
     ) -> Result<Vec<StatementResult>, Cause> {
         let results = self.miss_in(&open_among(listed), id, statements).await?;
-        let was_listed =
-            |group: &GroupEntry| listed.iter().any(|it| (it.id, it.founding) == (group.id, group.founding));
+        let was_listed = |group: &GroupEntry| {
+            listed.iter().any(|it| (it.id, it.group_incarnation) == (group.id, group.group_incarnation))
+        };
         Ok(if self.worker.load_groups().await?.iter().all(was_listed) { results } else { Vec::new() })
     }
 

@@ -112,7 +112,7 @@ impl Worker {
 
     /// For a group that is listed, and takes no data yet. A session passes from live to idle, so the live go first.
     pub(crate) async fn pass_on_all_sessions(&self, elder: GroupId, newcomer: GroupId) -> Result<(), Cause> {
-        let task = (elder, [elder, newcomer].map(|group| self.process().foundings.of(group)));
+        let task = (elder, [elder, newcomer].map(|group| self.process().group_incarnations.of(group)));
         let bookmark = |name| Some(Bookmark::new(self, newcomer, name, &task));
         self.pass_on_receipts_of(elder, None, &[newcomer], bookmark("live_sessions")).await?;
         let bar = async |ids| self.call(newcomer, Request::BarExpired(ids), None).await.reply().map(drop);

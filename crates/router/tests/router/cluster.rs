@@ -66,7 +66,7 @@ pub(crate) struct Cluster {
 }
 
 struct Group {
-    founding: Founding,
+    group_incarnation: GroupIncarnation,
     store: MemoryStore,
     /// Absent during an election.
     shard: Option<Shard>,
@@ -156,8 +156,15 @@ impl Cluster {
     }
 
     pub(crate) fn start_group(&mut self, id: GroupId) {
-        let founding = Founding(self.groups.values().map(|group| group.founding.0 + 1).max().unwrap_or(0));
-        let group = Group { founding, store: MemoryStore::default(), shard: None, term: Term(0), lead: Duration::ZERO };
+        let group_incarnation =
+            GroupIncarnation(self.groups.values().map(|group| group.group_incarnation.0 + 1).max().unwrap_or(0));
+        let group = Group {
+            group_incarnation,
+            store: MemoryStore::default(),
+            shard: None,
+            term: Term(0),
+            lead: Duration::ZERO,
+        };
         self.groups.insert(id, group);
         self.elect(id);
     }
@@ -474,7 +481,12 @@ impl Group {
 
     fn identity(&self) -> Identity {
         let cluster = self.shard.as_ref().and_then(Shard::cluster);
-        Identity { founding: Some(self.founding), members: 1, is_primary: self.shard.is_some(), cluster }
+        Identity {
+            group_incarnation: Some(self.group_incarnation),
+            members: 1,
+            is_primary: self.shard.is_some(),
+            cluster,
+        }
     }
 }
 

@@ -199,7 +199,7 @@ fn a_range_is_handed_over_only_with_all_of_the_commit() {
         migration_attempt,
         keys: KeySpan::default(),
         mover: ROUTER,
-        recipient: Recipient { group: GroupId(1), founding: Default::default() },
+        recipient: Recipient { group: GroupId(1), group_incarnation: Default::default() },
     };
     let Ok(Reply::Transferred(Transferred::Offered(term))) = primary.call(Request::Transfer(offer.into())) else {
         panic!("no offer")

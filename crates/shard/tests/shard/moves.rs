@@ -119,7 +119,7 @@ fn send_range(primary: &mut Primary) -> (Step, KeySpan) {
         migration_attempt,
         keys: keys.clone(),
         mover: ROUTER,
-        recipient: Recipient { group: GroupId(1), founding: Default::default() },
+        recipient: Recipient { group: GroupId(1), group_incarnation: Default::default() },
     };
     let Reply::Transferred(Transferred::Offered(term)) = transfer(primary, offer) else { panic!("no offer") };
     let mut step = Step { migration_attempt, term, sequence: 0 };
@@ -290,7 +290,7 @@ fn a_closed_group_refuses_to_hand_over() {
         migration_attempt,
         keys: KeySpan::default(),
         mover: ROUTER,
-        recipient: Recipient { group: GroupId(1), founding: Default::default() },
+        recipient: Recipient { group: GroupId(1), group_incarnation: Default::default() },
     };
     let Reply::Transferred(Transferred::Offered(term)) = transfer(&mut primary, offer) else { panic!("no offer") };
     let mut step = Step { migration_attempt, term, sequence: 0 };

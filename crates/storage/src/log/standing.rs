@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{Founding, GroupId, MemberId, Term};
+use waybill_protocol::{GroupId, GroupIncarnation, MemberId, Term};
 
 use crate::{LogPosition, Mark};
 
@@ -11,7 +11,7 @@ use crate::{LogPosition, Mark};
 pub struct Standing {
     pub group: GroupId,
     /// Absent until this disk has first passed the restart gate.
-    pub founding: Option<Founding>,
+    pub group_incarnation: Option<GroupIncarnation>,
     pub member: MemberId,
     pub term: Term,
     pub vote: Option<MemberId>,

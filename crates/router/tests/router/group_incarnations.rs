@@ -53,7 +53,7 @@ fn a_listed_group_that_was_formed_again_serves_only_once_its_loss_is_accepted() 
     for _ in 0..2 {
         cluster.run(0, async |client| client.begin().await?.add_group_again("g0", vec!["g0".into()]).await).unwrap();
     }
-    assert_eq!(cluster.identity(G0).cluster, cluster.identity(GroupId::CATALOG).founding);
+    assert_eq!(cluster.identity(G0).cluster, cluster.identity(GroupId::CATALOG).group_incarnation);
     assert_eq!(found(&mut cluster, 1).unwrap(), 0);
     fill(&mut cluster);
     assert_eq!(found(&mut cluster, 2).unwrap(), 10);

@@ -1,7 +1,7 @@
 //! Telling a group from other nodes that have its name and its addresses.
 //!
-//! Invariant: a router sends requests only to the founding of a group that the catalog lists, and for as long as it runs
-//! only to one founding of the catalog. A group that has been formed again knows nothing of the old one's ranges, and
+//! Invariant: a router sends requests only to the incarnation of a group that the catalog lists, and for as long as it runs
+//! only to one incarnation of the catalog. A group that has been formed again knows nothing of the old one's ranges, and
 //! would answer for them as if they were empty. Once it is listed in the old one's place, it still does not know what
 //! that had given away or dropped. So its silence proves nothing of a cached route or view from before then.
 //! Nor can it answer for an earlier time. And a change that had stalled may give it a stale definition, so a router uses a
@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex};
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, GroupEntry, Route, SystemCollection};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{CollectionId, Founding, GroupId, Identity, Timestamp};
+use waybill_protocol::{CollectionId, GroupId, GroupIncarnation, Identity, Timestamp};
 
 use super::routes::replaces;
 use crate::Worker;
@@ -23,7 +23,7 @@ use crate::runtime::lock;
 
 /// Of the catalog, and of the groups that it lists or has removed.
 #[derive(Default)]
-pub(crate) struct Foundings {
+pub(crate) struct GroupIncarnations {
     listed: Mutex<BTreeMap<GroupId, Listed>>,
     /// A time by which every successor among them had been listed.
     successors_listed_by: AtomicU64,
@@ -34,29 +34,29 @@ pub(crate) struct Foundings {
 }
 
 struct Listed {
-    founding: Founding,
+    group_incarnation: GroupIncarnation,
     forgot_through: CollectionId,
     is_joining: bool,
     /// What `successors_listed_by` rose to when this group's latest successor was heard of.
     succeeded_by: u64,
 }
 
-impl Foundings {
-    pub(crate) fn of(&self, group: GroupId) -> Option<Founding> {
-        lock(&self.listed).get(&group).map(|listed| listed.founding)
+impl GroupIncarnations {
+    pub(crate) fn of(&self, group: GroupId) -> Option<GroupIncarnation> {
+        lock(&self.listed).get(&group).map(|listed| listed.group_incarnation)
     }
 
     /// Whether this is news.
     pub(super) fn list(&self, entry: &GroupEntry, now: Timestamp) -> bool {
-        let GroupEntry { id, founding, forgot_through, joining: is_joining, .. } = *entry;
+        let GroupEntry { id, group_incarnation, forgot_through, joining: is_joining, .. } = *entry;
         let mut listed = lock(&self.listed);
-        let is_news = listed.get(&id).is_none_or(|was| was.founding != founding);
+        let is_news = listed.get(&id).is_none_or(|was| was.group_incarnation != group_incarnation);
         let mut succeeded_by = listed.get(&id).map_or(0, |was| was.succeeded_by);
         if is_news && entry.is_successor() {
             succeeded_by = now.0.max(self.successors_listed_by.load(SeqCst) + 1);
             self.successors_listed_by.store(succeeded_by, SeqCst);
         }
-        listed.insert(id, Listed { founding, forgot_through, is_joining, succeeded_by });
+        listed.insert(id, Listed { group_incarnation, forgot_through, is_joining, succeeded_by });
         is_news
     }
 
@@ -110,24 +110,27 @@ impl Foundings {
     /// Whether a node that says this of itself is a stranger. The catalog is the first whose primary is heard from.
     pub(crate) fn is_foreign(&self, group: GroupId, identity: Identity) -> bool {
         let mut known = lock(&self.listed);
-        if let Some(founding) = identity.founding.filter(|_| identity.is_primary && group == GroupId::CATALOG) {
+        if let Some(group_incarnation) =
+            identity.group_incarnation.filter(|_| identity.is_primary && group == GroupId::CATALOG)
+        {
             known.entry(group).or_insert(Listed {
-                founding,
+                group_incarnation,
                 forgot_through: CollectionId::default(),
                 is_joining: false,
                 succeeded_by: 0,
             });
         }
-        let differs =
-            |group, said: Option<Founding>| known.get(&group).zip(said).is_some_and(|(own, said)| own.founding != said);
-        differs(group, identity.founding) || differs(GroupId::CATALOG, identity.cluster)
+        let differs = |group, said: Option<GroupIncarnation>| {
+            known.get(&group).zip(said).is_some_and(|(own, said)| own.group_incarnation != said)
+        };
+        differs(group, identity.group_incarnation) || differs(GroupId::CATALOG, identity.cluster)
     }
 }
 
 impl Worker {
     /// For an entry whose receipts are being passed on. Only a router that has heard of a successor can take them from it.
     pub(crate) fn with_losses(&self, entry: CollectionEntry) -> CollectionEntry {
-        CollectionEntry { losses: entry.losses.max(self.process().foundings.losses.load(SeqCst)), ..entry }
+        CollectionEntry { losses: entry.losses.max(self.process().group_incarnations.losses.load(SeqCst)), ..entry }
     }
 
     /// Its groups may lack a receipt that was lost, though none of them is a successor. To have counted as many losses proves
@@ -141,11 +144,11 @@ impl Worker {
 
     /// False if the catalog has a later one.
     pub(super) async fn confirm_route(&self, entry: &CollectionEntry) -> Result<bool, Cause> {
-        let foundings = &self.process().foundings;
-        let listed_by = foundings.successors_listed_by.load(SeqCst);
+        let group_incarnations = &self.process().group_incarnations;
+        let listed_by = group_incarnations.successors_listed_by.load(SeqCst);
         let is_current = self.load_route(&entry.namespace).await?.is_some_and(|now| !replaces(&now, Some(entry)));
         if is_current {
-            let mut confirmed = lock(&foundings.confirmed);
+            let mut confirmed = lock(&group_incarnations.confirmed);
             let known = confirmed.entry(entry.id).or_insert((listed_by, entry.version));
             if known.0 < listed_by || known.0 == listed_by && entry.version < known.1 {
                 *known = (listed_by, entry.version);
@@ -156,14 +159,15 @@ impl Worker {
 
     /// Whether the group that has just answered for this time may have replaced another since.
     pub(crate) fn may_be_successor_since(&self, group: GroupId, id: CollectionId, time: Timestamp) -> bool {
-        let foundings = &self.process().foundings;
-        time.0 < foundings.successors_listed_by.load(SeqCst) && foundings.may_have_forgotten(group, id)
+        let group_incarnations = &self.process().group_incarnations;
+        time.0 < group_incarnations.successors_listed_by.load(SeqCst)
+            && group_incarnations.may_have_forgotten(group, id)
     }
 
     pub(crate) async fn check_listed_at(&self, group: GroupId, time: Timestamp) -> Result<(), Cause> {
         let then = self.read_catalog_at(SystemCollection::Groups, rawdoc! { "_id": i64::from(group.0) }, time).await?;
         let then = then.first().map(|entry| GroupEntry::from_document(trusted(entry))).transpose()?;
-        if then.is_some_and(|entry| Some(entry.founding) != self.process().foundings.of(group)) {
+        if then.is_some_and(|entry| Some(entry.group_incarnation) != self.process().group_incarnations.of(group)) {
             let name = GroupEntry::name_of(group);
             let message = format!("group {name} has been lost and formed again since this snapshot was taken");
             return Err(Cause::new(Code::SnapshotUnavailable, message));
