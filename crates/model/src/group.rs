@@ -35,9 +35,9 @@ pub(crate) enum Rule {
     AdoptTerm,
     NeverVoteInAdoptedTerm,
     Floor,
-    ReportHearsay,
-    VoteByHearsay,
-    StandByHearsay,
+    ReportKnownCommit,
+    VoteByKnownCommit,
+    StandByKnownCommit,
 }
 
 /// Bit `t` is set if the log has the entry of term `t`.
@@ -143,7 +143,7 @@ impl Group {
 
     fn probe(&self, state: &mut State, asker: usize, peer: usize) -> Option<()> {
         let claim = |disk: Disk| end(disk.log).max(if disk.learner { disk.floor } else { 0 });
-        let claimed = claim(state.disks[peer]).max(self.heard(state, peer, Rule::ReportHearsay));
+        let claimed = claim(state.disks[peer]).max(self.heard(state, peer, Rule::ReportKnownCommit));
         state.reports[asker][peer] = Some((state.disks[peer].term, claimed));
         let reports = state.reports[asker].iter().flatten();
         if reports.clone().count() < MEMBERS - 1 && self.holds(Rule::HearEveryPeer) {
@@ -261,7 +261,7 @@ impl Model for Group {
                 actions.push(Action::Count(member));
             }
             let disk = state.disks[member];
-            let bar = disk.floor.max(self.heard(state, member, Rule::StandByHearsay));
+            let bar = disk.floor.max(self.heard(state, member, Rule::StandByKnownCommit));
             if state.is_open(member) && bar == 0 && disk.term < self.term_max {
                 actions.push(Action::Campaign(member));
             }
@@ -298,7 +298,7 @@ impl Model for Group {
             Action::Vote { voter, candidate } => {
                 let Disk { term, log, .. } = state.disks[candidate];
                 let admitted = state.admits(voter, term);
-                let heard = self.heard(&state, voter, Rule::VoteByHearsay);
+                let heard = self.heard(&state, voter, Rule::VoteByKnownCommit);
                 let disk = &mut state.disks[voter];
                 if admitted && !disk.voted && !disk.learner && end(log) >= end(disk.log).max(disk.floor).max(heard) {
                     disk.voted = true;
@@ -409,7 +409,7 @@ fn a_laggard_that_has_heard_of_a_write_keeps_it_from_being_lost_silently() {
         |beyond, without| Group { term_max: 2, restarts_max: 1, disk_losses_max: 0, beyond: Some(beyond), without };
     crate::report(model(Beyond::RestoredMachine, None));
     crate::report(model(Beyond::TwoOldDisks, None));
-    crate::assert_breaks(model(Beyond::RestoredMachine, Some(Rule::VoteByHearsay)));
-    crate::assert_breaks(model(Beyond::RestoredMachine, Some(Rule::StandByHearsay)));
-    crate::assert_breaks(model(Beyond::TwoOldDisks, Some(Rule::ReportHearsay)));
+    crate::assert_breaks(model(Beyond::RestoredMachine, Some(Rule::VoteByKnownCommit)));
+    crate::assert_breaks(model(Beyond::RestoredMachine, Some(Rule::StandByKnownCommit)));
+    crate::assert_breaks(model(Beyond::TwoOldDisks, Some(Rule::ReportKnownCommit)));
 }

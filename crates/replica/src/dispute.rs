@@ -22,14 +22,14 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let is_seconded = |era| self.peers.iter().all(|peer| peer.reported_term >= era);
         let is_alone = rival_era(report, admissions, self.report()).is_some_and(|era| !is_seconded(era));
         // It would turn the vouched disk out.
-        let has_hearsay = admissions.iter().any(|(&member, &admission)| {
+        let has_known_commit = admissions.iter().any(|(&member, &admission)| {
             let known = self.admission_of(member);
             member != from && admission.outranks(known) && admission.is_at_odds_with(known)
         });
-        if is_alone || has_hearsay || rival_era(self.report(), self.log().admissions(), report).is_some() {
+        if is_alone || has_known_commit || rival_era(self.report(), self.log().admissions(), report).is_some() {
             self.note_dispute();
         }
-        !is_alone && !has_hearsay
+        !is_alone && !has_known_commit
     }
 
     pub(crate) fn note_dispute(&mut self) {

@@ -21,7 +21,7 @@ mod gate;
 mod given_up;
 mod group_incarnation;
 mod handover;
-mod hearsay;
+mod known_commit;
 mod membership;
 mod message;
 mod peers;

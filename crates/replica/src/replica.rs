@@ -242,7 +242,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.guard_against_rot();
             self.trim_log();
             self.note_lag();
-            self.store_hearsay();
+            self.store_known_commit();
         }
     }
 

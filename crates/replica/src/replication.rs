@@ -19,7 +19,7 @@ use waybill_storage::{LogFiles, LogPosition, MarkFile, ReplicaStore};
 use crate::Replica;
 use crate::consensus::raft_message;
 use crate::given_up::Parting;
-use crate::hearsay::Hearsay;
+use crate::known_commit::KnownCommit;
 use crate::message::{Append, Body, Health, Heartbeat};
 use crate::progress::Start;
 
@@ -53,7 +53,7 @@ pub(crate) struct Backup {
 pub(crate) struct Following {
     /// The latest from the latest term.
     pub(crate) heartbeat: Option<Heartbeat>,
-    pub(crate) hearsay: Hearsay,
+    pub(crate) known_commit: KnownCommit,
     /// Since it started, or last resynced.
     pub(crate) caught_up: bool,
     /// When it caught up, last led, or was last told that it keeps up.
@@ -393,7 +393,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 self.following.heartbeat = Some(heartbeat);
             }
             if self.is_believable(term) && committed.term <= term {
-                self.following.hearsay.hear(committed);
+                self.following.known_commit.hear(committed);
             }
             if heartbeat.keeps_up || !self.following.caught_up {
                 self.following.kept_up_at = self.now;

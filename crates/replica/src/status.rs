@@ -168,8 +168,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     fn recovery_waits_for(&self) -> Option<String> {
-        if let Some(wait) =
-            self.group_incarnation_waits_for().or_else(|| self.dispute_waits_for()).or_else(|| self.hearsay_waits_for())
+        if let Some(wait) = self
+            .group_incarnation_waits_for()
+            .or_else(|| self.dispute_waits_for())
+            .or_else(|| self.known_commit_waits_for())
         {
             return Some(wait);
         }

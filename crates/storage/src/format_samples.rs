@@ -14,13 +14,13 @@ pub fn format_samples() -> Vec<(&'static str, Vec<u8>)> {
     let entry = batch.into_entry();
     let mut frame = FrameBuilder::new(0);
     frame.push_entry(LogPosition { term: Term(3), index: LogIndex(4) }, &entry);
-    let mut hearsay = FrameBuilder::new(0);
-    hearsay.push_hearsay(LogPosition { term: Term(3), index: LogIndex(4) });
+    let mut known_commit = FrameBuilder::new(0);
+    known_commit.push_known_commit(LogPosition { term: Term(3), index: LogIndex(4) });
     let time = Timestamp(0x0304);
     vec![
         ("log entry", entry.to_vec()),
         ("log frame", frame.finish(1, 2)),
-        ("log frame of hearsay", hearsay.finish(1, 2)),
+        ("log frame of hearsay", known_commit.finish(1, 2)),
         ("mark", encode_mark(Mark { token: 1, syncs: 2 }, Seal { inode: 3, changed_at_ns: 4, generation: 0 }).into()),
         ("whole version's key", version_key(b"id", time, VersionKind::Whole)),
         ("delta's key", version_key(b"id", time, VersionKind::Delta)),

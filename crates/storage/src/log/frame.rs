@@ -6,7 +6,7 @@
 //! payload: 0 | index u64 | term u64 | entry      or      1 | format version | state      or      2 | index u64 | term u64
 //! ```
 //!
-//! The last is the member's hearsay, which follows each state if there is any.
+//! The last is the member's known commit index, which follows each state if there is any.
 //!
 //! A record's checksum covers its payload, so one entry can be read back alone. A frame's covers its header and its
 //! records' headers, so a frame counts whole or not at all, and each byte is summed once. The salt is a secret of one
@@ -25,7 +25,7 @@ pub(super) const ENTRY_OVERHEAD_BYTES: usize = RECORD_HEADER_BYTES + 17;
 
 const ENTRY: u8 = 0;
 const STATE: u8 = 1;
-const HEARSAY: u8 = 2;
+const KNOWN_COMMIT: u8 = 2;
 
 /// All that the log holds besides entries. It opens every segment, and is repeated whenever it changes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,8 +54,8 @@ impl FrameBuilder {
         self.push(|bytes| encode_into(&(STATE, FORMAT_VERSION, state), bytes));
     }
 
-    pub(crate) fn push_hearsay(&mut self, committed: LogPosition) {
-        self.push(|bytes| push_position(bytes, HEARSAY, committed));
+    pub(crate) fn push_known_commit(&mut self, committed: LogPosition) {
+        self.push(|bytes| push_position(bytes, KNOWN_COMMIT, committed));
     }
 
     /// Returns the record's offset in the frame.
@@ -133,7 +133,7 @@ impl FrameHeader {
 pub(super) enum Record<'a> {
     Entry(LogPosition, &'a [u8]),
     State(State),
-    Hearsay(LogPosition),
+    KnownCommit(LogPosition),
     /// Intact, but written by a version that this one cannot read.
     OtherFormat(Option<u32>),
 }
@@ -145,7 +145,7 @@ impl<'a> Record<'a> {
         let mut payload = bytes.split_off(..length).filter(|payload| crc32c(payload) == checksum)?;
         Some(match take(&mut payload)? {
             [ENTRY] => Self::Entry(take_position(&mut payload)?, payload),
-            [HEARSAY] => Self::Hearsay(take_position(&mut payload)?),
+            [KNOWN_COMMIT] => Self::KnownCommit(take_position(&mut payload)?),
             [STATE] => match waybill_protocol::decode(payload) {
                 Ok((version, state)) if STORED_FORMATS.contains(&version) => Self::State(state),
                 _ => {

@@ -36,7 +36,7 @@ pub struct Log<F> {
     standing: Standing,
     admissions: Admissions,
     roster: Roster,
-    hearsay: Option<LogPosition>,
+    known_commit: Option<LogPosition>,
     state_changed: bool,
     index: Index,
     segments: Segments,
@@ -91,7 +91,7 @@ impl<F: LogFiles> Log<F> {
             standing: recovered.state.as_ref().map(|state| state.standing).unwrap_or_default(),
             admissions: recovered.state.as_ref().map(|state| state.admissions.clone()).unwrap_or_default(),
             roster: recovered.state.map(|state| state.roster).unwrap_or_default(),
-            hearsay: recovered.hearsay,
+            known_commit: recovered.known_commit,
             state_changed: false,
             segments: Segments::new(config.segment_bytes, recovered.segments, &listing),
             cache: VecDeque::new(),
@@ -137,13 +137,13 @@ impl<F: LogFiles> Log<F> {
     }
 
     /// An entry that this member has heard to be majority-committed, until the log reaches it.
-    pub fn hearsay(&self) -> Option<LogPosition> {
-        self.hearsay.filter(|committed| *committed > self.end())
+    pub fn known_commit(&self) -> Option<LogPosition> {
+        self.known_commit.filter(|committed| *committed > self.end())
     }
 
-    pub fn set_hearsay(&mut self, committed: LogPosition) {
+    pub fn set_known_commit(&mut self, committed: LogPosition) {
         assert!(committed.term.0 > 0 && committed.index.0 > 0, "{committed:?} names no entry");
-        self.state_changed |= self.hearsay.replace(committed) != Some(committed);
+        self.state_changed |= self.known_commit.replace(committed) != Some(committed);
     }
 
     /// The last that was appended or recovered, unless it has been rolled back. It may not be majority-committed.
@@ -365,7 +365,7 @@ impl<F: LogFiles> Log<F> {
                 base: self.base(),
                 oldest_sync,
             });
-            self.hearsay().into_iter().for_each(|committed| frame.push_hearsay(committed));
+            self.known_commit().into_iter().for_each(|committed| frame.push_known_commit(committed));
         }
         for (index, entry) in (first..).zip(self.cache.range(skipped..)) {
             let offset = frame.push_entry(self.position(index), entry);

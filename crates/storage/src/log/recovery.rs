@@ -40,7 +40,7 @@ pub(super) struct Recovered {
     /// Present if intact.
     pub(super) salt: Option<u64>,
     pub(super) state: Option<State>,
-    pub(super) hearsay: Option<LogPosition>,
+    pub(super) known_commit: Option<LogPosition>,
     pub(super) last_sync: u64,
     pub(super) index: Index,
     pub(super) segments: VecDeque<Segment>,
@@ -133,7 +133,7 @@ pub(super) fn recover(
         found: Found::Intact { torn_tail, damaged_prefix: missing_sync.is_some() },
         salt: Some(salt),
         state: Some(state),
-        hearsay: end.hearsay,
+        known_commit: end.known_commit,
         last_sync,
         index,
         segments: replay.segments,
@@ -144,14 +144,14 @@ struct Replay {
     salt: u64,
     last_sync: u64,
     state: Option<State>,
-    hearsay: Option<LogPosition>,
+    known_commit: Option<LogPosition>,
     index: Option<Index>,
     segments: VecDeque<Segment>,
 }
 
 impl Replay {
     fn new(salt: u64) -> Self {
-        Self { salt, last_sync: 0, state: None, hearsay: None, index: None, segments: VecDeque::new() }
+        Self { salt, last_sync: 0, state: None, known_commit: None, index: None, segments: VecDeque::new() }
     }
 
     /// Returns the bytes after the segment's last good frame.
@@ -168,8 +168,8 @@ impl Replay {
             for (offset, record) in records {
                 match record {
                     Record::Entry(position, entry) => self.entry(position, entry, used + offset),
-                    Record::State(state) => (self.state, self.hearsay) = (Some(state), None),
-                    Record::Hearsay(committed) => self.hearsay = Some(committed),
+                    Record::State(state) => (self.state, self.known_commit) = (Some(state), None),
+                    Record::KnownCommit(committed) => self.known_commit = Some(committed),
                     Record::OtherFormat(version) => return Err(other_format(file, version)),
                 }
             }
@@ -193,7 +193,7 @@ impl Replay {
             found,
             salt: None,
             state: self.state,
-            hearsay: None,
+            known_commit: None,
             last_sync: self.last_sync + 1,
             index,
             segments: [].into(),

@@ -18,7 +18,7 @@ use crate::Replica;
 const STORE_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(crate) struct Hearsay {
+pub(crate) struct KnownCommit {
     committed: LogPosition,
     /// It has stopped a campaign since a primary last spoke.
     has_vetoed: bool,
@@ -27,7 +27,7 @@ pub(crate) struct Hearsay {
     next_store: Instant,
 }
 
-impl Hearsay {
+impl KnownCommit {
     pub(crate) fn hear(&mut self, committed: LogPosition) {
         if committed.term.0 > 0 && committed.index.0 > 0 {
             self.committed = self.committed.max(committed);
@@ -39,36 +39,36 @@ impl Hearsay {
 impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// The latest entry that it has heard to be majority-committed, if its log lacks that and nobody has vouched since.
     pub(crate) fn missing_commit(&self) -> Option<LogPosition> {
-        let heard = self.following.hearsay.committed.max(self.log().hearsay().unwrap_or_default());
+        let heard = self.following.known_commit.committed.max(self.log().known_commit().unwrap_or_default());
         let mut vouchings = self.log().admissions().values().filter_map(|admission| admission.vouching);
         (heard > self.log().end() && vouchings.all(|vouching| vouching.first <= heard.term)).then_some(heard)
     }
 
     /// Called at each tick.
-    pub(crate) fn store_hearsay(&mut self) {
-        let hearsay = &mut self.following.hearsay;
-        let heard = std::mem::replace(&mut hearsay.at_last_tick, hearsay.committed);
-        let is_news = heard > self.log().hearsay().unwrap_or(self.log().end());
+    pub(crate) fn store_known_commit(&mut self) {
+        let known_commit = &mut self.following.known_commit;
+        let heard = std::mem::replace(&mut known_commit.at_last_tick, known_commit.committed);
+        let is_news = heard > self.log().known_commit().unwrap_or(self.log().end());
         // A job that finds no room would hold back its answers to probes.
-        if is_news && self.now >= self.following.hearsay.next_store && self.last_room_bytes() > 0 {
-            self.following.hearsay.next_store = self.now + STORE_EVERY;
-            self.log_mut().set_hearsay(heard);
+        if is_news && self.now >= self.following.known_commit.next_store && self.last_room_bytes() > 0 {
+            self.following.known_commit.next_store = self.now + STORE_EVERY;
+            self.log_mut().set_known_commit(heard);
         }
     }
 
     /// Whether a campaign for a log that ends there must be stopped.
     pub(crate) fn veto(&mut self, end: LogPosition) -> bool {
         let is_vetoed = self.missing_commit().is_some_and(|missing| end < missing);
-        self.following.hearsay.has_vetoed |= is_vetoed;
+        self.following.known_commit.has_vetoed |= is_vetoed;
         is_vetoed
     }
 
     /// The entry for lack of which it is holding up an election.
     pub(crate) fn vetoed_for(&self) -> Option<LogPosition> {
-        self.missing_commit().filter(|_| self.following.hearsay.has_vetoed && self.primary().is_none())
+        self.missing_commit().filter(|_| self.following.known_commit.has_vetoed && self.primary().is_none())
     }
 
-    pub(crate) fn hearsay_waits_for(&self) -> Option<String> {
+    pub(crate) fn known_commit_waits_for(&self) -> Option<String> {
         let LogPosition { term, index } = self.vetoed_for()?;
         Some(format!(
             "a primary that holds entry {index} of term {term}: this member has heard that it was committed, and \
