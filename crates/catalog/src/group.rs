@@ -18,8 +18,8 @@ pub struct GroupEntry {
     pub losses: u32,
     /// In the order of the members' ids.
     pub addresses: Vec<String>,
-    /// Of the group's roster, when `addresses` were last corrected by it. The group has the last word.
-    pub roster_version: u32,
+    /// Of the group's membership, when `addresses` were last corrected by it. The group has the last word.
+    pub membership_version: u32,
     /// It is still being told of the transactions that were fenced before it came, and must not hold data yet.
     pub joining: bool,
     pub standing: Standing,
@@ -70,7 +70,9 @@ impl GroupEntry {
     /// Whether an operator's list means this group. It may date from before a member was replaced.
     pub fn is_named_by(&self, addresses: &[String]) -> bool {
         let same = self.addresses.iter().zip(addresses).filter(|(own, given)| own == given).count();
-        addresses.len() == self.addresses.len() && same > 0 && addresses.len() - same <= self.roster_version as usize
+        addresses.len() == self.addresses.len()
+            && same > 0
+            && addresses.len() - same <= self.membership_version as usize
     }
 
     pub fn to_document(&self) -> RawDocumentBuf {
@@ -83,7 +85,7 @@ impl GroupEntry {
             "forgot_through": i64::from(self.forgot_through.0),
             "losses": i64::from(self.losses),
             "addresses": addresses,
-            "roster_version": i64::from(self.roster_version),
+            "roster_version": i64::from(self.membership_version),
             "joining": self.joining,
             "standing": self.standing.name(),
         }
@@ -98,7 +100,7 @@ impl GroupEntry {
             forgot_through: CollectionId(number(document, "forgot_through")?),
             losses: number(document, "losses")?,
             addresses: list(document, "addresses", |address| address.as_str().map(str::to_owned))?,
-            roster_version: number(document, "roster_version")?,
+            membership_version: number(document, "roster_version")?,
             joining: document.get_bool("joining")?,
             standing: standing.ok_or_else(|| malformed("standing"))?,
         })

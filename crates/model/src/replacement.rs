@@ -1,12 +1,12 @@
 //! One member's place passing to a new node, while its predecessor runs on and never hears the news.
 //!
 //! Nodes 0 and 1 stay. Node 2 is replaced by node 3. Elections and the log are as in `group`; here a message also
-//! needs both ends to hold the same roster. The new roster may come at any moment, and spreads one node at a time.
+//! needs both ends to hold the same membership. The new membership may come at any moment, and spreads one node at a time.
 //!
 //! A node that stays may lose its disk. While the newcomer is catching up that makes two lost disks, so the model
-//! keeps the lost disk's log and term, and forgets only its roster: what is checked is that the predecessor stays out.
+//! keeps the lost disk's log and term, and forgets only its membership: what is checked is that the predecessor stays out.
 //!
-//! A newcomer that takes its predecessor's name has no roster. Its admission stands in for one: the others hear of it
+//! A newcomer that takes its predecessor's name has no membership. Its admission stands in for one: the others hear of it
 //! only from the newcomer, or in an answer at the gate, and heed each other regardless. Here a second disk is lost only
 //! after the newcomer has passed the gate.
 
@@ -26,8 +26,8 @@ pub(crate) struct Replacement {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Rule {
-    SameRoster,
-    SyncRosterBeforeAnswering,
+    SameMembership,
+    SyncMembershipBeforeAnswering,
     HearBoth,
     AskAgain,
     AdoptTerm,
@@ -49,8 +49,8 @@ struct Node {
     log: Log,
     /// It votes for nobody until its log ends here.
     floor: u8,
-    knows_roster: bool,
-    synced_roster: bool,
+    knows_membership: bool,
+    synced_membership: bool,
     role: Role,
     /// At the gate, the latest answer from each other member: a term and a log end.
     reports: [Option<(u8, u8)>; 3],
@@ -84,10 +84,10 @@ pub(crate) enum Action {
     Count(usize),
     /// Whatever the first node's role has it send: a probe, a request for a vote, or its log.
     Send(usize, usize),
-    HearOfRoster(usize),
+    HearOfMembership(usize),
     /// With its mark, and so with no gate.
     Restart(usize),
-    LoseRoster(usize),
+    LoseMembership(usize),
 }
 
 fn member(node: usize) -> usize {
@@ -104,15 +104,16 @@ impl Replacement {
             self.compare_admissions(state, from, to)?;
         }
         let (mut sender, mut receiver) = (state.nodes[from], state.nodes[to]);
-        if !self.takes_name && sender.knows_roster != receiver.knows_roster && self.holds(Rule::SameRoster) {
-            // The exchange of rosters that follows; the predecessor is deaf to it.
-            let behind = if sender.knows_roster { to } else { from };
-            return (behind != OLD).then(|| state.nodes[behind].hear_of_roster());
+        if !self.takes_name && sender.knows_membership != receiver.knows_membership && self.holds(Rule::SameMembership)
+        {
+            // The exchange of memberships that follows; the predecessor is deaf to it.
+            let behind = if sender.knows_membership { to } else { from };
+            return (behind != OLD).then(|| state.nodes[behind].hear_of_membership());
         }
         if sender.role == Role::AtGate {
             // One that has lost its disk says so, and two lost disks wait for an operator.
             (receiver.role != Role::AtGate).then_some(())?;
-            receiver.synced_roster |= receiver.knows_roster && self.holds(Rule::SyncRosterBeforeAnswering);
+            receiver.synced_membership |= receiver.knows_membership && self.holds(Rule::SyncMembershipBeforeAnswering);
             sender.reports[member(to)] = Some((receiver.term, end(receiver.log)));
             self.try_gate(&mut sender, from);
         } else {
@@ -134,14 +135,14 @@ impl Replacement {
     /// Nothing if the two do not heed each other.
     fn compare_admissions(&self, state: &mut State, from: usize, to: usize) -> Option<()> {
         let (lower, higher) = (from.min(to), from.max(to));
-        let is_told = state.nodes[from].role == Role::AtGate && state.nodes[to].knows_roster;
+        let is_told = state.nodes[from].role == Role::AtGate && state.nodes[to].knows_membership;
         let hearer = match higher {
-            OLD => return (!state.nodes[lower].knows_roster || !self.holds(Rule::SameRoster)).then_some(()),
+            OLD => return (!state.nodes[lower].knows_membership || !self.holds(Rule::SameMembership)).then_some(()),
             NEW => lower,
             _ if is_told && self.holds(Rule::PassOnAdmissions) => from,
             _ => return Some(()),
         };
-        if !std::mem::replace(&mut state.nodes[hearer].knows_roster, true) {
+        if !std::mem::replace(&mut state.nodes[hearer].knows_membership, true) {
             state.nodes[hearer].reports[OLD] = None;
         }
         Some(())
@@ -165,13 +166,13 @@ impl Replacement {
                 node.floor = reports.map(|it| it.1).max().unwrap_or(0);
             }
         }
-        (node.role, node.synced_roster) = (Role::Backup, node.knows_roster);
+        (node.role, node.synced_membership) = (Role::Backup, node.knows_membership);
     }
 }
 
 impl Node {
-    fn hear_of_roster(&mut self) {
-        (self.knows_roster, self.reports) = (true, Default::default());
+    fn hear_of_membership(&mut self) {
+        (self.knows_membership, self.reports) = (true, Default::default());
     }
 }
 
@@ -182,7 +183,7 @@ impl Model for Replacement {
     fn init_states(&self) -> Vec<State> {
         let mut nodes = [Node::default(); NODES];
         let must_ask_again = !self.takes_name && self.holds(Rule::AskAgain);
-        nodes[NEW] = Node { role: Role::AtGate, knows_roster: true, must_ask_again, ..Node::default() };
+        nodes[NEW] = Node { role: Role::AtGate, knows_membership: true, must_ask_again, ..Node::default() };
         let (restarts, has_lost_disk, terms_with_primary, acknowledged, two_primaries) = Default::default();
         vec![State { nodes, restarts, has_lost_disk, terms_with_primary, acknowledged, two_primaries }]
     }
@@ -200,10 +201,10 @@ impl Model for Replacement {
                 actions.push(Action::Campaign(index));
             }
             if index < OLD {
-                actions.extend((!node.knows_roster && !self.takes_name).then_some(Action::HearOfRoster(index)));
+                actions.extend((!node.knows_membership && !self.takes_name).then_some(Action::HearOfMembership(index)));
                 actions.extend((state.restarts < self.restarts_max).then_some(Action::Restart(index)));
                 let is_too_soon = self.takes_name && state.nodes[NEW].role == Role::AtGate;
-                actions.extend((!state.has_lost_disk && !is_too_soon).then_some(Action::LoseRoster(index)));
+                actions.extend((!state.has_lost_disk && !is_too_soon).then_some(Action::LoseMembership(index)));
             }
         }
     }
@@ -226,16 +227,16 @@ impl Model for Replacement {
                 }
             }
             Action::Send(from, to) => self.send(&mut state, from, to)?,
-            Action::HearOfRoster(index) => state.nodes[index].hear_of_roster(),
+            Action::HearOfMembership(index) => state.nodes[index].hear_of_membership(),
             Action::Restart(index) => {
                 let node = &mut state.nodes[index];
-                (node.knows_roster, node.reports) = (node.synced_roster, Default::default());
+                (node.knows_membership, node.reports) = (node.synced_membership, Default::default());
                 node.role = if node.role == Role::AtGate { Role::AtGate } else { Role::Backup };
                 state.restarts += 1;
             }
-            Action::LoseRoster(index) => {
+            Action::LoseMembership(index) => {
                 let node = &mut state.nodes[index];
-                (node.knows_roster, node.synced_roster, node.role) = (false, false, Role::AtGate);
+                (node.knows_membership, node.synced_membership, node.role) = (false, false, Role::AtGate);
                 state.has_lost_disk = true;
             }
         }
@@ -272,10 +273,10 @@ fn nor_does_a_machine_that_takes_a_name() {
 #[test]
 fn each_rule_is_needed() {
     use Rule::*;
-    for rule in [SameRoster, SyncRosterBeforeAnswering, HearBoth, AskAgain, AdoptTerm, CatchUpBeforeVoting] {
+    for rule in [SameMembership, SyncMembershipBeforeAnswering, HearBoth, AskAgain, AdoptTerm, CatchUpBeforeVoting] {
         crate::assert_breaks(Replacement { takes_name: false, term_max: 2, restarts_max: 1, without: Some(rule) });
     }
-    for rule in [SameRoster, SyncRosterBeforeAnswering, HearBoth, PassOnAdmissions] {
+    for rule in [SameMembership, SyncMembershipBeforeAnswering, HearBoth, PassOnAdmissions] {
         crate::assert_breaks(Replacement { takes_name: true, term_max: 2, restarts_max: 1, without: Some(rule) });
     }
 }

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{
-    GroupId, Identity, Instant, Lead, LinkId, MemberId, NodeMessage, Now, Roster, RouterMessage, Term, Timestamp,
+    GroupId, Identity, Instant, Lead, LinkId, MemberId, Membership, NodeMessage, Now, RouterMessage, Term, Timestamp,
     WallClock, encode,
 };
 pub use waybill_replica::{
@@ -56,7 +56,7 @@ pub struct Node<S, F: LogFiles, M> {
     relays: Relays,
     /// What the links were last told, and those that are owed the news or an answer.
     announced: (Term, Option<MemberId>),
-    announced_roster: u32,
+    announced_membership: u32,
     to_tell: BTreeSet<LinkId>,
     wall_clock: WallClock,
     fastest_router: FastestRouter,
@@ -121,7 +121,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
             tunnels: Tunnels::default(),
             relays: Relays::default(),
             announced: Default::default(),
-            announced_roster: 0,
+            announced_membership: 0,
             wall_clock: WallClock::default(),
             fastest_router: FastestRouter::default(),
             catalog_serves_until: now.instant,
@@ -297,11 +297,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         self.tend_departure(now.instant);
 
         let leadership = (self.replica.term(), self.replica.primary().filter(|_| self.starting.is_none()));
-        let roster = self.replica.roster().version();
+        let membership = self.replica.membership().version();
         // Routers then hear of it before any write that it dates can have been acknowledged.
         let has_jumped = self.wall_clock.has_jumped_ahead(self.fastest_router.overtake(now)) && self.primary.is_some();
-        if has_jumped || (self.announced, self.announced_roster) != (leadership, roster) {
-            (self.announced, self.announced_roster) = (leadership, roster);
+        if has_jumped || (self.announced, self.announced_membership) != (leadership, membership) {
+            (self.announced, self.announced_membership) = (leadership, membership);
             self.to_tell.clone_from(&self.links);
         }
         self.replica.flush()
@@ -337,8 +337,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
             Some(link) => {
                 let clock = self.primary.as_ref().map(|primary| primary.shard.cluster_time()).unwrap_or_default();
                 let wall = self.primary.as_ref().map(|_| self.wall_clock.latest()).unwrap_or_default();
-                if self.announced_roster > 0 {
-                    self.postscripts.push_back((link, NodeMessage::Roster(self.roster().clone())));
+                if self.announced_membership > 0 {
+                    self.postscripts.push_back((link, NodeMessage::Membership(self.membership().clone())));
                 }
                 self.postscripts.extend(self.lead().map(|lead| (link, NodeMessage::Lead(lead))));
                 self.postscripts.extend(self.primary.as_ref().map(|_| (link, NodeMessage::Date(self.date))));
@@ -376,8 +376,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     }
 
     /// When its version changes, so may `addresses`.
-    pub fn roster(&self) -> &Roster {
-        self.replica.roster()
+    pub fn membership(&self) -> &Membership {
+        self.replica.membership()
     }
 
     /// Where to reach each member.

@@ -11,12 +11,12 @@ mod collection;
 mod commit;
 mod global;
 mod ids;
+mod membership;
 mod message;
 mod ownership;
 mod place;
 mod read;
 mod repeats;
-mod roster;
 mod rule;
 mod session;
 mod transfer;
@@ -46,13 +46,13 @@ pub use ids::{
     Attempt, CollectionId, GroupId, GroupIncarnation, IndexId, LinkId, LogIndex, MemberId, MoveId, RequestId, RouterId,
     SessionId, Term, TransactionId,
 };
+pub use membership::{Membership, Replacement};
 pub use message::{
     EPOCH_LEAD, Failure, Identity, NodeMessage, RELAY_NEWS_LIFETIME, Reply, Request, RightOfWay, RouterMessage,
 };
 pub use ownership::{Handovers, KeySpan, MovesBegun, Ownership, PastMove};
 pub use place::{Lead, Place};
 pub use read::{Expiry, Page, Pin, Query, Read, ReadTime, Sighting, SightingKey, Yield};
-pub use roster::{Replacement, Roster};
 pub use rule::Rule;
 pub use session::{Glimpse, LiveSession, NameFilter, NameHash, Outcomes, SessionCursor, SessionPage};
 pub use transfer::{

@@ -10,8 +10,8 @@ use waybill_document::{Code, Error};
 use crate::{
     Attempt, CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimResult, CollectionId, CollectionRef, Decision, Entries, EntryCopy,
     Footprint, GroupId, GroupIncarnation, InDoubt, IndexId, IndexTraffic, Install, Lead, LiveSession, Lookup, MemberId,
-    NameHash, Occupancy, Page, ParticipantList, Participation, Pin, Placement, Post, PrecommitRecord, Prepare, Probe,
-    Read, RequestId, Roster, RouterId, SessionCursor, SessionId, SessionPage, Sighting, SightingKey, Stall,
+    Membership, NameHash, Occupancy, Page, ParticipantList, Participation, Pin, Placement, Post, PrecommitRecord,
+    Prepare, Probe, Read, RequestId, RouterId, SessionCursor, SessionId, SessionPage, Sighting, SightingKey, Stall,
     StatementResult, Survivors, Term, Timestamp, TransactionId, Transfer, Transferred, Vote, Write, Written,
 };
 
@@ -240,7 +240,7 @@ pub enum NodeMessage {
     },
     InDoubt(InDoubt),
     /// Follows `Leadership`, if the group has ever replaced a member.
-    Roster(Roster),
+    Membership(Membership),
     /// Follows a primary's `Leadership`, unless its whole group is in one place.
     Lead(Lead),
     /// Follows a primary's `Leadership`: the middle one of its group's wall clocks.

@@ -9,7 +9,9 @@
 use std::time::Duration;
 
 use waybill_protocol::{Instant, LogIndex};
-use waybill_storage::{Batch, LogFiles, LogPosition, MarkFile, Mutation, ReplicaStore, StoreError, Table, roster_in};
+use waybill_storage::{
+    Batch, LogFiles, LogPosition, MarkFile, Mutation, ReplicaStore, StoreError, Table, membership_in,
+};
 
 use crate::Replica;
 
@@ -33,7 +35,7 @@ pub(crate) struct Applier {
 #[derive(Clone, Copy)]
 struct Applying {
     through: LogPosition,
-    changes_roster: bool,
+    changes_membership: bool,
     frees_space: bool,
     /// Counted in ticks, so that a pause of the whole process is not blamed on the store.
     waited: Duration,
@@ -93,7 +95,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn apply_committed(&mut self) {
-        if let Some(Applying { through, changes_roster, frees_space, .. }) = self.applier.applying
+        if let Some(Applying { through, changes_membership, frees_space, .. }) = self.applier.applying
             && let Some(result) = self.store.finish_apply()
         {
             self.applier.applying = None;
@@ -101,8 +103,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 Ok(()) => self.applier.applied = through,
                 Err(error) => self.handle_store_error(error),
             }
-            if changes_roster && self.applier.applied == through {
-                self.load_roster();
+            if changes_membership && self.applier.applied == through {
+                self.load_membership();
             }
             if frees_space {
                 self.applier.dropped_at = self.applied();
@@ -120,9 +122,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             if first == LogIndex(1) {
                 entries[0] = self.group_incarnation_entry();
             }
-            let changes_roster = entries.iter().any(|entry| roster_in(entry).is_some());
+            let changes_membership = entries.iter().any(|entry| membership_in(entry).is_some());
             let frees_space = self.is_disk_full() && entries.iter().any(|entry| drops_documents(entry));
-            self.applier.applying = Some(Applying { through, changes_roster, frees_space, waited: Duration::ZERO });
+            self.applier.applying = Some(Applying { through, changes_membership, frees_space, waited: Duration::ZERO });
             self.store.start_apply(entries, through);
             if index == self.majority_committed() {
                 self.applier.cleared = (self.now, self.log().appended_bytes());

@@ -152,7 +152,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if !self.wants_reports() || !self.silent_peers().is_empty() || self.has_lost_majority() && !is_excused {
             return;
         }
-        if std::mem::take(&mut self.membership.must_ask_again) {
+        if std::mem::take(&mut self.replacing.must_ask_again) {
             return self.discard_reports();
         }
         if self.is_outranked()
@@ -193,7 +193,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.claim_by_vouching(Vouching { after, first });
         // At the gate, peers that have answered are still heeded, so that no more is lost than has to be.
         let end = self.reports().map(|report| report.end).max().filter(|_| closed).unwrap_or_default();
-        self.membership.must_ask_again = false;
+        self.replacing.must_ask_again = false;
         self.bind(Floor { end, learner: false });
         true
     }

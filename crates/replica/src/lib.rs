@@ -5,7 +5,7 @@
 //!
 //! raft-rs decides terms, votes and log matching. It trusts its disk and draws its own timeouts, so the timers, the
 //! disk, the messages' encoding and all that follows a restart are ours. Nothing here looks inside an entry, beyond
-//! its count of operations and whether it is a roster.
+//! its count of operations and whether it is a membership.
 
 mod admission;
 mod apply;

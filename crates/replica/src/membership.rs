@@ -6,19 +6,19 @@
 //! that has lost its disk, and the restart gate makes it keep every promise that its predecessor may have made. What
 //! the gate takes for granted is that the predecessor has stopped making them. That is this module's job:
 //!
-//! 1. The newcomer applies to the primary, which logs a new *roster* if the other two members are well. The log puts
+//! 1. The newcomer applies to the primary, which logs a new *membership* if the other two members are well. The log puts
 //!    replacements in one order. From that entry on, no primary counts the predecessor's syncs. So by the time that it is
 //!    shut out, *both* other members hold every committed entry, and its disk is not one of only two copies.
-//! 2. A message is heeded only between nodes with the same roster, and a member syncs its roster before it answers a
-//!    probe. A node that hears of a later roster adopts it, and leaves if it is left out.
+//! 2. A message is heeded only between nodes with the same membership, and a member syncs its membership before it answers a
+//!    probe. A node that hears of a later membership adopts it, and leaves if it is left out.
 //! 3. The newcomer passes the gate only when both others have answered, so by then neither heeds the predecessor. It
-//!    asks twice: a member that forgets the roster after its second answer is told again by the other.
+//!    asks twice: a member that forgets the membership after its second answer is told again by the other.
 //!
 //! Invariant: a newcomer that stops because it is refused is not seated by an application that is still on its way.
 //! An application is accepted only if it names the primary's `Invitation`, and a refusal voids all that came before it.
 
-use waybill_protocol::{Instant, LogIndex, MemberId, Roster, Rule, decode};
-use waybill_storage::{LogFiles, MarkFile, ROSTER_KEY, ReplicaStore, StoreError, Table, roster_entry};
+use waybill_protocol::{Instant, LogIndex, MemberId, Membership, Rule, decode};
+use waybill_storage::{LogFiles, MEMBERSHIP_KEY, MarkFile, ReplicaStore, StoreError, Table, membership_entry};
 
 use crate::Replica;
 use crate::gate::Gate;
@@ -37,8 +37,8 @@ struct Refused {
 }
 
 #[derive(Default)]
-pub(crate) struct Membership {
-    /// Of `Log::roster`, which every message is checked against.
+pub(crate) struct Replacing {
+    /// Of `Log::membership`, which every message is checked against.
     pub(crate) version: u32,
     /// This node has asked to replace a member, and is not one yet.
     pub(crate) is_applicant: bool,
@@ -55,19 +55,19 @@ pub(crate) struct Membership {
 }
 
 impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
-    pub fn roster(&self) -> &Roster {
-        self.log().roster()
+    pub fn membership(&self) -> &Membership {
+        self.log().membership()
     }
 
     /// Where each member is, as far as this one knows.
     pub fn addresses(&self) -> Vec<String> {
-        self.roster().correct(&self.config.addresses)
+        self.membership().correct(&self.config.addresses)
     }
 
-    pub(crate) fn recall_roster(&mut self) {
-        self.membership.version = self.roster().version();
-        self.membership.is_applicant = self.config.replaces.is_some() && !self.is_named_in(self.roster());
-        if self.membership.is_applicant && !self.gate.is_lost() {
+    pub(crate) fn recall_membership(&mut self) {
+        self.replacing.version = self.membership().version();
+        self.replacing.is_applicant = self.config.replaces.is_some() && !self.is_named_in(self.membership());
+        if self.replacing.is_applicant && !self.gate.is_lost() {
             self.stop("this data directory has been a member's; a replacement must start on an empty one".to_owned());
         }
     }
@@ -76,44 +76,44 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         &self.config.addresses[self.config.member.0 as usize - 1]
     }
 
-    fn is_named_in(&self, roster: &Roster) -> bool {
-        roster.replacement(self.config.member).is_some_and(|holder| holder.address == self.own_address())
+    fn is_named_in(&self, membership: &Membership) -> bool {
+        membership.replacement(self.config.member).is_some_and(|holder| holder.address == self.own_address())
     }
 
-    /// After the store has been opened or replaced, or has taken a roster's entry.
-    pub(crate) fn load_roster(&mut self) {
+    /// After the store has been opened or replaced, or has taken a membership's entry.
+    pub(crate) fn load_membership(&mut self) {
         let malformed = |error| StoreError::Damaged(format!("the roster: {error}"));
-        let row = self.store.get(Table::Records, ROSTER_KEY);
+        let row = self.store.get(Table::Records, MEMBERSHIP_KEY);
         let stored = row.and_then(|row| row.map(|row| decode(&row).map_err(malformed)).transpose());
-        if let Some(Some(roster)) = self.check(stored) {
-            self.adopt_roster(roster);
+        if let Some(Some(membership)) = self.check(stored) {
+            self.adopt_membership(membership);
         }
     }
 
-    pub(crate) fn adopt_roster(&mut self, roster: Roster) {
+    pub(crate) fn adopt_membership(&mut self, membership: Membership) {
         let own = self.config.member;
-        if roster.version() <= self.membership.version || self.membership.is_replaced {
+        if membership.version() <= self.replacing.version || self.replacing.is_replaced {
             return;
         }
-        let is_changed = |member: &MemberId| roster.replacement(*member) != self.roster().replacement(*member);
+        let is_changed = |member: &MemberId| membership.replacement(*member) != self.membership().replacement(*member);
         let changed: Vec<_> = self.config.members.iter().copied().filter(is_changed).collect();
         if changed.contains(&own) {
-            if self.is_named_in(&roster) && self.gate.is_closed() {
+            if self.is_named_in(&membership) && self.gate.is_closed() {
                 self.gate = Gate::Closed { lost: Some("new".to_owned()) };
-                (self.membership.is_applicant, self.membership.refusal) = (false, None);
-                self.membership.must_ask_again = true;
-            } else if !self.membership.is_applicant && Rule::ShutOutPredecessor.holds() {
+                (self.replacing.is_applicant, self.replacing.refusal) = (false, None);
+                self.replacing.must_ask_again = true;
+            } else if !self.replacing.is_applicant && Rule::ShutOutPredecessor.holds() {
                 self.withdraw();
             }
         }
-        self.membership.version = roster.version();
-        self.log_mut().set_roster(roster);
+        self.replacing.version = membership.version();
+        self.log_mut().set_membership(membership);
         tracing::info!(members = self.addresses().join(","), "a member has been replaced");
         self.discard_reports();
         for member in changed.into_iter().filter(|member| *member != own) {
             self.forget_run(member);
         }
-        self.send_to_all(&Body::Roster(self.roster().clone()));
+        self.send_to_all(&Body::Membership(self.membership().clone()));
     }
 
     /// An empty node at a new address that was not told to replace anyone would share its place with the old one, and
@@ -136,24 +136,24 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// From now on it neither writes to its disk nor promises anything.
     fn withdraw(&mut self) {
         self.become_follower(self.term());
-        self.membership.is_replaced = true;
+        self.replacing.is_replaced = true;
         (self.gate, self.outbox) = (Gate::Closed { lost: Some("retired".to_owned()) }, Default::default());
     }
 
     pub(crate) fn is_member(&self) -> bool {
-        !self.membership.is_applicant && !self.membership.is_replaced
+        !self.replacing.is_applicant && !self.replacing.is_replaced
     }
 
-    pub(crate) fn handle_farewell(&mut self, from: MemberId, roster: Roster) {
-        let version = roster.version();
-        self.adopt_roster(roster);
+    pub(crate) fn handle_farewell(&mut self, from: MemberId, membership: Membership) {
+        let version = membership.version();
+        self.adopt_membership(membership);
         if !self.gate.is_lost() {
             self.send_once_durable(from, Body::Dismissal { version });
         }
     }
 
     pub(crate) fn handle_dismissal(&mut self, version: u32) {
-        if self.membership.is_replaced && version >= self.membership.version {
+        if self.replacing.is_replaced && version >= self.replacing.version {
             // It will never rejoin, so it cannot learn whether its group has given up any of its writes.
             self.stop(format!(
                 "{}. Its data directory may be deleted. But if anyone has vouched for a disk of this group, read it \
@@ -170,39 +170,39 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     /// Every tick, while it is not a member.
     pub(crate) fn ask_to_join_or_leave(&mut self) {
-        if self.membership.is_replaced {
-            return self.send_to_all(&Body::Farewell(self.roster().clone()));
+        if self.replacing.is_replaced {
+            return self.send_to_all(&Body::Farewell(self.membership().clone()));
         }
         let Some(replaces) = self.config.replaces.clone() else { return };
-        let (address, invitation) = (self.own_address().to_owned(), self.membership.invitation);
+        let (address, invitation) = (self.own_address().to_owned(), self.replacing.invitation);
         self.send_to_all(&Body::Apply(Application { member: self.config.member, replaces, address, invitation }));
     }
 
     pub(crate) fn handle_invitation(&mut self, invitation: Invitation) {
-        if self.membership.is_applicant && self.membership.invitation < Some(invitation) {
-            self.membership.invitation = Some(invitation);
+        if self.replacing.is_applicant && self.replacing.invitation < Some(invitation) {
+            self.replacing.invitation = Some(invitation);
             self.ask_to_join_or_leave();
         }
     }
 
     pub(crate) fn handle_refusal(&mut self, application: &Application, reason: String, voids: Invitation) {
-        let is_overtaken = Some(voids) < self.membership.invitation;
-        if !self.membership.is_applicant || application.address != self.own_address() || is_overtaken {
+        let is_overtaken = Some(voids) < self.replacing.invitation;
+        if !self.replacing.is_applicant || application.address != self.own_address() || is_overtaken {
             return;
         }
         let goes_on = |run: &&Refused| self.now - run.last_at <= self.election_timeouts(REFUSAL_LAPSES);
-        let first_at = self.membership.refusal.as_ref().filter(goes_on).map_or(self.now, |run| run.first_at);
+        let first_at = self.replacing.refusal.as_ref().filter(goes_on).map_or(self.now, |run| run.first_at);
         if self.now - first_at > self.election_timeouts(REFUSAL_FINAL) {
             self.stop(format!("the group refuses this replacement: {reason}"));
         }
-        self.membership.refusal = Some(Refused { reason, first_at, last_at: self.now });
+        self.replacing.refusal = Some(Refused { reason, first_at, last_at: self.now });
     }
 
     pub(crate) fn membership_waits_for(&self) -> Option<String> {
-        if self.membership.is_replaced {
+        if self.replacing.is_replaced {
             return Some(format!("another member to let it stop, because {}", self.epitaph()));
         }
-        self.membership.is_applicant.then(|| match &self.membership.refusal {
+        self.replacing.is_applicant.then(|| match &self.replacing.refusal {
             Some(Refused { reason, .. }) => {
                 format!("the primary to accept it as a member; so far it refuses: {reason}")
             }
@@ -212,12 +212,15 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     pub(crate) fn handle_application(&mut self, from: MemberId, application: Application) {
         let member = application.member;
-        let seats_it = |roster: &Roster| roster.replacement(member).is_some_and(|it| it.address == application.address);
-        let is_logged = self.is_replacing() && self.log().last_roster_entry().is_some_and(|(_, next)| seats_it(next));
-        if seats_it(self.roster()) || !self.gate.is_open() || !self.config.members.contains(&member) {
+        let seats_it = |membership: &Membership| {
+            membership.replacement(member).is_some_and(|it| it.address == application.address)
+        };
+        let is_logged =
+            self.is_replacing() && self.log().last_membership_entry().is_some_and(|(_, next)| seats_it(next));
+        if seats_it(self.membership()) || !self.gate.is_open() || !self.config.members.contains(&member) {
             return;
         }
-        let invitation = Invitation { term: self.term(), refusals: self.membership.refusals };
+        let invitation = Invitation { term: self.term(), refusals: self.replacing.refusals };
         if !self.is_primary() {
             // An applicant has no link with its predecessor.
             if from == member && self.primary() == Some(member) && self.mistake_in(&application).is_none() {
@@ -230,19 +233,19 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             // Too late to refuse: the newcomer would give up, and the entry could still shut its predecessor out.
         } else if let Some(reason) = self.mistake_in(&application).or_else(|| self.danger_in_replacing(member)) {
             self.counters.replacements_refused += 1;
-            self.membership.refusals += 1;
+            self.replacing.refusals += 1;
             self.send(member, Body::Refusal { application, reason, voids: invitation });
         } else if application.invitation != Some(invitation) {
             self.send(member, Body::Invite(invitation));
         } else if self.may_propose() && !self.is_replacing() {
-            self.propose_roster(&self.roster().replacing(member, application.address));
+            self.propose_membership(&self.membership().replacing(member, application.address));
         }
     }
 
     fn mistake_in(&self, Application { member, replaces, address, .. }: &Application) -> Option<String> {
         let (addresses, place) = (self.addresses(), member.0 as usize - 1);
         // This member's own configuration may have been brought up to date ahead of the replacement.
-        let is_expected = self.roster().replacement(*member).is_none() && addresses[place] == *address;
+        let is_expected = self.membership().replacement(*member).is_none() && addresses[place] == *address;
         if addresses[place] != *replaces && !is_expected {
             return Some(format!("member {member} is at {}, not at {replaces}", addresses[place]));
         }
@@ -263,19 +266,19 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     fn is_replacing(&self) -> bool {
-        self.log().last_roster_entry().is_some_and(|(index, _)| index > self.applied())
+        self.log().last_membership_entry().is_some_and(|(index, _)| index > self.applied())
     }
 
-    /// If the log holds a roster that is to shut this member's node out, the entry from which its syncs do not count.
-    /// There is only ever one: a node takes entries only from a primary with the same roster as its own.
+    /// If the log holds a membership that is to shut this member's node out, the entry from which its syncs do not count.
+    /// There is only ever one: a node takes entries only from a primary with the same membership as its own.
     pub(crate) fn discounted_from(&self, member: MemberId) -> Option<LogIndex> {
-        let (index, next) = self.log().last_roster_entry()?;
-        (next.version() > self.membership.version && next.replacement(member) != self.roster().replacement(member))
+        let (index, next) = self.log().last_membership_entry()?;
+        (next.version() > self.replacing.version && next.replacement(member) != self.membership().replacement(member))
             .then_some(index)
     }
 
-    fn propose_roster(&mut self, roster: &Roster) {
-        self.propose(roster_entry(roster));
+    fn propose_membership(&mut self, membership: &Membership) {
+        self.propose(membership_entry(membership));
         self.counters.replacements_accepted += 1;
     }
 }

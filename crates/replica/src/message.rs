@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{GroupId, GroupIncarnation, LogIndex, MemberId, Place, Roster, Term, Timestamp};
+use waybill_protocol::{GroupId, GroupIncarnation, LogIndex, MemberId, Membership, Place, Term, Timestamp};
 use waybill_storage::{Admission, Admissions, CheckpointFile, LogPosition, TermHistory};
 
 use crate::Tunnel;
@@ -19,8 +19,8 @@ pub struct PeerMessage {
     pub(crate) group_incarnation: Option<GroupIncarnation>,
     /// The one that the sender holds or, at the gate, asks for.
     pub(crate) admission: Admission,
-    /// Of the sender's roster.
-    pub(crate) roster_version: u32,
+    /// Of the sender's membership.
+    pub(crate) membership_version: u32,
     /// The sender's wall clock, at some time before it sent this.
     pub(crate) wall: Timestamp,
     /// Its stopwatch at that time.
@@ -129,7 +129,7 @@ pub(crate) enum Body {
         term: Term,
     },
 
-    Roster(Roster),
+    Membership(Membership),
     Apply(Application),
     /// The primary would accept an application that names this.
     Invite(Invitation),
@@ -139,9 +139,9 @@ pub(crate) enum Body {
         reason: String,
         voids: Invitation,
     },
-    /// From a node that this roster leaves out.
-    Farewell(Roster),
-    /// The sender has synced that roster, or a later one.
+    /// From a node that this membership leaves out.
+    Farewell(Membership),
+    /// The sender has synced that membership, or a later one.
     Dismissal {
         version: u32,
     },
@@ -184,11 +184,11 @@ pub(crate) enum Body {
 }
 
 impl Body {
-    /// These pass between any two nodes of a group, whatever their rosters and runs.
+    /// These pass between any two nodes of a group, whatever their memberships and runs.
     pub(crate) fn is_about_membership(&self) -> bool {
         matches!(
             self,
-            Self::Roster(_)
+            Self::Membership(_)
                 | Self::Apply(_)
                 | Self::Invite(_)
                 | Self::Refusal { .. }

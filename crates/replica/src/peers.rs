@@ -20,8 +20,8 @@ pub(crate) struct Peer {
     nonce: u64,
     /// The run whose message has already drawn a probe in this tick.
     probed: Option<Incarnation>,
-    /// It has been sent this member's roster in this tick.
-    told_roster: bool,
+    /// It has been sent this member's membership in this tick.
+    told_membership: bool,
     /// The run that has already been told in this tick that it is outranked.
     told_outranked: Option<Incarnation>,
     /// When the run with its latest admission was last heard of.
@@ -45,7 +45,7 @@ impl Peer {
             incarnation: None,
             nonce,
             probed: None,
-            told_roster: false,
+            told_membership: false,
             told_outranked: None,
             active_at: None,
             is_foreign: false,
@@ -107,10 +107,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.send(message.from, probe);
             return None;
         }
-        let is_in_step = message.roster_version == self.membership.version || !Rule::ShutOutPredecessor.holds();
-        if !is_in_step && !std::mem::replace(&mut peer.told_roster, true) {
+        let is_in_step = message.membership_version == self.replacing.version || !Rule::ShutOutPredecessor.holds();
+        if !is_in_step && !std::mem::replace(&mut peer.told_membership, true) {
             // Whichever is behind learns from the exchange that this starts.
-            self.send(message.from, Body::Roster(self.roster().clone()));
+            self.send(message.from, Body::Membership(self.membership().clone()));
         }
         if message.body.is_about_membership() {
             return Some(message.from);
@@ -154,7 +154,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn probe_peers(&mut self) {
-        self.peers.iter_mut().for_each(|peer| peer.told_roster = false);
+        self.peers.iter_mut().for_each(|peer| peer.told_membership = false);
         if !self.is_member() {
             return self.ask_to_join_or_leave();
         }
@@ -274,7 +274,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             group: self.config.group,
             group_incarnation: self.group_incarnation(),
             admission: self.admission(),
-            roster_version: self.membership.version,
+            membership_version: self.replacing.version,
             wall: self.clocks.wall,
             uptime: self.clocks.instant.0,
             sender: self.incarnation,

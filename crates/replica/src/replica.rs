@@ -17,7 +17,7 @@ use crate::echo::Echoes;
 use crate::election::ElectionTimer;
 use crate::gate::Gate;
 use crate::handover::Handover;
-use crate::membership::Membership;
+use crate::membership::Replacing;
 use crate::message::{Body, Incarnation, PeerMessage};
 use crate::peers::{Outbox, Peer};
 use crate::processor::Processor;
@@ -49,7 +49,7 @@ pub struct Replica<S, F: LogFiles, M> {
     pub(crate) gate: Gate,
     pub(crate) claim: Claim,
     pub(crate) disputed_until: Instant,
-    pub(crate) membership: Membership,
+    pub(crate) replacing: Replacing,
     pub(crate) peers: Vec<Peer>,
     pub(crate) outbox: Outbox,
     pub(crate) syncer: Syncer,
@@ -107,7 +107,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             gate: Gate::Closed { lost: None },
             claim: Claim::default(),
             disputed_until: now,
-            membership: Membership::default(),
+            replacing: Replacing::default(),
             echoes: Echoes::new(others.clone().copied()),
             peers: others.map(|member| Peer::new(*member, random.random())).collect(),
             outbox: Outbox::default(),
@@ -136,11 +136,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             replica.examine_store()?;
         }
         replica.claim_admission();
-        replica.recall_roster();
+        replica.recall_membership();
         let stored = stored.and_then(|applied| replica.check_store_is_not_given_up(applied));
         replica.adopt_store(stored.clone().unwrap_or_default());
         match stored {
-            Ok(_) => replica.load_roster(),
+            Ok(_) => replica.load_membership(),
             Err(error) => replica.handle_store_error(error),
         }
         Ok(replica)
@@ -184,11 +184,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             Body::RequestVote { term, end, campaign } => self.handle_vote_request(from, term, end, campaign),
             Body::Vote { term, pre_vote, granted } => self.handle_vote(from, term, pre_vote, granted),
             Body::TakeOver { term } => self.handle_take_over(from, term),
-            Body::Roster(roster) => self.adopt_roster(roster),
+            Body::Membership(membership) => self.adopt_membership(membership),
             Body::Apply(application) => self.handle_application(from, application),
             Body::Invite(invitation) => self.handle_invitation(invitation),
             Body::Refusal { application, reason, voids } => self.handle_refusal(&application, reason, voids),
-            Body::Farewell(roster) => self.handle_farewell(from, roster),
+            Body::Farewell(membership) => self.handle_farewell(from, membership),
             Body::Dismissal { version } => self.handle_dismissal(version),
             Body::Pin(index) => self.handle_pin(from, index),
             Body::RequestCheckpoint { at_least, committed } => {

@@ -347,7 +347,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.restart_log_at(applied);
         }
         self.adopt_store(applied);
-        self.load_roster();
+        self.load_membership();
         (self.following.caught_up, self.following.contradicted_in) = (false, None);
         self.following.given_up_before = None;
     }

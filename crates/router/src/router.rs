@@ -16,7 +16,7 @@ use crate::global::{Misses, Steward};
 use crate::memory::{Shares, Transit};
 use crate::read::{Cursors, KeptSessions, Pins};
 use crate::reshape::{KnownClaimPlacement, Sparing};
-use crate::routing::{Directory, GroupIncarnations, Rosters, Routes};
+use crate::routing::{Directory, GroupIncarnations, Memberships, Routes};
 use crate::runtime::{SharedClock, lock};
 use crate::spread::Spread;
 use crate::transaction::{Habits, Holds, Sessions};
@@ -106,7 +106,7 @@ pub(crate) struct Process {
     pub(crate) group_incarnations: GroupIncarnations,
     pub(crate) epochs: Epochs,
     pub(crate) claim_placement: KnownClaimPlacement,
-    pub(crate) rosters: Rosters,
+    pub(crate) memberships: Memberships,
     pub(crate) spread: Spread,
     pub(crate) routes: Routes,
     pub(crate) sessions: Sessions,
@@ -199,7 +199,7 @@ impl Router {
             group_incarnations: GroupIncarnations::default(),
             epochs: Epochs::default(),
             claim_placement: KnownClaimPlacement::default(),
-            rosters: Rosters::default(),
+            memberships: Memberships::default(),
             spread: Spread::default(),
             routes: Routes::new(),
             sessions: Sessions::default(),

@@ -81,7 +81,7 @@ pub(crate) enum Chore {
     PublishExpired,
     SummarizeRestores,
     RefreshAccounts,
-    RecordRoster(GroupId),
+    RecordMembership(GroupId),
     Settle(Attempt),
     Release(GroupId, Attempt),
     BuildIndexes(CollectionId),
@@ -187,7 +187,7 @@ impl Worker {
                 }
             }
             // These come unasked, so they may be from a stranger.
-            NodeMessage::Roster(_)
+            NodeMessage::Membership(_)
             | NodeMessage::Lead(_)
             | NodeMessage::Date(_)
             | NodeMessage::InDoubt(_)
@@ -208,7 +208,7 @@ impl Worker {
                 }
                 self.abort_wounded(from.group, id, attempt, stall);
             }
-            NodeMessage::Roster(roster) => self.handle_roster(from.group, roster),
+            NodeMessage::Membership(membership) => self.handle_membership(from.group, membership),
             NodeMessage::Lead(lead) => self.handle_lead(from.group, lead),
             NodeMessage::CatalogServes => self.handle_catalog_serves(),
             NodeMessage::Date(date) => {

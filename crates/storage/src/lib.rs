@@ -7,10 +7,10 @@ mod format_samples;
 mod fs;
 mod log;
 mod mark;
+mod membership;
 mod memory;
 mod replica_store;
 mod retention;
-mod roster;
 mod store;
 
 pub use batch::{Batch, Mutation};
@@ -21,10 +21,10 @@ pub use log::{
     TermHistory, Unreadable, Vouching,
 };
 pub use mark::{Mark, MarkFile};
+pub use membership::{MEMBERSHIP_KEY, membership_entry, membership_in};
 pub use memory::MemoryStore;
 pub use replica_store::{CheckpointFile, GivenUp, LogPosition, ReplicaStore};
 pub use retention::{
     HORIZON_KEY, IndexEntry, Sweeper, VERSION_SUFFIX_BYTES, VersionKind, split_version, version_key, versions_end,
 };
-pub use roster::{ROSTER_KEY, roster_entry, roster_in};
 pub use store::{Miss, Rows, Scan, Store, StoreError, Table};

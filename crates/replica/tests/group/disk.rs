@@ -9,7 +9,7 @@ use bytes::Bytes;
 use waybill_protocol::{LogIndex, decode, encode};
 use waybill_replica::GROUP_INCARNATION_KEY;
 use waybill_storage::{
-    Batch, CheckpointFile, FileNumber, GivenUp, LogFiles, LogPosition, Mark, MarkFile, Mutation, ROSTER_KEY,
+    Batch, CheckpointFile, FileNumber, GivenUp, LogFiles, LogPosition, MEMBERSHIP_KEY, Mark, MarkFile, Mutation,
     ReplicaStore, Rows, Scan, Store, StoreError, Table,
 };
 
@@ -28,7 +28,7 @@ pub(crate) struct Image {
     pub(crate) set_aside: Vec<Vec<u64>>,
     pub(crate) has_no_room_aside: bool,
     /// The only other row that a replica reads. No checkpoint carries it.
-    pub(crate) roster: Option<Vec<u8>>,
+    pub(crate) membership: Option<Vec<u8>>,
     /// What reads of the log's files give, until they are told to go to the disk.
     pub(crate) cached: BTreeMap<FileNumber, Vec<u8>>,
     pub(crate) full: bool,
@@ -67,7 +67,7 @@ pub(crate) fn entry(write: u64) -> Bytes {
 }
 
 fn writes_in(entry: &[u8]) -> impl Iterator<Item = u64> {
-    let writes = rows_in(entry).filter(|(key, _)| ![GROUP_INCARNATION_KEY, ROSTER_KEY].contains(key));
+    let writes = rows_in(entry).filter(|(key, _)| ![GROUP_INCARNATION_KEY, MEMBERSHIP_KEY].contains(key));
     writes.map(|(key, _)| u64::from_le_bytes(key.try_into().unwrap()))
 }
 
@@ -144,7 +144,7 @@ fn write_at(file: &mut Vec<u8>, offset: u64, bytes: &[u8]) {
 impl Store for Disk {
     fn get(&self, _: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
         let image = self.0.borrow();
-        Ok(if key == GROUP_INCARNATION_KEY { image.store.2.clone() } else { image.roster.clone() })
+        Ok(if key == GROUP_INCARNATION_KEY { image.store.2.clone() } else { image.membership.clone() })
     }
 
     fn scan<'a>(&'a self, _: Scan<'_>) -> Box<dyn Rows + 'a> {
@@ -177,8 +177,9 @@ impl ReplicaStore for Disk {
         if let Some((_, row)) = rows_in(&entries[0]).find(|(key, _)| *key == GROUP_INCARNATION_KEY) {
             image.store.2 = Some(row.to_vec());
         }
-        if let Some((_, row)) = entries.iter().flat_map(|entry| rows_in(entry)).find(|(key, _)| *key == ROSTER_KEY) {
-            image.roster = Some(row.to_vec());
+        if let Some((_, row)) = entries.iter().flat_map(|entry| rows_in(entry)).find(|(key, _)| *key == MEMBERSHIP_KEY)
+        {
+            image.membership = Some(row.to_vec());
         }
         image.store.0 = through;
         Some(Ok(()))

@@ -16,7 +16,7 @@ fn start_replacement(group: &mut Group, member: usize) {
 
 fn has_taken_effect(group: &Group) -> bool {
     let machines = group.members.iter().chain(group.twin.iter().map(|(_, twin)| twin));
-    machines.filter_map(|machine| machine.replica.as_ref()).any(|replica| replica.roster().version() > 0)
+    machines.filter_map(|machine| machine.replica.as_ref()).any(|replica| replica.membership().version() > 0)
 }
 
 /// The primary has logged the replacement, behind writes that only it and the old node have synced.
@@ -160,7 +160,7 @@ fn a_newcomer_is_refused_or_seated_and_never_both_whenever_the_third_member_come
     assert_eq!(outcomes, [true; 2]);
 }
 
-/// The third member is back only for as long as the primary needs to agree, so the roster is committed much later.
+/// The third member is back only for as long as the primary needs to agree, so the membership is committed much later.
 #[test]
 fn nor_both_however_long_its_last_application_takes_to_commit() {
     let mut outcomes = [false; 2];

@@ -94,7 +94,7 @@ impl Worker {
                     return refuse(format!("group {name} has been removed, and a name is never used again"));
                 }
                 None => {
-                    self.forget_roster(id);
+                    self.forget_membership(id);
                     let (group_incarnation, addresses) = (self.identify(id, &addresses).await?, addresses.clone());
                     // Of two clusters that add it at once, only one may list it.
                     self.enrol(id).await?;
@@ -105,7 +105,7 @@ impl Worker {
                         forgot_through,
                         losses: 0,
                         addresses,
-                        roster_version: 0,
+                        membership_version: 0,
                         joining: true,
                         standing,
                     };

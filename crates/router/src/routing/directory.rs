@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use bson::rawdoc;
 use waybill_catalog::{GroupEntry, Standing, SystemCollection};
 use waybill_document::trusted;
-use waybill_protocol::{GroupId, Roster};
+use waybill_protocol::{GroupId, Membership};
 
 use crate::Worker;
 use crate::error::Cause;
@@ -26,8 +26,8 @@ impl Directory {
         lock(&self.0).keys().copied().collect()
     }
 
-    pub(super) fn correct(&self, group: GroupId, roster: &Roster) {
-        lock(&self.0).entry(group).and_modify(|addresses| *addresses = roster.correct(addresses));
+    pub(super) fn correct(&self, group: GroupId, membership: &Membership) {
+        lock(&self.0).entry(group).and_modify(|addresses| *addresses = membership.correct(addresses));
     }
 
     fn has_all(&self, groups: &[GroupId]) -> bool {
@@ -46,7 +46,7 @@ impl Worker {
         let mut entries = entries.collect::<Result<Vec<_>, _>>()?;
         for entry in &mut entries {
             if self.process().group_incarnations.list(entry, self.floor()) {
-                self.forget_roster(entry.id);
+                self.forget_membership(entry.id);
             }
             self.correct_addresses(entry);
         }

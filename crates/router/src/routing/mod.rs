@@ -10,14 +10,14 @@ mod collection_ids;
 mod copies;
 mod directory;
 mod group_incarnations;
+mod memberships;
 mod overtaken;
 mod permit;
-mod rosters;
 mod routes;
 
 pub(crate) use directory::Directory;
 pub(crate) use group_incarnations::GroupIncarnations;
+pub(crate) use memberships::Memberships;
 pub(crate) use overtaken::WayOut;
 pub use permit::Permit;
-pub(crate) use rosters::Rosters;
 pub(crate) use routes::{Loads, OR_MOVED_TOO_OFTEN, Routes, replaced};

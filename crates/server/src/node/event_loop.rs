@@ -89,8 +89,9 @@ impl EventLoop {
             while self.report_unsent(now) {
                 self.carry_out_effects();
             }
-            self.peers
-                .arrange_calls(instant, &mut lock(&self.links), self.core.roster().version(), || self.core.addresses());
+            self.peers.arrange_calls(instant, &mut lock(&self.links), self.core.membership().version(), || {
+                self.core.addresses()
+            });
             if self.core.is_retired() {
                 return Ok(());
             }

@@ -16,7 +16,7 @@ pub(super) struct Peers {
     group: GroupId,
     own: MemberId,
     links: BTreeMap<MemberId, BTreeSet<LinkId>>,
-    /// The roster that the calls were last arranged for, unless a link has come or gone since.
+    /// The membership that the calls were last arranged for, unless a link has come or gone since.
     arranged_for: Option<u32>,
 }
 
@@ -44,10 +44,10 @@ impl Peers {
         &mut self,
         now: Instant,
         links: &mut Links,
-        roster_version: u32,
+        membership_version: u32,
         addresses: impl FnOnce() -> Vec<String>,
     ) {
-        if self.arranged_for.replace(roster_version) == Some(roster_version) {
+        if self.arranged_for.replace(membership_version) == Some(membership_version) {
             return;
         }
         for (peer, address) in (1..).map(MemberId).zip(addresses()).filter(|(peer, _)| *peer != self.own) {

@@ -73,7 +73,7 @@ impl NodeHost {
 
     /// A founder, or a replacement that knows that its group has accepted it.
     pub(crate) fn is_seated(&self) -> bool {
-        let holder = self.process.as_ref().and_then(|process| process.core.roster().replacement(self.member));
+        let holder = self.process.as_ref().and_then(|process| process.core.membership().replacement(self.member));
         self.replaces.is_none() || holder.is_some_and(|holder| holder.address == self.address)
     }
 

@@ -126,7 +126,7 @@ impl World {
             NodeMessage::Report { .. } | NodeMessage::CatalogServes | NodeMessage::RelayIsFull(_) => (None, None),
             NodeMessage::InDoubt(_) => (None, Some(Path::InDoubt)),
             NodeMessage::Suspect { .. } | NodeMessage::Busy | NodeMessage::Relayed { .. } => (None, None),
-            NodeMessage::Roster(_) | NodeMessage::Lead(_) | NodeMessage::Date(_) | NodeMessage::Wounded { .. } => {
+            NodeMessage::Membership(_) | NodeMessage::Lead(_) | NodeMessage::Date(_) | NodeMessage::Wounded { .. } => {
                 (None, None)
             }
             NodeMessage::Leadership { .. } | NodeMessage::Queued { .. } | NodeMessage::StillOpen(_) => (None, None),

@@ -14,7 +14,7 @@
 
 use crc32c::{crc32c, crc32c_append};
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{COUNT_MAX, FORMAT_VERSION, LogIndex, Roster, STORED_FORMATS, Term, encode_into};
+use waybill_protocol::{COUNT_MAX, FORMAT_VERSION, LogIndex, Membership, STORED_FORMATS, Term, encode_into};
 
 use crate::{Admissions, LogPosition, Standing};
 
@@ -32,7 +32,7 @@ const KNOWN_COMMIT: u8 = 2;
 pub(super) struct State {
     pub(super) standing: Standing,
     pub(super) admissions: Admissions,
-    pub(super) roster: Roster,
+    pub(super) membership: Membership,
     pub(super) base: LogPosition,
     /// The first sync of the oldest live segment. Files that begin earlier are spares.
     pub(super) oldest_sync: u64,

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{LogIndex, Roster, Term};
+use waybill_protocol::{LogIndex, Membership, Term};
 
 use super::frame::narrow;
-use crate::{Batch, LogPosition, roster_in};
+use crate::{Batch, LogPosition, membership_in};
 
 #[derive(Debug, Default)]
 pub(super) struct Index {
@@ -14,7 +14,7 @@ pub(super) struct Index {
     terms: TermHistory,
     /// For the entries after `base`.
     slots: VecDeque<Slot>,
-    last_roster: Option<(LogIndex, Roster)>,
+    last_membership: Option<(LogIndex, Membership)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -56,8 +56,8 @@ impl Index {
         &self.terms
     }
 
-    pub(super) fn last_roster(&self) -> Option<(LogIndex, &Roster)> {
-        self.last_roster.as_ref().map(|(index, roster)| (*index, roster))
+    pub(super) fn last_membership(&self) -> Option<(LogIndex, &Membership)> {
+        self.last_membership.as_ref().map(|(index, membership)| (*index, membership))
     }
 
     pub(super) fn slot(&self, index: u64) -> Slot {
@@ -80,9 +80,9 @@ impl Index {
         if self.terms.0.last().is_none_or(|start| start.term != position.term) {
             self.terms.0.push(position);
         }
-        self.last_roster.take_if(|(index, _)| *index >= position.index);
-        if let Some(roster) = roster_in(entry) {
-            self.last_roster = Some((position.index, roster));
+        self.last_membership.take_if(|(index, _)| *index >= position.index);
+        if let Some(membership) = membership_in(entry) {
+            self.last_membership = Some((position.index, membership));
         }
         let (offset, entry_bytes) = (narrow(offset), narrow(entry.len()));
         self.slots.push_back(Slot { offset, entry_bytes, operations: Batch::operations(entry) });

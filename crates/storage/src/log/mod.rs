@@ -16,7 +16,7 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use waybill_protocol::{LogIndex, MemberId, Roster, Term};
+use waybill_protocol::{LogIndex, MemberId, Membership, Term};
 
 pub use self::files::{FileNumber, LogError, LogFiles, LogJob, LogStep};
 pub(crate) use self::frame::FrameBuilder;
@@ -35,7 +35,7 @@ pub struct Log<F> {
     salt: u64,
     standing: Standing,
     admissions: Admissions,
-    roster: Roster,
+    membership: Membership,
     known_commit: Option<LogPosition>,
     state_changed: bool,
     index: Index,
@@ -90,7 +90,7 @@ impl<F: LogFiles> Log<F> {
             salt: recovered.salt.unwrap_or(config.salt),
             standing: recovered.state.as_ref().map(|state| state.standing).unwrap_or_default(),
             admissions: recovered.state.as_ref().map(|state| state.admissions.clone()).unwrap_or_default(),
-            roster: recovered.state.map(|state| state.roster).unwrap_or_default(),
+            membership: recovered.state.map(|state| state.membership).unwrap_or_default(),
             known_commit: recovered.known_commit,
             state_changed: false,
             segments: Segments::new(config.segment_bytes, recovered.segments, &listing),
@@ -128,12 +128,12 @@ impl<F: LogFiles> Log<F> {
     }
 
     /// The latest that this member has heard of. Heeding it is a promise like those in its standing.
-    pub fn roster(&self) -> &Roster {
-        &self.roster
+    pub fn membership(&self) -> &Membership {
+        &self.membership
     }
 
-    pub fn set_roster(&mut self, roster: Roster) {
-        (self.roster, self.state_changed) = (roster, true);
+    pub fn set_membership(&mut self, membership: Membership) {
+        (self.membership, self.state_changed) = (membership, true);
     }
 
     /// An entry that this member has heard to be majority-committed, until the log reaches it.
@@ -147,8 +147,8 @@ impl<F: LogFiles> Log<F> {
     }
 
     /// The last that was appended or recovered, unless it has been rolled back. It may not be majority-committed.
-    pub fn last_roster_entry(&self) -> Option<(LogIndex, &Roster)> {
-        self.index.last_roster()
+    pub fn last_membership_entry(&self) -> Option<(LogIndex, &Membership)> {
+        self.index.last_membership()
     }
 
     /// The log holds the entries after this one.
@@ -361,7 +361,7 @@ impl<F: LogFiles> Log<F> {
             frame.push_state(&State {
                 standing: self.standing,
                 admissions: self.admissions.clone(),
-                roster: self.roster.clone(),
+                membership: self.membership.clone(),
                 base: self.base(),
                 oldest_sync,
             });

@@ -235,7 +235,7 @@ impl Layout {
     }
 
     /// A node's `--members`. One that has been replaced still has its own address. The others are given that too until
-    /// the replacement has finished: they may not have accepted it, and their roster says so if they have.
+    /// the replacement has finished: they may not have accepted it, and their membership says so if they have.
     pub(crate) fn addresses_for(&self, node: &Process) -> Vec<String> {
         let members = node.group().into_iter().flat_map(|group| self.members(group));
         let leaving: Vec<_> = self.unfinished_replacements().into_iter().map(|(old, _)| old).collect();

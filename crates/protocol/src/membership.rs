@@ -1,6 +1,6 @@
 //! Which node is each member of a group.
 //!
-//! A group's members are fixed, and the nodes that fill those places are not. A roster lists only the replacements: the
+//! A group's members are fixed, and the nodes that fill those places are not. A membership lists only the replacements: the
 //! founders' addresses are in each process's configuration, and in the catalog.
 
 use std::collections::BTreeMap;
@@ -9,18 +9,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::MemberId;
 
-/// Every roster that is passed on has been majority-committed, so of any two the one with the higher version is right.
+/// Every membership that is passed on has been majority-committed, so of any two the one with the higher version is right.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Roster(BTreeMap<MemberId, Replacement>);
+pub struct Membership(BTreeMap<MemberId, Replacement>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replacement {
-    /// The version of the first roster that named it. An address can be used again; this cannot.
+    /// The version of the first membership that named it. An address can be used again; this cannot.
     pub since: u32,
     pub address: String,
 }
 
-impl Roster {
+impl Membership {
     /// How many replacements the group has had.
     pub fn version(&self) -> u32 {
         self.0.values().map(|replacement| replacement.since).max().unwrap_or(0)
