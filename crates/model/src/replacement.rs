@@ -6,7 +6,7 @@
 //! A node that stays may lose its disk. While the newcomer is catching up that makes two lost disks, so the model
 //! keeps the lost disk's log and term, and forgets only its membership: what is checked is that the predecessor stays out.
 //!
-//! A newcomer that takes its predecessor's name has no membership. Its admission stands in for one: the others hear of it
+//! A newcomer that takes its predecessor's name has no membership. Its disk generation stands in for one: the others hear of it
 //! only from the newcomer, or in an answer at the gate, and heed each other regardless. Here a second disk is lost only
 //! after the newcomer has passed the gate.
 
@@ -32,7 +32,7 @@ pub(crate) enum Rule {
     AskAgain,
     AdoptTerm,
     CatchUpBeforeVoting,
-    PassOnAdmissions,
+    PassOnDiskGenerations,
 }
 
 /// Bit `t` is set if the log has the entry of term `t`.
@@ -101,7 +101,7 @@ impl Replacement {
 
     fn send(&self, state: &mut State, from: usize, to: usize) -> Option<()> {
         if self.takes_name {
-            self.compare_admissions(state, from, to)?;
+            self.compare_disk_generations(state, from, to)?;
         }
         let (mut sender, mut receiver) = (state.nodes[from], state.nodes[to]);
         if !self.takes_name && sender.knows_membership != receiver.knows_membership && self.holds(Rule::SameMembership)
@@ -133,13 +133,13 @@ impl Replacement {
     }
 
     /// Nothing if the two do not heed each other.
-    fn compare_admissions(&self, state: &mut State, from: usize, to: usize) -> Option<()> {
+    fn compare_disk_generations(&self, state: &mut State, from: usize, to: usize) -> Option<()> {
         let (lower, higher) = (from.min(to), from.max(to));
         let is_told = state.nodes[from].role == Role::AtGate && state.nodes[to].knows_membership;
         let hearer = match higher {
             OLD => return (!state.nodes[lower].knows_membership || !self.holds(Rule::SameMembership)).then_some(()),
             NEW => lower,
-            _ if is_told && self.holds(Rule::PassOnAdmissions) => from,
+            _ if is_told && self.holds(Rule::PassOnDiskGenerations) => from,
             _ => return Some(()),
         };
         if !std::mem::replace(&mut state.nodes[hearer].knows_membership, true) {
@@ -276,7 +276,7 @@ fn each_rule_is_needed() {
     for rule in [SameMembership, SyncMembershipBeforeAnswering, HearBoth, AskAgain, AdoptTerm, CatchUpBeforeVoting] {
         crate::assert_breaks(Replacement { takes_name: false, term_max: 2, restarts_max: 1, without: Some(rule) });
     }
-    for rule in [SameMembership, SyncMembershipBeforeAnswering, HearBoth, PassOnAdmissions] {
+    for rule in [SameMembership, SyncMembershipBeforeAnswering, HearBoth, PassOnDiskGenerations] {
         crate::assert_breaks(Replacement { takes_name: true, term_max: 2, restarts_max: 1, without: Some(rule) });
     }
 }

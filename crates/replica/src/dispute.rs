@@ -7,7 +7,7 @@
 //! they are still the group's, the third member is in their era too. If it is not, the one that holds them is not heeded.
 
 use waybill_protocol::{MemberId, Term};
-use waybill_storage::{Admissions, LogFiles, MarkFile, ReplicaStore};
+use waybill_storage::{DiskGenerations, LogFiles, MarkFile, ReplicaStore};
 
 use crate::Replica;
 use crate::message::Report;
@@ -17,16 +17,16 @@ const DISPUTED_FOR: f64 = 3.0;
 
 impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// Whether the peer that answered with these may be heeded.
-    pub(crate) fn may_heed(&mut self, from: MemberId, report: Report, admissions: &Admissions) -> bool {
+    pub(crate) fn may_heed(&mut self, from: MemberId, report: Report, disk_generations: &DiskGenerations) -> bool {
         self.peer_mut(from).reported_term = report.term;
         let is_seconded = |era| self.peers.iter().all(|peer| peer.reported_term >= era);
-        let is_alone = rival_era(report, admissions, self.report()).is_some_and(|era| !is_seconded(era));
+        let is_alone = rival_era(report, disk_generations, self.report()).is_some_and(|era| !is_seconded(era));
         // It would turn the vouched disk out.
-        let has_known_commit = admissions.iter().any(|(&member, &admission)| {
-            let known = self.admission_of(member);
-            member != from && admission.outranks(known) && admission.is_at_odds_with(known)
+        let has_known_commit = disk_generations.iter().any(|(&member, &disk_generation)| {
+            let known = self.disk_generation_of(member);
+            member != from && disk_generation.outranks(known) && disk_generation.is_at_odds_with(known)
         });
-        if is_alone || has_known_commit || rival_era(self.report(), self.log().admissions(), report).is_some() {
+        if is_alone || has_known_commit || rival_era(self.report(), self.log().disk_generations(), report).is_some() {
             self.note_dispute();
         }
         !is_alone && !has_known_commit
@@ -52,8 +52,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
 /// The first term of the era in which `ahead`'s log ends, if that is above `behind`, and began in ignorance of the era in
 /// which `behind`'s ends.
-fn rival_era(ahead: Report, admissions: &Admissions, behind: Report) -> Option<Term> {
-    let vouchings = admissions.values().filter_map(|admission| admission.vouching);
+fn rival_era(ahead: Report, disk_generations: &DiskGenerations, behind: Report) -> Option<Term> {
+    let vouchings = disk_generations.values().filter_map(|disk_generation| disk_generation.vouching);
     let latest = vouchings.filter(|vouching| vouching.first <= ahead.end.term).max_by_key(|vouching| vouching.first)?;
     (latest.first > behind.term && behind.end.term.was_vouched_since(latest.after)).then_some(latest.first)
 }

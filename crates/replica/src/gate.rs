@@ -7,7 +7,7 @@
 //! 1. Its mark names a sync that the disk holds. Every promise followed a mark, so none is forgotten.
 //! 2. Every peer answers a fresh probe. A forgotten vote or acknowledgement went to one of them, so it is covered by
 //!    their highest term, in which this member then never votes, and by their latest log end, its *floor*.
-//!    No other disk of this member makes a promise afterwards; see `admission`.
+//!    No other disk of this member makes a promise afterwards; see `disk_generation`.
 //! 3. An operator vouches for it, or for a peer that knew of this run's lost disk. That may give up acknowledged
 //!    entries; see `given_up`.
 //!
@@ -200,7 +200,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     /// Its peers wait at the gate, having lost their disks. Their reports stay fresh until they have passed it.
     fn is_sole_survivor(&self) -> bool {
-        let is_waiting = |peer: &Peer| !self.admission_of(peer.member).is_held;
+        let is_waiting = |peer: &Peer| !self.disk_generation_of(peer.member).is_held;
         self.has_lost_majority() && self.peers.iter().any(|peer| peer.has_lost_disk() && is_waiting(peer))
     }
 
@@ -214,7 +214,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         // A vote for itself, with no campaign, is a vote that nobody can have.
         self.raft.vote = self.config.member.0;
         self.absorb();
-        self.take_admission();
+        self.take_disk_generation();
         self.record_proof(None, Some(floor).filter(|floor| floor.end > self.log().end() && Rule::VoteFloor.holds()));
     }
 
@@ -277,7 +277,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn gate_waits_for(&self) -> Option<String> {
-        if let Some(wait) = self.membership_waits_for().or_else(|| self.admission_waits_for()) {
+        if let Some(wait) = self.membership_waits_for().or_else(|| self.disk_generation_waits_for()) {
             return Some(wait);
         }
         let lost = match &self.gate {

@@ -40,7 +40,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// The latest entry that it has heard to be majority-committed, if its log lacks that and nobody has vouched since.
     pub(crate) fn missing_commit(&self) -> Option<LogPosition> {
         let heard = self.following.known_commit.committed.max(self.log().known_commit().unwrap_or_default());
-        let mut vouchings = self.log().admissions().values().filter_map(|admission| admission.vouching);
+        let mut vouchings =
+            self.log().disk_generations().values().filter_map(|disk_generation| disk_generation.vouching);
         (heard > self.log().end() && vouchings.all(|vouching| vouching.first <= heard.term)).then_some(heard)
     }
 

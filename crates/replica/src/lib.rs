@@ -7,11 +7,11 @@
 //! disk, the messages' encoding and all that follows a restart are ours. Nothing here looks inside an entry, beyond
 //! its count of operations and whether it is a membership.
 
-mod admission;
 mod apply;
 mod config;
 mod confirm;
 mod consensus;
+mod disk_generation;
 mod dispute;
 mod donor;
 mod echo;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{GroupId, GroupIncarnation, LogIndex, MemberId, Membership, Place, Term, Timestamp};
-use waybill_storage::{Admission, Admissions, CheckpointFile, LogPosition, TermHistory};
+use waybill_storage::{CheckpointFile, DiskGeneration, DiskGenerations, LogPosition, TermHistory};
 
 use crate::Tunnel;
 
@@ -18,7 +18,7 @@ pub struct PeerMessage {
     /// Absent from an empty disk at the gate.
     pub(crate) group_incarnation: Option<GroupIncarnation>,
     /// The one that the sender holds or, at the gate, asks for.
-    pub(crate) admission: Admission,
+    pub(crate) disk_generation: DiskGeneration,
     /// Of the sender's membership.
     pub(crate) membership_version: u32,
     /// The sender's wall clock, at some time before it sent this.
@@ -67,11 +67,11 @@ pub(crate) enum Body {
     Report {
         nonce: u64,
         report: Report,
-        admissions: Admissions,
+        disk_generations: DiskGenerations,
         /// Where the sender believes each member to be.
         addresses: Vec<String>,
     },
-    /// The answer to anything from a node whose admission is not the latest.
+    /// The answer to anything from a node whose disk generation is not the latest.
     Outranked {
         rival: Rival,
         addresses: Vec<String>,
@@ -218,7 +218,7 @@ pub(crate) struct Invitation {
 /// Another run that has been the addressee's member, or has asked to be.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Rival {
-    pub(crate) admission: Admission,
+    pub(crate) disk_generation: DiskGeneration,
     /// It was running a moment ago.
     pub(crate) is_active: bool,
 }

@@ -24,7 +24,7 @@ pub(crate) struct Peer {
     told_membership: bool,
     /// The run that has already been told in this tick that it is outranked.
     told_outranked: Option<Incarnation>,
-    /// When the run with its latest admission was last heard of.
+    /// When the run with its latest disk generation was last heard of.
     pub(crate) active_at: Option<Instant>,
     /// Its latest message was from another incarnation of the group.
     pub(crate) is_foreign: bool,
@@ -123,9 +123,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if matches!(message.body, Body::Outranked { .. }) {
             return addressed.then_some(message.from);
         }
-        if !self.note_admission(message.from, message.admission) {
+        if !self.note_disk_generation(message.from, message.disk_generation) {
             if self.peer_mut(message.from).told_outranked.replace(message.sender) != Some(message.sender) {
-                self.tell_outranked(message.from, message.sender, message.admission);
+                self.tell_outranked(message.from, message.sender, message.disk_generation);
             }
             return None;
         }
@@ -161,7 +161,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.raise_claim_if_outranked();
         let wanted = self.wants_reports() || self.is_in_dispute();
         for place in 0..self.peers.len() {
-            let is_admitted = self.admission_of(self.peers[place].member).is_held;
+            let is_admitted = self.disk_generation_of(self.peers[place].member).is_held;
             let peer = &mut self.peers[place];
             (peer.probed, peer.told_outranked) = (None, None);
             if peer.incarnation.is_none() || !is_admitted || wanted {
@@ -173,9 +173,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     /// Answered in every state: members that all wait at the gate must be able to let each other through.
     pub(crate) fn handle_probe(&mut self, from: MemberId, sender: Incarnation, nonce: u64) {
-        let (admissions, addresses) = (self.log().admissions().clone(), self.addresses());
+        let (disk_generations, addresses) = (self.log().disk_generations().clone(), self.addresses());
         let excuses = !self.gate.is_closed() && self.peer_mut(from).excused == Some(sender);
-        let report = Body::Report { nonce, report: Report { excuses, ..self.report() }, admissions, addresses };
+        let report = Body::Report { nonce, report: Report { excuses, ..self.report() }, disk_generations, addresses };
         let message = PeerMessage { addressee: Some(sender), ..self.envelope(from, report) };
         // A lost disk is not written to, but then its word proves nothing either.
         if self.gate.is_lost() { self.outbox.ready.push_back(message) } else { self.hold(message) }
@@ -220,7 +220,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     /// No peer hears of a vouching that this disk could still forget, or the next would be at odds with it.
     fn post(&mut self, message: PeerMessage) {
-        if message.admission.vouching.is_some() && matches!(self.gate, Gate::Opening { .. }) {
+        if message.disk_generation.vouching.is_some() && matches!(self.gate, Gate::Opening { .. }) {
             return self.hold(message);
         }
         self.outbox.ready.push_back(message);
@@ -273,7 +273,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             to,
             group: self.config.group,
             group_incarnation: self.group_incarnation(),
-            admission: self.admission(),
+            disk_generation: self.disk_generation(),
             membership_version: self.replacing.version,
             wall: self.clocks.wall,
             uptime: self.clocks.instant.0,

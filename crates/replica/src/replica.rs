@@ -8,10 +8,10 @@ use rand::{Rng, SeedableRng};
 use waybill_protocol::{Instant, LogIndex, MemberId, Now, Term, Testimony, Witnesses};
 use waybill_storage::{Log, LogConfig, LogFiles, LogPosition, MarkFile, ReplicaStore};
 
-use crate::admission::Claim;
 use crate::apply::Applier;
 use crate::confirm::Confirmations;
 use crate::consensus::{RaftStorage, start_raft};
+use crate::disk_generation::Claim;
 use crate::donor::Donation;
 use crate::echo::Echoes;
 use crate::election::ElectionTimer;
@@ -135,7 +135,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if stored.is_ok() {
             replica.examine_store()?;
         }
-        replica.claim_admission();
+        replica.claim_disk_generation();
         replica.recall_membership();
         let stored = stored.and_then(|applied| replica.check_store_is_not_given_up(applied));
         replica.adopt_store(stored.clone().unwrap_or_default());
@@ -164,9 +164,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             {
                 self.stop_straying(&addresses)
             }
-            Body::Report { nonce, report, admissions, .. } => {
-                if self.may_heed(from, report, &admissions) {
-                    self.note_admissions(&admissions);
+            Body::Report { nonce, report, disk_generations, .. } => {
+                if self.may_heed(from, report, &disk_generations) {
+                    self.note_disk_generations(&disk_generations);
                     self.handle_report(from, message.sender, nonce, report);
                 }
             }

@@ -17,8 +17,8 @@ pub use batch::{Batch, Mutation};
 pub use format_samples::format_samples;
 pub use fs::{LogDirectory, TmpfsMark, VmClock};
 pub use log::{
-    Admission, Admissions, FileNumber, Floor, Found, Log, LogConfig, LogError, LogFiles, LogJob, LogStep, Standing,
-    TermHistory, Unreadable, Vouching,
+    DiskGeneration, DiskGenerations, FileNumber, Floor, Found, Log, LogConfig, LogError, LogFiles, LogJob, LogStep,
+    Standing, TermHistory, Unreadable, Vouching,
 };
 pub use mark::{Mark, MarkFile};
 pub use membership::{MEMBERSHIP_KEY, membership_entry, membership_in};

@@ -16,7 +16,7 @@ use crc32c::{crc32c, crc32c_append};
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{COUNT_MAX, FORMAT_VERSION, LogIndex, Membership, STORED_FORMATS, Term, encode_into};
 
-use crate::{Admissions, LogPosition, Standing};
+use crate::{DiskGenerations, LogPosition, Standing};
 
 pub(super) const FRAME_HEADER_BYTES: usize = 24;
 const SUMMED_HEADER_BYTES: usize = 20;
@@ -31,7 +31,7 @@ const KNOWN_COMMIT: u8 = 2;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct State {
     pub(super) standing: Standing,
-    pub(super) admissions: Admissions,
+    pub(super) disk_generations: DiskGenerations,
     pub(super) membership: Membership,
     pub(super) base: LogPosition,
     /// The first sync of the oldest live segment. Files that begin earlier are spares.

@@ -26,7 +26,7 @@ pub use self::index::TermHistory;
 pub use self::recovery::Found;
 use self::scrub::Scrub;
 use self::segments::Segments;
-pub use self::standing::{Admission, Admissions, Floor, Standing, Vouching};
+pub use self::standing::{DiskGeneration, DiskGenerations, Floor, Standing, Vouching};
 use crate::LogPosition;
 
 #[derive(Debug)]
@@ -34,7 +34,7 @@ pub struct Log<F> {
     files: F,
     salt: u64,
     standing: Standing,
-    admissions: Admissions,
+    disk_generations: DiskGenerations,
     membership: Membership,
     known_commit: Option<LogPosition>,
     state_changed: bool,
@@ -89,7 +89,7 @@ impl<F: LogFiles> Log<F> {
             files,
             salt: recovered.salt.unwrap_or(config.salt),
             standing: recovered.state.as_ref().map(|state| state.standing).unwrap_or_default(),
-            admissions: recovered.state.as_ref().map(|state| state.admissions.clone()).unwrap_or_default(),
+            disk_generations: recovered.state.as_ref().map(|state| state.disk_generations.clone()).unwrap_or_default(),
             membership: recovered.state.map(|state| state.membership).unwrap_or_default(),
             known_commit: recovered.known_commit,
             state_changed: false,
@@ -119,12 +119,12 @@ impl<F: LogFiles> Log<F> {
     }
 
     /// Heeding no earlier ones is a promise like those in its standing.
-    pub fn admissions(&self) -> &Admissions {
-        &self.admissions
+    pub fn disk_generations(&self) -> &DiskGenerations {
+        &self.disk_generations
     }
 
-    pub fn set_admission(&mut self, member: MemberId, admission: Admission) {
-        self.state_changed |= self.admissions.insert(member, admission) != Some(admission);
+    pub fn set_disk_generation(&mut self, member: MemberId, disk_generation: DiskGeneration) {
+        self.state_changed |= self.disk_generations.insert(member, disk_generation) != Some(disk_generation);
     }
 
     /// The latest that this member has heard of. Heeding it is a promise like those in its standing.
@@ -360,7 +360,7 @@ impl<F: LogFiles> Log<F> {
             let oldest_sync = self.segments.oldest_sync();
             frame.push_state(&State {
                 standing: self.standing,
-                admissions: self.admissions.clone(),
+                disk_generations: self.disk_generations.clone(),
                 membership: self.membership.clone(),
                 base: self.base(),
                 oldest_sync,

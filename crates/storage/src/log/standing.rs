@@ -24,7 +24,7 @@ pub struct Standing {
 
 /// One passage of a member through the restart gate without its mark. It ends the claims of all with lower numbers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Admission {
+pub struct DiskGeneration {
     pub number: u64,
     /// Random, since two copies of one disk count alike.
     pub draw: u32,
@@ -42,7 +42,7 @@ pub struct Vouching {
     pub first: Term,
 }
 
-impl Admission {
+impl DiskGeneration {
     /// Only one run can hold a number, but several may ask for it.
     pub fn outranks(self, other: Self) -> bool {
         (self.number, self.is_held) > (other.number, other.is_held)
@@ -60,7 +60,7 @@ impl Admission {
 }
 
 /// The latest that is known of each member.
-pub type Admissions = BTreeMap<MemberId, Admission>;
+pub type DiskGenerations = BTreeMap<MemberId, DiskGeneration>;
 
 /// A member that may have forgotten entries that it acknowledged acts as if its log ended here, until it does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

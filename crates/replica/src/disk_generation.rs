@@ -4,18 +4,18 @@
 //! until it has passed the gate in its turn.
 //!
 //! A mark proves that a disk is the last that ran on its machine, not that it is the last that ran as its member: a new
-//! machine may have taken the name meanwhile. So a run at the gate asks for a new *admission*, numbered above the last,
+//! machine may have taken the name meanwhile. So a run at the gate asks for a new *disk generation*, numbered above the last,
 //! and every message names its sender's. A peer syncs that number before it answers, and heeds no lower one afterwards.
 //! Its answer therefore covers every promise that an earlier disk will ever have made. A member that forgets the
 //! numbers is at the gate itself, where the third tells it.
 //!
-//! A run that is told of a later admission than its own may have an old disk, and goes back to the gate. There it waits for
+//! A run that is told of a later disk generation than its own may have an old disk, and goes back to the gate. There it waits for
 //! as long as its rival is running, or the two would turn each other out for ever. It never yields to a vouching that is
 //! at odds with its own; see `dispute`.
 
 use rand::Rng;
 use waybill_protocol::{Instant, MemberId, Rule};
-use waybill_storage::{Admission, Admissions, LogFiles, MarkFile, ReplicaStore, Vouching};
+use waybill_storage::{DiskGeneration, DiskGenerations, LogFiles, MarkFile, ReplicaStore, Vouching};
 
 use crate::Replica;
 use crate::gate::{Gate, not_new};
@@ -25,9 +25,9 @@ use crate::replication::Following;
 /// What a run at the gate asks for.
 #[derive(Default)]
 pub(crate) struct Claim {
-    admission: Admission,
+    disk_generation: DiskGeneration,
     /// The highest that a peer has preferred to it.
-    outranked_by: Option<Admission>,
+    outranked_by: Option<DiskGeneration>,
     /// Until then, a rival counts as running.
     contested_until: Instant,
 }
@@ -39,107 +39,111 @@ const CONTESTED_FOR: u32 = 2;
 
 impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// The one that its messages name.
-    pub(crate) fn admission(&self) -> Admission {
-        let admission =
-            if self.gate.is_closed() { self.claim.admission } else { self.admission_of(self.config.member) };
-        Admission { is_held: self.gate.is_open(), ..admission }
+    pub(crate) fn disk_generation(&self) -> DiskGeneration {
+        let disk_generation = if self.gate.is_closed() {
+            self.claim.disk_generation
+        } else {
+            self.disk_generation_of(self.config.member)
+        };
+        DiskGeneration { is_held: self.gate.is_open(), ..disk_generation }
     }
 
-    pub(crate) fn admission_of(&self, member: MemberId) -> Admission {
-        self.log().admissions().get(&member).copied().unwrap_or_default()
+    pub(crate) fn disk_generation_of(&self, member: MemberId) -> DiskGeneration {
+        self.log().disk_generations().get(&member).copied().unwrap_or_default()
     }
 
-    /// Asks for an admission above any that this run has held, asked for or heard of.
-    pub(crate) fn claim_admission(&mut self) {
-        let known = [self.claim.admission].into_iter().chain(self.claim.outranked_by);
-        let highest = known.fold(self.admission_of(self.config.member), higher);
+    /// Asks for a disk generation above any that this run has held, asked for or heard of.
+    pub(crate) fn claim_disk_generation(&mut self) {
+        let known = [self.claim.disk_generation].into_iter().chain(self.claim.outranked_by);
+        let highest = known.fold(self.disk_generation_of(self.config.member), higher);
         let (number, draw) = (highest.number.saturating_add(1), self.random.random());
-        self.claim = Claim { admission: Admission { number, draw, is_held: false, ..highest }, ..Claim::default() };
+        self.claim =
+            Claim { disk_generation: DiskGeneration { number, draw, is_held: false, ..highest }, ..Claim::default() };
     }
 
-    /// A silent peer may know of admissions that this disk has forgotten, as it may of terms. So the number leaps too.
+    /// A silent peer may know of disk generations that this disk has forgotten, as it may of terms. So the number leaps too.
     pub(crate) fn claim_by_vouching(&mut self, vouching: Vouching) {
-        self.claim_admission();
-        let claimed = &mut self.claim.admission;
+        self.claim_disk_generation();
+        let claimed = &mut self.claim.disk_generation;
         (claimed.number, claimed.vouching) = (claimed.number.max(vouching.first.0), Some(vouching));
     }
 
     /// As it leaves the gate.
-    pub(crate) fn take_admission(&mut self) {
-        let (member, admission) = (self.config.member, self.claim.admission);
-        self.log_mut().set_admission(member, admission);
+    pub(crate) fn take_disk_generation(&mut self) {
+        let (member, disk_generation) = (self.config.member, self.claim.disk_generation);
+        self.log_mut().set_disk_generation(member, disk_generation);
     }
 
-    /// Whether this is the peer's latest admission, which it has just become if it outranks the last.
-    pub(crate) fn note_admission(&mut self, peer: MemberId, admission: Admission) -> bool {
+    /// Whether this is the peer's latest disk generation, which it has just become if it outranks the last.
+    pub(crate) fn note_disk_generation(&mut self, peer: MemberId, disk_generation: DiskGeneration) -> bool {
         if !Rule::ShutOutPredecessor.holds() {
             return true;
         }
-        let known = self.admission_of(peer);
-        if admission.outranks(known) {
-            self.log_mut().set_admission(peer, admission);
-            if !admission.is_same_as(known) {
+        let known = self.disk_generation_of(peer);
+        if disk_generation.outranks(known) {
+            self.log_mut().set_disk_generation(peer, disk_generation);
+            if !disk_generation.is_same_as(known) {
                 self.forget_run(peer);
                 self.peer_mut(peer).active_at = Some(self.now);
             }
-            if admission.vouching != known.vouching {
+            if disk_generation.vouching != known.vouching {
                 // What they have reported may be at odds with it.
                 let others: Vec<_> =
                     self.peers.iter().map(|other| other.member).filter(|other| *other != peer).collect();
                 others.into_iter().for_each(|other| self.forget_run(other));
             }
         }
-        admission.is_same_as(self.admission_of(peer))
+        disk_generation.is_same_as(self.disk_generation_of(peer))
     }
 
     /// From a peer's report.
-    pub(crate) fn note_admissions(&mut self, admissions: &Admissions) {
-        for (&member, &admission) in admissions {
+    pub(crate) fn note_disk_generations(&mut self, disk_generations: &DiskGenerations) {
+        for (&member, &disk_generation) in disk_generations {
             if self.peers.iter().any(|peer| peer.member == member) {
-                self.note_admission(member, admission);
+                self.note_disk_generation(member, disk_generation);
             }
         }
     }
 
-    pub(crate) fn tell_outranked(&mut self, peer: MemberId, run: Incarnation, admission: Admission) {
-        if admission.is_at_odds_with(self.admission_of(peer)) {
+    pub(crate) fn tell_outranked(&mut self, peer: MemberId, run: Incarnation, disk_generation: DiskGeneration) {
+        if disk_generation.is_at_odds_with(self.disk_generation_of(peer)) {
             self.note_dispute();
         }
         let active_at = self.peer_mut(peer).active_at;
         let is_active = active_at.is_some_and(|at| self.now - at < self.election_timeouts(ACTIVE_FOR));
-        let rival = Rival { admission: self.admission_of(peer), is_active };
+        let rival = Rival { disk_generation: self.disk_generation_of(peer), is_active };
         self.send_to_run(peer, run, Body::Outranked { rival, addresses: self.addresses() });
     }
 
     pub(crate) fn handle_outranked(&mut self, rival: Rival) {
-        let own = self.admission();
-        if own.outranks(rival.admission) || own.is_same_as(rival.admission) {
+        let own = self.disk_generation();
+        if own.outranks(rival.disk_generation) || own.is_same_as(rival.disk_generation) {
             return;
         }
-        if self.is_founder() && rival.admission.is_held {
+        if self.is_founder() && rival.disk_generation.is_held {
             return self.stop(not_new("another member knows of an earlier disk in this one's place").0);
         }
-        if own.is_at_odds_with(rival.admission) {
+        if own.is_at_odds_with(rival.disk_generation) {
             return self.note_dispute();
         }
         if !self.gate.is_closed() {
-            self.return_to_gate(rival.admission);
+            self.return_to_gate(rival.disk_generation);
         }
-        self.claim.outranked_by = self.claim.outranked_by.into_iter().chain([rival.admission]).reduce(higher);
+        self.claim.outranked_by = self.claim.outranked_by.into_iter().chain([rival.disk_generation]).reduce(higher);
         if rival.is_active {
             self.claim.contested_until = self.now + CONTESTED_FOR * self.config.heartbeat;
         }
     }
 
     /// It is a new run from here on, so that nothing which was said to the old one counts.
-    fn return_to_gate(&mut self, rival: Admission) {
+    fn return_to_gate(&mut self, rival: DiskGeneration) {
         tracing::warn!("another disk has claimed this member's place; this one will catch up before it votes again");
         self.counters.lost_disks += u64::from(rival.is_held);
         if let Err(error) = self.mark.store(None) {
             self.stop(format!("erasing the mark: {error}"));
         }
         self.become_follower(self.term());
-        self.claim = Claim { admission: self.admission(), ..Claim::default() };
+        self.claim = Claim { disk_generation: self.disk_generation(), ..Claim::default() };
         // A rival that only asked may have promised nothing, and then this disk is as good as any after a reboot.
         let lost = rival.is_held.then(|| "older than another that has been this member".to_owned());
         self.gate = Gate::Closed { lost };
@@ -151,7 +155,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// Every tick, so that both peers have had time to object.
     pub(crate) fn raise_claim_if_outranked(&mut self) {
         if self.is_outranked() && !self.is_contested() {
-            self.claim_admission();
+            self.claim_disk_generation();
             self.discard_reports();
         }
     }
@@ -161,19 +165,19 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn has_had_a_rival(&self) -> bool {
-        self.is_outranked() || self.claim.admission.number > 1
+        self.is_outranked() || self.claim.disk_generation.number > 1
     }
 
     fn is_contested(&self) -> bool {
         self.now < self.claim.contested_until
     }
 
-    pub(crate) fn admission_waits_for(&self) -> Option<String> {
+    pub(crate) fn disk_generation_waits_for(&self) -> Option<String> {
         let member = self.config.member;
         self.is_contested().then(|| format!("the other node that is running as member {member} to be stopped"))
     }
 }
 
-fn higher(one: Admission, other: Admission) -> Admission {
+fn higher(one: DiskGeneration, other: DiskGeneration) -> DiskGeneration {
     if other.outranks(one) { other } else { one }
 }
