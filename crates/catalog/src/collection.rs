@@ -12,7 +12,7 @@ use waybill_protocol::{
 
 use crate::fields::{array_of, group_id, list, malformed, number, owned, shared};
 use crate::packing::{packed, unpacked};
-use crate::{Arrival, Departure, Generation, IndexEntry, Layout, Moves, Sponsors, SystemCollection};
+use crate::{Arrival, Departure, Generation, IndexEntry, Layout, Moves, SystemCollection, ViewHolders};
 
 /// An entry is one document. These leave it room for its moves, or its collection could never leave a group.
 /// Each has its own limit, so that the order in which a restore makes them does not matter.
@@ -53,7 +53,7 @@ pub struct CollectionEntry {
     /// As `listCollections` shows them.
     pub options: Document,
     /// Of its view.
-    pub sponsors: Option<Sponsors>,
+    pub view_holders: Option<ViewHolders>,
     pub stage: Stage,
     /// Some group may still enforce earlier options, or an index that is gone. Unlike a stage, it holds up no request.
     pub is_untold: bool,
@@ -120,7 +120,7 @@ impl CollectionEntry {
             generations: Vec::new(),
             last_index: IndexId::PRIMARY,
             options: shared(&RawDocumentBuf::new()),
-            sponsors: None,
+            view_holders: None,
             stage: Stage::Ready,
             is_untold: false,
             is_temporary: false,
@@ -219,16 +219,16 @@ impl CollectionEntry {
         holders
     }
 
-    /// Whether the group is one of its `holders`, is being sent a range, or sponsors its view.
+    /// Whether the group is one of its `holders`, is being sent a range, or view holders its view.
     pub fn involves(&self, group: GroupId) -> bool {
         self.holders().contains(&group)
-            || self.sponsors.as_ref().is_some_and(|sponsors| sponsors.groups.contains(&group))
+            || self.view_holders.as_ref().is_some_and(|view_holders| view_holders.groups.contains(&group))
             || self.moves.running.iter().any(|running| running.recipient == group)
     }
 
     /// The id that groups know it by. A view goes by its token's.
     pub fn id_in_groups(&self) -> CollectionId {
-        self.sponsors.as_ref().map_or(self.id, |sponsors| sponsors.token)
+        self.view_holders.as_ref().map_or(self.id, |view_holders| view_holders.token)
     }
 
     pub fn revised(&self) -> Self {
@@ -390,7 +390,7 @@ impl CollectionEntry {
         if let Some(ComingKey { key, unique }) = &self.coming_shard_key {
             document.append(cstr!("comingShardKey"), rawdoc! { "key": owned(key), "unique": *unique });
         }
-        if let Some(Sponsors { groups, token }) = &self.sponsors {
+        if let Some(ViewHolders { groups, token }) = &self.view_holders {
             let groups: RawArrayBuf = groups.iter().map(|group| i64::from(group.0)).collect();
             document.append(cstr!("sponsors"), rawdoc! { "groups": groups, "token": i64::from(token.0) });
         }
@@ -431,9 +431,9 @@ impl CollectionEntry {
         let coming = |it: &RawDocument| -> Result<_> {
             Ok(ComingKey { key: shared(it.get_document("key")?), unique: it.get_bool("unique")? })
         };
-        let sponsors = |it: &RawDocument| -> Result<_> {
+        let view_holders = |it: &RawDocument| -> Result<_> {
             let groups = list(it, "groups", group_id)?.into_iter().collect();
-            Ok(Sponsors { groups, token: CollectionId(number(it, "token")?) })
+            Ok(ViewHolders { groups, token: CollectionId(number(it, "token")?) })
         };
         let time = |name| document.get_timestamp(name).map(|time| Timestamp::new(time.time, time.increment));
         Ok(Self {
@@ -451,7 +451,7 @@ impl CollectionEntry {
             indexes: list(document, "indexes", IndexEntry::from_value)?,
             generations: list(document, "generations", Generation::from_value)?,
             last_index: IndexId(number(document, "lastIndex")?),
-            sponsors: document.get_document("sponsors").ok().map(sponsors).transpose()?,
+            view_holders: document.get_document("sponsors").ok().map(view_holders).transpose()?,
             options: shared(&unpacked(document.get_document("options")?)),
             stage,
             is_untold: document.get_bool("untold")?,

@@ -45,7 +45,7 @@ pub use role::{ADMIN_DATABASE, Action, Role};
 pub use route::{Constraints, GlobalRoute, Groups, Route};
 pub use system::SystemCollection;
 pub use user::{OPERATOR, User, UserName};
-pub use view::{Sponsors, View};
+pub use view::{View, ViewHolders};
 
 /// Where a restore loads its collections. A cluster that has this database has an unfinished restore.
 pub const STAGING_DATABASE: &str = "waybill_unfinished_restore";

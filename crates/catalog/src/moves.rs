@@ -242,10 +242,10 @@ impl CollectionEntry {
         let Layout { ranges, receipt_groups, .. } = &mut next.layout;
         let places = ranges.iter_mut().map(|range| &mut range.group).chain(receipt_groups);
         places.filter(|group| **group == closed).for_each(|group| *group = heir);
-        if let Some(sponsors) = &mut next.sponsors
-            && sponsors.groups.remove(&closed)
+        if let Some(view_holders) = &mut next.view_holders
+            && view_holders.groups.remove(&closed)
         {
-            sponsors.groups.insert(heir);
+            view_holders.groups.insert(heir);
         }
         next
     }

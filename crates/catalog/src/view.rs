@@ -30,12 +30,12 @@ pub struct View {
 /// The groups that can each tell a router, in the catalog's place, that a view is still as it was. They all drop `token`,
 /// the id of a collection that is never written, before the view is changed.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Sponsors {
+pub struct ViewHolders {
     pub groups: BTreeSet<GroupId>,
     pub token: CollectionId,
 }
 
-impl Sponsors {
+impl ViewHolders {
     /// The token's only version.
     pub fn reference(&self) -> CollectionRef {
         CollectionRef { id: self.token, version: 1 }
@@ -123,12 +123,12 @@ impl CollectionEntry {
     /// Defines or changes the view of an entry that is `Dropped`. Each new view has a new version.
     pub fn with_view(&self, view: &View) -> Self {
         let next = if self.view().is_none() { self.redefined() } else { self.revised() };
-        Self { options: shared(&view.to_options()), sponsors: None, ..next }
+        Self { options: shared(&view.to_options()), view_holders: None, ..next }
     }
 
-    /// Gives one of its view's sponsors the token, and with it a copy of this entry, which must have been stored.
-    pub fn install_token(&self, sponsors: &Sponsors) -> Install {
-        let (CollectionRef { id, version }, namespace) = (sponsors.reference(), self.namespace.clone());
+    /// Gives one of its view's view holders the token, and with it a copy of this entry, which must have been stored.
+    pub fn install_token(&self, view_holders: &ViewHolders) -> Install {
+        let (CollectionRef { id, version }, namespace) = (view_holders.reference(), self.namespace.clone());
         // It owns no key, so it takes no write, and does not keep its group from closing.
         let token = Collection { version, namespace, ..Collection::blank(id) };
         Install { copy: Some(self.to_copy()), ..Install::of(token) }
@@ -137,7 +137,7 @@ impl CollectionEntry {
     /// The view may still be read at later times than `time`, until this is stored; see `was_view`.
     pub fn without_view(&self, time: Timestamp) -> Self {
         let options = shared(&RawDocumentBuf::from_iter([(WAS_VIEW, true)]));
-        Self { options, sponsors: None, placed_at: self.placed_at.max(time), ..self.revised() }
+        Self { options, view_holders: None, placed_at: self.placed_at.max(time), ..self.revised() }
     }
 
     /// If so, a collection that takes the name must be placed at a time from after this entry was read.

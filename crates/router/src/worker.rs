@@ -75,7 +75,7 @@ pub(crate) enum Chore {
     StoreBookmark(GroupId),
     RestateClaimReplicas(GroupId),
     ForgetDropped,
-    RenewSponsors,
+    RenewViewHolders,
     RenewCopies,
     LookForRefreshes,
     PublishExpired,
@@ -391,7 +391,7 @@ impl Worker {
         self.spread_primaries();
         self.tend_claim_replicas();
         self.report_unseated_if_any();
-        self.renew_sponsors_if_due();
+        self.renew_view_holders_if_due();
         process.cursors.expire(now, &process.config, &process.kept_sessions);
         self.look_for_refreshes_if_due();
         process.shares.forget_unused();

@@ -1,10 +1,10 @@
 //! Defining, listing and resolving views. A snapshot reads the definitions that the catalog had at its own time.
 //!
-//! Invariant: a view is changed or dropped only after all its sponsors have dropped its token, and at a later time than any at
+//! Invariant: a view is changed or dropped only after all its view holders have dropped its token, and at a later time than any at
 //! which one of them has said that it had not. A router asks the catalog for every read of a view. While that is silent or
-//! slow it uses its own copy or a sponsor's, but only on some sponsor's word, so a change is still seen everywhere at once.
+//! slow it uses its own copy or a view holder's, but only on some view holder's word, so a change is still seen everywhere at once.
 //!
-//! The sponsors are the groups that own the collection beneath the view. So a read needs no group but those that it reads in,
+//! The view holders are the groups that own the collection beneath the view. So a read needs no group but those that it reads in,
 //! and a change needs those that a change to that collection would. No group stops sponsoring a token unless it has closed.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +14,7 @@ use std::time::Duration;
 use bson::rawdoc;
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
-use waybill_catalog::{CollectionEntry, Route, Sponsors, Stage, SystemCollection, View, database_of};
+use waybill_catalog::{CollectionEntry, Route, Stage, SystemCollection, View, ViewHolders, database_of};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{CollectionId, Document, GroupId, Instant, Occupancy, Probe, Request, Term, Timestamp};
 
@@ -31,7 +31,7 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(crate) struct Renewals {
     due: Mutex<Instant>,
-    /// The tokens whose sponsors have all acknowledged a copy from this router, each with that copy's revision.
+    /// The tokens whose view holders have all acknowledged a copy from this router, each with that copy's revision.
     told: Mutex<BTreeMap<CollectionId, u64>>,
 }
 
@@ -55,11 +55,11 @@ pub(crate) struct Resolved {
     views: Vec<(String, Edition)>,
 }
 
-/// Tells one definition of a view from any other, even one that reads the same. It lasts while the view gains sponsors.
+/// Tells one definition of a view from any other, even one that reads the same. It lasts while the view gains view holders.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Edition {
     Token(CollectionId),
-    /// Of the entry, if there are no sponsors.
+    /// Of the entry, if there are no view holders.
     Revision(u64),
 }
 
@@ -164,11 +164,11 @@ impl Worker {
     /// The cached entry of a view, if it holds now, and held `at` that time.
     pub(crate) async fn confirmed_view(&self, namespace: &str, at: Option<Timestamp>) -> Option<Arc<Route>> {
         let (route, held_at) = self.process().routes.get_view(namespace)?;
-        let sponsors = route.entry().sponsors.as_ref().filter(|_| at.is_none_or(|time| held_at <= time))?;
+        let view_holders = route.entry().view_holders.as_ref().filter(|_| at.is_none_or(|time| held_at <= time))?;
         let time = self.floor().max(at.unwrap_or(Timestamp::ZERO));
-        let ask = |&group| self.ask_sponsor(sponsors, group, false, time);
+        let ask = |&group| self.ask_view_holder(view_holders, group, false, time);
         // If none is left, the caller can look for a later copy, which may name more.
-        let well = sponsors.groups.iter().filter(|&&group| !self.0.links.borrow().is_troubled(group));
+        let well = view_holders.groups.iter().filter(|&&group| !self.0.links.borrow().is_troubled(group));
         let mut answers: FuturesUnordered<_> = well.map(ask).collect();
         loop {
             match answers.next().await? {
@@ -187,30 +187,30 @@ impl Worker {
             Some(view) => Some(self.admit_growth(entry, &entry.with_view(view)).await?),
             None => None,
         };
-        let sponsors = match view {
-            Some(view) => self.appoint_sponsors(&entry.namespace, &view.source).await?,
+        let view_holders = match view {
+            Some(view) => self.appoint_view_holders(&entry.namespace, &view.source).await?,
             None => None,
         };
-        if let Some(old) = &entry.sponsors {
+        if let Some(old) = &entry.view_holders {
             // While it waits for one of them, the others can still speak for the view.
-            self.ask_sponsors(old, false).await?;
-            self.ask_sponsors(old, true).await?;
+            self.ask_view_holders(old, false).await?;
+            self.ask_view_holders(old, true).await?;
         }
         let next = view.map_or_else(|| entry.without_view(self.tick()), |view| entry.with_view(view));
-        self.store_and_tell_sponsors(&CollectionEntry { sponsors, ..next }).await
+        self.store_and_tell_view_holders(&CollectionEntry { view_holders, ..next }).await
     }
 
-    pub(crate) fn renew_sponsors_if_due(&self) {
+    pub(crate) fn renew_view_holders_if_due(&self) {
         let (mut due, now) = (lock(&self.process().renewals.due), self.now().instant);
         if now >= *due {
             *due = now + RENEWAL_INTERVAL;
-            self.start_chore(Chore::RenewSponsors, async |worker| worker.renew_sponsors().await);
+            self.start_chore(Chore::RenewViewHolders, async |worker| worker.renew_view_holders().await);
         }
     }
 
-    /// A change that was cut short leaves its view with no token, or its sponsors with no copy. A cluster with no groups had
-    /// no sponsor to give. And the collection beneath a view may have reached more groups.
-    async fn renew_sponsors(&self) -> Result<(), Cause> {
+    /// A change that was cut short leaves its view with no token, or its view holders with no copy. A cluster with no groups had
+    /// no view holder to give. And the collection beneath a view may have reached more groups.
+    async fn renew_view_holders(&self) -> Result<(), Cause> {
         if !self.is_first_router().await? {
             return Ok(());
         }
@@ -221,9 +221,9 @@ impl Worker {
         let is_troubled = |&group: &GroupId| self.0.links.borrow().is_troubled(group);
         for listed in views {
             let Some(source) = listed.view_source() else { continue };
-            let holding = match &listed.sponsors {
+            let holding = match &listed.view_holders {
                 Some(it) if it.groups.iter().any(is_troubled) => continue,
-                Some(it) if self.ask_sponsors(it, false).await? => Some(it),
+                Some(it) if self.ask_view_holders(it, false).await? => Some(it),
                 _ => None,
             };
             let owners = self.owners_beneath(&listed.namespace, source).await?;
@@ -236,33 +236,33 @@ impl Worker {
             let Some(entry) = route.as_deref().map(Route::entry).filter(|it| it.revision == listed.revision) else {
                 continue;
             };
-            let sponsors = match holding {
+            let view_holders = match holding {
                 Some(it) if it.groups.is_superset(&owners) => {
-                    self.tell_sponsors(entry).await?;
+                    self.tell_view_holders(entry).await?;
                     lock(told).insert(it.token, entry.revision);
                     continue;
                 }
                 // A change that has read the shorter list cannot be stored after this.
-                Some(it) => Some(Sponsors { groups: &it.groups | &owners, token: it.token }),
+                Some(it) => Some(ViewHolders { groups: &it.groups | &owners, token: it.token }),
                 None => {
                     // Some may still hold the old token, and no later change would know of them.
-                    if let Some(old) = &entry.sponsors {
-                        self.ask_sponsors(old, true).await?;
+                    if let Some(old) = &entry.view_holders {
+                        self.ask_view_holders(old, true).await?;
                     }
-                    self.appoint_sponsors(&entry.namespace, source).await?
+                    self.appoint_view_holders(&entry.namespace, source).await?
                 }
             };
-            self.store_and_tell_sponsors(&CollectionEntry { sponsors, ..entry.revised() }).await?;
+            self.store_and_tell_view_holders(&CollectionEntry { view_holders, ..entry.revised() }).await?;
         }
         Ok(())
     }
 
     /// It does not wait for them.
-    pub(crate) async fn store_and_tell_sponsors(&self, next: &CollectionEntry) -> Result<bool, Cause> {
+    pub(crate) async fn store_and_tell_view_holders(&self, next: &CollectionEntry) -> Result<bool, Cause> {
         let is_stored = self.store_entry(next).await?;
-        if let Some(sponsors) = next.sponsors.as_ref().filter(|_| is_stored) {
-            let install = next.install_token(sponsors);
-            sponsors
+        if let Some(view_holders) = next.view_holders.as_ref().filter(|_| is_stored) {
+            let install = next.install_token(view_holders);
+            view_holders
                 .groups
                 .iter()
                 .for_each(|&group| self.call(group, Request::Install(install.clone()), None).detach());
@@ -270,15 +270,16 @@ impl Worker {
         Ok(is_stored)
     }
 
-    pub(crate) async fn tell_sponsors(&self, entry: &CollectionEntry) -> Result<(), Cause> {
-        let Some(sponsors) = &entry.sponsors else { return Ok(()) };
-        let (groups, install) = (Vec::from_iter(sponsors.groups.iter().copied()), entry.install_token(sponsors));
+    pub(crate) async fn tell_view_holders(&self, entry: &CollectionEntry) -> Result<(), Cause> {
+        let Some(view_holders) = &entry.view_holders else { return Ok(()) };
+        let (groups, install) =
+            (Vec::from_iter(view_holders.groups.iter().copied()), entry.install_token(view_holders));
         self.find_groups(&groups).await?;
         self.call_each(&groups, |_| Request::Install(install.clone())).all().await.map(drop)
     }
 
     /// If there is no collection beneath the view yet, any one group will do.
-    async fn appoint_sponsors(&self, namespace: &str, source: &str) -> Result<Option<Sponsors>, Cause> {
+    async fn appoint_view_holders(&self, namespace: &str, source: &str) -> Result<Option<ViewHolders>, Cause> {
         let active = match self.active_groups().await {
             Err(cause) if cause.code == Code::ShardNotFound => return Ok(None),
             active => active?,
@@ -287,7 +288,7 @@ impl Worker {
         if groups.is_empty() {
             groups.insert(self.choose_group(active, token).await);
         }
-        Ok(Some(Sponsors { groups, token }))
+        Ok(Some(ViewHolders { groups, token }))
     }
 
     /// Of the collection that a view with this source reads. No answer rests on these being the right ones.
@@ -305,22 +306,22 @@ impl Worker {
     }
 
     /// Whether they all still hold the token.
-    async fn ask_sponsors(&self, sponsors: &Sponsors, drops: bool) -> Result<bool, Cause> {
-        let ask = |&group| self.ask_sponsor(sponsors, group, drops, self.floor());
-        Ok(try_join_all(sponsors.groups.iter().map(ask)).await?.iter().all(|(said, _)| *said == Occupancy::Unused))
+    async fn ask_view_holders(&self, view_holders: &ViewHolders, drops: bool) -> Result<bool, Cause> {
+        let ask = |&group| self.ask_view_holder(view_holders, group, drops, self.floor());
+        Ok(try_join_all(view_holders.groups.iter().map(ask)).await?.iter().all(|(said, _)| *said == Occupancy::Unused))
     }
 
-    async fn ask_sponsor(
+    async fn ask_view_holder(
         &self,
-        sponsors: &Sponsors,
+        view_holders: &ViewHolders,
         group: GroupId,
         drops: bool,
         time: Timestamp,
     ) -> Result<(Occupancy, Term), Cause> {
-        let probe = Probe { collection: sponsors.reference(), evicts: drops, time };
+        let probe = Probe { collection: view_holders.reference(), evicts: drops, time };
         let (said, term) = self.probe_with_term(group, probe).await?;
         // Its predecessor may have dropped the token, so it can no more speak for the view than one that has closed.
-        let is_unsure = self.process().group_incarnations.may_have_forgotten(group, sponsors.token);
+        let is_unsure = self.process().group_incarnations.may_have_forgotten(group, view_holders.token);
         Ok((if is_unsure { Occupancy::Closed } else { said }, term))
     }
 
@@ -363,7 +364,7 @@ pub(crate) fn check_not_view(entry: &CollectionEntry) -> Result<(), Cause> {
 }
 
 fn view_of(entry: &CollectionEntry) -> Option<(View, Edition)> {
-    let edition = entry.sponsors.as_ref().map_or(Edition::Revision(entry.revision), |it| Edition::Token(it.token));
+    let edition = entry.view_holders.as_ref().map_or(Edition::Revision(entry.revision), |it| Edition::Token(it.token));
     Some((entry.view()?, edition))
 }
 

@@ -261,7 +261,7 @@ impl Worker {
             while let Some(route) = self.load_finished(&namespace).await?.filter(|route| route.entry().involves(closed))
             {
                 let next = self.with_losses(route.entry().without_group(closed, heir, retries_after));
-                self.store_and_tell_sponsors(&next).await?;
+                self.store_and_tell_view_holders(&next).await?;
             }
         }
         Ok(())

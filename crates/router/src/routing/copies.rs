@@ -92,7 +92,7 @@ impl Worker {
             let Some(route) = self.load_route(trusted(&document).get_str("_id")?).await? else { return Ok(()) };
             match route.entry() {
                 entry if entry.stage == Stage::Ready => self.install_everywhere(entry).await,
-                entry => self.tell_sponsors(entry).await,
+                entry => self.tell_view_holders(entry).await,
             }
         };
         let in_use = rawdoc! { "$or": [{ "stage": "ready" }, { "sponsors": { "$exists": true } }] };

@@ -1054,7 +1054,7 @@ fn sharding_ends_though_each_move_that_it_calls_off_is_followed_by_another() {
 }
 
 #[test]
-fn a_view_does_not_hold_up_the_removal_of_its_sponsor() {
+fn a_view_does_not_hold_up_the_removal_of_its_view_holder() {
     for group in ["g0", "g1"] {
         let mut cluster = with_database();
         remove(&mut cluster, group);

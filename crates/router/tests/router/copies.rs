@@ -326,7 +326,7 @@ fn a_view_does_not_wait_for_a_catalog_that_is_merely_slow() {
 }
 
 #[test]
-fn nor_for_sponsors_that_are_slow_too() {
+fn nor_for_view_holders_that_are_slow_too() {
     let mut cluster = with_views();
     slow_down(&mut cluster, &[GroupId::CATALOG, G1, G2]);
     assert_eq!(lags_in_reading_a_view(&mut cluster), 0);
@@ -334,7 +334,7 @@ fn nor_for_sponsors_that_are_slow_too() {
 
 /// The third wait is for the documents.
 #[test]
-fn a_view_waits_only_twice_if_all_its_sponsors_are_slow_too() {
+fn a_view_waits_only_twice_if_all_its_view_holders_are_slow_too() {
     let mut cluster = with_views();
     slow_down(&mut cluster, &[GroupId::CATALOG, G0, G1, G2]);
     assert_eq!(lags_in_reading_a_view(&mut cluster), 3);
@@ -376,7 +376,7 @@ fn with_views_made_first() -> Cluster {
 }
 
 #[test]
-fn the_groups_that_its_collection_reaches_later_sponsor_it_too() {
+fn the_groups_that_its_collection_reaches_later_view_holder_it_too() {
     for site in 0..3 {
         let mut cluster = with_views_made_first();
         cluster.pass(35_000);
@@ -388,7 +388,7 @@ fn the_groups_that_its_collection_reaches_later_sponsor_it_too() {
 }
 
 #[test]
-fn a_transaction_takes_no_new_sponsor_for_a_change() {
+fn a_transaction_takes_no_new_view_holder_for_a_change() {
     let mut cluster = with_views_made_first();
     for start in std::iter::once(true).chain([false; 35]) {
         let counter = async move |client: Client| {
@@ -405,7 +405,7 @@ fn a_transaction_takes_no_new_sponsor_for_a_change() {
 
 /// A change loses its router when all but one have dropped the token. The view is then given another, and changed again.
 #[test]
-fn no_sponsor_speaks_for_a_view_that_has_changed() {
+fn no_view_holder_speaks_for_a_view_that_has_changed() {
     let hide_all = async |it: Client| define(&mut it.begin().await?, NEAR, "stock", 0, ViewChange::Replace).await;
     let drops_token = |request: &Request| matches!(request, Request::Probe(probe) if probe.evicts);
     // Either may be the one that renews it, and so learns of the new token.
@@ -528,7 +528,7 @@ fn a_cached_route_does_not_hide_that_a_views_source_has_become_a_view() {
 }
 
 #[test]
-fn a_view_whose_change_was_cut_short_gets_another_sponsor() {
+fn a_view_whose_change_was_cut_short_gets_another_view_holder() {
     let mut cluster = with_views();
     let drops_token = |(_, it): &(_, Request)| matches!(it, Request::Probe(probe) if probe.evicts);
     cluster.start(0, async |client| client.begin().await?.drop_collection(NEAR).await);
@@ -563,7 +563,7 @@ fn a_view_soon_needs_no_catalog_wherever_its_change_lost_its_router() {
 }
 
 #[test]
-fn a_router_learns_a_view_without_the_catalog_even_after_its_sponsor_has_left() {
+fn a_router_learns_a_view_without_the_catalog_even_after_its_view_holder_has_left() {
     for leaving in [None, Some("g0"), Some("g1"), Some("g2")] {
         let mut cluster = Cluster::with_balancer(3, Some(Duration::from_millis(500)));
         change(&mut cluster, async |it| it.write(STOCK, vec![insert(rawdoc! { "site": 1 })], true).await);

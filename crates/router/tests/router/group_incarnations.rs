@@ -116,7 +116,7 @@ fn nor_is_it_given_a_definition_that_a_paused_router_had_for_its_predecessor() {
 }
 
 #[test]
-fn nor_does_it_sponsor_a_view_that_has_been_changed() {
+fn nor_does_it_view_holder_a_view_that_has_been_changed() {
     const SOME: &str = "freight.some";
     let define = |cluster: &mut Cluster, limit: i32, change| {
         let view = View { source: "stock".into(), stages: vec![bytes(rawdoc! { "$limit": limit })] };
@@ -136,7 +136,7 @@ fn nor_does_it_sponsor_a_view_that_has_been_changed() {
     cluster.elect(GroupId::CATALOG);
     assert_eq!(cluster.finish(reading).unwrap(), 2);
 
-    // By then the view has a sponsor that can speak for it.
+    // By then the view has a view holder that can speak for it.
     cluster.pass(2 * SESSION_TIMEOUT.as_millis() as u64);
     assert_eq!(cluster.run(2, count).unwrap(), 2);
     cluster.lose_primary(GroupId::CATALOG);

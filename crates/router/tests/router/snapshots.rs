@@ -143,7 +143,7 @@ fn an_ordinary_read_of_a_view_uses_the_definition_that_held_at_its_time() {
 fn a_transaction_reads_no_view_as_it_was_before_a_change_that_had_been_acknowledged() {
     const ON_RATES: &str = "freight.on_rates";
     // Nobody waits for it, and it would spread the catalog's time.
-    let is_for_sponsor = |request: &Request| match request {
+    let is_for_view_holder = |request: &Request| match request {
         Request::Install(install) => install.collection.placed_at == Timestamp::ZERO && install.copy.is_some(),
         _ => false,
     };
@@ -159,7 +159,7 @@ fn a_transaction_reads_no_view_as_it_was_before_a_change_that_had_been_acknowled
                 break;
             }
             cluster.set_clock_ahead(GroupId::CATALOG, Duration::from_secs(30));
-            cluster.lose(move |_, request| if is_for_sponsor(request) { Lose::Request } else { Lose::Nothing });
+            cluster.lose(move |_, request| if is_for_view_holder(request) { Lose::Request } else { Lose::Nothing });
             cluster.finish(change).unwrap();
             cluster.paused = None;
             let mut count_in = |id| {

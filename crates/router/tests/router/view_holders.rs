@@ -1,4 +1,4 @@
-//! By a seed, a view is changed and read while its sponsors and its routers come and go. No read goes by a definition
+//! By a seed, a view is changed and read while its view holders and its routers come and go. No read goes by a definition
 //! that had been replaced before it began, and at the end the view can be changed and a group removed.
 //!
 //! `WAYBILL_SPONSOR_SEEDS=1000..2000` runs other seeds.
@@ -141,9 +141,9 @@ fn run(seed: u64) {
             }
             15..=18 => down.drain(..).for_each(|group| cluster.elect(group)),
             19 if !down.contains(&group) => cluster.set_clock_ahead(group, dice.span(&[1, 5000])),
-            // So that a renewal of the sponsors comes now and then.
+            // So that a renewal of the view holders comes now and then.
             20 if down.is_empty() => cluster.pass(dice.span(&[30_000]).as_millis() as u64),
-            // A change loses its router when all the sponsors but one have dropped the token.
+            // A change loses its router when all the view holders but one have dropped the token.
             21 => {
                 let drops_token = |it: &Request| matches!(it, Request::Probe(probe) if probe.evicts);
                 cluster.lose(move |to, it| if to == group && drops_token(it) { Lose::Request } else { Lose::Nothing });
