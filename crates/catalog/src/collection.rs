@@ -213,7 +213,7 @@ impl CollectionEntry {
 
     /// The groups that own a range, or keep receipts or entries of a global index. In order.
     pub fn holders(&self) -> Vec<GroupId> {
-        let mut holders = [self.layout.receipt_holders(), self.keepers()].concat();
+        let mut holders = [self.layout.receipt_holders(), self.index_shards()].concat();
         holders.sort_unstable();
         holders.dedup();
         holders

@@ -4,7 +4,7 @@
 //! last *retiring*. An index has two at once while one replaces the other.
 //!
 //! Invariant: writers post to a generation for as long as any reader can use it. Every owner is told of it before it is
-//! filled, and every keeper is told that it is retiring, and so turns away routers with an older route, before it is removed.
+//! filled, and every index shard is told that it is retiring, and so turns away routers with an older route, before it is removed.
 
 use bson::{RawArrayBuf, RawBsonRef, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::{KeyPattern, Result, trusted};
@@ -53,22 +53,24 @@ impl CollectionEntry {
     /// The next entry, if a generation should begin or retire.
     pub fn review_generations(&self, circumstances: Circumstances<'_>) -> Result<Option<Self>> {
         let Some(shard_key) = self.layout.pattern()? else { return Ok(None) };
-        let mut keepers = self.layout.groups();
-        keepers.retain(|group| circumstances.staying.contains(group));
+        let mut index_shards = self.layout.groups();
+        index_shards.retain(|group| circumstances.staying.contains(group));
         let is_sound = |it: &Generation| {
-            let present = keepers_of([it].into_iter()).len();
-            // With only two keepers, two groups could hold up the writes of a third.
-            keepers.len() < 2 * present
-                && present >= keepers.len().min(3)
+            let present = index_shards_of([it].into_iter()).len();
+            // With only two index shards, two groups could hold up the writes of a third.
+            index_shards.len() < 2 * present
+                && present >= index_shards.len().min(3)
                 && !circumstances.worn.contains(&it.definition.generation)
         };
-        let suits =
-            |it: &Generation| is_sound(it) && it.definition.keepers.iter().all(|keeper| keepers.contains(keeper));
+        let suits = |it: &Generation| {
+            is_sound(it) && it.definition.index_shards.iter().all(|index_shard| index_shards.contains(index_shard))
+        };
         let mut next = self.redefined();
         for index in self.indexes.iter().filter(|index| !index.building) {
             // Half as many groups will do to stay global, so that removing one and adding one changes nothing.
             let groups_min = circumstances.groups_min >> u32::from(self.generations_of(index.id).next().is_some());
-            let is_wanted = keepers.len() >= 2 && index.should_be_global(&shard_key, keepers.len() >= groups_min)?;
+            let is_wanted =
+                index_shards.len() >= 2 && index.should_be_global(&shard_key, index_shards.len() >= groups_min)?;
             // One that is ready serves until its successor is.
             next.retire(|it| {
                 it.definition.index == index.id && !(is_wanted && (suits(it) || it.phase != Phase::Filling))
@@ -77,10 +79,11 @@ impl CollectionEntry {
                 next.last_index.0 += 1;
                 let ready =
                     next.generations_of(index.id).find(|it| matches!(it.phase, Phase::Ready(_)) && is_sound(it));
-                let inherited =
-                    ready.and_then(|it| Some((it.definition.stored_as, with_heirs(&it.definition.keepers, &keepers)?)));
-                let (stored_as, keepers) = inherited.unwrap_or_else(|| (next.last_index, keepers.clone()));
-                let definition = GlobalIndex { generation: next.last_index, stored_as, index: index.id, keepers };
+                let inherited = ready.and_then(|it| {
+                    Some((it.definition.stored_as, with_heirs(&it.definition.index_shards, &index_shards)?))
+                });
+                let (stored_as, index_shards) = inherited.unwrap_or_else(|| (next.last_index, index_shards.clone()));
+                let definition = GlobalIndex { generation: next.last_index, stored_as, index: index.id, index_shards };
                 next.generations.push(Generation { definition, phase: Phase::Filling, filled_to: None });
             }
         }
@@ -112,14 +115,14 @@ impl CollectionEntry {
         (next.generations != self.generations).then_some(next)
     }
 
-    /// For a keeper that has lost its entries. `None` if all its generations are retiring already.
+    /// For an index shard that has lost its entries. `None` if all its generations are retiring already.
     pub fn retire_generations_kept_by(&self, lost: GroupId) -> Option<Self> {
         let mut next = self.redefined();
-        next.retire(|generation| generation.definition.keepers.contains(&lost));
+        next.retire(|generation| generation.definition.index_shards.contains(&lost));
         (next.generations != self.generations).then_some(next)
     }
 
-    /// Only once `retiring_keepers` have all installed this entry.
+    /// Only once `retiring_index_shards` have all installed this entry.
     pub fn without_retiring_generations(&self) -> Self {
         let mut next = self.redefined();
         next.generations.retain(|generation| generation.phase != Phase::Retiring);
@@ -150,19 +153,19 @@ impl CollectionEntry {
         }
     }
 
-    pub fn retiring_keepers(&self) -> Vec<GroupId> {
-        keepers_of(self.generations.iter().filter(|generation| generation.phase == Phase::Retiring))
+    pub fn retiring_index_shards(&self) -> Vec<GroupId> {
+        index_shards_of(self.generations.iter().filter(|generation| generation.phase == Phase::Retiring))
     }
 
-    pub fn keepers(&self) -> Vec<GroupId> {
-        keepers_of(self.generations.iter())
+    pub fn index_shards(&self) -> Vec<GroupId> {
+        index_shards_of(self.generations.iter())
     }
 
-    /// For a keeper that has closed. Its entries are lost, so its generations can serve no more.
-    pub(crate) fn replace_keeper(&mut self, closed: GroupId, heir: GroupId) {
-        self.retire(|generation| generation.definition.keepers.contains(&closed));
-        let keepers = self.generations.iter_mut().flat_map(|generation| &mut generation.definition.keepers);
-        keepers.filter(|keeper| **keeper == closed).for_each(|keeper| *keeper = heir);
+    /// For an index shard that has closed. Its entries are lost, so its generations can serve no more.
+    pub(crate) fn replace_index_shard(&mut self, closed: GroupId, heir: GroupId) {
+        self.retire(|generation| generation.definition.index_shards.contains(&closed));
+        let index_shards = self.generations.iter_mut().flat_map(|generation| &mut generation.definition.index_shards);
+        index_shards.filter(|index_shard| **index_shard == closed).for_each(|index_shard| *index_shard = heir);
     }
 
     fn retire(&mut self, is_chosen: impl Fn(&Generation) -> bool) {
@@ -181,29 +184,31 @@ impl IndexEntry {
     }
 }
 
-/// Gives each place of a keeper that is leaving to the group that has fewest. `None` if some value would be left with fewer keepers.
+/// Gives each place of an index shard that is leaving to the group that has fewest. `None` if some value would be left with fewer index shards.
 fn with_heirs(present: &[GroupId], staying: &[GroupId]) -> Option<Vec<GroupId>> {
-    let (mut keepers, count) = (present.to_vec(), present.len());
+    let (mut index_shards, count) = (present.to_vec(), present.len());
     for place in (0..count).filter(|&place| !staying.contains(&present[place])) {
-        let neighbours = [count - 2, count - 1, 1, 2].map(|step| keepers[(place + step) % count]);
+        let neighbours = [count - 2, count - 1, 1, 2].map(|step| index_shards[(place + step) % count]);
         let heirs = staying.iter().filter(|group| !neighbours.contains(group));
-        keepers[place] = *heirs.min_by_key(|&group| keepers.iter().filter(|&keeper| keeper == group).count())?;
+        index_shards[place] =
+            *heirs.min_by_key(|&group| index_shards.iter().filter(|&index_shard| index_shard == group).count())?;
     }
-    Some(keepers)
+    Some(index_shards)
 }
 
-fn keepers_of<'a>(generations: impl Iterator<Item = &'a Generation>) -> Vec<GroupId> {
-    let mut keepers: Vec<_> = generations.flat_map(|it| it.definition.keepers.iter().copied()).collect();
-    keepers.sort_unstable();
-    keepers.dedup();
-    keepers
+fn index_shards_of<'a>(generations: impl Iterator<Item = &'a Generation>) -> Vec<GroupId> {
+    let mut index_shards: Vec<_> = generations.flat_map(|it| it.definition.index_shards.iter().copied()).collect();
+    index_shards.sort_unstable();
+    index_shards.dedup();
+    index_shards
 }
 
 impl Generation {
     pub(crate) fn to_document(&self) -> RawDocumentBuf {
-        let GlobalIndex { generation, stored_as, index, keepers } = &self.definition;
-        let keepers: RawArrayBuf = keepers.iter().map(|keeper| i64::from(keeper.0)).collect();
-        let mut document = rawdoc! { "id": i64::from(generation.0), "index": i64::from(index.0), "keepers": keepers };
+        let GlobalIndex { generation, stored_as, index, index_shards } = &self.definition;
+        let index_shards: RawArrayBuf = index_shards.iter().map(|index_shard| i64::from(index_shard.0)).collect();
+        let mut document =
+            rawdoc! { "id": i64::from(generation.0), "index": i64::from(index.0), "keepers": index_shards };
         document.append(cstr!("storedAs"), i64::from(stored_as.0));
         document.append(cstr!("phase"), self.phase.name());
         if let Phase::Ready(time) = self.phase {
@@ -227,7 +232,7 @@ impl Generation {
             generation: IndexId(number(document, "id").ok()?),
             stored_as: IndexId(number(document, "storedAs").ok()?),
             index: IndexId(number(document, "index").ok()?),
-            keepers: list(document, "keepers", group_id).ok().filter(|keepers| keepers.len() >= 2)?,
+            index_shards: list(document, "keepers", group_id).ok().filter(|index_shards| index_shards.len() >= 2)?,
         };
         Some(Self { definition, phase, filled_to: document.get_document("filledTo").ok().map(shared) })
     }

@@ -139,7 +139,7 @@ impl CollectionEntry {
         next
     }
 
-    /// Their generations must be retiring, and their keepers must know it.
+    /// Their generations must be retiring, and their index shards must know it.
     pub fn without_indexes(&self, ids: &[IndexId]) -> Self {
         let mut next = self.with_new_rules();
         next.indexes.retain(|index| !ids.contains(&index.id));

@@ -56,7 +56,7 @@ impl LookupField {
 }
 
 /// Lamping and Veach's jump consistent hash, so that one more group takes only its share from the others.
-pub(crate) fn keeper(key: SightingKey, groups: &[GroupId]) -> GroupId {
+pub(crate) fn index_shard(key: SightingKey, groups: &[GroupId]) -> GroupId {
     let (mut state, mut place) = (key.0, 0);
     loop {
         state = state.wrapping_mul(2_862_933_555_777_941_757).wrapping_add(1);

@@ -238,7 +238,7 @@ impl CollectionEntry {
     pub fn without_group(&self, closed: GroupId, heir: GroupId, retries_after: Timestamp) -> Self {
         let mut next = self.without_moves(|running| running.involves(closed));
         next.retries_after = self.retries_after.max(retries_after);
-        next.replace_keeper(closed, heir);
+        next.replace_index_shard(closed, heir);
         let Layout { ranges, receipt_groups, .. } = &mut next.layout;
         let places = ranges.iter_mut().map(|range| &mut range.group).chain(receipt_groups);
         places.filter(|group| **group == closed).for_each(|group| *group = heir);

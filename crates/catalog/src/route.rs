@@ -11,7 +11,7 @@ use waybill_protocol::{CollectionRef, GlobalIndex, GroupId, KeySpan, Posting, Se
 
 use crate::fields::malformed;
 use crate::layout::place_of;
-use crate::lookup::{LookupFields, keeper};
+use crate::lookup::{LookupFields, index_shard};
 use crate::{CollectionEntry, Generation, Phase};
 
 /// A filter is searched once for each path of each unique index, which no budget counts.
@@ -125,8 +125,8 @@ impl Route {
     }
 
     /// The group that remembers this key's sighting.
-    pub fn keeper_of(&self, key: SightingKey) -> GroupId {
-        keeper(key, &self.groups)
+    pub fn index_shard_of(&self, key: SightingKey) -> GroupId {
+        index_shard(key, &self.groups)
     }
 
     /// Whether every key has the same owner in both, so that a request planned by one is right for the other.

@@ -26,7 +26,7 @@ pub struct Prepare {
     pub groups: Vec<GroupId>,
     /// The commit is later than this.
     pub snapshot: Timestamp,
-    /// And later than this, by when the keepers of global indexes had stored its entries.
+    /// And later than this, by when the index shards of global indexes had stored its entries.
     pub posted_at: Timestamp,
     pub receipt: Option<Receipt>,
     /// The write whose receipt another group keeps, and its collection. This one records that the session has reached

@@ -1,15 +1,15 @@
 //! Global secondary indexes, which tell a router which groups a query need not ask.
 //!
 //! An entry says that a document with some shard key *may* have some index key. Entries are spread over the groups by
-//! the hash of the index's first field, and a group that stores them is their *keeper*. Each value has three keepers: a
+//! the hash of the index's first field, and a group that stores them is their *index shard*. Each value has three index shards: a
 //! writer *posts* to any one, so that no two groups can stop an insert in another, and a reader asks them all.
 //!
 //! Invariant: if a document has a key at some time, a lookup at that time finds its entry. The entry is
 //! majority-committed before the document is, and the document commits at a later time than any lookup that missed it.
 //!
 //! Entries are never changed or removed. They go stale, which costs only time, until the whole index is replaced by a new
-//! *generation*. That is also how it changes keepers. If another group only takes one keeper's place, the new generation
-//! shares its predecessor's rows, so only that keeper's entries are copied.
+//! *generation*. That is also how it changes index shards. If another group only takes one index shard's place, the new generation
+//! shares its predecessor's rows, so only that index shard's entries are copied.
 
 use aws_lc_rs::digest::{Context, SHA256};
 use bson::RawDocument;
@@ -29,22 +29,22 @@ pub const GLOBAL_ENTRY_BYTES_MAX: usize = 2048;
 pub struct GlobalIndex {
     /// Drawn from the same numbers as the collection's indexes, and never used again.
     pub generation: IndexId,
-    /// The generation whose rows it uses: itself, or an earlier one with as many keepers.
+    /// The generation whose rows it uses: itself, or an earlier one with as many index shards.
     pub stored_as: IndexId,
     pub index: IndexId,
     /// A group may have several places, but never two of one value's.
     #[serde(deserialize_with = "two_or_more")]
-    pub keepers: Vec<GroupId>,
+    pub index_shards: Vec<GroupId>,
 }
 
-/// The groups that may store one value's entries. A generation with only two keepers names the first again.
+/// The groups that may store one value's entries. A generation with only two index shards names the first again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Keepers([GroupId; 3]);
+pub struct IndexShards([GroupId; 3]);
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct GlobalEntry {
     pub key: Bytes,
-    /// How much of the key is the index's first field, which chooses the keepers.
+    /// How much of the key is the index's first field, which chooses the index shards.
     pub value_bytes: u16,
     /// Encoded. It names no group, so moving a range changes no entry.
     pub shard_key: Bytes,
@@ -53,11 +53,11 @@ pub struct GlobalEntry {
 /// What must be stored before a document may be.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Posting {
-    pub keepers: Keepers,
-    /// As in `GlobalIndex`. Where two generations agree on this and on the keepers, one posting serves both.
+    pub index_shards: IndexShards,
+    /// As in `GlobalIndex`. Where two generations agree on this and on the index shards, one posting serves both.
     pub stored_as: IndexId,
     /// Absent for an *irregular* document: one with an array on an indexed path, or with keys that are too long. The
-    /// keeper then stops answering for the generation.
+    /// index shard then stops answering for the generation.
     pub entry: Option<GlobalEntry>,
 }
 
@@ -107,13 +107,13 @@ pub struct IndexTraffic {
 
 impl GlobalIndex {
     /// For a value as `KeyPattern::leading_values_of` gives it.
-    pub fn keepers_of(&self, value: &[u8]) -> Keepers {
-        let place = (xxh3_64(value) % self.keepers.len() as u64) as usize;
-        Keepers([0, 1, 2].map(|step| self.keepers[(place + step) % self.keepers.len()]))
+    pub fn index_shards_of(&self, value: &[u8]) -> IndexShards {
+        let place = (xxh3_64(value) % self.index_shards.len() as u64) as usize;
+        IndexShards([0, 1, 2].map(|step| self.index_shards[(place + step) % self.index_shards.len()]))
     }
 
     /// Sorted. There are none for a document that the index leaves out, or whose first indexed field is null or missing:
-    /// those would all go to one keeper, and no lookup asks for them.
+    /// those would all go to one index shard, and no lookup asks for them.
     pub fn postings(&self, spec: &IndexSpec, shard_key: &KeyPattern, document: &RawDocument) -> Result<Vec<Posting>> {
         let mut keys = spec.keys(document)?;
         let Some(key) = keys.keys.pop() else { return Ok(Vec::new()) };
@@ -122,7 +122,11 @@ impl GlobalIndex {
         let (key, shard_key) = (Bytes::from(key), Bytes::from(shard_key));
         let posting = |value: Vec<u8>| {
             let entry = GlobalEntry { key: key.clone(), value_bytes: value.len() as u16, shard_key: shard_key.clone() };
-            Posting { keepers: self.keepers_of(&value), stored_as: self.stored_as, entry: is_regular.then_some(entry) }
+            Posting {
+                index_shards: self.index_shards_of(&value),
+                stored_as: self.stored_as,
+                entry: is_regular.then_some(entry),
+            }
         };
         let mut postings: Vec<_> = spec.pattern().leading_values_of(document)?.into_iter().map(posting).collect();
         postings.sort_unstable();
@@ -133,11 +137,11 @@ impl GlobalIndex {
     /// For an entry of another generation.
     pub fn posting_of(&self, entry: GlobalEntry) -> Posting {
         let value = &entry.key[..entry.key.len().min(entry.value_bytes.into())];
-        Posting { keepers: self.keepers_of(value), stored_as: self.stored_as, entry: Some(entry) }
+        Posting { index_shards: self.index_shards_of(value), stored_as: self.stored_as, entry: Some(entry) }
     }
 }
 
-impl Keepers {
+impl IndexShards {
     /// Two or three, in the order that writers try them.
     pub fn groups(&self) -> &[GroupId] {
         if self.0[2] == self.0[0] { &self.0[..2] } else { &self.0 }
@@ -159,6 +163,10 @@ impl Posting {
 }
 
 fn two_or_more<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<GroupId>, D::Error> {
-    let keepers = Vec::deserialize(input)?;
-    if keepers.len() >= 2 { Ok(keepers) } else { Err(D::Error::custom("a global index with too few keepers")) }
+    let index_shards = Vec::deserialize(input)?;
+    if index_shards.len() >= 2 {
+        Ok(index_shards)
+    } else {
+        Err(D::Error::custom("a global index with too few keepers"))
+    }
 }

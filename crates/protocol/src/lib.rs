@@ -39,7 +39,7 @@ pub use commit::{
     Decision, InDoubt, InDoubtAfterLoss, ParticipantList, PrecommitRecord, Prepare, Receipt, Stall, Vote,
 };
 pub use global::{
-    Entries, GLOBAL_ENTRY_BYTES_MAX, GlobalEntry, GlobalIndex, IndexTraffic, Keepers, Lookup, Post, Posting,
+    Entries, GLOBAL_ENTRY_BYTES_MAX, GlobalEntry, GlobalIndex, IndexShards, IndexTraffic, Lookup, Post, Posting,
     PostingDigest,
 };
 pub use ids::{

@@ -312,7 +312,7 @@ pub enum Reply {
     WallClock(Timestamp),
     LastCollection(CollectionId),
     Footprint(Footprint),
-    /// Absent if the keeper has been told of an irregular document.
+    /// Absent if the index shard has been told of an irregular document.
     Entries(Option<Entries>),
     IndexTraffic(Vec<(CollectionId, IndexId, IndexTraffic)>),
     /// For each claim replica of the bucket that is open here.

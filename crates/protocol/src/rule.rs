@@ -120,20 +120,20 @@ pub enum Rule {
     DemandPostings,
     /// A new generation of a global index aborts the transactions that have written without posting to it.
     AbortForNewGeneration,
-    /// A keeper acknowledges an entry only once it is majority-committed.
+    /// An index shard acknowledges an entry only once it is majority-committed.
     ReplicatePosting,
     /// An insert outside a transaction is sent only once its entries are posted.
     PostBeforeInserting,
-    /// A write that stopped for its entries goes on at a later time than their keepers'.
+    /// A write that stopped for its entries goes on at a later time than their index shards'.
     WriteAbovePosting,
-    /// A transaction commits at a later time than its entries' keepers'.
+    /// A transaction commits at a later time than its entries' index shards'.
     PrepareAbovePosting,
-    /// A lookup asks every one of a value's keepers.
-    AskEveryKeeper,
-    /// A lookup raises its keeper's clock.
+    /// A lookup asks every one of a value's index shards.
+    AskEveryIndexShard,
+    /// A lookup raises its index shard's clock.
     LookupRaisesClock,
-    /// A fresh lookup is answered only by a keeper that has confirmed that it still leads.
-    ConfirmKeeper,
+    /// A fresh lookup is answered only by an index shard that has confirmed that it still leads.
+    ConfirmIndexShard,
     /// A read that settles on a later time than its lookup's looks up again.
     LookUpAgain,
     /// An entry points to the group that owned its shard key at the time read.
@@ -142,15 +142,15 @@ pub enum Rule {
     CutOffPage,
     /// Such a page stands only if it is full.
     FillCutOffPage,
-    /// A keeper that has been told of an irregular document stops answering.
+    /// An index shard that has been told of an irregular document stops answering.
     HeedIrregular,
     /// A generation is ready only once the documents that predate it are posted.
     FillBeforeReady,
-    /// One that shares its predecessor's rows is given those of the keepers that it replaces.
-    CopyLeavingKeeper,
+    /// One that shares its predecessor's rows is given those of the index shards that it replaces.
+    CopyLeavingIndexShard,
     /// It serves no read from before the time that it was filled at.
     ReadyFromFill,
-    /// Its keepers know that it is retiring before writers may stop posting to it.
+    /// Its index shards know that it is retiring before writers may stop posting to it.
     RetireBeforeRemoval,
     /// Expiry tests a document's date again as it deletes it.
     RetestExpiry,
@@ -233,16 +233,16 @@ impl Rule {
         Rule::PostBeforeInserting,
         Rule::WriteAbovePosting,
         Rule::PrepareAbovePosting,
-        Rule::AskEveryKeeper,
+        Rule::AskEveryIndexShard,
         Rule::LookupRaisesClock,
-        Rule::ConfirmKeeper,
+        Rule::ConfirmIndexShard,
         Rule::LookUpAgain,
         Rule::OwnersAtReadTime,
         Rule::CutOffPage,
         Rule::FillCutOffPage,
         Rule::HeedIrregular,
         Rule::FillBeforeReady,
-        Rule::CopyLeavingKeeper,
+        Rule::CopyLeavingIndexShard,
         Rule::ReadyFromFill,
         Rule::RetireBeforeRemoval,
         Rule::RetestExpiry,

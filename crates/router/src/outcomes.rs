@@ -309,8 +309,8 @@ impl Worker {
 
     async fn visit_namesakes(&self, id: TransactionId, mut visit: impl FnMut(Outcomes, &Finding)) -> Result<(), Cause> {
         let (namings, given) = (self.namings().await?, id.session);
-        for (asked, keeper) in namings.iter().flat_map(|naming| naming.places_of(given)).collect::<BTreeSet<_>>() {
-            for document in self.outcomes_under(&session_prefix(as_kept(asked, keeper))).await? {
+        for (asked, index_shard) in namings.iter().flat_map(|naming| naming.places_of(given)).collect::<BTreeSet<_>>() {
+            for document in self.outcomes_under(&session_prefix(as_kept(asked, index_shard))).await? {
                 let finding = Finding::of(trusted(&document))?;
                 let is_lost = trusted(&document).get_bool("lost").unwrap_or(false);
                 for block in blocks_in(&document)? {
@@ -318,7 +318,7 @@ impl Worker {
                     if is_lost && block.first == 0 && id.number > 0 {
                         continue;
                     }
-                    let session = as_kept(block.session, keeper);
+                    let session = as_kept(block.session, index_shard);
                     let block = if is_lost && id.number < block.first { Outcomes::only(id) } else { block };
                     if asked != given || session == asked {
                         visit(Outcomes { session, ..block }, &finding);
@@ -366,14 +366,14 @@ impl Worker {
 impl Naming {
     /// What the listings may call the session that a client calls `given`, but for its tag.
     pub(crate) fn names_of(&self, given: SessionId) -> impl Iterator<Item = SessionId> {
-        self.places_of(given).map(|(session, keeper)| as_kept(session, keeper))
+        self.places_of(given).map(|(session, index_shard)| as_kept(session, index_shard))
     }
 
     /// Each is a session without its tag, and a removed group for which the catalog's may have kept it.
     fn places_of(&self, given: SessionId) -> impl Iterator<Item = (SessionId, Option<GroupId>)> {
         let stem = SessionId(self.stems.sign(&given.0));
-        let keepers = self.removed.iter().copied().map(Some).chain([None]);
-        keepers.flat_map(move |keeper| [(stem, keeper), (given, keeper)])
+        let index_shards = self.removed.iter().copied().map(Some).chain([None]);
+        index_shards.flat_map(move |index_shard| [(stem, index_shard), (given, index_shard)])
     }
 }
 
@@ -386,8 +386,8 @@ fn erased_by(backup: &str) -> Cause {
 }
 
 /// It is its own inverse.
-pub(crate) fn as_kept(session: SessionId, keeper: Option<GroupId>) -> SessionId {
-    keeper.map_or(session, |group| session.kept_for(group))
+pub(crate) fn as_kept(session: SessionId, index_shard: Option<GroupId>) -> SessionId {
+    index_shard.map_or(session, |group| session.kept_for(group))
 }
 
 fn under(prefix: &str) -> RawDocumentBuf {

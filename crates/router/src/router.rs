@@ -12,7 +12,7 @@ use waybill_protocol::{Attempt, Instant, Now, RouterId};
 use crate::Worker;
 use crate::access::{AccessConfig, Accounts, Secrets};
 use crate::epochs::Epochs;
-use crate::global::{Misses, Steward};
+use crate::global::{IndexManager, Misses};
 use crate::memory::{Shares, Transit};
 use crate::read::{Cursors, KeptSessions, Pins};
 use crate::reshape::{KnownClaimPlacement, Sparing};
@@ -243,7 +243,7 @@ impl Router {
         let worker = Worker::new(self.clone(), random, now);
         if let (0, Some(period)) = (self.0.workers.increment(), self.0.config.balancer_period) {
             worker.spawn(worker.clone().run_balancer(period));
-            worker.spawn(Steward::run(worker.clone(), period));
+            worker.spawn(IndexManager::run(worker.clone(), period));
         }
         worker
     }

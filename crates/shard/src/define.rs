@@ -12,7 +12,7 @@ use waybill_storage::{Mutation, Store, StoreError, Table};
 
 use crate::collections::{Build, CollectionState, IndexState};
 use crate::documents::DocumentScan;
-use crate::global::keeper;
+use crate::global::index_shard;
 use crate::halt::Result;
 use crate::keys::{self, collection_prefix, index_prefix, prefix_end};
 use crate::replaced::admits_more_matches;
@@ -185,7 +185,7 @@ impl Shard {
         }
         for global in held.iter().flat_map(|held| &held.definition.global_indexes) {
             if state.global_index_stored_as(global.stored_as).is_none() {
-                keeper::remove(&mut self.overlay, id, global.stored_as);
+                index_shard::remove(&mut self.overlay, id, global.stored_as);
             }
         }
         self.collections.save(&mut self.overlay, state);

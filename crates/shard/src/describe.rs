@@ -9,7 +9,7 @@ use waybill_protocol::{CollectionId, Document, Footprint, IndexId, Timestamp};
 use waybill_storage::{Scan, Store, StoreError, Table};
 
 use crate::effort::KEYS_PER_ROW;
-use crate::global::keeper;
+use crate::global::index_shard;
 use crate::keys::{collection_prefix, index_prefix, prefix_end};
 use crate::search::{Leg, Search, Searched};
 use crate::shard::Shard;
@@ -64,7 +64,7 @@ impl Shard {
             footprint.indexes.push((index.id, self.weigh(store, Table::Indexes, &index_prefix(id, index.id))?));
         }
         for global in &collection.definition.global_indexes {
-            let kept = keeper::kept(self.overlay.view(store), id, global.stored_as)?;
+            let kept = index_shard::kept(self.overlay.view(store), id, global.stored_as)?;
             footprint.postings.push((global.generation, kept.postings));
         }
         footprint.tally = self.tally(id);

@@ -21,7 +21,7 @@
 //!            h                                        the horizon
 //!            i, collection, index                     how far the index is built, and whether it has met an array
 //!            j, collection                            a copy of its entry in the catalog
-//!            k, collection, generation                what a keeper knows of a global index
+//!            k, collection, generation                what an index shard knows of a global index
 //!            l, session, block                        which of 512 numbers committed or were refused
 //!            m                                        where the live `d` and `p` rows begin
 //!            n, collection, move                      a range that is being sent, and how far its first pass has got

@@ -26,7 +26,7 @@ use crate::epoch::Epoch;
 use crate::escrow::Escrow;
 use crate::expiry::ExpiryShare;
 use crate::filters::ParsedFilters;
-use crate::global::{Newcomers, Traffic, keeper};
+use crate::global::{Newcomers, Traffic, index_shard};
 use crate::halt::{Halt, Result, disk_full, fail};
 use crate::headroom::Headroom;
 use crate::index_build::{BUILD_PAUSE, Takeovers};
@@ -740,7 +740,7 @@ impl Shard {
                 if self.disk_full {
                     return Err(disk_full());
                 }
-                keeper::post(
+                index_shard::post(
                     &mut self.overlay,
                     store,
                     &collection,
@@ -764,7 +764,7 @@ impl Shard {
                 if Rule::LookupRaisesClock.holds() {
                     self.timeline.read_at(&mut self.overlay, self.now, time);
                 }
-                let entries = keeper::look_up(
+                let entries = index_shard::look_up(
                     self.overlay.view(store),
                     global.stored_as,
                     lookup,
@@ -773,7 +773,7 @@ impl Shard {
                 )?;
                 self.traffic.note_lookup(&collection, global, lookup.spares, entries.is_none());
                 let gate = self.gate_on_seen();
-                (Reply::Entries(entries), self.confirmed_if(is_fresh && Rule::ConfirmKeeper.holds(), gate))
+                (Reply::Entries(entries), self.confirmed_if(is_fresh && Rule::ConfirmIndexShard.holds(), gate))
             }
             Request::FreshnessProbe => {
                 (Reply::Acknowledged(self.acknowledged.bound()), self.confirmed_if(true, Gate::default()))

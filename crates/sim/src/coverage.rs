@@ -107,8 +107,8 @@ paths! {
     DeferredTooLate,
     // Where indexes are global.
     Posted,
-    PostedToSecondKeeper,
-    PostedToThirdKeeper,
+    PostedToSecondIndexShard,
+    PostedToThirdIndexShard,
     PostingDemanded,
     LookedUp,
     LookupRefused,

@@ -176,7 +176,7 @@ struct SecondCopy {
 fn find_second_copy(world: &World) -> Option<SecondCopy> {
     // Twins in different groups rightly have the same key, so they are counted instead.
     let mut twins = 0;
-    let (mut keepers, mut twin_id, mut copies) = (BTreeMap::new(), Vec::new(), Vec::new());
+    let (mut index_shards, mut twin_id, mut copies) = (BTreeMap::new(), Vec::new(), Vec::new());
     waybill_document::key::encode(TWIN_ID.into(), &mut twin_id).expect("a short key");
     for group in world.groups().filter(|group| group[0].group != GroupId::CATALOG) {
         let Some(host) = group.iter().find(|host| host.status().is_some_and(|it| it.shard.is_some())) else { continue };
@@ -191,7 +191,7 @@ fn find_second_copy(world: &World) -> Option<SecondCopy> {
                 continue;
             }
             let is_lingering = waybill_shard::is_lingering(store.rows(), document).unwrap_or(false);
-            if let Some((other, lingers_there)) = keepers.insert(document.to_vec(), (host.name(), is_lingering)) {
+            if let Some((other, lingers_there)) = index_shards.insert(document.to_vec(), (host.name(), is_lingering)) {
                 let place = format!("{document:?} is in {} and {other}", host.name());
                 copies.push(SecondCopy { place, is_lingering: is_lingering || lingers_there });
             }

@@ -46,7 +46,7 @@ pub const GREY_SEEDS: std::ops::Range<u64> = 300_000_000..400_000_000;
 /// In these, indexes are global. The even ones move ranges too, and one in three takes stock.
 pub const GLOBAL_INDEX_SEEDS: std::ops::Range<u64> = 400_000_000..500_000_000;
 
-/// Those of them that drain one of six groups or more, which is enough for another to take a keeper's place.
+/// Those of them that drain one of six groups or more, which is enough for another to take an index shard's place.
 pub const HEIR_SEEDS: std::ops::Range<u64> = 450_000_000..500_000_000;
 
 /// These also run joins and `$out`, and let documents expire. The even ones move ranges too, and half have global indexes.

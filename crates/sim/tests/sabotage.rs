@@ -32,7 +32,7 @@ fn catch(rule: Rule) -> Option<String> {
     Rule::switch_off(Some(rule));
     let script = match rule {
         Rule::ConfirmLeadership => "deposed_primary",
-        Rule::ConfirmKeeper => "deposed_keeper",
+        Rule::ConfirmIndexShard => "deposed_keeper",
         Rule::AbortForNewGeneration | Rule::ReadyFromFill => "new_generation",
         Rule::RetireBeforeRemoval => "retiring_generation",
         Rule::InheritLocks => "inherited_prepare",
@@ -67,7 +67,7 @@ fn catch(rule: Rule) -> Option<String> {
         | Rule::PostBeforeInserting
         | Rule::WriteAbovePosting
         | Rule::PrepareAbovePosting
-        | Rule::AskEveryKeeper
+        | Rule::AskEveryIndexShard
         | Rule::LookupRaisesClock
         | Rule::LookUpAgain
         | Rule::OwnersAtReadTime
@@ -78,7 +78,7 @@ fn catch(rule: Rule) -> Option<String> {
         Rule::ClaimToStart | Rule::ClaimToCommit | Rule::CarryClaims | Rule::CloseClaimReplicas => {
             return catch_by_seed(rule, STRAY_SEEDS.start);
         }
-        Rule::CopyLeavingKeeper => return catch_by_seed(rule, HEIR_SEEDS.start),
+        Rule::CopyLeavingIndexShard => return catch_by_seed(rule, HEIR_SEEDS.start),
         Rule::RetestExpiry => return catch_by_seed(rule, PIPELINE_SEEDS.start),
         _ => return catch_by_seed(rule, 0),
     };

@@ -36,8 +36,8 @@ const RESHAPING_PATHS: [Path; 12] = [
 
 const GLOBAL_INDEX_PATHS: [Path; 10] = [
     Path::Posted,
-    Path::PostedToSecondKeeper,
-    Path::PostedToThirdKeeper,
+    Path::PostedToSecondIndexShard,
+    Path::PostedToThirdIndexShard,
     Path::PostingDemanded,
     Path::LookedUp,
     Path::LookupRefused,

@@ -194,16 +194,16 @@ impl Worker {
                 return Ok(());
             }
             self.call_off_moves(&entry, &|running| running.involves(id)).await?;
-            while entry.keepers().contains(&id)
+            while entry.index_shards().contains(&id)
                 && let Some(route) = self.load_same(&entry).await?
             {
                 if let Some(next) = route.entry().retire_generations_kept_by(id) {
                     self.store_entry(&next).await?;
                     continue;
                 }
-                // Any keeper that has heard turns away the routers with an older route.
+                // Any index shard that has heard turns away the routers with an older route.
                 let install = || Request::Install(route.entry().install());
-                self.call_each(&route.entry().keepers(), |_| install()).detach();
+                self.call_each(&route.entry().index_shards(), |_| install()).detach();
                 return if is_listed { self.call(id, install(), None).await.reply().map(drop) } else { Ok(()) };
             }
             Ok(())

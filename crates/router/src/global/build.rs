@@ -19,9 +19,9 @@ use crate::operation::Scope;
 use crate::read::{Scan, ScanPlan, shared};
 
 const POSTINGS_AT_ONCE: usize = 2048;
-/// A leaving keeper's entries all go to a few groups, so each page of them takes at least this long.
+/// A leaving index shard's entries all go to a few groups, so each page of them takes at least this long.
 const INHERITED_PAGE_TIME: Duration = Duration::from_millis(60);
-/// How long a command spends on a collection's global indexes, before it leaves them to the steward.
+/// How long a command spends on a collection's global indexes, before it leaves them to the index manager.
 const COMMAND_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// Brings one collection's generations to what they should be.
@@ -50,7 +50,7 @@ impl Builder<'_> {
             let entry = route.entry();
             if let Some(next) = entry.review_generations(Circumstances { staying: &staying, groups_min, worn })? {
                 worker.store_entry(&next).await?;
-            } else if entry.retiring_keepers().is_empty() {
+            } else if entry.retiring_index_shards().is_empty() {
                 let filling = entry.generations.iter().filter(|generation| generation.phase == Phase::Filling);
                 return Ok(filling.map(|generation| generation.definition.clone()).collect());
             } else {
@@ -62,9 +62,9 @@ impl Builder<'_> {
 
     /// Stores `next`, which lacks some of the generations that are retiring in `entry`. Whether it was stored.
     pub(crate) async fn remove_retiring(&self, entry: &CollectionEntry, next: &CollectionEntry) -> Result<bool, Cause> {
-        let (worker, keepers) = (self.worker, entry.retiring_keepers());
+        let (worker, index_shards) = (self.worker, entry.retiring_index_shards());
         if Rule::RetireBeforeRemoval.holds() {
-            worker.call_each(&keepers, |_| Request::Install(entry.install())).all().await?;
+            worker.call_each(&index_shards, |_| Request::Install(entry.install())).all().await?;
         }
         let is_stored = worker.store_entry(next).await?;
         if is_stored {
@@ -143,12 +143,14 @@ impl Builder<'_> {
         Ok(operation.read_time)
     }
 
-    /// A generation that only changes the keepers need not read the documents: whatever was written without posting to it
+    /// A generation that only changes the index shards need not read the documents: whatever was written without posting to it
     /// had been posted to the ready one. Returns the time that both serve from, or `None` if there is none to copy.
     async fn copy_predecessor(&self, route: &Arc<Route>, target: &GlobalIndex) -> Result<Option<Timestamp>, Cause> {
         let predecessor = route.global_indexes().iter().find_map(|it| match it.phase {
-            // With the same keepers, the point is to leave its stale entries behind.
-            Phase::Ready(from) if it.definition.index == target.index && it.definition.keepers != target.keepers => {
+            // With the same index shards, the point is to leave its stale entries behind.
+            Phase::Ready(from)
+                if it.definition.index == target.index && it.definition.index_shards != target.index_shards =>
+            {
                 Some((&it.definition, from))
             }
             _ => None,
@@ -156,11 +158,11 @@ impl Builder<'_> {
         let Some((source, from)) = predecessor else { return Ok(None) };
         let operation = self.worker.operation(Scope::Plain);
         let shares_rows = source.stored_as == target.stored_as;
-        let places = source.keepers.iter().enumerate();
-        let changed = places.filter(|&(place, keeper)| {
-            !shares_rows || target.keepers.get(place) != Some(keeper) && Rule::CopyLeavingKeeper.holds()
+        let places = source.index_shards.iter().enumerate();
+        let changed = places.filter(|&(place, index_shard)| {
+            !shares_rows || target.index_shards.get(place) != Some(index_shard) && Rule::CopyLeavingIndexShard.holds()
         });
-        for keeper in changed.map(|(_, &keeper)| keeper).collect::<BTreeSet<_>>() {
+        for index_shard in changed.map(|(_, &index_shard)| index_shard).collect::<BTreeSet<_>>() {
             let mut unread = Some(KeyRange::full()).filter(|_| Rule::FillBeforeReady.holds());
             while let Some(keys) = unread.clone() {
                 let due = self.worker.now().instant + INHERITED_PAGE_TIME;
@@ -169,7 +171,7 @@ impl Builder<'_> {
                     return Ok(None);
                 }
                 let lookup = Lookup {
-                    collection: route.reference(keeper),
+                    collection: route.reference(index_shard),
                     generation: source.generation,
                     ranges: vec![keys],
                     reverse: false,
@@ -177,9 +179,9 @@ impl Builder<'_> {
                     time: ReadTime::Fresh { floor: self.worker.floor() },
                     spares: 0,
                 };
-                let page = match Fault::unless_moved(operation.ask_keeper(&route, keeper, lookup).await)? {
+                let page = match Fault::unless_moved(operation.ask_index_shard(&route, index_shard, lookup).await)? {
                     Some(Some(page)) => page,
-                    // Only the documents say which keepers an irregular one concerns, or what a lost keeper had.
+                    // Only the documents say which index shards an irregular one concerns, or what a lost index shard had.
                     Some(None) => return Ok(None),
                     None => continue,
                 };

@@ -16,7 +16,7 @@ use futures::future::try_join_all;
 use rustc_hash::FxBuildHasher;
 use waybill_catalog::{Groups, Phase, Route};
 use waybill_document::{Candidate, Filter, KeyRange, Sort, field, plan, trusted};
-use waybill_protocol::{Document, Entries, GroupId, IndexId, Keepers, Lookup, Query, ReadTime, Rule, Timestamp};
+use waybill_protocol::{Document, Entries, GroupId, IndexId, IndexShards, Lookup, Query, ReadTime, Rule, Timestamp};
 
 use super::misses::QueryKind;
 use crate::error::{Fault, unexpected_reply};
@@ -45,7 +45,7 @@ pub(crate) struct Narrowing {
 
 /// One value of the index's first field.
 struct Value {
-    keepers: Keepers,
+    index_shards: IndexShards,
     ranges: Vec<KeyRange>,
 }
 
@@ -77,7 +77,7 @@ impl Narrowing {
         }
         let filter = Filter::parse(trusted(&query.filter)).ok()?;
         let sort = query.sort.as_ref().map(|sort| Sort::parse(trusted(sort))).transpose().ok()?;
-        // A keeper that could have a document with an array says so, and is not used.
+        // An index shard that could have a document with an array says so, and is not used.
         let candidates: Vec<_> = usable.iter().map(|it| Candidate { spec: &it.spec, multikey: false }).collect();
         let plan = plan(&filter, sort.as_ref(), hint, &candidates).ok()?;
         let global = usable[plan.index?];
@@ -96,12 +96,13 @@ impl Narrowing {
         let kind = (route.entry().id, global.definition.generation, &values, query.filter.len(), limit);
         let kind = QueryKind(FxBuildHasher.hash_one(kind));
         let value = |value: Vec<u8>| {
-            let (keepers, keys) = (global.definition.keepers_of(&value), KeyRange::prefixed(value));
-            Value { keepers, ranges: plan.ranges.iter().filter_map(|range| range.intersection(&keys)).collect() }
+            let (index_shards, keys) = (global.definition.index_shards_of(&value), KeyRange::prefixed(value));
+            Value { index_shards, ranges: plan.ranges.iter().filter_map(|range| range.intersection(&keys)).collect() }
         };
         let values: Vec<_> = values.into_iter().map(value).collect();
         // The query must not come to wait for an election that it could have ignored.
-        if !values.iter().flat_map(|value| value.keepers.groups()).all(|keeper| targets.contains(keeper)) {
+        if !values.iter().flat_map(|value| value.index_shards.groups()).all(|index_shard| targets.contains(index_shard))
+        {
             return None;
         }
         let entries_max = targets.len().max(ENTRIES_AMPLE);
@@ -142,13 +143,14 @@ impl Narrowing {
         time: ReadTime,
         entries: usize,
     ) -> Result<Option<Candidates>, Fault> {
-        // A deposed keeper can answer for the snapshot. But it lacks the entries of the transaction's own writes, and those
+        // A deposed index shard can answer for the snapshot. But it lacks the entries of the transaction's own writes, and those
         // that lead to groups which the snapshot must catch up with.
         let lookup_time = match operation.transaction() {
             Some(transaction) => ReadTime::Fresh { floor: transaction.snapshot },
             None => time,
         };
-        let Some(found) = self.ask_keepers(operation, route, lookup_time, entries, &KeyRange::full()).await? else {
+        let Some(found) = self.ask_index_shards(operation, route, lookup_time, entries, &KeyRange::full()).await?
+        else {
             return Ok(None);
         };
         let unread = found.iter().filter_map(|entries| entries.next.as_ref());
@@ -166,7 +168,7 @@ impl Narrowing {
         };
         let mut groups = owners(route, &found, keys.as_ref(), owned_at);
         // Some group must still check the query, and the time.
-        groups.extend(groups.is_empty().then_some(self.values[0].keepers.groups()[0]));
+        groups.extend(groups.is_empty().then_some(self.values[0].index_shards.groups()[0]));
         let time = found.iter().map(|entries| entries.time).min().ok_or_else(unexpected_reply)?;
         Ok(Some(Candidates { groups, keys, time }))
     }
@@ -180,7 +182,7 @@ impl Narrowing {
         time: Timestamp,
     ) -> Result<Option<Groups>, Fault> {
         let (keys, entries) = (candidates.keys.clone().unwrap_or_else(KeyRange::full), 4 * self.entries_max);
-        let found = self.ask_keepers(operation, route, ReadTime::At(time), entries, &keys).await?;
+        let found = self.ask_index_shards(operation, route, ReadTime::At(time), entries, &keys).await?;
         let complete = found.filter(|found| found.iter().all(|entries| entries.next.is_none()));
         let missed = |groups: Groups| groups.into_iter().filter(|group| !candidates.groups.contains(group)).collect();
         Ok(complete.map(|found| missed(owners(route, &found, None, time))))
@@ -192,7 +194,7 @@ impl Narrowing {
         shared(rawdoc! { "hint": self.index_name.as_str(), "from": binary(&keys.start), "until": binary(&keys.end) })
     }
 
-    async fn ask_keepers(
+    async fn ask_index_shards(
         &self,
         operation: &Operation,
         route: &Arc<Route>,
@@ -201,12 +203,13 @@ impl Narrowing {
         keys: &KeyRange,
     ) -> Result<Option<Vec<Entries>>, Fault> {
         let asks = self.values.iter().flat_map(|value| {
-            let keepers = value.keepers.groups().iter().take(if Rule::AskEveryKeeper.holds() { usize::MAX } else { 2 });
-            keepers.map(|&keeper| (keeper, &value.ranges))
+            let index_shards =
+                value.index_shards.groups().iter().take(if Rule::AskEveryIndexShard.holds() { usize::MAX } else { 2 });
+            index_shards.map(|&index_shard| (index_shard, &value.ranges))
         });
-        let asks = asks.map(async |(keeper, ranges)| {
+        let asks = asks.map(async |(index_shard, ranges)| {
             let lookup = Lookup {
-                collection: route.reference(keeper),
+                collection: route.reference(index_shard),
                 generation: self.generation,
                 ranges: ranges.iter().filter_map(|range| range.intersection(keys)).collect(),
                 reverse: self.reverse,
@@ -214,7 +217,7 @@ impl Narrowing {
                 time,
                 spares: self.spares.take(),
             };
-            operation.ask_keeper(route, keeper, lookup).await
+            operation.ask_index_shard(route, index_shard, lookup).await
         });
         Ok(try_join_all(asks).await?.into_iter().collect())
     }

@@ -1,4 +1,4 @@
-//! Posting entries to their keepers.
+//! Posting entries to their index shards.
 
 use std::cell::RefCell;
 use std::pin::pin;
@@ -14,8 +14,8 @@ use waybill_protocol::{Change, GroupId, Post, Posting, PostingDigest, Request, S
 use crate::Operation;
 use crate::error::Fault;
 
-/// After this long without an answer from one keeper, the next is tried too.
-const KEEPER_PATIENCE: Duration = Duration::from_millis(30);
+/// After this long without an answer from one index shard, the next is tried too.
+const INDEX_SHARD_PATIENCE: Duration = Duration::from_millis(30);
 const POSTINGS_PER_REQUEST_MAX: usize = 256;
 const REMEMBERED_MAX: usize = 1 << 16;
 
@@ -46,14 +46,15 @@ impl Poster {
         postings.retain(|posting| !self.0.borrow().contains(&posting.digest(id)));
         postings.sort_unstable();
         postings.dedup();
-        // A keeper ignores a generation that it does not know, so it must be brought to a version that has them all.
+        // An index shard ignores a generation that it does not know, so it must be brought to a version that has them all.
         let mut route = route.clone();
         while postings.iter().any(|posting| posting.stored_as > route.entry().last_index) {
             let later = operation.worker.route_after(&route).await?;
             route = later.filter(|later| later.entry().id == id).ok_or(Fault::Moved)?;
         }
-        let batches =
-            postings.chunk_by(|a, b| a.keepers == b.keepers).flat_map(|it| it.chunks(POSTINGS_PER_REQUEST_MAX));
+        let batches = postings
+            .chunk_by(|a, b| a.index_shards == b.index_shards)
+            .flat_map(|it| it.chunks(POSTINGS_PER_REQUEST_MAX));
         try_join_all(batches.map(|batch| post_to_any(operation, &route, batch))).await?;
 
         operation.worker.process().postings.add(postings.len() as u64);
@@ -67,27 +68,27 @@ impl Poster {
 }
 
 async fn post_to_any(operation: &Operation, route: &Arc<Route>, postings: &[Posting]) -> Result<(), Fault> {
-    let (worker, mut keepers) = (&operation.worker, Groups::from_slice(postings[0].keepers.groups()));
+    let (worker, mut index_shards) = (&operation.worker, Groups::from_slice(postings[0].index_shards.groups()));
     let now = worker.now().instant;
-    keepers.sort_by_key(|&keeper| worker.0.links.borrow().is_silent(now, keeper));
-    post_in_turn(operation, route, postings, &keepers).await
+    index_shards.sort_by_key(|&index_shard| worker.0.links.borrow().is_silent(now, index_shard));
+    post_in_turn(operation, route, postings, &index_shards).await
 }
 
-/// Turns to the rest if the first keeper fails or is slow, and takes whichever answers first.
+/// Turns to the rest if the first index shard fails or is slow, and takes whichever answers first.
 async fn post_in_turn(
     operation: &Operation,
     route: &Arc<Route>,
     postings: &[Posting],
-    keepers: &[GroupId],
+    index_shards: &[GroupId],
 ) -> Result<(), Fault> {
     let (worker, post) =
-        (&operation.worker, Post { collection: route.reference(keepers[0]), postings: postings.to_vec() });
-    let mut first = pin!(async { operation.ask(route, keepers[0], Request::Post(post)).await.map(drop) });
-    if keepers.len() == 1 {
+        (&operation.worker, Post { collection: route.reference(index_shards[0]), postings: postings.to_vec() });
+    let mut first = pin!(async { operation.ask(route, index_shards[0], Request::Post(post)).await.map(drop) });
+    if index_shards.len() == 1 {
         return first.await;
     }
-    let rest = || Box::pin(post_in_turn(operation, route, postings, &keepers[1..]));
-    match worker.until(worker.now().instant + KEEPER_PATIENCE, first.as_mut()).await {
+    let rest = || Box::pin(post_in_turn(operation, route, postings, &index_shards[1..]));
+    match worker.until(worker.now().instant + INDEX_SHARD_PATIENCE, first.as_mut()).await {
         Some(Err(Fault::Failed(_))) => rest().await,
         Some(result) => result,
         None => match select(first, rest()).await {

@@ -21,7 +21,7 @@ use crate::operation::Scope;
 use crate::{Operation, Worker};
 
 /// A read must not wait out the election of a group that has only a guess to offer.
-const KEEPER_PATIENCE: Duration = Duration::from_millis(50);
+const INDEX_SHARD_PATIENCE: Duration = Duration::from_millis(50);
 
 impl Operation {
     /// If the plan is such a lookup, and there are enough `targets` to be worth another round trip.
@@ -36,18 +36,18 @@ impl Operation {
 
 impl Worker {
     pub(super) async fn whereabouts(&self, route: &Route, key: SightingKey) -> Option<GroupId> {
-        let (keeper, now) = (route.keeper_of(key), self.now().instant);
+        let (index_shard, now) = (route.index_shard_of(key), self.now().instant);
         // Not merely silent: that would turn one group's brief stall into reads of every group.
-        self.0.links.borrow().serving_term(keeper)?;
-        let asked = pin!(self.call(keeper, Request::Whereabouts(key), None));
-        match self.until(now + KEEPER_PATIENCE, asked).await?.result {
+        self.0.links.borrow().serving_term(index_shard)?;
+        let asked = pin!(self.call(index_shard, Request::Whereabouts(key), None));
+        match self.until(now + INDEX_SHARD_PATIENCE, asked).await?.result {
             Ok(Reply::Whereabouts(group)) => group,
             _ => None,
         }
     }
 
     pub(super) fn report_sighting(&self, route: &Route, key: SightingKey, group: GroupId) {
-        self.0.links.borrow_mut().report_sighting(route.keeper_of(key), Sighting { key, group });
+        self.0.links.borrow_mut().report_sighting(route.index_shard_of(key), Sighting { key, group });
     }
 
     /// As it is sent, since nothing is harmed if it then fails.

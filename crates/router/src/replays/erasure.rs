@@ -80,7 +80,7 @@ impl Worker {
         let directory = &self.process().directory;
         let removed = directory.groups().into_iter().filter(|&group| directory.is_removed(group));
         let mut restored = Vec::new();
-        for name in removed.map(Some).chain([None]).map(|keeper| as_kept(session, keeper)) {
+        for name in removed.map(Some).chain([None]).map(|index_shard| as_kept(session, index_shard)) {
             for document in self.outcomes_under(&session_prefix(name)).await? {
                 let fields = trusted(&document);
                 if fields.get_bool("certain")? && fields.get_str("backup").is_ok_and(|it| it == backup) {

@@ -145,11 +145,11 @@ impl Worker {
             let task =
                 (version, &claim_replicas, [donor, recipient].map(|group| self.process().group_incarnations.of(group)));
             // The catalog's group has no entry.
-            let (keeper, name) = match recipient {
+            let (index_shard, name) = match recipient {
                 GroupId::CATALOG => (donor, "seats_out".to_owned()),
                 _ => (recipient, format!("seats_from_{}", donor.0)),
             };
-            let (mut next, mut bookmark) = (None, Bookmark::new(self, keeper, &name, &task));
+            let (mut next, mut bookmark) = (None, Bookmark::new(self, index_shard, &name, &task));
             loop {
                 let list =
                     Transfer::YieldClaimReplicas { version, claim_replicas: claim_replicas.clone(), resume: next };

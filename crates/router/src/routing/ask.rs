@@ -51,18 +51,18 @@ impl Operation {
         }
     }
 
-    /// `None` if the keeper cannot say.
-    pub(crate) async fn ask_keeper(
+    /// `None` if the index shard cannot say.
+    pub(crate) async fn ask_index_shard(
         &self,
         route: &Arc<Route>,
-        keeper: GroupId,
+        index_shard: GroupId,
         lookup: Lookup,
     ) -> Result<Option<Entries>, Fault> {
         // A successor has none of its predecessor's entries, and is sure to know that only once it has joined.
         let group_incarnations = &self.worker.process().group_incarnations;
         let (successors, is_joining) =
-            (group_incarnations.successors_listed_by(), group_incarnations.is_joining_successor(keeper));
-        match self.ask(route, keeper, Request::LookUp(lookup)).await? {
+            (group_incarnations.successors_listed_by(), group_incarnations.is_joining_successor(index_shard));
+        match self.ask(route, index_shard, Request::LookUp(lookup)).await? {
             (_, Reply::Entries(_)) if is_joining || group_incarnations.successors_listed_by() != successors => Ok(None),
             (_, Reply::Entries(entries)) => Ok(entries),
             _ => Err(unexpected_reply().into()),

@@ -291,8 +291,8 @@ impl Links {
         self.groups.get_mut(&group).into_iter().for_each(|group| group.finished.push(attempt));
     }
 
-    pub(crate) fn report_sighting(&mut self, keeper: GroupId, sighting: Sighting) {
-        if let Some(group) = self.groups.get_mut(&keeper).filter(|it| it.sightings.len() < UNSENT_SIGHTINGS_MAX) {
+    pub(crate) fn report_sighting(&mut self, index_shard: GroupId, sighting: Sighting) {
+        if let Some(group) = self.groups.get_mut(&index_shard).filter(|it| it.sightings.len() < UNSENT_SIGHTINGS_MAX) {
             group.sightings.push(sighting);
         }
     }

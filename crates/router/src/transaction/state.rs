@@ -25,7 +25,7 @@ pub(crate) struct Transaction {
     pub(super) attempt: Attempt,
     pub(crate) snapshot: Timestamp,
     pub(crate) epoch: Epoch,
-    /// By then the keepers of global indexes had all its entries.
+    /// By then the index shards of global indexes had all its entries.
     pub(crate) posted_at: Timestamp,
     pub(super) age: Timestamp,
     pub(super) pass: Option<Pass>,

@@ -344,7 +344,7 @@ impl Operation {
         Ok(())
     }
 
-    /// An ordered batch goes to one group at a time, and would otherwise wait for a keeper before each.
+    /// An ordered batch goes to one group at a time, and would otherwise wait for an index shard before each.
     async fn post_ahead(&self, batch: &mut Batch, route: &Arc<Route>) -> Result<(), Cause> {
         let first = batch.order.first_unsent();
         batch.posted_until = batch.writes.len().min(first + POSTED_AHEAD);

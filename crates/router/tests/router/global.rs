@@ -47,9 +47,9 @@ fn a_page_is_not_cut_off_in_another_index_that_has_taken_the_name() {
     assert_eq!(numbers(&cluster.finish(page).unwrap(), "_id"), [0, 1]);
 }
 
-/// Each statement may reach another thread, whose links may still lead to a keeper's deposed primary.
+/// Each statement may reach another thread, whose links may still lead to an index shard's deposed primary.
 #[test]
-fn a_transaction_looks_for_its_own_entries_only_where_a_keeper_proves_that_it_leads() {
+fn a_transaction_looks_for_its_own_entries_only_where_an_index_shard_proves_that_it_leads() {
     let mut cluster = with_orders();
     let found = cluster.run(0, async |client| {
         let mut operation = client.in_transaction(id(1)).begin().await?;
@@ -91,7 +91,7 @@ fn entries_that_were_made_to_collide_in_a_fast_hash_are_both_posted() {
 }
 
 #[test]
-fn removing_a_keeper_copies_only_its_entries_and_reads_no_document() {
+fn removing_an_index_shard_copies_only_its_entries_and_reads_no_document() {
     const ORDERS: i32 = 5000;
     let mut cluster = Cluster::with_balancer(6, Some(std::time::Duration::from_millis(200)));
     let key = bytes(rawdoc! { "_id": "hashed" });
@@ -138,7 +138,7 @@ fn a_query_takes_as_few_requests_at_300_groups_as_at_60() {
         cluster.pass(100);
 
         let page = Find { limit: Some(20), ..first_two_orders() };
-        // Three keepers, and then a group for each entry at most. A page reads two more than it needs.
+        // Three index shards, and then a group for each entry at most. A page reads two more than it needs.
         for (query, rows, requests_max) in [(page, 20, 3 + 22), (find(rawdoc! { "customer": 0 }), 3, 3 + 3)] {
             cluster.requests.clear();
             assert_eq!(cluster.run(0, async |client| client.find(query).await).unwrap().len(), rows);
@@ -223,7 +223,7 @@ fn a_fill_whose_router_died_goes_on_from_where_it_was() {
 }
 
 #[test]
-fn an_index_that_began_in_two_groups_gains_its_third_keeper() {
+fn an_index_that_began_in_two_groups_gains_its_third_index_shard() {
     let mut cluster = Cluster::with_balancer(3, Some(std::time::Duration::from_millis(200)));
     let site = |site: i32| bytes(rawdoc! { "site": site });
     cluster.run(0, async move |client| client.begin().await?.shard_collection(STOCK, site(1), false).await).unwrap();
@@ -248,7 +248,7 @@ fn an_index_that_began_in_two_groups_gains_its_third_keeper() {
 }
 
 #[test]
-fn a_keeper_that_was_formed_again_hides_no_document_of_another_group() {
+fn an_index_shard_that_was_formed_again_hides_no_document_of_another_group() {
     let mut cluster = Cluster::with_sites();
     let orders = (0..30).map(|id| insert(rawdoc! { "_id": id, "site": 0, "customer": id })).collect();
     cluster.run(0, async |client| client.write_all(orders, false).await).unwrap();

@@ -2,7 +2,7 @@
 //! share of the entries, and counting the traffic that decides which indexes are global.
 
 mod demand;
-pub(crate) mod keeper;
+pub(crate) mod index_shard;
 mod newcomers;
 mod traffic;
 

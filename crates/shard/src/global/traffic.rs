@@ -44,7 +44,7 @@ impl Traffic {
         }
     }
 
-    /// Of a document that was given to a keeper as irregular.
+    /// Of a document that was given to an index shard as irregular.
     pub(crate) fn note_irregular(&mut self, collection: &CollectionState, global: &GlobalIndex) {
         self.count(collection, global.index, |it| it.is_irregular = true);
     }

@@ -23,7 +23,7 @@ const ARRIVAL_PAUSE: std::time::Duration = std::time::Duration::from_millis(20);
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct OrphanRanges {
     /// This group. Absent until it first takes part in a move, and so hides nothing.
-    keeper: Option<GroupId>,
+    index_shard: Option<GroupId>,
     /// No two of these, nor one of these and one of `sweeps`, have a key in common.
     pub(super) inbound: Vec<Inbound>,
     pub(super) sweeps: Vec<Sweep>,
@@ -72,9 +72,9 @@ impl Sweep {
 
 impl CollectionState {
     pub(crate) fn shows(&self, body: &[u8], time: Timestamp) -> bool {
-        let Some(keeper) = self.orphan_ranges.keeper else { return true };
+        let Some(index_shard) = self.orphan_ranges.index_shard else { return true };
         (self.orphan_ranges.is_tidy() && time >= self.orphan_ranges.tidy_since)
-            || self.definition.ownership.owner(&self.shard_key_of(body), time) == Some(keeper)
+            || self.definition.ownership.owner(&self.shard_key_of(body), time) == Some(index_shard)
             || !Rule::HideOrphans.holds()
     }
 
@@ -163,7 +163,7 @@ impl Shard {
 
     pub(super) fn change_orphan_ranges(&mut self, id: CollectionId, change: impl FnOnce(&mut OrphanRanges)) {
         let Some(mut orphan_ranges) = self.collections.known(id).map(|held| held.orphan_ranges.clone()) else { return };
-        orphan_ranges.keeper = Some(self.group);
+        orphan_ranges.index_shard = Some(self.group);
         change(&mut orphan_ranges);
         if !orphan_ranges.sweeps.is_empty() {
             self.moves.sweeps.insert(id);

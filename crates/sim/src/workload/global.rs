@@ -80,7 +80,7 @@ impl Form {
 }
 
 impl Client {
-    /// It shares its period with the steward, which must run.
+    /// It shares its period with the index manager, which must run.
     pub(crate) async fn stop_balancer(mut self) -> Result<(), Violation> {
         self.must(ADMIN, doc! {"balancerStop": 1}).await
     }

@@ -410,13 +410,15 @@ impl World {
 fn global_path_of(request: &Request, to: GroupId) -> Option<Path> {
     match request {
         Request::Post(post) => {
-            let place = post.postings.first()?.keepers.groups().iter().position(|&keeper| keeper == to)?;
-            [None, Some(Path::PostedToSecondKeeper), Some(Path::PostedToThirdKeeper)][place]
+            let place =
+                post.postings.first()?.index_shards.groups().iter().position(|&index_shard| index_shard == to)?;
+            [None, Some(Path::PostedToSecondIndexShard), Some(Path::PostedToThirdIndexShard)][place]
         }
         Request::Read(read) => field(trusted(read.query.hint.as_ref()?), "until").map(|_| Path::PageCutOff),
         Request::Install(install) => {
             let (newest, others) = install.collection.global_indexes.split_last()?;
-            let is_alike = |other: &GlobalIndex| (other.index, &other.keepers) == (newest.index, &newest.keepers);
+            let is_alike =
+                |other: &GlobalIndex| (other.index, &other.index_shards) == (newest.index, &newest.index_shards);
             others.iter().any(is_alike).then_some(Path::GenerationRebuilt)
         }
         _ => None,

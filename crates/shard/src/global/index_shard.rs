@@ -22,7 +22,7 @@ const ENTRIES_MAX: u32 = 1024;
 const NEWCOMERS_MAX: usize = 3;
 const RANGES_MAX: usize = 256;
 
-/// What a keeper knows of one generation, beside its entries.
+/// What an index shard knows of one generation, beside its entries.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Kept {
     #[serde(deserialize_with = "waybill_protocol::countable")]

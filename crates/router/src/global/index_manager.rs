@@ -1,5 +1,5 @@
-//! The steward: it withdraws the global indexes that do not pay, brings back those that would, and replaces generations
-//! that have gone stale or whose keepers are leaving.
+//! The index manager: it withdraws the global indexes that do not pay, brings back those that would, and replaces generations
+//! that have gone stale or whose index shards are leaving.
 //!
 //! Like the balancer, it runs on the router that the catalog's primary names, and two at once do no harm.
 
@@ -21,24 +21,27 @@ use crate::worker::Chore;
 /// An index is built again at most this often.
 const WITHDRAWN_SECONDS_MIN: u32 = 60 * 60;
 
-pub(crate) struct Steward {
+pub(crate) struct IndexManager {
     worker: Worker,
     period: Duration,
     rounds: u64,
     accounts: BTreeMap<(CollectionId, IndexId), Account>,
 }
 
-impl Steward {
+impl IndexManager {
     pub(crate) async fn run(worker: Worker, period: Duration) {
-        let mut steward = Self { worker, period, rounds: 0, accounts: BTreeMap::new() };
+        let mut index_manager = Self { worker, period, rounds: 0, accounts: BTreeMap::new() };
         loop {
-            let began = steward.worker.now().instant;
-            if let Err(cause) = steward.round().await {
+            let began = index_manager.worker.now().instant;
+            if let Err(cause) = index_manager.round().await {
                 tracing::debug!(%cause, "a review of the global indexes failed");
             }
-            steward.rounds += 1;
+            index_manager.rounds += 1;
             // A large catalog makes for long rounds, which must not take up the router.
-            steward.worker.sleep(period.max(4 * (steward.worker.now().instant - began)).min(4 * period)).await;
+            index_manager
+                .worker
+                .sleep(period.max(4 * (index_manager.worker.now().instant - began)).min(4 * period))
+                .await;
         }
     }
 
