@@ -1,8 +1,8 @@
-//! The fields by which one document can be looked up without its shard key, and which group keeps each sighting.
+//! The fields by which one document can be looked up without its shard key, and which group keeps each location hint.
 
 use bson::{RawBsonRef, RawDocument};
 use waybill_document::{Filter, KeyPattern, WorkMeter, field, key, trusted};
-use waybill_protocol::{GroupId, IndexId, SightingKey};
+use waybill_protocol::{GroupId, IndexId, LocationHintKey};
 
 use crate::CollectionEntry;
 
@@ -29,18 +29,18 @@ impl LookupFields {
         Self(fields.map(|(index, path)| LookupField { path: path.to_owned(), salt: salt(index) }).collect())
     }
 
-    pub fn keys_of<'a>(&'a self, document: &'a RawDocument) -> impl Iterator<Item = SightingKey> + 'a {
+    pub fn keys_of<'a>(&'a self, document: &'a RawDocument) -> impl Iterator<Item = LocationHintKey> + 'a {
         let meter = WorkMeter::start();
         self.0.iter().take_while(move |_| meter.check().is_ok()).filter_map(move |lookup| {
             let mut names = lookup.path.split('.');
             let value = names.try_fold(RawBsonRef::from(document), |value, name| field(value.as_document()?, name))?;
-            // An array is found by its elements, and those are sighted when they are first looked up.
+            // An array is found by its elements, and those are located when they are first looked up.
             value.as_array().is_none().then(|| lookup.key(value))?
         })
     }
 
     /// For the first of the fields that the filter fixes. Not if it gives an `_id`, whose twin may come first.
-    pub fn key_in(&self, filter: &Filter) -> Option<SightingKey> {
+    pub fn key_in(&self, filter: &Filter) -> Option<LocationHintKey> {
         if filter.equality("_id").is_some() {
             return None;
         }
@@ -50,13 +50,13 @@ impl LookupFields {
 }
 
 impl LookupField {
-    fn key(&self, value: RawBsonRef) -> Option<SightingKey> {
-        Some(SightingKey(key::hash(value).ok()? as u64 ^ self.salt))
+    fn key(&self, value: RawBsonRef) -> Option<LocationHintKey> {
+        Some(LocationHintKey(key::hash(value).ok()? as u64 ^ self.salt))
     }
 }
 
 /// Lamping and Veach's jump consistent hash, so that one more group takes only its share from the others.
-pub(crate) fn index_shard(key: SightingKey, groups: &[GroupId]) -> GroupId {
+pub(crate) fn index_shard(key: LocationHintKey, groups: &[GroupId]) -> GroupId {
     let (mut state, mut place) = (key.0, 0);
     loop {
         state = state.wrapping_mul(2_862_933_555_777_941_757).wrapping_add(1);

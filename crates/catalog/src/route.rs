@@ -7,7 +7,7 @@ use smallvec::{SmallVec, smallvec};
 use waybill_document::{
     Filter, FilterCache, IndexSpec, KeyPattern, KeyRange, Result, Validator, WorkMeter, field, timeless_clauses,
 };
-use waybill_protocol::{CollectionRef, GlobalIndex, GroupId, KeySpan, Posting, SessionId, SightingKey, Timestamp};
+use waybill_protocol::{CollectionRef, GlobalIndex, GroupId, KeySpan, LocationHintKey, Posting, SessionId, Timestamp};
 
 use crate::fields::malformed;
 use crate::layout::place_of;
@@ -124,8 +124,8 @@ impl Route {
             .flatten()
     }
 
-    /// The group that remembers this key's sighting.
-    pub fn index_shard_of(&self, key: SightingKey) -> GroupId {
+    /// The group that remembers this key's location hint.
+    pub fn index_shard_of(&self, key: LocationHintKey) -> GroupId {
         index_shard(key, &self.groups)
     }
 

@@ -52,7 +52,7 @@ pub use message::{
 };
 pub use ownership::{Handovers, KeySpan, MovesBegun, Ownership, PastMove};
 pub use place::{Lead, Place};
-pub use read::{Expiry, Page, Pin, Query, Read, ReadTime, Sighting, SightingKey, Yield};
+pub use read::{Expiry, LocationHint, LocationHintKey, Page, Pin, Query, Read, ReadTime, Yield};
 pub use rule::Rule;
 pub use session::{Glimpse, LiveSession, NameFilter, NameHash, Outcomes, SessionCursor, SessionPage};
 pub use transfer::{

@@ -9,10 +9,10 @@ use waybill_document::{Code, Error};
 
 use crate::{
     Attempt, CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimResult, CollectionId, CollectionRef, Decision, Entries, EntryCopy,
-    Footprint, GroupId, GroupIncarnation, InDoubt, IndexId, IndexTraffic, Install, Lead, LiveSession, Lookup, MemberId,
-    Membership, NameHash, Occupancy, Page, ParticipantList, Participation, Pin, Placement, Post, PrecommitRecord,
-    Prepare, Probe, Read, RequestId, RouterId, SessionCursor, SessionId, SessionPage, Sighting, SightingKey, Stall,
-    StatementResult, Survivors, Term, Timestamp, TransactionId, Transfer, Transferred, Vote, Write, Written,
+    Footprint, GroupId, GroupIncarnation, InDoubt, IndexId, IndexTraffic, Install, Lead, LiveSession, LocationHint,
+    LocationHintKey, Lookup, MemberId, Membership, NameHash, Occupancy, Page, ParticipantList, Participation, Pin,
+    Placement, Post, PrecommitRecord, Prepare, Probe, Read, RequestId, RouterId, SessionCursor, SessionId, SessionPage,
+    Stall, StatementResult, Survivors, Term, Timestamp, TransactionId, Transfer, Transferred, Vote, Write, Written,
 };
 
 pub const RELAY_NEWS_LIFETIME: Duration = Duration::from_secs(1);
@@ -47,7 +47,7 @@ pub enum RouterMessage {
     /// Every listed group has acknowledged `Decide`. If this is lost, the attempt comes back as `InDoubt`.
     Forget { attempt: Attempt },
     /// Hints, which may be lost, for `Request::Whereabouts`.
-    Sighted(Vec<Sighting>),
+    Located(Vec<LocationHint>),
     /// Asks any member to describe itself, for an operator. Answered with `Report` by the process around the node.
     Inspect { id: RequestId },
     /// A `DeferredWrite` to this document will follow, so its lock should not lapse. A hint, which may be lost.
@@ -132,8 +132,8 @@ pub enum Request {
     /// Groups build indexes by themselves. Answered with `Done` when this one is built, or with the error that
     /// stopped it.
     AwaitIndex { collection: CollectionId, index: IndexId },
-    /// Answered with `Whereabouts`: the group of the latest sighting, if it is remembered. Only a guess.
-    Whereabouts(SightingKey),
+    /// Answered with `Whereabouts`: the group of the latest location hint, if it is remembered. Only a guess.
+    Whereabouts(LocationHintKey),
     /// Answered with `WallClock`: a time that two of the group's members have reached.
     WallClock,
     /// Answered with `Footprint`.

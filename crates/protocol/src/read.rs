@@ -173,11 +173,11 @@ pub struct Pin(pub Bytes);
 
 /// A router put or found a document with some indexed value in this group. It may no longer be there.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Sighting {
-    pub key: SightingKey,
+pub struct LocationHint {
+    pub key: LocationHintKey,
     pub group: GroupId,
 }
 
 /// A hash of a collection, one of its indexes, and a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SightingKey(pub u64);
+pub struct LocationHintKey(pub u64);

@@ -153,7 +153,7 @@ impl Operation {
     ) -> Result<Vec<GroupPlan>, Fault> {
         let mut narrowed = None;
         if !route.global_indexes().is_empty() {
-            // As a snapshot, so that a sighting does not hide the index.
+            // As a snapshot, so that a location hint does not hide the index.
             let plan = ScanPlan { query: query.clone(), yields: Yield::Documents, limit, first_page: 1 };
             let scan = Scan::open(&mut self.worker.operation(Scope::Snapshot(None)), route.clone(), plan).await?;
             narrowed = Some(scan).filter(|scan| scan.narrowed_by.is_some());

@@ -43,7 +43,7 @@ pub struct Config {
     pub cursor_idle_limit: Duration,
     pub session_idle_limit: Duration,
     /// With fewer groups than this, asking them all for one document is as cheap as asking where it is.
-    pub sightings_from_groups: usize,
+    pub location_hints_from_groups: usize,
     /// A collection that is spread over this many groups has global indexes without asking for them.
     pub global_indexes_from_groups: usize,
     /// The fill of a global index records its progress each time that it has read this many.
@@ -164,7 +164,7 @@ impl Config {
             transaction_lifetime: Duration::from_secs(60),
             cursors_max: 50_000,
             cursor_idle_limit: Duration::from_secs(10 * 60),
-            sightings_from_groups: 8,
+            location_hints_from_groups: 8,
             global_indexes_from_groups: 16,
             documents_per_fill_step: 200_000,
             stale_entries_min: 10_000,

@@ -6,7 +6,7 @@ use crate::Activity;
 
 #[derive(Clone, Debug)]
 pub struct ShardConfig {
-    /// For the latest versions of documents, sessions, kept pages and sightings.
+    /// For the latest versions of documents, sessions, kept pages and location hints.
     pub cache_bytes: usize,
     /// How long replaced versions stay readable.
     pub history: Duration,

@@ -35,6 +35,7 @@ use crate::keys::DocumentKey;
 use crate::leases::Leases;
 use crate::live_sessions::Retirement;
 use crate::load::Load;
+use crate::location_hints::LocationHints;
 use crate::locks::Locks;
 use crate::losses::Losses;
 use crate::moves::Moves;
@@ -50,7 +51,6 @@ use crate::right_of_way::RightsOfWay;
 use crate::rota::Rota;
 use crate::routers::Routers;
 use crate::sessions::Sessions;
-use crate::sightings::Sightings;
 use crate::status::ShardCounters;
 use crate::successor::Successor;
 use crate::timeline::Timeline;
@@ -102,7 +102,7 @@ pub struct Shard {
     pub(crate) hotspots: crate::hot::Hotspots,
     pub(crate) waiting: Waiting,
     pub(crate) prefetches: Prefetches,
-    sightings: Sightings,
+    location_hints: LocationHints,
     pub(crate) turns: Turns,
     pub(crate) headroom: Headroom,
     expiry: ExpiryShare,
@@ -240,7 +240,7 @@ impl Shard {
             hotspots: Default::default(),
             waiting: Waiting::default(),
             prefetches: Prefetches::new(term),
-            sightings: Sightings::new(config.cache_bytes / 16),
+            location_hints: LocationHints::new(config.cache_bytes / 16),
             headroom: Headroom::new(config.overlay_bytes_max),
             turns: Turns::new(config.rows_per_turn),
             expiry: ExpiryShare::default(),
@@ -310,7 +310,9 @@ impl Shard {
             RouterMessage::Cancel { id } => self.waiting.cancel(&mut self.locks, link, id),
             RouterMessage::Stalled { attempt, stall } => self.note_stall_elsewhere(attempt, stall),
             RouterMessage::Abandon { id } => self.abandon_open(id),
-            RouterMessage::Sighted(sightings) => sightings.into_iter().for_each(|it| self.sightings.note(it)),
+            RouterMessage::Located(location_hints) => {
+                location_hints.into_iter().for_each(|it| self.location_hints.note(it))
+            }
             RouterMessage::Forget { attempt } => self.prepared.forget(&mut self.overlay, attempt),
             RouterMessage::Inspect { .. }
             | RouterMessage::Unanswered { .. }
@@ -781,7 +783,7 @@ impl Shard {
             Request::TakeIndexTraffic => (Reply::IndexTraffic(self.traffic.take(&self.collections)), Gate::default()),
             Request::WallClock => (Reply::WallClock(self.testimony.surely_past(self.now)), Gate::default()),
             Request::Date => (Reply::Date(self.testimony.median(self.now)), Gate::default()),
-            Request::Whereabouts(key) => (Reply::Whereabouts(self.sightings.whereabouts(*key)), Gate::default()),
+            Request::Whereabouts(key) => (Reply::Whereabouts(self.location_hints.whereabouts(*key)), Gate::default()),
             Request::Transfer(transfer) => self.transfer(store, transfer, progress)?,
             Request::AwaitIndex { collection, index } => {
                 self.await_index(*collection, *index)?;

@@ -51,7 +51,7 @@ impl Shape {
         vary(dice, &mut shape.router.election_wait, &[millis(500), seconds(2)]);
         vary(dice, &mut shape.router.cursor_idle_limit, &[seconds(1)]);
         vary(dice, &mut shape.router.session_idle_limit, &[seconds(2)]);
-        shape.router.sightings_from_groups = 3;
+        shape.router.location_hints_from_groups = 3;
         shape.router.trim_margin = 0.0;
         shape.router.lock_reads_after = dice.pick(&[0, 1, 1, 16]);
         vary(dice, &mut shape.miss_chance, &[0.02, 0.3]);

@@ -14,7 +14,7 @@ use futures::future::try_join_all;
 use smallvec::{SmallVec, smallvec};
 use waybill_catalog::{Groups, Route};
 use waybill_document::{Code, Filter, Resources, Sort, Sorter, trusted};
-use waybill_protocol::{Document, GroupId, Page, Query, Read, ReadTime, Rule, SightingKey, Timestamp, Yield};
+use waybill_protocol::{Document, GroupId, LocationHintKey, Page, Query, Read, ReadTime, Rule, Timestamp, Yield};
 
 use self::stranded::Asks;
 use super::buffer::Buffer;
@@ -127,13 +127,13 @@ impl Scan {
         Ok(())
     }
 
-    /// Tries first where the value was last sighted.
+    /// Tries first where the value was last located.
     async fn look_up(
         operation: &mut Operation,
         route: Arc<Route>,
         plan: ScanPlan,
         targets: &[GroupId],
-        key: SightingKey,
+        key: LocationHintKey,
     ) -> Result<Self, Fault> {
         if let Some(group) = operation.worker.whereabouts(&route, key).await.filter(|group| targets.contains(group)) {
             let scan = Self::open_in(operation, route.clone(), plan.clone(), &[group]).await?;
@@ -143,7 +143,7 @@ impl Scan {
         }
         let scan = Self::open_among(operation, route, plan, targets).await?;
         if let Some(stream) = scan.streams.iter().find(|stream| stream.matched > 0) {
-            operation.worker.report_sighting(&scan.route, key, stream.group);
+            operation.worker.report_location_hint(&scan.route, key, stream.group);
         }
         Ok(scan)
     }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use waybill_protocol::{Attempt, GroupIncarnation, Identity, Instant, MemberId, RouterMessage, Sighting, Term};
+use waybill_protocol::{Attempt, GroupIncarnation, Identity, Instant, LocationHint, MemberId, RouterMessage, Term};
 
 use super::detour::Detour;
 
@@ -54,7 +54,7 @@ pub(super) struct Group {
     pinged_at: Option<Instant>,
     round_trip: Duration,
     /// They ride with the next message to the primary, and so cost no packet of their own.
-    pub(super) sightings: Vec<Sighting>,
+    pub(super) location_hints: Vec<LocationHint>,
     /// As do these attempts' `Forget`s.
     pub(super) finished: Vec<Attempt>,
 }
@@ -77,7 +77,7 @@ impl Group {
             asked_at: None,
             pinged_at: None,
             round_trip: Duration::ZERO,
-            sightings: Vec::new(),
+            location_hints: Vec::new(),
             finished: Vec::new(),
         }
     }
@@ -243,8 +243,9 @@ impl Group {
     }
 
     pub(super) fn take_riders(&mut self) -> impl Iterator<Item = RouterMessage> {
-        let sighted = (!self.sightings.is_empty()).then(|| RouterMessage::Sighted(std::mem::take(&mut self.sightings)));
-        self.finished.drain(..).map(|attempt| RouterMessage::Forget { attempt }).chain(sighted)
+        let located =
+            (!self.location_hints.is_empty()).then(|| RouterMessage::Located(std::mem::take(&mut self.location_hints)));
+        self.finished.drain(..).map(|attempt| RouterMessage::Forget { attempt }).chain(located)
     }
 
     fn members(&self) -> impl Iterator<Item = MemberId> + use<> {

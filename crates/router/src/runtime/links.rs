@@ -15,9 +15,9 @@ use rustc_hash::FxHashMap;
 use waybill_catalog::{GroupEntry, Groups};
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, CollectionId, Failure, GroupId, GroupIncarnation, Identity, Instant, LARGE_MESSAGE_BYTES, MemberId, Reply,
-    Request, RequestId, RouterId, RouterMessage, Sighting, Stall, Term, Timestamp, Write, WriteScope, check_size,
-    encode, encoded_size,
+    Attempt, CollectionId, Failure, GroupId, GroupIncarnation, Identity, Instant, LARGE_MESSAGE_BYTES, LocationHint,
+    MemberId, Reply, Request, RequestId, RouterId, RouterMessage, Stall, Term, Timestamp, Write, WriteScope,
+    check_size, encode, encoded_size,
 };
 
 use super::flights::Flights;
@@ -57,7 +57,7 @@ const LONG_STALL: Duration = Duration::from_secs(1);
 const CUT_OFF_WAIT: Duration = Duration::from_millis(400);
 /// Seven bytes on a link.
 const FIRST_ID_BITS: u32 = 48;
-const UNSENT_SIGHTINGS_MAX: usize = 10_000;
+const UNSENT_LOCATION_HINTS_MAX: usize = 10_000;
 
 /// A removed group that has had no primary for this long has been stopped.
 const REMOVED_SILENCE_MAX: Duration = Duration::from_secs(3);
@@ -291,9 +291,11 @@ impl Links {
         self.groups.get_mut(&group).into_iter().for_each(|group| group.finished.push(attempt));
     }
 
-    pub(crate) fn report_sighting(&mut self, index_shard: GroupId, sighting: Sighting) {
-        if let Some(group) = self.groups.get_mut(&index_shard).filter(|it| it.sightings.len() < UNSENT_SIGHTINGS_MAX) {
-            group.sightings.push(sighting);
+    pub(crate) fn report_location_hint(&mut self, index_shard: GroupId, location_hint: LocationHint) {
+        if let Some(group) =
+            self.groups.get_mut(&index_shard).filter(|it| it.location_hints.len() < UNSENT_LOCATION_HINTS_MAX)
+        {
+            group.location_hints.push(location_hint);
         }
     }
 

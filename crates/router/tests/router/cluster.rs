@@ -121,7 +121,7 @@ impl Cluster {
         for seed in 0..3 {
             let config = Config {
                 test_commands: true,
-                sightings_from_groups: 3,
+                location_hints_from_groups: 3,
                 resources: waybill_document::Resources::new(1 << 30, 50_000, None),
                 sessions_ample: 100,
                 documents_per_fill_step: 100,

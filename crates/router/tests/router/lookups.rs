@@ -48,7 +48,7 @@ fn a_read_that_wants_every_match_asks_every_group() {
 }
 
 #[test]
-fn a_stale_sighting_costs_a_read_and_is_put_right() {
+fn a_stale_location_hint_costs_a_read_and_is_put_right() {
     let mut cluster = with_parcels();
     for (id, label) in [(0, 500), (1, 100)] {
         let relabel = update(rawdoc! { "_id": id, "site": id }, rawdoc! { "$set": { "label": label } }, false, false);
@@ -59,7 +59,7 @@ fn a_stale_sighting_costs_a_read_and_is_put_right() {
 }
 
 #[test]
-fn elections_lose_sightings_and_no_answers() {
+fn elections_lose_location_hints_and_no_answers() {
     let mut cluster = with_parcels();
     for group in [G0, G1, G2] {
         cluster.lose_primary(group);
@@ -71,7 +71,7 @@ fn elections_lose_sightings_and_no_answers() {
 }
 
 #[test]
-fn a_read_by_id_is_not_led_to_the_twin_that_was_last_sighted() {
+fn a_read_by_id_is_not_led_to_the_twin_that_was_last_located() {
     let mut cluster = with_parcels();
     cluster.run(0, async |client| client.write(insert(rawdoc! { "_id": 0, "site": 2, "label": 100 })).await).unwrap();
     cluster.pass(300);

@@ -1,12 +1,12 @@
-//! This group's share of the cluster's sightings: in which group a document with some indexed value was last seen.
+//! This group's share of the cluster's location hints: in which group a document with some indexed value was last seen.
 //!
 //! They are guesses, and no answer rests on one; see the router's `read/lookup.rs`. So they are never logged, a new
 //! primary starts with none, and the table is a fixed size that forgets those used longest ago.
 
-use waybill_protocol::{GroupId, Sighting, SightingKey};
+use waybill_protocol::{GroupId, LocationHint, LocationHintKey};
 
-pub(crate) struct Sightings {
-    /// Empty until the first sighting, which a small cluster never sends.
+pub(crate) struct LocationHints {
+    /// Empty until the first location hint, which a small cluster never sends.
     buckets: Vec<Bucket>,
     buckets_max: usize,
 }
@@ -17,12 +17,12 @@ type Bucket = [u32; 8];
 const GROUP_BITS: u32 = 12;
 const GROUP_MASK: u32 = (1 << GROUP_BITS) - 1;
 
-impl Sightings {
+impl LocationHints {
     pub(crate) fn new(bytes_max: usize) -> Self {
         Self { buckets: Vec::new(), buckets_max: (bytes_max / size_of::<Bucket>()).max(1) }
     }
 
-    pub(crate) fn note(&mut self, Sighting { key, group }: Sighting) {
+    pub(crate) fn note(&mut self, LocationHint { key, group }: LocationHint) {
         if group.0 >= GROUP_MASK {
             return;
         }
@@ -35,14 +35,14 @@ impl Sightings {
         bucket[..=place].rotate_right(1);
     }
 
-    pub(crate) fn whereabouts(&mut self, key: SightingKey) -> Option<GroupId> {
+    pub(crate) fn whereabouts(&mut self, key: LocationHintKey) -> Option<GroupId> {
         let (bucket, tag) = self.bucket_and_tag(key)?;
         let place = place_of(bucket, tag)?;
         bucket[..=place].rotate_right(1);
         Some(GroupId((bucket[0] & GROUP_MASK) - 1))
     }
 
-    fn bucket_and_tag(&mut self, key: SightingKey) -> Option<(&mut Bucket, u32)> {
+    fn bucket_and_tag(&mut self, key: LocationHintKey) -> Option<(&mut Bucket, u32)> {
         let bucket = self.buckets.get_mut((key.0 >> 32) as usize % self.buckets_max)?;
         Some((bucket, key.0 as u32 & !GROUP_MASK))
     }
@@ -58,14 +58,14 @@ mod tests {
 
     #[test]
     fn a_full_table_forgets_what_was_used_longest_ago() {
-        let key = |number: u64| SightingKey(number << GROUP_BITS);
-        let mut sightings = Sightings::new(0);
-        assert_eq!(sightings.whereabouts(key(0)), None);
-        (0..8).for_each(|number| sightings.note(Sighting { key: key(number), group: GroupId(number as u32) }));
-        assert_eq!(sightings.whereabouts(key(0)), Some(GroupId(0)));
-        sightings.note(Sighting { key: key(2), group: GroupId(299) });
-        sightings.note(Sighting { key: key(8), group: GroupId(8) });
-        let found = [0, 1, 2, 3, 8].map(|number| sightings.whereabouts(key(number)).map(|group| group.0));
+        let key = |number: u64| LocationHintKey(number << GROUP_BITS);
+        let mut location_hints = LocationHints::new(0);
+        assert_eq!(location_hints.whereabouts(key(0)), None);
+        (0..8).for_each(|number| location_hints.note(LocationHint { key: key(number), group: GroupId(number as u32) }));
+        assert_eq!(location_hints.whereabouts(key(0)), Some(GroupId(0)));
+        location_hints.note(LocationHint { key: key(2), group: GroupId(299) });
+        location_hints.note(LocationHint { key: key(8), group: GroupId(8) });
+        let found = [0, 1, 2, 3, 8].map(|number| location_hints.whereabouts(key(number)).map(|group| group.0));
         assert_eq!(found, [Some(0), None, Some(299), Some(3), Some(8)]);
     }
 }
