@@ -287,7 +287,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         let (direct, relayed) = (self.links.len() - self.tunnels.count_open(), self.tunnels.count_in_use());
         self.replica.set_router_links(RouterLinks { direct: direct as u32, relayed: relayed as u32 });
         self.replica.set_clocks(now);
-        self.date = self.replica.testimony().median(now);
+        self.date = self.replica.peer_clocks().median(now);
         self.replica.advance(now.instant);
         self.drop_deposed_primary();
         if let Err(error) = self.start_shard(now) {
@@ -455,7 +455,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
 
     fn with_primary(&mut self, work: impl FnOnce(&mut Primary, &mut Replica<S, F, M>) -> Result<(), StoreError>) {
         let Some(primary) = &mut self.primary else { return };
-        primary.shard.set_testimony(self.replica.testimony());
+        primary.shard.set_peer_clocks(self.replica.peer_clocks());
         if let Err(error) = work(primary, &mut self.replica) {
             self.abandon_shard(error);
         }

@@ -60,7 +60,7 @@ pub use transfer::{
     Usage,
 };
 pub use wall_clock::WallClock;
-pub use witnesses::{Testimony, Witnesses, corrected};
+pub use witnesses::{PeerClocks, Witnesses, corrected};
 pub use write::{
     Change, DeferredWrite, DocumentIncarnation, Image, Locked, LockedDocument, Participation, Statement,
     StatementResult, Target, Write, WriteScope, Written,

@@ -17,7 +17,7 @@ use crate::{Instant, Now, Timestamp};
 #[derive(Debug)]
 pub struct Witnesses<K> {
     heard: BTreeMap<K, Heard>,
-    testimony: Testimony,
+    peer_clocks: PeerClocks,
     /// When a witness last leapt ahead. It may be that this machine's stopwatch has stood still, or run slow, instead.
     leapt_at: Option<Instant>,
     /// When a witness was last found ahead as it was first heard, which may have the same cause, and the latest question then.
@@ -50,7 +50,7 @@ struct Setting {
 
 /// All that they come to. The default is that of no witness, and leaves a clock as it is.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Testimony {
+pub struct PeerClocks {
     /// The highest of their latest readings.
     latest: Option<Timestamp>,
     /// The middle one, or the earlier of the two in the middle.
@@ -73,7 +73,7 @@ const SILENCE_MAX: Duration = Duration::from_secs(1);
 
 impl<K> Default for Witnesses<K> {
     fn default() -> Self {
-        Self { heard: BTreeMap::new(), testimony: Testimony::default(), leapt_at: None, met_ahead: None }
+        Self { heard: BTreeMap::new(), peer_clocks: PeerClocks::default(), leapt_at: None, met_ahead: None }
     }
 }
 
@@ -91,11 +91,11 @@ impl<K: Ord> Witnesses<K> {
 
     fn hear_with(&mut self, now: Instant, witness: K, wall: Timestamp, setting: Option<Setting>) {
         let origin = wall.to_unix().saturating_sub(now.0);
-        if !self.testimony.is_empty()
-            && origin > self.testimony.origin + SLOWNESS_MAX
+        if !self.peer_clocks.is_empty()
+            && origin > self.peer_clocks.origin + SLOWNESS_MAX
             && !self.heard.contains_key(&witness)
         {
-            self.met_ahead = Some((now, self.testimony.asked));
+            self.met_ahead = Some((now, self.peer_clocks.asked));
         }
         let heard = self.heard.entry(witness).or_insert(Heard {
             at: now,
@@ -125,32 +125,32 @@ impl<K: Ord> Witnesses<K> {
             self.weigh_origins();
         }
         self.review_doubts(now);
-        self.testimony.latest = self.latest();
+        self.peer_clocks.latest = self.latest();
     }
 
     /// Forgets those whose word may be from before a freeze, once they have had time to speak.
     fn review_doubts(&mut self, now: Instant) {
         let has_leapt = self.leapt_at.is_some_and(|at| now - at <= DELAY_MAX);
         let met_after = self.met_ahead.filter(|&(at, _)| now - at <= DELAY_MAX).map(|(_, question)| question);
-        self.testimony.unsettled_after = None;
+        self.peer_clocks.unsettled_after = None;
         if !has_leapt && met_after.is_none() {
             return;
         }
         let is_silent = |heard: &Heard| now - heard.at >= SILENCE_MAX;
         let is_doubted = |heard: &Heard| has_leapt || Some(heard.answered) <= met_after;
-        if has_leapt || Some(self.testimony.asked) > met_after {
+        if has_leapt || Some(self.peer_clocks.asked) > met_after {
             self.heard.retain(|_, heard| !(is_silent(heard) && is_doubted(heard)));
             self.weigh_origins();
         }
-        if self.testimony.highest_origin > Some(self.testimony.origin + SLOWNESS_MAX) {
+        if self.peer_clocks.highest_origin > Some(self.peer_clocks.origin + SLOWNESS_MAX) {
             let awaited = self.heard.values().filter(|heard| is_doubted(heard));
-            self.testimony.unsettled_after = awaited.map(|heard| heard.answered).min();
+            self.peer_clocks.unsettled_after = awaited.map(|heard| heard.answered).min();
         }
     }
 
     /// Each is put to every witness, and has a higher number than the last.
     pub fn note_question(&mut self, number: u64) {
-        self.testimony.asked = number;
+        self.peer_clocks.asked = number;
     }
 
     /// Comes before `hear`, for the same message.
@@ -161,7 +161,7 @@ impl<K: Ord> Witnesses<K> {
     /// It has left for good, so it would never say that its clock has been put right.
     pub fn dismiss(&mut self, witness: K) {
         if self.heard.remove(&witness).is_some() {
-            self.testimony.latest = self.latest();
+            self.peer_clocks.latest = self.latest();
             self.weigh_origins();
         }
     }
@@ -173,12 +173,12 @@ impl<K: Ord> Witnesses<K> {
     fn weigh_origins(&mut self) {
         let mut origins: Vec<_> = self.heard.values().map(|heard| heard.origin).collect();
         origins.sort_unstable();
-        self.testimony.origin = origins.get(origins.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-        self.testimony.highest_origin = origins.last().copied().filter(|_| origins.len() > 1);
+        self.peer_clocks.origin = origins.get(origins.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        self.peer_clocks.highest_origin = origins.last().copied().filter(|_| origins.len() > 1);
     }
 
-    pub fn testimony(&self) -> Testimony {
-        self.testimony
+    pub fn peer_clocks(&self) -> PeerClocks {
+        self.peer_clocks
     }
 }
 
@@ -187,7 +187,7 @@ pub fn corrected(own: Timestamp, theirs: Timestamp) -> Timestamp {
     if theirs > own.after(SLOWNESS_MAX) { theirs } else { own }
 }
 
-impl Testimony {
+impl PeerClocks {
     pub fn is_empty(self) -> bool {
         self.latest.is_none()
     }
@@ -239,10 +239,10 @@ mod tests {
                 for peer in (1..3).filter(|peer| *peer != silent || second == 0) {
                     witnesses.hear(at(second, 0).instant, peer, at(second, error_of(peer)).wall);
                 }
-                let (testimony, own, truth) = (witnesses.testimony(), at(second, error_of(0)), at(second, 0).wall);
+                let (peer_clocks, own, truth) = (witnesses.peer_clocks(), at(second, error_of(0)), at(second, 0).wall);
                 let case = format!("member {wrong} is off by {error}, {silent} is silent, second {second}");
-                assert!(testimony.surely_past(own) <= truth, "{case}");
-                assert_eq!(testimony.stamp(own), own.wall.max(truth), "{case}");
+                assert!(peer_clocks.surely_past(own) <= truth, "{case}");
+                assert_eq!(peer_clocks.stamp(own), own.wall.max(truth), "{case}");
             }
         }
     }
@@ -258,8 +258,8 @@ mod tests {
                 if second < heard_until {
                     primary.hear(now.instant, 2, now.wall);
                 }
-                router.hear(now.instant, 0, primary.testimony().median(now));
-                assert_eq!(router.testimony().stamp(slow), now.wall, "at {second}, heard until {heard_until}");
+                router.hear(now.instant, 0, primary.peer_clocks().median(now));
+                assert_eq!(router.peer_clocks().stamp(slow), now.wall, "at {second}, heard until {heard_until}");
             }
         }
     }
@@ -269,7 +269,7 @@ mod tests {
         let mut primary = Witnesses::default();
         (1..3).for_each(|peer| primary.hear(at(0, 0).instant, peer, at(0, 0).wall));
         primary.hear(at(100, 0).instant, 1, at(100, 0).wall);
-        assert_eq!(primary.testimony().median(at(100, 7200)), at(100, 0).wall);
+        assert_eq!(primary.peer_clocks().median(at(100, 7200)), at(100, 0).wall);
     }
 
     #[test]
@@ -279,7 +279,7 @@ mod tests {
             for (second, peer, delay) in [(0, 1, 0), (0, 2, 0), (30, 1, 29), (30, 2, 29)] {
                 witnesses.hear(at(second, 0).instant, peer, at(second, -delay).wall);
             }
-            assert_eq!(witnesses.testimony().stamp(at(31, error)), at(31, 0).wall, "off by {error}");
+            assert_eq!(witnesses.peer_clocks().stamp(at(31, error)), at(31, 0).wall, "off by {error}");
         }
     }
 
@@ -291,7 +291,7 @@ mod tests {
                 let jitter = Duration::from_millis(second.into());
                 let sent = if second < held_from { second } else { held_from };
                 witnesses.hear(at(second, 0).instant + jitter, 1, at(sent, 0).wall);
-                let stamp = witnesses.testimony().stamp(at(second + 1, -7200));
+                let stamp = witnesses.peer_clocks().stamp(at(second + 1, -7200));
                 assert!(stamp > at(second, 0).wall, "held up from {held_from}, at {second}");
             }
         }
@@ -308,7 +308,7 @@ mod tests {
                 if second < silent_from {
                     witnesses.hear(at(second, 0).instant, 2, at(second, lost).wall);
                 }
-                assert_eq!(witnesses.testimony().stamp(at(second, 0)), at(second, lost).wall, "at {second}");
+                assert_eq!(witnesses.peer_clocks().stamp(at(second, 0)), at(second, lost).wall, "at {second}");
             }
         }
     }
@@ -318,12 +318,12 @@ mod tests {
         let mut witnesses = Witnesses::default();
         witnesses.hear(at(0, 0).instant, 2, at(0, 0).wall);
         witnesses.hear(at(5, 0).instant, 1, at(5, 7200).wall);
-        assert!(!witnesses.testimony().is_settled_since(0));
+        assert!(!witnesses.peer_clocks().is_settled_since(0));
         witnesses.note_question(1);
         witnesses.note_answer(1, 1);
         witnesses.hear(at(5, 0).instant, 1, at(5, 7200).wall);
-        assert!(witnesses.testimony().is_settled_since(0));
-        assert_eq!(witnesses.testimony().stamp(at(5, 0)), at(5, 7200).wall);
+        assert!(witnesses.peer_clocks().is_settled_since(0));
+        assert_eq!(witnesses.peer_clocks().stamp(at(5, 0)), at(5, 7200).wall);
     }
 
     /// The second witness says nothing, or what was on its way as this machine froze, or that the first is wrong.
@@ -333,21 +333,21 @@ mod tests {
             let (mut witnesses, now) = (Witnesses::default(), at(0, 0));
             witnesses.note_question(1);
             (1..3).for_each(|peer| witnesses.hear(now.instant, peer, now.wall));
-            assert!(witnesses.testimony().is_settled_since(1));
+            assert!(witnesses.peer_clocks().is_settled_since(1));
             witnesses.note_question(2);
             witnesses.note_answer(1, 2);
             witnesses.hear(now.instant, 1, at(0, 7200).wall);
-            assert!(!witnesses.testimony().is_settled_since(1));
+            assert!(!witnesses.peer_clocks().is_settled_since(1));
             witnesses.note_answer(2, 1);
             witnesses.hear(now.instant, 2, now.wall);
-            assert!(!witnesses.testimony().is_settled_since(1));
+            assert!(!witnesses.peer_clocks().is_settled_since(1));
             if let Some(lead) = other {
                 witnesses.note_answer(2, 2);
                 witnesses.hear(now.instant + SILENCE_MAX / 2, 2, at(0, lead).wall.after(SILENCE_MAX / 2));
             }
             witnesses.hear(at(1, 0).instant, 1, at(1, 7200).wall);
-            assert!(witnesses.testimony().is_settled_since(1), "{other:?}");
-            assert_eq!(witnesses.testimony().stamp(at(1, 0)), at(1, other.unwrap_or(7200)).wall);
+            assert!(witnesses.peer_clocks().is_settled_since(1), "{other:?}");
+            assert_eq!(witnesses.peer_clocks().stamp(at(1, 0)), at(1, other.unwrap_or(7200)).wall);
         }
     }
 
@@ -361,7 +361,7 @@ mod tests {
             (1..3).for_each(|peer| witnesses.hear_both_clocks(at(0, 0).instant, peer, at(0, 0), 0));
             for _ in 0..2 {
                 witnesses.hear_both_clocks(at(10, 0).instant, 1, theirs, run);
-                assert_eq!(witnesses.testimony().stamp(at(10, 0)), truth.wall, "{theirs:?}");
+                assert_eq!(witnesses.peer_clocks().stamp(at(10, 0)), truth.wall, "{theirs:?}");
             }
         }
     }
@@ -373,7 +373,7 @@ mod tests {
         for second in 0..100 {
             let truth = at(second, 0).wall.after(Duration::from_millis(100) * second);
             witnesses.hear(at(second, 0).instant, 1, truth);
-            assert!(witnesses.testimony().stamp(at(second, 0)).after(SLOWNESS_MAX) >= truth, "at {second}");
+            assert!(witnesses.peer_clocks().stamp(at(second, 0)).after(SLOWNESS_MAX) >= truth, "at {second}");
         }
     }
 
@@ -385,7 +385,7 @@ mod tests {
             let now = Now { instant: Instant(passed), wall: at(0, 0).wall.after(passed) };
             for (peer, lead) in [(1, if tenth < 50 { 0 } else { 7200 }), (2, 0)] {
                 witnesses.hear(now.instant, peer, now.wall.after(Duration::from_secs(lead)));
-                assert_eq!(witnesses.testimony().stamp(now), now.wall);
+                assert_eq!(witnesses.peer_clocks().stamp(now), now.wall);
             }
         }
     }
@@ -396,8 +396,8 @@ mod tests {
         for (second, peer, error) in [(0, 1, 0), (0, 2, 0), (90, 1, -89), (90, 2, 0)] {
             witnesses.hear(at(second, 0).instant, peer, at(second, error).wall);
         }
-        assert_eq!(witnesses.testimony().stamp(at(90, -7200)), at(90, 0).wall);
+        assert_eq!(witnesses.peer_clocks().stamp(at(90, -7200)), at(90, 0).wall);
         witnesses.hear(at(101, 0).instant, 1, at(101, -89).wall);
-        assert_eq!(witnesses.testimony().stamp(at(101, -7200)), at(101, -89).wall);
+        assert_eq!(witnesses.peer_clocks().stamp(at(101, -7200)), at(101, -89).wall);
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use raft::{Raft, StateRole};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use waybill_protocol::{Instant, LogIndex, MemberId, Now, Term, Testimony, Witnesses};
+use waybill_protocol::{Instant, LogIndex, MemberId, Now, PeerClocks, Term, Witnesses};
 use waybill_storage::{Log, LogConfig, LogFiles, LogPosition, MarkFile, ReplicaStore};
 
 use crate::apply::Applier;
@@ -276,8 +276,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     /// What the other members' wall clocks say. A primary has heard from at least one.
-    pub fn testimony(&self) -> Testimony {
-        self.witnesses.testimony()
+    pub fn peer_clocks(&self) -> PeerClocks {
+        self.witnesses.peer_clocks()
     }
 
     pub fn term(&self) -> Term {

@@ -137,7 +137,7 @@ pub(crate) struct Process {
     pub(crate) not_narrowed: Counter,
     pub(crate) read_again: Counter,
     /// The latest that any worker has heard, for those that have heard nothing yet.
-    pub(crate) testimony: Mutex<waybill_protocol::Testimony>,
+    pub(crate) peer_clocks: Mutex<waybill_protocol::PeerClocks>,
     /// When some worker should next tidy up for the whole process.
     pub(crate) housekeeping_due: Mutex<Instant>,
     pub(crate) expiry_due: Mutex<Instant>,
@@ -225,7 +225,7 @@ impl Router {
             narrowed: Counter::default(),
             not_narrowed: Counter::default(),
             read_again: Counter::default(),
-            testimony: Mutex::default(),
+            peer_clocks: Mutex::default(),
             housekeeping_due: Mutex::default(),
             publication_due: Mutex::default(),
             expiry_due: Mutex::default(),

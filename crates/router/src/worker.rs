@@ -214,7 +214,7 @@ impl Worker {
             NodeMessage::Date(date) => {
                 let mut witnesses = self.0.witnesses.borrow_mut();
                 witnesses.hear(now.instant, from.group, date);
-                *self.process().testimony.lock().unwrap() = witnesses.testimony();
+                *self.process().peer_clocks.lock().unwrap() = witnesses.peer_clocks();
             }
             NodeMessage::InDoubt(doubt) => self.handle_doubt(doubt),
             NodeMessage::StillOpen(attempts) => self.release_ended(from.group, attempts),
@@ -298,8 +298,8 @@ impl Worker {
 
     /// The wall clock, for whatever may be stored. It is put forward if the groups say that it is slow.
     pub(crate) fn stamp(&self) -> Timestamp {
-        let own = Some(self.0.witnesses.borrow().testimony()).filter(|own| !own.is_empty());
-        own.unwrap_or_else(|| *self.process().testimony.lock().unwrap()).stamp(self.now())
+        let own = Some(self.0.witnesses.borrow().peer_clocks()).filter(|own| !own.is_empty());
+        own.unwrap_or_else(|| *self.process().peer_clocks.lock().unwrap()).stamp(self.now())
     }
 
     pub fn random(&self) -> u64 {

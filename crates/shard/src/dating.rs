@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use waybill_protocol::{Instant, Request, Testimony};
+use waybill_protocol::{Instant, PeerClocks, Request};
 
 use crate::outbox::{Outbox, Round};
 use crate::waiting::Wait;
@@ -36,17 +36,17 @@ impl DateCheck {
         &mut self,
         request: &Request,
         outbox: &mut Outbox,
-        testimony: Testimony,
+        peer_clocks: PeerClocks,
         now: Instant,
     ) -> Option<Wait> {
         loop {
             *self = match *self {
                 Self::NotBegun if needs_date(request) => {
-                    Self::Confirming { round: outbox.request_round(), question: testimony.latest_question() }
+                    Self::Confirming { round: outbox.request_round(), question: peer_clocks.latest_question() }
                 }
                 Self::Confirming { round, .. } if !outbox.is_confirmed(round) => return Some(Wait::Round(round)),
                 Self::Confirming { question, .. } => Self::Settling { question, until: now + UNSETTLED_MAX },
-                Self::Settling { question, until } if now < until && !testimony.is_settled_since(question) => {
+                Self::Settling { question, until } if now < until && !peer_clocks.is_settled_since(question) => {
                     return Some(Wait::Until(now + LOOK_AGAIN_AFTER));
                 }
                 Self::NotBegun | Self::Settling { .. } => Self::Done,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use waybill_document::Code;
 use waybill_protocol::{
     Attempt, CollectionId, EPOCH_LEAD, Failure, Footprint, GroupId, GroupIncarnation, IndexId, Instant, LinkId,
-    NodeMessage, Now, Reply, Request, RequestId, RouterMessage, Rule, StatementResult, Term, Testimony, Timestamp,
+    NodeMessage, Now, PeerClocks, Reply, Request, RequestId, RouterMessage, Rule, StatementResult, Term, Timestamp,
     Vote, WriteScope, check_size, encoded_size,
 };
 use waybill_storage::{Store, StoreError};
@@ -124,7 +124,7 @@ pub struct Shard {
     /// See `reserve`.
     pub(crate) room_bytes: u64,
     pub(crate) claim_result_room_bytes: u64,
-    testimony: Testimony,
+    peer_clocks: PeerClocks,
     pub(crate) drain: Drain,
     /// First statements that this drain has refused, counting repeats.
     pub(crate) turned_away: u32,
@@ -255,7 +255,7 @@ impl Shard {
             disk_full: false,
             room_bytes: u64::MAX,
             claim_result_room_bytes: 0,
-            testimony: Testimony::default(),
+            peer_clocks: PeerClocks::default(),
             drain: Drain::Off,
             turned_away: 0,
             effort: 0,
@@ -446,13 +446,13 @@ impl Shard {
     }
 
     /// What the backups' wall clocks say.
-    pub fn set_testimony(&mut self, testimony: Testimony) {
-        self.testimony = testimony;
+    pub fn set_peer_clocks(&mut self, peer_clocks: PeerClocks) {
+        self.peer_clocks = peer_clocks;
     }
 
     /// For `$currentDate` and `$$NOW`.
     pub(crate) fn date(&self) -> Timestamp {
-        self.testimony.stamp(self.now)
+        self.peer_clocks.stamp(self.now)
     }
 
     pub fn cluster_time(&self) -> Timestamp {
@@ -495,7 +495,7 @@ impl Shard {
             return Ok(());
         }
         let check = &mut task.progress.date_check;
-        if let Some(wait) = check.advance(&task.request, &mut self.outbox, self.testimony, self.now.instant) {
+        if let Some(wait) = check.advance(&task.request, &mut self.outbox, self.peer_clocks, self.now.instant) {
             self.park(task, wait);
             return Ok(());
         }
@@ -781,8 +781,8 @@ impl Shard {
                 (Reply::Acknowledged(self.acknowledged.bound()), self.confirmed_if(true, Gate::default()))
             }
             Request::TakeIndexTraffic => (Reply::IndexTraffic(self.traffic.take(&self.collections)), Gate::default()),
-            Request::WallClock => (Reply::WallClock(self.testimony.surely_past(self.now)), Gate::default()),
-            Request::Date => (Reply::Date(self.testimony.median(self.now)), Gate::default()),
+            Request::WallClock => (Reply::WallClock(self.peer_clocks.surely_past(self.now)), Gate::default()),
+            Request::Date => (Reply::Date(self.peer_clocks.median(self.now)), Gate::default()),
             Request::Whereabouts(key) => (Reply::Whereabouts(self.location_hints.whereabouts(*key)), Gate::default()),
             Request::Transfer(transfer) => self.transfer(store, transfer, progress)?,
             Request::AwaitIndex { collection, index } => {

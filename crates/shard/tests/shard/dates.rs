@@ -45,11 +45,11 @@ fn a_thawed_primary_gives_no_date_until_its_backups_have_told_it_the_time() {
         let (mut primary, mut witnesses) = (Primary::new(ShardConfig::default()), Witnesses::default());
         let (now, truth) = (primary.now, primary.now.wall.after(FROZEN_FOR));
         (1..3).for_each(|backup| witnesses.hear(now.instant, backup, now.wall));
-        primary.shard.set_testimony(witnesses.testimony());
+        primary.shard.set_peer_clocks(witnesses.peer_clocks());
         let id = send(&mut primary, kind);
         for backup in 1..3 {
             witnesses.hear(now.instant, backup, truth);
-            primary.shard.set_testimony(witnesses.testimony());
+            primary.shard.set_peer_clocks(witnesses.peer_clocks());
             primary.pass(100);
         }
         assert_eq!(await_seconds(&mut primary, id), truth.seconds(), "{kind}");
@@ -62,7 +62,7 @@ fn a_backup_that_has_leapt_ahead_holds_a_date_up_only_for_a_while() {
     let now = primary.now;
     (1..3).for_each(|backup| witnesses.hear(now.instant, backup, now.wall));
     witnesses.hear(now.instant, 1, now.wall.after(FROZEN_FOR));
-    primary.shard.set_testimony(witnesses.testimony());
+    primary.shard.set_peer_clocks(witnesses.peer_clocks());
     let id = send(&mut primary, 0);
     assert!(await_seconds(&mut primary, id) <= primary.now.wall.seconds());
 }
