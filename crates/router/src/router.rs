@@ -19,7 +19,7 @@ use crate::reshape::{KnownClaimPlacement, Sparing};
 use crate::routing::{Directory, GroupIncarnations, Memberships, Routes};
 use crate::runtime::{SharedClock, lock};
 use crate::spread::Spread;
-use crate::transaction::{Habits, Holds, Sessions};
+use crate::transaction::{Holds, LockPredictor, Sessions};
 
 /// Cheap to clone, `Send` and `Sync`.
 #[derive(Clone)]
@@ -112,7 +112,7 @@ pub(crate) struct Process {
     pub(crate) sessions: Sessions,
     pub(crate) own_attempts: crate::transaction::OwnAttempts,
     pub(crate) turned_away: crate::transaction::TurnedAway,
-    pub(crate) habits: Habits,
+    pub(crate) lock_predictor: LockPredictor,
     pub(crate) cursors: Cursors,
     pub(crate) kept_sessions: KeptSessions,
     pub(crate) shares: Shares,
@@ -190,7 +190,7 @@ impl Router {
             id: RouterId(seeds.next_u64()),
             shares: Shares::default(),
             transit: Transit::new(config.transit_bytes_max),
-            habits: Habits::new(config.lock_reads_after),
+            lock_predictor: LockPredictor::new(config.lock_reads_after),
             config,
             clock: SharedClock::default(),
             secrets: Secrets::default(),

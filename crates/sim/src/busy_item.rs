@@ -45,7 +45,7 @@ impl BusyItem {
             Shape { latency_max: round_trip, client_latency: Some(micros(100)), workers: 4, ..Shape::new(GROUPS, 2) };
         let mut world = World::new(shape, dice.fork(), false)?;
         world.register_groups(GROUPS)?;
-        let installer = world.spawn(world.patient_habits(), |driver| set_up(driver, clients));
+        let installer = world.spawn(world.patient_lock_predictor(), |driver| set_up(driver, clients));
         world.finish(&[installer], seconds(60), "creating the collections")?;
 
         // By then routers have learned which reads to lock, and have spread the primaries.
@@ -55,10 +55,10 @@ impl BusyItem {
         due.extend((0..WARM_UP_MOVES).map(|_| world.now() + dice.span(Duration::ZERO..=WARM_UP)));
         due.sort_by(|a, b| b.cmp(a));
         let record = Rc::new(RefCell::new(Self { due, span: (start, start), ..Self::default() }));
-        let spawn = |client| world.spawn(world.patient_habits(), |driver| work(driver, client, record.clone()));
+        let spawn = |client| world.spawn(world.patient_lock_predictor(), |driver| work(driver, client, record.clone()));
         let clients: Vec<_> = (0..clients).map(spawn).collect();
         for _ in 0..(COUNTS_PER_SECOND * COUNT_PAUSE.as_secs_f64()) as usize {
-            world.spawn(world.patient_habits(), |driver| count_stock(driver, start + DURATION));
+            world.spawn(world.patient_lock_predictor(), |driver| count_stock(driver, start + DURATION));
         }
         world.finish(&clients, 100 * DURATION, "the moves")?;
         let mut record = record.take();

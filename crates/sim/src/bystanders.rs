@@ -27,7 +27,7 @@ fn play(seed: u64) -> Result<(), Violation> {
     let groups = dice.pick(&[2, 3, 3, 5]);
     let mut world = World::new(Shape::new(groups, 2), dice.fork(), false)?;
     world.register_groups(groups)?;
-    let installer = world.spawn(world.patient_habits(), |driver| set_up(driver, groups));
+    let installer = world.spawn(world.patient_lock_predictor(), |driver| set_up(driver, groups));
     world.finish(&[installer], seconds(20), "creating the collections")?;
     let mut owners: Vec<u32> = (0..groups).collect();
     run_errands(&mut world, &owners, None)?;
@@ -35,7 +35,7 @@ fn play(seed: u64) -> Result<(), Violation> {
     // This leaves the other router with a stale route.
     let (site, recipient) = (dice.within(0..groups), dice.within(0..groups));
     owners[site as usize] = recipient;
-    let mover = world.spawn(world.patient_habits(), async move |mut driver| {
+    let mover = world.spawn(world.patient_lock_predictor(), async move |mut driver| {
         let (jobs, to) = (format!("{DATABASE}.jobs"), format!("g{recipient}"));
         succeed(&mut driver, ADMIN, doc! {"moveChunk": jobs, "find": {"site": site}, "to": to}).await
     });
@@ -66,7 +66,7 @@ async fn set_up(mut driver: Driver, groups: u32) -> Result<(), Violation> {
 fn run_errands(world: &mut World, owners: &[u32], down: Option<u32>) -> Result<(), Violation> {
     let sites: Vec<u32> = (0..).zip(owners).filter(|&(_, &owner)| Some(owner) != down).map(|(site, _)| site).collect();
     let routers = if sites.is_empty() { 0 } else { 2 };
-    let spawn = |router| world.spawn(world.patient_habits(), |driver| errands(driver, router, sites.clone()));
+    let spawn = |router| world.spawn(world.patient_lock_predictor(), |driver| errands(driver, router, sites.clone()));
     let clients: Vec<_> = (0..routers).map(spawn).collect();
     world.finish(&clients, LIMIT, &format!("errands at sites {sites:?}, with group {down:?} down"))
 }

@@ -23,7 +23,7 @@ fn so_it_does_if_the_earlier_came_through_a_fast_router() -> Result<(), Violatio
 fn play(groups: u32, fast: Vec<Process>) -> Result<(), Violation> {
     let mut world = World::new(Shape::new(groups, 2), Dice::new(0), false)?;
     world.register_groups(groups)?;
-    let installer = world.spawn(world.patient_habits(), set_up);
+    let installer = world.spawn(world.patient_lock_predictor(), set_up);
     world.finish(&[installer], seconds(10), "creating the collection")?;
     for (step, lead_ms) in (0..).step_by(10).zip([50, 50, 500, 30_000, 30_050, 0]) {
         for &process in &fast {
@@ -31,7 +31,7 @@ fn play(groups: u32, fast: Vec<Process>) -> Result<(), Violation> {
         }
         // The first round comes straight after the jump.
         for round in step..step + 10 {
-            let client = world.spawn(world.patient_habits(), |driver| write_write_read(driver, round));
+            let client = world.spawn(world.patient_lock_predictor(), |driver| write_write_read(driver, round));
             world.finish(&[client], seconds(10), "a round")?;
             world.run_for(millis(70))?;
         }
@@ -49,7 +49,7 @@ async fn set_up(mut driver: Driver) -> Result<(), Violation> {
 }
 
 async fn write_write_read(mut driver: Driver, round: i32) -> Result<(), Violation> {
-    driver.habits.causal = false;
+    driver.lock_predictor.causal = false;
     for site in 0..2 {
         driver.start_operation();
         driver.router = site as usize;

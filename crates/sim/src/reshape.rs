@@ -10,7 +10,7 @@ use bson::{Bson, Document, doc};
 use waybill_protocol::GroupId;
 use waybill_storage::{Table, VersionKind, split_version};
 
-use crate::client::{ADMIN, DATABASE, Driver, Habits};
+use crate::client::{ADMIN, DATABASE, Driver, LockPredictor};
 use crate::coverage::Path;
 use crate::dice::{Dice, millis, seconds};
 use crate::disk::rows_after_compaction;
@@ -53,8 +53,8 @@ impl Reshaping {
 
     fn employ(self, world: &mut World, over: Rc<Cell<bool>>) {
         let (ledger, running) = (world.ledger.clone(), world.shape.groups);
-        let habits = Habits { timeout: seconds(1), causal: false, ..world.patient_habits() };
-        world.spawn(habits, async move |mut driver| {
+        let lock_predictor = LockPredictor { timeout: seconds(1), causal: false, ..world.patient_lock_predictor() };
+        world.spawn(lock_predictor, async move |mut driver| {
             let mut plan = self;
             // Left alone, the balancer would also move the collections that a run needs to stay put.
             while !plan.changes_groups && driver.call(ADMIN, doc! {"balancerStop": 1}).await?.success().is_none() {
@@ -147,7 +147,7 @@ fn await_last_moves(world: &mut World, patience: &mut std::time::Duration) -> Re
     let deadline = world.now() + *patience;
     loop {
         let move_steps = world.watch.move_steps;
-        let inspector = world.spawn(world.patient_habits(), async move |mut driver| {
+        let inspector = world.spawn(world.patient_lock_predictor(), async move |mut driver| {
             let mut quiet = 0;
             while quiet < 4 {
                 quiet = if is_at_rest(&mut driver, lost_router).await? { quiet + 1 } else { 0 };

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use crate::check::check;
-use crate::client::Habits;
+use crate::client::LockPredictor;
 use crate::counters::{self, COUNTER_SEEDS};
 use crate::coverage::Coverage;
 use crate::dice::{Dice, millis, seconds};
@@ -163,7 +163,7 @@ fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violatio
     let mut world = twin.world(shape, dice.fork(), print_trace)?;
     world.note(format_args!("{:?}\n{workload:?}\n{weather:?}", world.shape));
 
-    let patient = world.patient_habits();
+    let patient = world.patient_lock_predictor();
     world.register_groups(workload.groups)?;
     if is_global && !reshapes {
         let operator = spawn(&mut world, &workload, patient, Client::stop_balancer);
@@ -188,20 +188,25 @@ fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violatio
         let installer = spawn(&mut world, &workload, patient, Client::set_up_yards);
         world.finish(&[installer], PROGRESS_LIMIT, "filling the yards")?;
         // Long enough to hear from a router that was paused.
-        let habits = Habits { timeout: seconds(6), ..patient };
-        yard_hands.extend((0..5).map(|_| spawn(&mut world, &workload, habits, Client::work_in_yards)));
+        let lock_predictor = LockPredictor { timeout: seconds(6), ..patient };
+        yard_hands.extend((0..5).map(|_| spawn(&mut world, &workload, lock_predictor, Client::work_in_yards)));
     }
 
     let mut lessees = Vec::new();
     if runs_pipelines {
         let installer = spawn(&mut world, &workload, patient, Client::set_up_leases);
         world.finish(&[installer], PROGRESS_LIMIT, "creating the leases")?;
-        lessees.push(spawn(&mut world, &workload, Habits { timeout: seconds(1), ..patient }, Client::hold_leases));
+        lessees.push(spawn(
+            &mut world,
+            &workload,
+            LockPredictor { timeout: seconds(1), ..patient },
+            Client::hold_leases,
+        ));
     }
 
     let mut clients = Vec::new();
     if !is_silent {
-        clients.push(spawn(&mut world, &workload, Habits { timeout: seconds(1), ..patient }, Client::sweep));
+        clients.push(spawn(&mut world, &workload, LockPredictor { timeout: seconds(1), ..patient }, Client::sweep));
     }
     let stories = Stories::default();
     if has_strays {
@@ -209,49 +214,74 @@ fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violatio
         world.finish(&[installer], PROGRESS_LIMIT, "creating the tickets")?;
         for _ in 0..3 {
             let timeout = millis(dice.pick(&[300, 1000, 3000]));
-            let habits =
-                Habits { strays: true, timeout, time_limit_max: dice.chance(0.2).then_some(timeout), ..patient };
-            clients.push(spawn(&mut world, &workload, habits, |client| client.stray(stories.clone())));
+            let lock_predictor =
+                LockPredictor { strays: true, timeout, time_limit_max: dice.chance(0.2).then_some(timeout), ..patient };
+            clients.push(spawn(&mut world, &workload, lock_predictor, |client| client.stray(stories.clone())));
         }
     }
     if pallets.is_some() {
-        let habits = Habits { timeout: seconds(3), ..patient };
-        clients.push(spawn(&mut world, &workload, habits, Client::take_stock));
-        clients.extend((0..3).map(|_| spawn(&mut world, &workload, habits, Client::shift_pallets)));
-        clients.extend(is_global.then(|| spawn(&mut world, &workload, habits, Client::find_pallets)));
+        let lock_predictor = LockPredictor { timeout: seconds(3), ..patient };
+        clients.push(spawn(&mut world, &workload, lock_predictor, Client::take_stock));
+        clients.extend((0..3).map(|_| spawn(&mut world, &workload, lock_predictor, Client::shift_pallets)));
+        clients.extend(is_global.then(|| spawn(&mut world, &workload, lock_predictor, Client::find_pallets)));
     }
     for clerk in (0..CLERKS).filter(|_| has_manifests) {
-        let habits = Habits { timeout: seconds(3), ..patient };
-        clients.push(spawn(&mut world, &workload, habits, |client| client.send_manifests(clerk)));
+        let lock_predictor = LockPredictor { timeout: seconds(3), ..patient };
+        clients.push(spawn(&mut world, &workload, lock_predictor, |client| client.send_manifests(clerk)));
     }
     if runs_pipelines {
-        let habits = Habits { timeout: seconds(1), causal: false, ..patient };
-        clients.push(spawn(&mut world, &workload, habits, Client::copy_accounts));
+        let lock_predictor = LockPredictor { timeout: seconds(1), causal: false, ..patient };
+        clients.push(spawn(&mut world, &workload, lock_predictor, Client::copy_accounts));
     }
     if BACKUP_SEEDS.contains(&seed) {
-        clients.push(spawn(&mut world, &workload, Habits { timeout: seconds(1), ..patient }, Client::take_backups));
+        clients.push(spawn(
+            &mut world,
+            &workload,
+            LockPredictor { timeout: seconds(1), ..patient },
+            Client::take_backups,
+        ));
     }
     if workload.changes_indexes {
-        clients.push(spawn(&mut world, &workload, Habits { timeout: seconds(3), ..patient }, Client::change_indexes));
+        clients.push(spawn(
+            &mut world,
+            &workload,
+            LockPredictor { timeout: seconds(3), ..patient },
+            Client::change_indexes,
+        ));
     }
     if workload.global.is_some_and(|global| global.changes_pins) {
-        clients.push(spawn(&mut world, &workload, Habits { timeout: seconds(3), ..patient }, Client::change_pins));
+        clients.push(spawn(
+            &mut world,
+            &workload,
+            LockPredictor { timeout: seconds(3), ..patient },
+            Client::change_pins,
+        ));
     }
     if workload.rearranges {
-        let habits = Habits { timeout: seconds(1), causal: false, retries: 1, ..patient };
-        clients.push(spawn(&mut world, &workload, habits, Client::rearrange));
-        clients.push(spawn(&mut world, &workload, habits, Client::populate));
+        let lock_predictor = LockPredictor { timeout: seconds(1), causal: false, retries: 1, ..patient };
+        clients.push(spawn(&mut world, &workload, lock_predictor, Client::rearrange));
+        clients.push(spawn(&mut world, &workload, lock_predictor, Client::populate));
     }
     for owner in 0..workload.clients {
         let timeout = millis(dice.pick(&[300, 1000, 1000, 3000]));
         let time_limit_max = dice.chance(0.2).then_some(timeout);
-        let habits =
-            Habits { causal: dice.chance(0.6), timeout, time_limit_max, retries: dice.pick(&[1, 1, 4]), ..patient };
+        let lock_predictor = LockPredictor {
+            causal: dice.chance(0.6),
+            timeout,
+            time_limit_max,
+            retries: dice.pick(&[1, 1, 4]),
+            ..patient
+        };
         if owner < 2 && workload.global.is_some_and(|global| global.has_races) {
-            clients.push(spawn(&mut world, &workload, habits, |client| client.race(owner)));
-            clients.push(spawn(&mut world, &workload, Habits { causal: false, ..habits }, Client::chase));
+            clients.push(spawn(&mut world, &workload, lock_predictor, |client| client.race(owner)));
+            clients.push(spawn(
+                &mut world,
+                &workload,
+                LockPredictor { causal: false, ..lock_predictor },
+                Client::chase,
+            ));
         } else {
-            clients.push(spawn(&mut world, &workload, habits, |client| client.work(owner)));
+            clients.push(spawn(&mut world, &workload, lock_predictor, |client| client.work(owner)));
         }
     }
     let mut collections = vec![("accounts", workload.accounts_sharding), ("items", workload.items_sharding)];
@@ -272,7 +302,7 @@ fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violatio
     operator.iter().for_each(Shift::end);
 
     world.ledger.borrow_mut().closing = true;
-    let brisk = Habits { timeout: seconds(2), ..patient };
+    let brisk = LockPredictor { timeout: seconds(2), ..patient };
     if is_silent {
         world.run_for(SILENCE_LIMIT)?;
     }
@@ -302,10 +332,15 @@ fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violatio
     })
 }
 
-fn spawn<F>(world: &mut World, workload: &Rc<Workload>, habits: Habits, role: impl FnOnce(Client) -> F) -> ClientId
+fn spawn<F>(
+    world: &mut World,
+    workload: &Rc<Workload>,
+    lock_predictor: LockPredictor,
+    role: impl FnOnce(Client) -> F,
+) -> ClientId
 where
     F: Future<Output = Result<(), Violation>> + 'static,
 {
     let ledger = world.ledger.clone();
-    world.spawn(habits, |driver| role(Client::new(driver, workload.clone(), ledger)))
+    world.spawn(lock_predictor, |driver| role(Client::new(driver, workload.clone(), ledger)))
 }

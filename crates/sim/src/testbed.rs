@@ -9,7 +9,7 @@ use bytes::Bytes;
 use waybill_protocol::{GroupId, MemberId};
 use waybill_storage::LogFiles;
 
-use crate::client::Habits;
+use crate::client::LockPredictor;
 use crate::dice::{Dice, millis, seconds};
 use crate::disk::{Contents, Harm};
 use crate::network::Process;
@@ -55,7 +55,7 @@ impl Testbed {
         let reply = Rc::new(Cell::new(None));
         let slot = reply.clone();
         self.attempt(|world| {
-            let client = world.spawn(world.patient_habits(), async move |driver| {
+            let client = world.spawn(world.patient_lock_predictor(), async move |driver| {
                 slot.set(driver.port.call(0, frame, seconds(1)).await);
                 Ok(())
             });
@@ -69,15 +69,16 @@ impl Testbed {
         let workload = Workload { pause_max: millis(200), ..Workload::draw(&mut self.dice.fork(), GROUPS) };
         let workload = Rc::new(workload);
         self.attempt(|world| {
-            let (habits, ledger) = (Habits { timeout: millis(300), ..world.patient_habits() }, world.ledger.clone());
+            let (lock_predictor, ledger) =
+                (LockPredictor { timeout: millis(300), ..world.patient_lock_predictor() }, world.ledger.clone());
             let client = |driver| Client::new(driver, workload.clone(), ledger.clone());
-            let installer = world.spawn(habits, |driver| client(driver).set_up());
+            let installer = world.spawn(lock_predictor, |driver| client(driver).set_up());
             world.finish(&[installer], seconds(2), "creating the collections")?;
             for owner in 0..workload.clients.min(3) {
-                world.spawn(habits, |driver| excused(client(driver).work(owner)));
+                world.spawn(lock_predictor, |driver| excused(client(driver).work(owner)));
             }
-            world.spawn(habits, |driver| excused(client(driver).change_indexes()));
-            world.spawn(habits, |driver| excused(client(driver).rearrange()));
+            world.spawn(lock_predictor, |driver| excused(client(driver).change_indexes()));
+            world.spawn(lock_predictor, |driver| excused(client(driver).rearrange()));
             Ok(())
         });
     }

@@ -143,7 +143,7 @@ impl Worker {
         }
         match &session.stage {
             Stage::Open(open) => {
-                self.process().habits.learn(&open.watched_reads);
+                self.process().lock_predictor.learn(&open.watched_reads);
                 let next = if commit {
                     Stage::Committing(open.attempt)
                 } else {

@@ -319,7 +319,7 @@ impl Worker {
     pub(crate) fn abort_checked_out(&self, transaction: Box<Transaction>, cause: &Cause) {
         self.discard(&transaction);
         if cause.code == Code::WriteConflict {
-            self.process().habits.learn_from_conflict(&transaction.watched_reads);
+            self.process().lock_predictor.learn_from_conflict(&transaction.watched_reads);
         }
         let mut shard = self.process().sessions.0.shard(&transaction.id.session);
         if let Some(session) = shard.get_mut(&transaction.id.session).filter(|s| is_running(s, &transaction)) {

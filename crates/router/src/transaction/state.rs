@@ -11,7 +11,7 @@ use waybill_protocol::{
 
 use super::copies::Copies;
 use super::freshness_probe::Hearing;
-use super::habits::WatchedReads;
+use super::lock_predictor::WatchedReads;
 use super::read_set::{Hold, Limit, ReadSet};
 use super::retry_limiter::Pass;
 use super::shut_out::Client;

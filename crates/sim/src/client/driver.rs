@@ -21,7 +21,7 @@ pub(crate) const ADMIN: &str = "admin";
 pub(crate) struct Driver {
     pub port: Port,
     pub dice: Dice,
-    pub habits: Habits,
+    pub lock_predictor: LockPredictor,
     pub router: usize,
     session: TransactionId,
     /// The session met a network error, so a driver's pool would not hand it out again.
@@ -39,7 +39,7 @@ pub(crate) struct Driver {
 pub(crate) type ClusterTime = (Timestamp, Document);
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Habits {
+pub(crate) struct LockPredictor {
     /// Ranges are being moved and groups removed.
     pub meets_reshaping: bool,
     /// It sends transactions' commands that are malformed, or that come too late.
@@ -68,13 +68,13 @@ pub(crate) struct Transaction {
 }
 
 impl Driver {
-    pub(crate) fn new(port: Port, mut dice: Dice, habits: Habits) -> Self {
+    pub(crate) fn new(port: Port, mut dice: Dice, lock_predictor: LockPredictor) -> Self {
         let session = TransactionId { session: SessionId(dice.bytes()), number: 0 };
-        let router = dice.within(0..habits.routers);
+        let router = dice.within(0..lock_predictor.routers);
         Self {
             port,
             dice,
-            habits,
+            lock_predictor,
             router,
             session,
             dirty: false,
@@ -90,10 +90,10 @@ impl Driver {
         if std::mem::take(&mut self.dirty) && self.dice.chance(0.5) {
             self.start_session();
         }
-        if !self.habits.causal {
+        if !self.lock_predictor.causal {
             (self.cluster_time, self.operation_time) = (self.first_cluster_time.clone(), None);
         }
-        self.router = self.dice.within(0..self.habits.routers);
+        self.router = self.dice.within(0..self.lock_predictor.routers);
     }
 
     pub(crate) fn start_session(&mut self) {
@@ -112,12 +112,13 @@ impl Driver {
     }
 
     pub(crate) fn switch_router(&mut self) {
-        self.router = (self.router + self.dice.within(1..self.habits.routers.max(2))) % self.habits.routers;
+        self.router =
+            (self.router + self.dice.within(1..self.lock_predictor.routers.max(2))) % self.lock_predictor.routers;
     }
 
     /// Sends a command once.
     pub(crate) async fn call(&mut self, database: &str, mut command: Document) -> Result<Reply, Violation> {
-        if self.habits.stores_dates {
+        if self.lock_predictor.stores_dates {
             crate::twin::add_dates(&mut command);
         }
         command.insert("$db", database);
@@ -126,13 +127,13 @@ impl Driver {
             command.insert("$clusterTime", gossip);
         }
         if let Some(most) =
-            self.habits.time_limit_max.filter(|_| !command.contains_key("getMore") && self.dice.chance(0.5))
+            self.lock_predictor.time_limit_max.filter(|_| !command.contains_key("getMore") && self.dice.chance(0.5))
         {
             command.insert("maxTimeMS", self.dice.span(millis(1)..=most).as_millis() as i64);
         }
         self.requests += 1;
         let request = frame::encode(self.requests, &command);
-        let Some(reply) = self.port.call(self.router, request, self.habits.timeout).await else {
+        let Some(reply) = self.port.call(self.router, request, self.lock_predictor.timeout).await else {
             self.dirty = true;
             return Ok(Reply(None));
         };
@@ -154,8 +155,8 @@ impl Driver {
         ensure!(
             reply.is_expected(&command)
                 || is_limited && reply.error() == Some(Code::MaxTimeMSExpired)
-                || self.habits.strays && reply.is_rebuke()
-                || self.habits.meets_reshaping && reply.was_overtaken(&command),
+                || self.lock_predictor.strays && reply.is_rebuke()
+                || self.lock_predictor.meets_reshaping && reply.was_overtaken(&command),
             Promise::SaneReply,
             "{command} got {reply:?}"
         );
@@ -181,7 +182,8 @@ impl Driver {
         let mut retries = 0;
         loop {
             let reply = self.call(DATABASE, command.clone()).await?;
-            if retries == self.habits.retries || !(reply.0.is_none() || reply.has_label("RetryableWriteError")) {
+            if retries == self.lock_predictor.retries || !(reply.0.is_none() || reply.has_label("RetryableWriteError"))
+            {
                 return Ok((reply, retries > 0));
             }
             retries += 1;
@@ -211,7 +213,7 @@ impl Driver {
 
     /// Returns the outcome if it became known, and whether the commit was sent more than once.
     pub(crate) async fn commit(&mut self, transaction: &Transaction) -> Result<(Option<Outcome>, bool), Violation> {
-        for retries in 0..=self.habits.retries {
+        for retries in 0..=self.lock_predictor.retries {
             let reply = self.call(ADMIN, transaction.ending("commitTransaction")).await?;
             if reply.success().is_some() {
                 return Ok((Some(Outcome::Committed), retries > 0));
@@ -220,7 +222,7 @@ impl Driver {
             }
             self.switch_router();
         }
-        Ok((None, self.habits.retries > 0))
+        Ok((None, self.lock_predictor.retries > 0))
     }
 
     /// Says whether a router answered.

@@ -4,5 +4,5 @@ mod driver;
 pub(crate) mod frame;
 mod task;
 
-pub(crate) use driver::{ADMIN, ClusterTime, DATABASE, Driver, Habits, Reply, Transaction, ask_status};
+pub(crate) use driver::{ADMIN, ClusterTime, DATABASE, Driver, LockPredictor, Reply, Transaction, ask_status};
 pub(crate) use task::{Port, Task, Wait};

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 pub(crate) use watch::{path_of_reply, path_of_request};
 
-use crate::client::Habits;
+use crate::client::LockPredictor;
 use crate::dice::{Dice, millis, seconds};
 use crate::faults::{Fault, Nemesis, Weather};
 use crate::reshape::{Reshaping, Shift};
@@ -123,18 +123,19 @@ pub(crate) fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Repor
     world.note(format_args!("{:?}\n{plan:?}\n{weather:?}", world.shape));
     world.register_groups(plan.groups)?;
 
-    let (cast, patient) = (Cast { plan: plan.clone(), record: Rc::default() }, world.patient_habits());
+    let (cast, patient) = (Cast { plan: plan.clone(), record: Rc::default() }, world.patient_lock_predictor());
     let installer = cast.spawn(&mut world, patient, Client::set_up);
     world.finish(&[installer], PROGRESS_LIMIT, "creating the collections")?;
 
     let mut clients = Vec::new();
     if plan.changes_indexes {
-        clients.push(cast.spawn(&mut world, Habits { timeout: seconds(3), ..patient }, Client::change_indexes));
+        clients.push(cast.spawn(&mut world, LockPredictor { timeout: seconds(3), ..patient }, Client::change_indexes));
     }
     for _ in 0..plan.clients {
         let timeout = millis(dice.pick(&[300, 1000, 1000, 3000]));
-        let habits = Habits { causal: dice.chance(0.5), timeout, retries: dice.pick(&[1, 4]), ..patient };
-        clients.push(cast.spawn(&mut world, habits, Client::work));
+        let lock_predictor =
+            LockPredictor { causal: dice.chance(0.5), timeout, retries: dice.pick(&[1, 4]), ..patient };
+        clients.push(cast.spawn(&mut world, lock_predictor, Client::work));
     }
     // Receipts stay where they are: their versions' times are the record of commits.
     let reshaping = Reshaping {
@@ -149,7 +150,7 @@ pub(crate) fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Repor
     operator.iter().for_each(Shift::end);
 
     cast.record.borrow_mut().closing = true;
-    clients.push(cast.spawn(&mut world, Habits { timeout: seconds(2), ..patient }, Client::prove_progress));
+    clients.push(cast.spawn(&mut world, LockPredictor { timeout: seconds(2), ..patient }, Client::prove_progress));
     world.finish(&clients, PROGRESS_LIMIT, "after healing, a transaction over the counters and the last operations")?;
 
     // A reader waits for every prepared increment, so after this all commits are in the logs or on their way there.
@@ -180,10 +181,10 @@ struct Cast {
 }
 
 impl Cast {
-    fn spawn<F>(&self, world: &mut World, habits: Habits, role: impl FnOnce(Client) -> F) -> ClientId
+    fn spawn<F>(&self, world: &mut World, lock_predictor: LockPredictor, role: impl FnOnce(Client) -> F) -> ClientId
     where
         F: Future<Output = Result<(), Violation>> + 'static,
     {
-        world.spawn(habits, |driver| role(Client::new(driver, self.clone())))
+        world.spawn(lock_predictor, |driver| role(Client::new(driver, self.clone())))
     }
 }

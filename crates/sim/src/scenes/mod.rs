@@ -46,7 +46,7 @@ pub(crate) fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Repor
     world.register_groups(world.shape.groups)?;
     let statements = Rc::new(Cell::new(0));
     let counted = statements.clone();
-    let player = world.spawn(world.patient_habits(), async move |mut driver| {
+    let player = world.spawn(world.patient_lock_predictor(), async move |mut driver| {
         let mut plots = Plots::new(driver.dice.fork());
         let mut player = Player { driver, states: vec![State::new()], told: Vec::new() };
         player.set_up().await?;

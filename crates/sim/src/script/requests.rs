@@ -54,7 +54,7 @@ enum Request {
 
 pub(super) fn create_collection(world: &mut World) -> std::result::Result<(), Violation> {
     let (groups, namespace) = (world.shape.groups, format!("{DATABASE}.{COLLECTION}"));
-    let installer = world.spawn(world.patient_habits(), async move |mut driver| {
+    let installer = world.spawn(world.patient_lock_predictor(), async move |mut driver| {
         let shard = doc! {"shardCollection": &namespace, "key": {"site": 1}};
         for command in [shard].into_iter().chain(place_sites(&namespace, groups)) {
             let reply = driver.call(ADMIN, command).await?;
@@ -136,7 +136,7 @@ impl Requests {
 
         let answer = Rc::<RefCell<String>>::default();
         let slot = answer.clone();
-        let client = world.spawn(world.patient_habits(), async move |mut driver| {
+        let client = world.spawn(world.patient_lock_predictor(), async move |mut driver| {
             driver.router = router;
             slot.replace(send(driver, request, transaction).await?);
             Ok(())

@@ -107,7 +107,7 @@ impl Client {
     }
 
     pub(super) fn begin(&mut self, operation: Operation) -> usize {
-        let follows = if self.driver.habits.causal { self.frontier.clone() } else { Vec::new() };
+        let follows = if self.driver.lock_predictor.causal { self.frontier.clone() } else { Vec::new() };
         let operations = &mut self.ledger.borrow_mut().history.operations;
         operations.push(Operation { began: self.driver.port.now(), follows, ..operation });
         operations.len() - 1

@@ -136,7 +136,7 @@ impl Client {
                 Collection::Items => self.item_change(),
             };
             // An item's order is its writer's only if each write sees the one before.
-            if self.driver.dice.chance(0.5) || collection == Collection::Items && !self.driver.habits.causal {
+            if self.driver.dice.chance(0.5) || collection == Collection::Items && !self.driver.lock_predictor.causal {
                 self.write_alone(write).await?;
             } else {
                 let mut open = self.open();

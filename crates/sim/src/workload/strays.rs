@@ -106,7 +106,7 @@ impl Client {
             None => TransactionId { session: SessionId(dice.bytes()), number: 1 },
         };
         let (home, (token, statements, accepted, dooms)) =
-            (dice.within(0..self.driver.habits.routers), Default::default());
+            (dice.within(0..self.driver.lock_predictor.routers), Default::default());
         stories.push(Story {
             id,
             home,

@@ -82,7 +82,7 @@ impl Client {
                     Write { many: true, ..self.new_write(filter, effect) }
                 }
                 // An item's order is its writer's only if each write sees the one before.
-                5 | 6 if self.driver.habits.causal => self.item_change(),
+                5 | 6 if self.driver.lock_predictor.causal => self.item_change(),
                 _ => self.account_update(),
             };
             self.write_within(&mut open, write).await?;

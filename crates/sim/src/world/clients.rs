@@ -12,7 +12,7 @@ use waybill_wire::ConnectionId;
 
 use super::routers::Input;
 use super::{Event, MEMBERS, World};
-use crate::client::{ADMIN, Driver, Habits, Port, Task, Wait, frame};
+use crate::client::{ADMIN, Driver, LockPredictor, Port, Task, Wait, frame};
 use crate::dice::{millis, seconds};
 use crate::violation::{Promise, Violation, ensure};
 
@@ -46,12 +46,12 @@ struct Call {
 }
 
 impl World {
-    pub(crate) fn spawn<F>(&mut self, habits: Habits, client: impl FnOnce(Driver) -> F) -> ClientId
+    pub(crate) fn spawn<F>(&mut self, lock_predictor: LockPredictor, client: impl FnOnce(Driver) -> F) -> ClientId
     where
         F: Future<Output = Result<(), Violation>> + 'static,
     {
         let port = Port::default();
-        let task = Task::new(port.clone(), client(Driver::new(port, self.dice.fork(), habits)));
+        let task = Task::new(port.clone(), client(Driver::new(port, self.dice.fork(), lock_predictor)));
         let client = ClientId(self.clients.len());
         self.clients.push(ClientHost { task: Some(task), wait: 0, call: None });
         self.agenda.after(Duration::ZERO, Event::ToClient { client, wait: 0, reply: None });
@@ -62,8 +62,8 @@ impl World {
         self.clients[client.0].task.is_none()
     }
 
-    pub(crate) fn patient_habits(&self) -> Habits {
-        Habits {
+    pub(crate) fn patient_lock_predictor(&self) -> LockPredictor {
+        LockPredictor {
             meets_reshaping: self.shape.router.balancer_period.is_some(),
             strays: false,
             stores_dates: self.stores_dates,
@@ -86,7 +86,7 @@ impl World {
 
     /// Tells the catalog about the first groups, as `waybill cluster up` does.
     pub(crate) fn register_groups(&mut self, groups: u32) -> Result<(), Violation> {
-        let operator = self.spawn(self.patient_habits(), async move |mut driver| {
+        let operator = self.spawn(self.patient_lock_predictor(), async move |mut driver| {
             for group in 0..groups {
                 let members = Self::addresses(GroupId(group)).join(",");
                 let reply = driver.call(ADMIN, doc! {"addShard": format!("g{group}/{members}")}).await?;

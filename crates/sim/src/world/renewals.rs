@@ -103,7 +103,7 @@ mod tests {
     #[test]
     fn renewals_do_not_hide_other_entries() {
         let mut world = ever_renewing(millis(100));
-        world.spawn(world.patient_habits(), async |mut driver| {
+        world.spawn(world.patient_lock_predictor(), async |mut driver| {
             for command in ["balancerStop", "balancerStart"].into_iter().cycle() {
                 driver.start_operation();
                 driver.call("admin", doc! {command: 1}).await?;

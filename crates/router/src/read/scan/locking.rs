@@ -30,7 +30,7 @@ impl Scan {
     pub(super) async fn first_pages_in_transaction(&mut self, operation: &mut Operation) -> Result<Pages, Fault> {
         let transaction = operation.transaction().ok_or_else(unexpected_reply)?;
         let (shape, may_lock) = (self.shape(transaction), transaction.may_refresh());
-        if !(may_lock && shape.is_some_and(|shape| operation.worker.process().habits.expects_writes(shape))) {
+        if !(may_lock && shape.is_some_and(|shape| operation.worker.process().lock_predictor.expects_writes(shape))) {
             let pages = self.first_pages(operation, first_time(operation)).await?;
             if !(may_lock && matches!(&pages[..], [only] if only.page.contended)) {
                 self.watch(operation, shape, Unwritten::Count(matched(&pages)));

@@ -23,7 +23,7 @@ const CONFLICT: i16 = 4;
 /// is tried again only after many more.
 const SCORE_DISPROVED: i16 = -1000;
 
-pub(crate) struct Habits {
+pub(crate) struct LockPredictor {
     scores: Vec<AtomicI16>,
     /// The score from which a shape locks.
     threshold: i16,
@@ -51,7 +51,7 @@ pub(crate) enum Unwritten {
     Locked(Vec<Document>),
 }
 
-impl Habits {
+impl LockPredictor {
     pub(crate) fn new(threshold: u8) -> Self {
         Self { scores: (0..COUNTERS).map(|_| AtomicI16::new(0)).collect(), threshold: threshold.into() }
     }
@@ -168,17 +168,17 @@ mod tests {
 
     /// Each transaction reads one document and writes another, or the same. Returns how many of the reads locked.
     fn locks_among(transactions: i32, distance: i32) -> usize {
-        let habits = Habits::new(16);
+        let lock_predictor = LockPredictor::new(16);
         let locks = |&id: &i32| {
             let (shape, mut reads) = (ReadShape::of(STOCK, &by_id(id), &[], false).unwrap(), WatchedReads::default());
-            let locks = habits.expects_writes(shape);
+            let locks = lock_predictor.expects_writes(shape);
             reads.note_read(
                 shape,
                 STOCK,
                 if locks { Unwritten::Locked(vec![by_id(id).filter]) } else { Unwritten::Count(1) },
             );
             reads.note_write(STOCK, &by_id(id + distance));
-            habits.learn(&reads);
+            lock_predictor.learn(&reads);
             locks
         };
         (0..transactions).filter(locks).count()
