@@ -145,8 +145,8 @@ impl Connection {
             _ => tracker.count("command", 1),
         }
         // A driver's monitor asks to be kept waiting, and a login is nobody else's business. What is recorded may be
-        // written to the catalog, which a stranger must not be able to cause.
-        if !matches!(command.kind, Kind::Handshake | Kind::Login) && !self.is_stranger() {
+        // written to the catalog, which an unauthenticated client must not be able to cause.
+        if !matches!(command.kind, Kind::Handshake | Kind::Login) && !self.is_unauthenticated_client() {
             tracker.commands.set(tracker.commands.get() + 1);
             let (started, account) = (self.host.worker.now().instant, self.login.borrow().account.clone());
             let running = InProgress { number: tracker.commands.get(), command, body: body.clone(), started, account };

@@ -20,7 +20,7 @@ use crate::finished::{Outcome, Running};
 use crate::frame::{self, MESSAGE_BYTES_MAX, Malformed};
 use crate::frontend::{ConnectionId, Effect, Host};
 use crate::pinned::Pinned;
-use crate::refusal::STRANGER_BYTES_MAX;
+use crate::refusal::UNAUTHENTICATED_CLIENT_BYTES_MAX;
 use crate::writer::Writer;
 
 /// Only unacknowledged writes let a driver get ahead. Past this, it is left to wait on its socket.
@@ -89,8 +89,9 @@ impl Connection {
         let mut inbox = self.inbox.borrow_mut();
         let is_behind = !inbox.frames.is_empty();
         // No allowance counts these, and a driver that has not logged in waits for each reply.
-        let is_far_ahead = inbox.frames.len() >= BACKLOG_FRAMES_MAX || inbox.bytes + frame.len() > STRANGER_BYTES_MAX;
-        if is_behind && is_far_ahead && self.is_stranger() {
+        let is_far_ahead =
+            inbox.frames.len() >= BACKLOG_FRAMES_MAX || inbox.bytes + frame.len() > UNAUTHENTICATED_CLIENT_BYTES_MAX;
+        if is_behind && is_far_ahead && self.is_unauthenticated_client() {
             let cause = Some(Malformed("it comes too far ahead of a login"));
             self.emit(Effect::Close { connection: self.id, cause });
             return false;
@@ -162,7 +163,8 @@ impl Connection {
     async fn run(&self, frame: &Bytes) -> Result<(), Option<Malformed>> {
         self.tracker.count("numRequests", 1);
         self.tracker.count("bytesIn", frame.len());
-        let bytes_max = if self.is_stranger() { STRANGER_BYTES_MAX } else { MESSAGE_BYTES_MAX };
+        let bytes_max =
+            if self.is_unauthenticated_client() { UNAUTHENTICATED_CLIENT_BYTES_MAX } else { MESSAGE_BYTES_MAX };
         let (mut envelope, message) = frame::decode(frame, bytes_max)?;
         if envelope.wants_reply && self.inbox.borrow().closed {
             return Ok(());

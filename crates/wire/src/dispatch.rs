@@ -63,7 +63,9 @@ pub(crate) async fn answer(
             connection.note_if_missing(name, trusted(body).get_str("$db").unwrap_or(""), &error.cause);
         }
         may_reply = match error.advice {
-            Advice::None => connection.is_stranger() || Box::pin(abort_refused(connection, body, &error.cause)).await,
+            Advice::None => {
+                connection.is_unauthenticated_client() || Box::pin(abort_refused(connection, body, &error.cause)).await
+            }
             advice => advice != Advice::HangUp,
         };
         reply::failure(reply, &error.cause, reply::labels(error));

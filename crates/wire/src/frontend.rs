@@ -19,7 +19,7 @@ use crate::finished::Finished;
 use crate::frame::Malformed;
 use crate::leaving::LeavingFlag;
 use crate::missing::MissingFeatures;
-use crate::refusal::{Refusal, STRANGER_BYTES_MAX};
+use crate::refusal::{Refusal, UNAUTHENTICATED_CLIENT_BYTES_MAX};
 
 /// The client connections of one router thread. Commands run as tasks of that thread's `Worker`.
 ///
@@ -122,8 +122,8 @@ impl Frontend {
     }
 
     /// Whether the connection must log in, and has no user.
-    pub fn is_stranger(&self, id: ConnectionId) -> bool {
-        self.connections.get(&id).is_some_and(|(connection, _)| connection.is_stranger())
+    pub fn is_unauthenticated_client(&self, id: ConnectionId) -> bool {
+        self.connections.get(&id).is_some_and(|(connection, _)| connection.is_unauthenticated_client())
     }
 
     /// Whether none of its frames is running or waiting to.
@@ -143,7 +143,8 @@ impl Frontend {
 
     /// Why a frame of this length should be answered without being kept, if it should.
     pub fn refusal(&self, id: ConnectionId, length: usize) -> Option<Refusal> {
-        (length > STRANGER_BYTES_MAX && self.is_stranger(id)).then_some(Refusal::TooLargeForStranger)
+        (length > UNAUTHENTICATED_CLIENT_BYTES_MAX && self.is_unauthenticated_client(id))
+            .then_some(Refusal::TooLargeForUnauthenticatedClient)
     }
 
     /// Takes one whole frame, as [`frame_length`](crate::frame_length) measured it. A connection's frames run one at a

@@ -102,7 +102,7 @@ impl Connection {
             None => return,
         };
         // Or anyone could use up the names.
-        if self.is_stranger() {
+        if self.is_unauthenticated_client() {
             return;
         }
         let feature = feature[..feature.floor_char_boundary(NAME_BYTES_MAX)].replace(needs_escape, "?");

@@ -6,8 +6,8 @@ use crate::frame::Envelope;
 use crate::reply;
 use crate::writer::Writer;
 
-/// Room for any handshake or step of a login. A stranger can make a router hold only a few of these.
-pub(crate) const STRANGER_BYTES_MAX: usize = 16 << 10;
+/// Room for any handshake or step of a login. An unauthenticated client can make a router hold only a few of these.
+pub(crate) const UNAUTHENTICATED_CLIENT_BYTES_MAX: usize = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
@@ -16,9 +16,9 @@ pub enum Refusal {
     #[error("the router is out of file descriptors; raise its limit with `ulimit -n`, or LimitNOFILE under systemd")]
     OutOfDescriptors,
     #[error("this address has too many connections that have not logged in; see the setting connections_max")]
-    TooManyStrangers,
-    #[error("a message of more than {STRANGER_BYTES_MAX} bytes requires authentication")]
-    TooLargeForStranger,
+    TooManyUnauthenticatedClients,
+    #[error("a message of more than {UNAUTHENTICATED_CLIENT_BYTES_MAX} bytes requires authentication")]
+    TooLargeForUnauthenticatedClient,
 }
 
 impl Refusal {
@@ -29,7 +29,8 @@ impl Refusal {
         if !envelope.wants_reply {
             return Some(Vec::new());
         }
-        let code = if self == Self::TooLargeForStranger { Code::Unauthorized } else { Code::TooManyFilesOpen };
+        let code =
+            if self == Self::TooLargeForUnauthenticatedClient { Code::Unauthorized } else { Code::TooManyFilesOpen };
         let mut frame = Vec::new();
         envelope.start_reply(&mut frame);
         let mut reply = Writer::open(frame);

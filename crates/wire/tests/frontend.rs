@@ -255,7 +255,7 @@ fn one_clients_many_connections_take_turns_with_other_clients() {
 }
 
 #[test]
-fn a_stranger_may_queue_little() {
+fn an_unauthenticated_client_may_queue_little() {
     let long = message(0, &rawdoc! { "ping": 1, "comment": "x".repeat(10_000), "$db": "admin" });
     for (frame, count, is_closed) in [(ping(), 8, false), (ping(), 100, true), (long, 2, true)] {
         let mut config = Config::new(vec!["catalog:1".into()]);

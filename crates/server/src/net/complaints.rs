@@ -1,4 +1,4 @@
-//! A ration of log lines about what strangers do, so that they cannot fill the disk with them.
+//! A ration of log lines about what unauthenticated clients do, so that they cannot fill the disk with them.
 
 use std::time::{Duration, Instant};
 

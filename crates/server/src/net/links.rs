@@ -36,7 +36,7 @@ const GREETING_BYTES_MAX: usize = 4 << 10;
 const KEPT_BYTES_MAX: usize = 1 << 20;
 /// A fresh attempt is quicker than TCP's own retries, which back off.
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(1);
-/// Long enough for a busy caller; it only keeps strangers from holding sockets for ever.
+/// Long enough for a busy caller; it only keeps unauthenticated clients from holding sockets for ever.
 const GREETING_TIME_MAX: Duration = Duration::from_secs(10);
 const NEWCOMERS_MAX: usize = 1024;
 const REDIAL_PAUSE_MIN: Duration = Duration::from_millis(10);
@@ -152,7 +152,7 @@ impl Links {
     }
 
     pub(crate) fn adopt(&mut self, now: Instant, socket: TcpStream) {
-        // Strangers must not take the descriptors that the log and the store need. A real caller greets at once, so
+        // Unauthenticated clients must not take the descriptors that the log and the store need. A real caller greets at once, so
         // it is the oldest that gives way.
         self.newcomers.retain(|id| self.links.get(id).is_some_and(|link| matches!(link.stage, Stage::Accepted)));
         while self.newcomers.len() >= (crate::process::descriptors_max() / 8).clamp(4, NEWCOMERS_MAX) {

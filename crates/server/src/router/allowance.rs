@@ -15,7 +15,7 @@ const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// A large message gets a second more for each of these.
 const BYTES_PER_SECOND_MIN: usize = 256 << 10;
 /// Drivers' monitors never log in, and are heard from every ten seconds unless an application says otherwise.
-const STRANGER_TIMEOUTS: u32 = 5;
+const UNAUTHENTICATED_CLIENT_TIMEOUTS: u32 = 5;
 /// How long a client may take none of a large reply, while other reads wait for its memory.
 const STALL_MAX: Duration = Duration::from_secs(5);
 /// Small holders are never closed for memory's sake: all together they hold little.
@@ -99,7 +99,7 @@ impl Allowance {
         &mut self,
         clients: impl Iterator<Item = (ConnectionId, &'a Usage, bool)>,
         are_reads_waiting: bool,
-        is_stranger: impl Fn(ConnectionId) -> bool,
+        is_unauthenticated_client: impl Fn(ConnectionId) -> bool,
     ) -> Vec<(ConnectionId, &'static str)> {
         let is_regular = self.now >= self.review_at;
         let is_tight = is_regular && self.is_beyond(self.bytes_max / 4);
@@ -114,7 +114,10 @@ impl Allowance {
                     "it was too slow to send a message or to take a reply; see the setting client_timeout_s"
                 }
                 Stage::Unheard if waited > allowed => "it never sent a message; see the setting client_timeout_s",
-                _ if usage.held == 0 && waited > self.timeout * STRANGER_TIMEOUTS && is_stranger(id) => {
+                _ if usage.held == 0
+                    && waited > self.timeout * UNAUTHENTICATED_CLIENT_TIMEOUTS
+                    && is_unauthenticated_client(id) =>
+                {
                     "it fell silent without logging in; see the setting client_timeout_s"
                 }
                 _ if has_borrowed && are_reads_waiting && stalled_for > STALL_MAX => {

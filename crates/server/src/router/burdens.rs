@@ -1,8 +1,8 @@
-//! The memory that one worker's strangers take, beyond what a driver's monitor or login does.
+//! The memory that one worker's unauthenticated clients take, beyond what a driver's monitor or login does.
 //!
 //! Invariant: all of it, from whatever addresses, fits a budget. The oldest connections that take any are closed to keep it so.
 //!
-//! It may be in TLS, the stream, a queue or a running command. So a stranger is charged for all that it sends without
+//! It may be in TLS, the stream, a queue or a running command. So an unauthenticated client is charged for all that it sends without
 //! waiting for an answer, and for replies that it leaves unread. It keeps its highest charge, since buffers stay grown.
 
 use std::collections::BTreeMap;
@@ -13,7 +13,7 @@ use waybill_wire::ConnectionId;
 const BUDGET_BYTES: usize = 32 << 20;
 /// Room for a TLS handshake and the first `hello`.
 const FREE_BYTES: usize = 4 << 10;
-/// Other limits keep a stranger from having more kept, however much it sends.
+/// Other limits keep an unauthenticated client from having more kept, however much it sends.
 const KEPT_BYTES_MAX: usize = 96 << 10;
 
 pub(super) struct Burdens {

@@ -19,7 +19,7 @@ use waybill_wire::{ConnectionId, Effect, Frontend, MESSAGE_BYTES_MAX, Refusal, f
 use super::allowance::{Allowance, Usage};
 use super::burdens::Burdens;
 use super::door::Admission;
-use super::strangers::Stranger;
+use super::unauthenticated_clients::UnauthenticatedClient;
 use crate::net::{self, Complaints, Source, Stream, tls};
 
 /// Requests that were read earlier can still add replies. No driver lets them pile up like this.
@@ -53,8 +53,8 @@ struct Client {
     /// It is here only to be told why it cannot stay.
     turned_away: Option<Refusal>,
     /// Absent without logins.
-    stranger: Option<Stranger>,
-    /// What it has sent as a stranger, since it last had nothing under way.
+    unauthenticated_client: Option<UnauthenticatedClient>,
+    /// What it has sent as an unauthenticated client, since it last had nothing under way.
     unanswered_bytes: usize,
     /// A whole message is among those.
     has_asked: bool,
@@ -93,7 +93,8 @@ impl Clients {
         match register() {
             Ok((stream, address)) => {
                 let (is_ready, is_paused, failure, unsent, skipped_bytes) = Default::default();
-                let (turned_away, stranger) = (admission.as_ref().err().copied(), admission.ok().flatten());
+                let (turned_away, unauthenticated_client) =
+                    (admission.as_ref().err().copied(), admission.ok().flatten());
                 let usage = self.allowance.admit(turned_away.is_some());
                 self.clients.insert(
                     id,
@@ -105,7 +106,7 @@ impl Clients {
                         usage,
                         unsent,
                         turned_away,
-                        stranger,
+                        unauthenticated_client,
                         unanswered_bytes: 0,
                         has_asked: false,
                         skipped_bytes,
@@ -171,7 +172,7 @@ impl Clients {
                 Effect::Send { frame, memory, .. } => {
                     client.unsent.extend(memory);
                     client.send(frame);
-                    if client.stream.unsent_bytes() > 0 && frontend.is_stranger(connection) {
+                    if client.stream.unsent_bytes() > 0 && frontend.is_unauthenticated_client(connection) {
                         self.burdens.note(connection, client.unanswered_bytes, client.stream.unsent_bytes());
                     }
                 }
@@ -191,7 +192,7 @@ impl Clients {
 
     fn close_burdensome(&mut self, frontend: &Frontend) {
         while let Some(id) = self.burdens.take_excess() {
-            if frontend.is_stranger(id) {
+            if frontend.is_unauthenticated_client(id) {
                 let client = self.clients.get_mut(&id).expect("a charge ends with its connection");
                 client.failure.get_or_insert_with(|| net::invalid(TOO_BURDENSOME));
                 client.settle(id, &mut self.ready, &mut self.allowance);
@@ -201,18 +202,20 @@ impl Clients {
 
     fn review(&mut self, frontend: &Frontend) {
         for (&id, client) in &mut self.clients {
-            let Some(stranger) = &mut client.stranger else { continue };
-            let is_stranger = frontend.is_stranger(id);
-            if !is_stranger {
+            let Some(unauthenticated_client) = &mut client.unauthenticated_client else { continue };
+            let is_unauthenticated_client = frontend.is_unauthenticated_client(id);
+            if !is_unauthenticated_client {
                 self.burdens.release(id);
             }
-            if !stranger.review(is_stranger) {
-                client.failure.get_or_insert_with(|| net::invalid(Refusal::TooManyStrangers));
+            if !unauthenticated_client.review(is_unauthenticated_client) {
+                client.failure.get_or_insert_with(|| net::invalid(Refusal::TooManyUnauthenticatedClients));
                 client.settle(id, &mut self.ready, &mut self.allowance);
             }
         }
         let all = self.clients.iter().map(|(id, client)| (*id, &client.usage, !client.unsent.is_empty()));
-        for (id, reason) in self.allowance.review(all, frontend.is_short_of_memory(), |id| frontend.is_stranger(id)) {
+        for (id, reason) in
+            self.allowance.review(all, frontend.is_short_of_memory(), |id| frontend.is_unauthenticated_client(id))
+        {
             let client = self.clients.get_mut(&id).expect("it was just reviewed");
             client.failure.get_or_insert_with(|| net::invalid(reason));
             client.settle(id, &mut self.ready, &mut self.allowance);
@@ -240,8 +243,8 @@ impl Client {
         if !self.may_read() {
             return Ok(());
         }
-        let is_stranger = self.stranger.is_some() && frontend.is_stranger(id);
-        if !is_stranger || self.has_asked && self.stream.held_bytes() == 0 && frontend.is_idle(id) {
+        let is_unauthenticated_client = self.unauthenticated_client.is_some() && frontend.is_unauthenticated_client(id);
+        if !is_unauthenticated_client || self.has_asked && self.stream.held_bytes() == 0 && frontend.is_idle(id) {
             (self.unanswered_bytes, self.has_asked) = (0, false);
         }
         let (mut refusals, mut unpacked_bytes) = (Vec::new(), 0);
@@ -266,7 +269,7 @@ impl Client {
             }
             Ok(bytes.len() - rest.len())
         })?;
-        if is_stranger {
+        if is_unauthenticated_client {
             self.unanswered_bytes += received_bytes + unpacked_bytes;
         }
         if !refusals.is_empty() {

@@ -11,7 +11,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use waybill_router::Router;
 use waybill_wire::Refusal;
 
-use super::strangers::{Stranger, Strangers};
+use super::unauthenticated_clients::{UnauthenticatedClient, UnauthenticatedClients};
 use super::visits::Mail;
 use crate::mailbox::Mailbox;
 use crate::net::{self, Complaints, Listener};
@@ -24,8 +24,8 @@ const CLIENTS_OF_A_LONE_WORKER: i64 = 32;
 const TURNED_AWAY_MAX: i64 = 64;
 const TURNED_AWAY_STAY_MAX: Duration = Duration::from_secs(2);
 
-/// A client that is let in counts as a stranger, if logins are required.
-pub(super) type Admission = Result<Option<Stranger>, Refusal>;
+/// A client that is let in counts as an unauthenticated client, if logins are required.
+pub(super) type Admission = Result<Option<UnauthenticatedClient>, Refusal>;
 
 #[derive(Clone)]
 pub(super) struct WorkerThread {
@@ -40,7 +40,7 @@ pub(super) fn spare_descriptors(descriptor: RawFd) -> (i64, i64) {
     (limit - reserve - i64::from(descriptor), reserve)
 }
 
-/// How many strangers have lately been told why they are refused.
+/// How many unauthenticated clients have lately been told why they are refused.
 struct Told {
     since: Instant,
     count: i64,
@@ -65,7 +65,8 @@ pub(super) fn deal(
     settings: &Settings,
 ) -> ! {
     let mut events = Events::with_capacity(1);
-    let (mut complaints, strangers) = (Complaints::default(), Strangers::new(settings.connections_max));
+    let (mut complaints, unauthenticated_clients) =
+        (Complaints::default(), UnauthenticatedClients::new(settings.connections_max));
     let mut told = Told { since: Instant::now(), count: 0 };
     loop {
         net::wait(&mut poll, &mut events, &[listener.retry_at()]);
@@ -82,17 +83,17 @@ pub(super) fn deal(
                 (.., Some(address)) => {
                     // Descriptors are reused, so a low one does not show that there is room.
                     let room = seats.min(spare_descriptors(0).0 - clients);
-                    strangers.admit(address, room).map(Some).ok_or(Refusal::TooManyStrangers)
+                    unauthenticated_clients.admit(address, room).map(Some).ok_or(Refusal::TooManyUnauthenticatedClients)
                 }
             };
             if let Err(refusal) = admission {
-                router.note_turned_away(address.filter(|_| refusal == Refusal::TooManyStrangers));
+                router.note_turned_away(address.filter(|_| refusal == Refusal::TooManyUnauthenticatedClients));
                 if let Some(unlogged) = complaints.allow(now) {
                     tracing::error!(clients, ?address, unlogged, "turning a client away: {refusal}");
                 }
             }
             // Those that are turned away take room too, until they have been told why.
-            let may_stay = !matches!(admission, Err(Refusal::TooManyStrangers)) || told.allows(now);
+            let may_stay = !matches!(admission, Err(Refusal::TooManyUnauthenticatedClients)) || told.allows(now);
             if may_stay && seats > -TURNED_AWAY_MAX && descriptors > -TURNED_AWAY_MAX.min(reserve / 4) {
                 let in_use = (clients / CLIENTS_OF_A_LONE_WORKER).isqrt() as usize + 1;
                 let worker = workers.iter().take(in_use).min_by_key(|worker| worker.connections.get());

@@ -11,8 +11,8 @@ mod drain;
 mod event_loop;
 mod scratch;
 mod slow_log;
-mod strangers;
 mod traffic;
+mod unauthenticated_clients;
 mod visits;
 
 use std::net::Ipv4Addr;

@@ -47,7 +47,7 @@ impl Connection {
     }
 
     /// It has not logged in, or its user has been dropped.
-    pub(crate) fn is_stranger(&self) -> bool {
+    pub(crate) fn is_unauthenticated_client(&self) -> bool {
         self.enforces_access() && !self.ask_user(|_| true)
     }
 
@@ -74,7 +74,7 @@ impl Connection {
         self.ask_user(|user| user.roles.is_empty())
     }
 
-    /// False for a stranger.
+    /// False for an unauthenticated client.
     fn ask_user(&self, question: impl FnOnce(&User) -> bool) -> bool {
         self.login.borrow().account.as_ref().and_then(|account| account.with_user(question)) == Some(true)
     }
@@ -134,7 +134,7 @@ impl Call<'_> {
         let login = self.connection.login.borrow();
         let stale = login.account.as_ref().filter(|account| !self.worker().is_current(account))?;
         let is_exempt = command.kind == Kind::EndTransaction || need_of(command.name) == Some(Need::Nothing);
-        (!is_exempt && !self.connection.is_stranger()).then(|| stale.clone())
+        (!is_exempt && !self.connection.is_unauthenticated_client()).then(|| stale.clone())
     }
 
     /// Whether a filter of the user's may be tried on the database's documents. Whatever then differs, be it a count, a

@@ -23,7 +23,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(10 * 60);
 const REMEMBERED_MAX: usize = 20_000;
 /// So many of an address's failures are all logged, and do not slow its failures under other names.
 const MISTAKES: u32 = 8;
-/// So that a stranger cannot fill the disk.
+/// So that an unauthenticated client cannot fill the disk.
 const LINES_PER_SECOND: u32 = 20;
 
 /// A password that has been checked.

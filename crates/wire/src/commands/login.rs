@@ -1,6 +1,6 @@
 //! Logging in with SCRAM-SHA-256: by `saslStart` and `saslContinue`, or with the first step inside `hello`.
 //!
-//! An unknown name is challenged like a known one and fails in the same way, so a stranger cannot list the users.
+//! An unknown name is challenged like a known one and fails in the same way, so an unauthenticated client cannot list the users.
 
 use std::time::Duration;
 
