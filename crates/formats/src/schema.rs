@@ -32,12 +32,12 @@ const REPORTS: [&str; 6] = [
     "replica/src/events.rs",
     "replica/src/progress.rs",
     "replica/src/status.rs",
-    "shard/src/hot.rs",
-    "shard/src/status.rs",
+    "shard/src/txn/hot.rs",
+    "shard/src/serve/status.rs",
 ];
 
 const KEYS: [&str; 4] =
-    ["replica/src/membership.rs", "rocks/src/database.rs", "shard/src/keys.rs", "storage/src/retention.rs"];
+    ["replica/src/membership.rs", "rocks/src/database.rs", "shard/src/log/keys.rs", "storage/src/retention.rs"];
 
 /// A tuple that is given to one of these is a format with no declaration.
 const ENCODERS: [&str; 4] = ["encode", "encode_into", "log_record", "put_record"];

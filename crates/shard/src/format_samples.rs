@@ -5,8 +5,9 @@ use waybill_protocol::{
     Timestamp, encode,
 };
 
-use crate::keys::{self, DocumentKey, EntryKey};
-use crate::{dropped, sessions};
+use crate::data::dropped;
+use crate::ledger::sessions;
+use crate::log::keys::{self, DocumentKey, EntryKey};
 
 #[doc(hidden)]
 pub fn format_samples() -> Vec<(&'static str, Vec<u8>)> {

@@ -11,55 +11,55 @@ use waybill_protocol::{
 };
 use waybill_storage::{Store, StoreError};
 
-use crate::acknowledged::Acknowledged;
-use crate::claim_replicas::{ClaimReplicas, claims_of};
-use crate::collections::{Collections, Definitions};
-use crate::contention::Contention;
-use crate::dating::DateCheck;
-use crate::deference::Deference;
-use crate::describe::IndexUses;
-use crate::documents::Documents;
-use crate::drain::Drain;
-use crate::effort::ROWS_PER_STATEMENT;
-use crate::enrolment::Enrolment;
-use crate::epoch::Epoch;
-use crate::escrow::Escrow;
-use crate::expiry::ExpiryShare;
-use crate::filters::ParsedFilters;
-use crate::global::{Newcomers, Traffic, index_shard};
-use crate::halt::{Halt, Result, disk_full, fail};
-use crate::headroom::Headroom;
-use crate::index_build::{BUILD_PAUSE, Takeovers};
-use crate::kept_pages::KeptPages;
-use crate::keys::DocumentKey;
-use crate::leases::Leases;
-use crate::live_sessions::Retirement;
-use crate::load::Load;
-use crate::location_hints::LocationHints;
-use crate::locks::Locks;
-use crate::losses::Losses;
-use crate::moves::Moves;
-use crate::open::{OpenTransactions, aborted};
-use crate::outbox::{Gate, Outbox, Round};
-use crate::overlay::{EntryNumber, Overlay};
-use crate::passed_on::PassedOn;
-use crate::prefetch::{Cached, Parks, Prefetch, PrefetchId, Prefetches};
-use crate::prepared::PreparedTransactions;
-use crate::rank::{priority_batch, rank};
-use crate::replaced::Closing;
-use crate::right_of_way::RightsOfWay;
-use crate::rota::Rota;
-use crate::routers::Routers;
-use crate::sessions::Sessions;
-use crate::status::ShardCounters;
-use crate::successor::Successor;
-use crate::timeline::Timeline;
-use crate::turns::Turns;
-use crate::upkeep::{Marks, UPKEEP_PERIOD};
-use crate::upserts::PendingUpserts;
-use crate::waiting::{Wait, Waiting};
-use crate::windows::Need;
-use crate::write::Liberties;
+use crate::data::collections::{Collections, Definitions};
+use crate::data::documents::Documents;
+use crate::data::filters::ParsedFilters;
+use crate::data::global::{Newcomers, Traffic, index_shard};
+use crate::data::kept_pages::KeptPages;
+use crate::data::location_hints::LocationHints;
+use crate::env::dating::DateCheck;
+use crate::env::deference::Deference;
+use crate::env::effort::ROWS_PER_STATEMENT;
+use crate::env::halt::{Halt, Result, disk_full, fail};
+use crate::env::rota::Rota;
+use crate::env::turns::Turns;
+use crate::jobs::index_build::{BUILD_PAUSE, Takeovers};
+use crate::jobs::upkeep::{Marks, UPKEEP_PERIOD};
+use crate::ledger::claim_replicas::{ClaimReplicas, claims_of};
+use crate::ledger::epoch::Epoch;
+use crate::ledger::live_sessions::Retirement;
+use crate::ledger::sessions::Sessions;
+use crate::log::acknowledged::Acknowledged;
+use crate::log::headroom::Headroom;
+use crate::log::keys::DocumentKey;
+use crate::log::outbox::{Gate, Outbox, Round};
+use crate::log::overlay::{EntryNumber, Overlay};
+use crate::log::timeline::Timeline;
+use crate::migration::Moves;
+use crate::migration::enrolment::Enrolment;
+use crate::migration::passed_on::PassedOn;
+use crate::schedule::expiry::ExpiryShare;
+use crate::schedule::load::Load;
+use crate::schedule::prefetch::{Cached, Parks, Prefetch, PrefetchId, Prefetches};
+use crate::schedule::routers::Routers;
+use crate::schedule::waiting::{Wait, Waiting};
+use crate::schedule::windows::Need;
+use crate::serve::describe::IndexUses;
+use crate::serve::status::ShardCounters;
+use crate::serve::successor::Successor;
+use crate::serve::write::Liberties;
+use crate::txn::contention::Contention;
+use crate::txn::drain::Drain;
+use crate::txn::escrow::Escrow;
+use crate::txn::leases::Leases;
+use crate::txn::locks::Locks;
+use crate::txn::losses::Losses;
+use crate::txn::open::{OpenTransactions, aborted};
+use crate::txn::prepared::PreparedTransactions;
+use crate::txn::rank::{priority_batch, rank};
+use crate::txn::replaced::Closing;
+use crate::txn::right_of_way::RightsOfWay;
+use crate::txn::upserts::PendingUpserts;
 use crate::{Requester, ShardConfig};
 
 /// How long an entry that no client is waiting for may wait for one to share its sync.
@@ -99,7 +99,7 @@ pub struct Shard {
     pub(crate) often_shared: Contention,
     /// Documents that a writer has queued for.
     pub(crate) waited_for: Contention,
-    pub(crate) hotspots: crate::hot::Hotspots,
+    pub(crate) hotspots: crate::txn::hot::Hotspots,
     pub(crate) waiting: Waiting,
     pub(crate) prefetches: Prefetches,
     location_hints: LocationHints,
@@ -329,7 +329,7 @@ impl Shard {
 
     /// Adds the keys of documents that this request is likely to read from the store.
     pub fn foresee(&self, request: &Request, documents: &mut Vec<Vec<u8>>) {
-        crate::foresight::note_uncached(&self.documents, request, documents);
+        crate::schedule::foresight::note_uncached(&self.documents, request, documents);
     }
 
     /// The incarnation of the catalog that has enrolled this group.
@@ -612,7 +612,7 @@ impl Shard {
                 (Reply::Glimpse(self.glimpse(store, *id)?), self.confirmed_if(true, self.gate_on_all()))
             }
             Request::Restores(at_least) => {
-                let count = crate::restores::raise(store, &mut self.overlay, *at_least)?;
+                let count = crate::data::restores::raise(store, &mut self.overlay, *at_least)?;
                 (Reply::Restores(count), self.confirmed_if(true, self.gate_on_all()))
             }
             Request::Namesakes(session) => {

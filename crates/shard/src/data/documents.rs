@@ -1,0 +1,223 @@
+//! The versions of documents.
+//!
+//! Invariant: a document's versions rise in time in the order in which they are logged, so each delta applies to the
+//! row after it. Writers hold the document's lock, and a commit raises the clock before it unlocks.
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use waybill_protocol::{Document, Timestamp};
+use waybill_storage::{Scan, StoreError, Table, VersionKind, split_version, version_key, versions_end};
+
+use crate::data::delta;
+use crate::data::holders::Holders;
+use crate::env::cache::Cache;
+use crate::env::effort::{KEYS_PER_ROW, rows_in};
+use crate::env::halt::damaged;
+use crate::log::dead_runs::LeapingRows;
+use crate::log::keys::DocumentKey;
+use crate::log::overlay::{EntryNumber, View, ViewRows};
+
+/// They are passed without a break. A large one counts as many.
+const VERSIONS_PASSED_MAX: usize = 50_000;
+
+/// A document's state from `time` on. The default is that of a document that never existed.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Version {
+    pub(crate) time: Timestamp,
+    pub(crate) body: Option<Document>,
+    /// How many deltas lie between this version and a whole one.
+    pub(crate) deltas: u8,
+    pub(crate) reveal_after: EntryNumber,
+}
+
+/// Holds the latest version of recently used documents, so that a busy one is neither sought nor rebuilt.
+pub(crate) struct Documents {
+    latest: Cache<DocumentKey, Version>,
+    pub(crate) holders: Holders,
+}
+
+impl Documents {
+    pub(crate) fn new(cache_bytes: usize) -> Self {
+        Self { latest: Cache::new(cache_bytes), holders: Holders::new() }
+    }
+
+    pub(crate) fn is_cached(&self, key: &DocumentKey) -> bool {
+        self.latest.contains(key)
+    }
+
+    /// The latest version, if that needs no reading. It is only for deciding what to wait for.
+    pub(crate) fn peek(&mut self, key: &DocumentKey) -> Option<&Document> {
+        self.latest.get(key)?.body.as_ref()
+    }
+
+    pub(crate) fn latest(&mut self, view: View<'_>, key: &DocumentKey) -> Result<Version, StoreError> {
+        self.at(view, key, Timestamp::MAX, true)
+    }
+
+    /// A long scan passes `remember: false`, so as not to push out the documents that are really in use.
+    pub(crate) fn at(
+        &mut self,
+        view: View<'_>,
+        key: &DocumentKey,
+        time: Timestamp,
+        remember: bool,
+    ) -> Result<Version, StoreError> {
+        let latest = match self.latest.get(key) {
+            Some(latest) => Some(latest.clone()),
+            None if remember => {
+                let latest = load(view, key, Timestamp::MAX)?;
+                if latest.body.is_some() {
+                    self.remember(key.clone(), latest.clone());
+                }
+                Some(latest)
+            }
+            None => None,
+        };
+        let version = match latest {
+            Some(latest) if latest.time <= time => latest,
+            _ => load(view, key, time)?,
+        };
+        view.note_seen(version.reveal_after);
+        Ok(version)
+    }
+
+    pub(crate) fn forget(&mut self, key: &DocumentKey) {
+        self.latest.take(key);
+    }
+
+    pub(crate) fn remember(&mut self, key: DocumentKey, latest: Version) {
+        let bytes = key.bytes().len() + latest.body.as_ref().map_or(0, Bytes::len);
+        self.latest.insert(key, latest, bytes);
+    }
+}
+
+pub(crate) fn load(view: View<'_>, key: &DocumentKey, time: Timestamp) -> Result<Version, StoreError> {
+    let (start, end) = (version_key(key.bytes(), time, VersionKind::Whole), versions_end(key.bytes()));
+    let mut rows =
+        view.scan(Scan { table: Table::Documents, start: &start, end: &end, reverse: false, one_document: true });
+    if rows.advance()? { assemble(&mut rows, key) } else { Ok(Version::default()) }
+}
+
+/// After the one time, and by the other. The effort is added to `rows_read`.
+pub(crate) fn may_have_been_deleted(
+    view: View<'_>,
+    key: &DocumentKey,
+    (after, by): (Timestamp, Timestamp),
+    rows_read: &mut usize,
+) -> Result<bool, StoreError> {
+    let [start, end] = [by, after].map(|time| version_key(key.bytes(), time, VersionKind::Whole));
+    let mut rows =
+        view.scan(Scan { table: Table::Documents, start: &start, end: &end, reverse: false, one_document: true });
+    let mut passed = 0;
+    while rows.advance()? {
+        passed += 1 + rows_in(rows.value().len()) * KEYS_PER_ROW;
+        if split(&rows)?.1 == VersionKind::Deleted || passed > VERSIONS_PASSED_MAX {
+            view.note_seen(rows.reveal_after());
+            *rows_read += passed / KEYS_PER_ROW;
+            return Ok(true);
+        }
+    }
+    *rows_read += passed / KEYS_PER_ROW;
+    Ok(false)
+}
+
+fn split(rows: &ViewRows<'_>) -> Result<(Timestamp, VersionKind), StoreError> {
+    split_version(rows.key()).map(|(_, time, kind)| (time, kind)).ok_or_else(|| damaged("a version's key"))
+}
+
+/// Builds the version that `rows` is on, and leaves `rows` on the whole version that it rests on.
+fn assemble(rows: &mut ViewRows<'_>, key: &DocumentKey) -> Result<Version, StoreError> {
+    let (time, mut kind) = split(rows)?;
+    let reveal_after = rows.reveal_after();
+    if kind == VersionKind::Deleted {
+        return Ok(Version { time, reveal_after, ..Version::default() });
+    }
+    let broken = || damaged(format_args!("the versions of {key:?} before {time:?}"));
+    let mut deltas = SmallVec::<[Vec<u8>; 16]>::new();
+    while kind != VersionKind::Whole {
+        deltas.push(rows.value().to_vec());
+        if kind == VersionKind::Deleted || !rows.advance()? || !rows.key().starts_with(key.bytes()) {
+            return Err(broken());
+        }
+        (_, kind) = split(rows)?;
+    }
+    let mut body = None;
+    for delta in deltas.iter().rev() {
+        body = Some(delta::apply(body.as_deref().unwrap_or(rows.value()), delta).ok_or_else(broken)?);
+    }
+    let body: Document = body.unwrap_or_else(|| rows.value().to_vec()).into();
+    // A row that was logged wrongly is on every member. It must not crash each in turn.
+    if !waybill_document::is_well_formed(&body) {
+        return Err(broken());
+    }
+    Ok(Version { time, body: Some(body), deltas: deltas.len().try_into().unwrap_or(u8::MAX), reveal_after })
+}
+
+/// The documents in a range of keys, each as it was at one time. Deleted ones are included, without a body, except for
+/// runs of them that are known.
+pub(crate) struct DocumentScan<'a> {
+    view: View<'a>,
+    reverse: bool,
+    time: Timestamp,
+    rows: LeapingRows<'a>,
+    /// The document that the rows are on.
+    last: Option<DocumentKey>,
+}
+
+/// Stepping over this many versions costs about as much as seeking past them.
+const STEPS_BEFORE_SEEK: usize = 16;
+
+impl<'a> DocumentScan<'a> {
+    pub(crate) fn new(view: View<'a>, start: Vec<u8>, end: Vec<u8>, reverse: bool, time: Timestamp) -> Self {
+        let range = Scan { table: Table::Documents, start: &start, end: &end, reverse, one_document: false };
+        Self { view, reverse, time, rows: LeapingRows::new(view, range, time), last: None }
+    }
+
+    /// `rows_max` is the most that the caller will take.
+    pub(crate) fn paged(mut self, rows_max: u32) -> Self {
+        self.rows.set_rows_max(rows_max);
+        self
+    }
+
+    pub(crate) fn next(&mut self) -> Result<Option<(DocumentKey, Version)>, StoreError> {
+        if !self.advance_to_next_document()? {
+            return Ok(None);
+        }
+        let rows = self.rows.rows();
+        let (document, first_met, _) = split_version(rows.key()).ok_or_else(|| damaged("a version's key"))?;
+        let key = DocumentKey::from_row(document).ok_or_else(|| damaged("a document's key"))?;
+        let newest = if first_met > self.time {
+            None
+        } else if self.reverse {
+            Some(load(self.view, &key, Timestamp::MAX)?).filter(|newest| newest.time <= self.time)
+        } else {
+            Some(assemble(rows, &key)?)
+        };
+        let deletion = newest.as_ref().filter(|newest| newest.body.is_none());
+        self.rows.pass(key.bytes(), deletion.map(|deletion| (deletion.time, deletion.reveal_after)));
+        let version = newest.map_or_else(|| load(self.view, &key, self.time), Ok)?;
+        self.view.note_seen(version.reveal_after);
+        self.last = Some(key.clone());
+        Ok(Some((key, version)))
+    }
+
+    pub(crate) fn leapt_dead_by(&self) -> Timestamp {
+        self.rows.leapt_dead_by()
+    }
+
+    fn advance_to_next_document(&mut self) -> Result<bool, StoreError> {
+        if let Some(last) = self.last.take() {
+            // Stepping backwards is as dear as a seek, and would fetch each version's value.
+            let steps = if self.reverse { 0 } else { STEPS_BEFORE_SEEK };
+            for _ in 0..steps {
+                if !self.rows.advance()? {
+                    return Ok(false);
+                } else if !self.rows.rows().key().starts_with(last.bytes()) {
+                    return Ok(true);
+                }
+            }
+            self.rows.skip(last.bytes());
+        }
+        self.rows.advance()
+    }
+}

@@ -1,0 +1,211 @@
+//! A change to one document, from the statement that makes it to the rows that record it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use waybill_document::{EntryBytes, Error, IndexKeys, KeptFilter, trusted};
+use waybill_protocol::{Document, Timestamp};
+use waybill_storage::{IndexEntry, StoreError, Table, VersionKind, version_key};
+
+use crate::data::collections::{CollectionState, Index};
+use crate::data::delta;
+use crate::data::documents::Version;
+use crate::env::effort::rows_in;
+use crate::env::halt::{Result, damaged};
+use crate::log::keys::{self, DocumentKey, EntryKey};
+use crate::log::overlay::{EntryNumber, Secrecy};
+use crate::shard::Shard;
+
+/// A delta saves too little on a document smaller than this.
+const DELTA_WORTHWHILE_BYTES: usize = 256;
+/// Each row counts for this much beyond its length, so that a limit in bytes also bounds the rows in one log entry.
+pub(crate) const ROW_OVERHEAD_BYTES: usize = 256;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Edit {
+    pub(crate) key: DocumentKey,
+    /// The latest committed version. It stays so while the edit's transaction holds the lock.
+    pub(crate) before: Version,
+    pub(crate) after: Option<Document>,
+    /// In order of their keys.
+    pub(crate) entries: Vec<EntryChange>,
+    /// Its transaction has deleted `before`, so `after` is another document; see `document_incarnation`.
+    pub(crate) follows_deletion: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct EntryChange {
+    pub(crate) entry: EntryKey,
+    pub(crate) gained: bool,
+    /// Both gaining and losing a unique key lock it.
+    pub(crate) unique: bool,
+}
+
+/// An edit as a prepare record holds it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StoredEdit {
+    pub(crate) key: DocumentKey,
+    pub(crate) row: VersionRow,
+    /// There is no document there now, so a successor has nothing to read.
+    pub(crate) is_insert: bool,
+    pub(crate) entries: Vec<EntryChange>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum VersionRow {
+    Whole(#[serde(deserialize_with = "waybill_protocol::well_formed")] Document),
+    Delta(Bytes),
+    Deleted,
+    /// A deletion and an insert at one time.
+    Successor(#[serde(deserialize_with = "waybill_protocol::well_formed")] Document),
+}
+
+/// A stored edit with the documents on either side of it, which readers test their filters against.
+#[derive(Clone, Debug)]
+pub(crate) struct FinishedEdit {
+    pub(crate) stored: StoredEdit,
+    pub(crate) before: Version,
+    pub(crate) after: Option<Document>,
+}
+
+impl Edit {
+    /// Whether it gains this entry or loses it, if it does either.
+    pub(crate) fn gains(&self, entry: &EntryKey) -> Option<bool> {
+        let place = self.entries.binary_search_by(|change| change.entry.cmp(entry)).ok()?;
+        Some(self.entries[place].gained)
+    }
+
+    pub(crate) fn finish(self, deltas_max: u8) -> FinishedEdit {
+        let row = match (&self.before.body, &self.after) {
+            (_, None) => VersionRow::Deleted,
+            (Some(_), Some(after)) if self.follows_deletion => VersionRow::Successor(after.clone()),
+            (Some(before), Some(after)) if self.before.deltas < deltas_max && after.len() >= DELTA_WORTHWHILE_BYTES => {
+                let delta = delta::diff(before, after);
+                if delta.len() < after.len() / 2 {
+                    VersionRow::Delta(delta.into())
+                } else {
+                    VersionRow::Whole(after.clone())
+                }
+            }
+            (_, Some(after)) => VersionRow::Whole(after.clone()),
+        };
+        let stored = StoredEdit { key: self.key, row, is_insert: self.before.body.is_none(), entries: self.entries };
+        FinishedEdit { stored, before: self.before, after: self.after }
+    }
+}
+
+impl StoredEdit {
+    /// At least what its rows take.
+    pub(crate) fn bytes(&self) -> usize {
+        let row = match &self.row {
+            VersionRow::Whole(document) | VersionRow::Successor(document) => document.len(),
+            VersionRow::Delta(delta) => delta.len(),
+            VersionRow::Deleted => 0,
+        };
+        let entries = self.entries.iter().map(|change| ROW_OVERHEAD_BYTES + change.entry.bytes().len());
+        ROW_OVERHEAD_BYTES + self.key.bytes().len() + row + entries.sum::<usize>()
+    }
+
+    pub(crate) fn restore(self, before: Version) -> Result<FinishedEdit, StoreError> {
+        let after = match &self.row {
+            VersionRow::Whole(document) | VersionRow::Successor(document) => Some(document.clone()),
+            VersionRow::Deleted => None,
+            VersionRow::Delta(delta) => {
+                let after = before.body.as_ref().and_then(|before| delta::apply(before, delta));
+                let after = after.filter(|after| waybill_document::is_well_formed(after));
+                Some(after.ok_or_else(|| damaged(format_args!("the prepared change to {:?}", self.key)))?.into())
+            }
+        };
+        Ok(FinishedEdit { stored: self, before, after })
+    }
+}
+
+impl Shard {
+    /// Works out what replacing `before` with `after` does to the collection's indexes.
+    pub(crate) fn plan_edit(
+        &mut self,
+        collection: &CollectionState,
+        key: DocumentKey,
+        before: Version,
+        after: Option<Document>,
+    ) -> Result<Edit> {
+        let (mut entries, mut entry_bytes) = (Vec::new(), EntryBytes::new(key.encoded_id()));
+        // An index that was built while it was an orphan has passed it by.
+        let may_lack_entries = before.body.as_ref().is_some_and(|body| !collection.shows(body, Timestamp::MAX));
+        let meter = waybill_document::WorkMeter::start();
+        for index in collection.maintained_indexes() {
+            meter.check()?;
+            // Or a deletion would take the failure for a document that has no entries.
+            index.spec.kept_filter().map(KeptFilter::compiled).transpose()?;
+            let keys_of = |document: &Option<Document>| document.as_ref().map(|body| index_keys(index, &key, body));
+            let new = keys_of(&after).transpose()?;
+            new.iter().try_for_each(|keys| entry_bytes.add(keys))?;
+            // An old version that cannot be indexed has no entries: it will fail the index's build.
+            let old = keys_of(&before.body).and_then(Result::ok);
+            if new.as_ref().is_some_and(|new| new.multikey) && !index.state.multikey {
+                self.collections
+                    .change_index(&mut self.overlay, key.collection(), index.id, |state| state.multikey = true);
+            }
+            let (old, new) = (sorted_keys(&old), sorted_keys(&new));
+            let present = if may_lack_entries { &[] } else { old };
+            for (these, others, gained) in [(old, new, false), (new, present, true)] {
+                entries.extend(these.iter().filter(|this| others.binary_search(this).is_err()).map(|this| {
+                    EntryChange { entry: EntryKey::new(index.id, this, &key), gained, unique: index.spec.is_unique() }
+                }));
+            }
+        }
+        entries.sort_by(|a: &EntryChange, b| a.entry.cmp(&b.entry));
+        self.effort += entries.len() + rows_in(entry_bytes.total() + after.as_ref().map_or(0, Bytes::len));
+        Ok(Edit { key, before, after, entries, follows_deletion: false })
+    }
+
+    /// Makes an edit part of the group's state at `time`.
+    pub(crate) fn stage_edit(&mut self, edit: FinishedEdit, time: Timestamp, secrecy: Secrecy) {
+        let FinishedEdit { stored: StoredEdit { key, row, entries, .. }, before, after } = edit;
+        // Dropping a collection or an index does not wait for prepared transactions, so their rows may have no home.
+        if !self.collections.has_documents(key.collection()) {
+            return;
+        }
+        self.kept_pages.note_edit(&key, &entries, time);
+        let collection = self.collections.live(key.collection());
+        if let Some(collection) = collection.filter(|_| before.body.is_some()) {
+            self.traffic.note_update(collection, &entries);
+        }
+        if matches!(row, VersionRow::Deleted | VersionRow::Successor(_)) {
+            self.overlay.put_record(keys::deletion(time, key.bytes()), &());
+        }
+        let (kind, value, deltas) = match row {
+            VersionRow::Whole(document) => (VersionKind::Whole, document, 0),
+            VersionRow::Successor(document) => {
+                // It sorts after the whole version, which is what a read of this time finds.
+                let deletion = version_key(key.bytes(), time, VersionKind::Deleted);
+                self.overlay.put(Table::Documents, deletion.into(), Bytes::new(), secrecy);
+                (VersionKind::Whole, document, 0)
+            }
+            VersionRow::Delta(delta) => (VersionKind::Delta, delta, before.deltas.saturating_add(1)),
+            VersionRow::Deleted => (VersionKind::Deleted, Bytes::new(), 0),
+        };
+        self.overlay.put(Table::Documents, version_key(key.bytes(), time, kind).into(), value, secrecy);
+        for EntryChange { entry, gained, .. } in entries {
+            if collection.is_some_and(|held| held.index(entry.index()).is_some()) {
+                let state = if gained { IndexEntry::Live } else { IndexEntry::DeadSince(time) };
+                self.overlay.put(Table::Indexes, entry.bytes().clone(), state.encode().into(), secrecy);
+            }
+        }
+        if collection.is_some() {
+            self.note_version(&key, before.body.as_ref(), after.as_ref(), time);
+        }
+        let reveal_after = if secrecy == Secrecy::Decided { EntryNumber::NONE } else { self.overlay.latest() };
+        self.documents.remember(key, Version { time, body: after, deltas, reveal_after });
+        self.timeline.note_write(time);
+    }
+}
+
+/// Fails for a document that this index cannot hold.
+pub(crate) fn index_keys(index: &Index, key: &DocumentKey, body: &[u8]) -> Result<IndexKeys, Error> {
+    let keys = index.spec.keys(trusted(body))?;
+    EntryBytes::new(key.encoded_id()).add(&keys).map(|()| keys)
+}
+
+fn sorted_keys(keys: &Option<IndexKeys>) -> &[Vec<u8>] {
+    keys.as_ref().map_or(&[], |keys| &keys.keys)
+}

@@ -1,0 +1,46 @@
+//! Scanning an index.
+
+use waybill_protocol::Timestamp;
+use waybill_storage::{IndexEntry, Scan, StoreError, Table};
+
+use crate::env::halt::damaged;
+use crate::log::dead_runs::LeapingRows;
+use crate::log::keys::EntryKey;
+use crate::log::overlay::View;
+
+/// The entries in a range of keys, except for runs of them that are known to be dead.
+pub(crate) struct EntryScan<'a> {
+    view: View<'a>,
+    time: Timestamp,
+    rows: LeapingRows<'a>,
+}
+
+impl<'a> EntryScan<'a> {
+    /// `rows_max` is the most that the caller will take.
+    pub(crate) fn new(view: View<'a>, range: Scan<'_>, time: Timestamp, rows_max: u32) -> Self {
+        debug_assert_eq!(range.table, Table::Indexes);
+        let mut rows = LeapingRows::new(view, range, time);
+        rows.set_rows_max(rows_max);
+        Self { view, time, rows }
+    }
+
+    /// The next entry and, if it is dead at the scan's time, when it died.
+    pub(crate) fn next(&mut self) -> Result<Option<(EntryKey, Option<Timestamp>)>, StoreError> {
+        if !self.rows.advance()? {
+            return Ok(None);
+        }
+        let row = self.rows.rows();
+        let entry = EntryKey::from_row(row.key()).ok_or_else(|| damaged("an index entry's key"))?;
+        let died = match IndexEntry::decode(row.value()) {
+            IndexEntry::DeadSince(since) if since <= self.time => Some((since, row.reveal_after())),
+            _ => None,
+        };
+        died.into_iter().for_each(|(_, reveal_after)| self.view.note_seen(reveal_after));
+        self.rows.pass(entry.bytes(), died);
+        Ok(Some((entry, died.map(|(since, _)| since))))
+    }
+
+    pub(crate) fn leapt_dead_by(&self) -> Timestamp {
+        self.rows.leapt_dead_by()
+    }
+}

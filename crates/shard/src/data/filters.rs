@@ -1,0 +1,42 @@
+//! The filters of the `updateMany`s and `deleteMany`s under way, parsed once for all their statements.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use waybill_document::{Error, Filter, PatternMeter, trusted};
+use waybill_protocol::Document;
+
+use crate::env::effort::rows_in;
+
+const KEPT_MAX: usize = 32;
+/// A longer filter is kept too, but alone.
+const KEPT_BYTES_MAX: usize = 8 << 20;
+/// A shorter one is parsed in less time than its statement takes anyway.
+const KEPT_BYTES_MIN: usize = 512;
+
+/// The most recently used comes first. Each has a guess at its size.
+#[derive(Default)]
+pub(crate) struct ParsedFilters(VecDeque<(Document, Arc<Filter>, usize)>);
+
+impl ParsedFilters {
+    /// Also returns the effort, in rows.
+    pub(crate) fn parse(&mut self, bytes: &Document) -> Result<(Arc<Filter>, usize), Error> {
+        if bytes.len() < KEPT_BYTES_MIN {
+            return Ok((Filter::parse(trusted(bytes))?.into(), 0));
+        }
+        // The statements of one request share their bytes, so only the first has to compare them.
+        let shared = self.0.iter().position(|(kept, ..)| std::ptr::eq(&kept[..], &bytes[..]));
+        let place = shared.or_else(|| self.0.iter().position(|(kept, ..)| kept == bytes));
+        let meter = PatternMeter::start();
+        let (filter, size, effort) = match place.and_then(|place| self.0.remove(place)) {
+            Some((_, filter, size)) => (filter, size, 0),
+            None => (Filter::parse(trusted(bytes))?.into(), bytes.len() + meter.bytes(), rows_in(bytes.len())),
+        };
+        self.0.truncate(KEPT_MAX - 1);
+        while self.0.iter().map(|(.., size)| size).sum::<usize>() > KEPT_BYTES_MAX.saturating_sub(size) {
+            self.0.pop_back();
+        }
+        self.0.push_front((bytes.clone(), filter.clone(), size));
+        Ok((filter, effort))
+    }
+}

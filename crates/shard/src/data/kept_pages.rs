@@ -1,0 +1,211 @@
+//! Small pages that have been asked for more than once, kept with their plans.
+//!
+//! A query without the shard key comes to every group, so a popular one arrives far more often than any one group's
+//! part of its answer changes.
+//!
+//! Invariant: a kept page is what its search would find. It was read from one index, so only two things can change it: a
+//! later version of a document that it fetched, and a new entry in the part of the index that it passed. Both are
+//! listed here as they are staged, and the first of them ends the times that the page is good for. A kept page spares its
+//! read nothing else: that still raises the clock, waits for prepared writes, and has the lead confirmed.
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use rustc_hash::FxBuildHasher;
+use smallvec::SmallVec;
+use waybill_protocol::{Document, Page, Read, Rule, Timestamp, Yield, encode};
+
+use crate::data::collections::CollectionState;
+use crate::data::edit::EntryChange;
+use crate::data::search::Search;
+use crate::data::trail::{DocumentMark, EntryMark, Trail};
+use crate::env::cache::Cache;
+use crate::log::keys::DocumentKey;
+use crate::log::overlay::EntryNumber;
+
+const REQUEST_BYTES_MAX: usize = 1 << 10;
+const KEPT_BYTES_MAX: usize = 64 << 10;
+/// A guess at what a parsed filter takes, beside its patterns.
+const SEARCH_BYTES: usize = 4 << 10;
+/// Going through more than this would cost as much as reading the page again.
+const CHANGES_MAX: usize = 4096;
+const REQUESTS_SEEN_MAX: usize = 4096;
+
+pub(crate) struct KeptPages {
+    pages: Cache<PageKey, Slot>,
+    /// Hashes of recent requests. Most are never repeated, and should not push out those that are.
+    requests_seen: Box<[u64]>,
+    versions: Recent<DocumentMark>,
+    gained: Recent<EntryMark>,
+}
+
+pub(crate) struct KeptPage {
+    pub(crate) search: Search,
+    pub(crate) page: Page,
+    /// The latest entry that it shows.
+    pub(crate) reveal_after: EntryNumber,
+}
+
+struct Slot {
+    kept: Arc<KeptPage>,
+    fetched: SmallVec<[DocumentMark; 6]>,
+    passed: RangeInclusive<EntryMark>,
+    /// The earliest change to it that has been found.
+    changed_at: Timestamp,
+    /// How many of each there had been when it was last checked.
+    versions_checked: u64,
+    gained_checked: u64,
+}
+
+/// The latest changes of one kind, oldest first.
+struct Recent<T> {
+    changes: VecDeque<Change<T>>,
+    count: u64,
+    /// No change that is missing from the list is later than this.
+    forgotten_through: Timestamp,
+}
+
+struct Change<T> {
+    mark: T,
+    time: Timestamp,
+    /// The highest time so far. Decisions come out of order, so `time` does not always rise.
+    highest: Timestamp,
+}
+
+/// All of a request but its time.
+#[derive(PartialEq, Eq, Hash)]
+pub(crate) struct PageKey(Vec<u8>);
+
+impl PageKey {
+    /// Only for a first page that is the same for every reader. One with a limit of one may name a pin.
+    pub(crate) fn of(read: &Read) -> Option<Self> {
+        let Read { collection, query, time: _, transaction, yields, limit, trimmed_limit, page_documents_max, resume } =
+            read;
+        let is_personal = transaction.is_some() || *limit == Some(1) && query.sort.is_none();
+        if is_personal || resume.is_some() || matches!(yields, Yield::Plan) || query.filter.len() > REQUEST_BYTES_MAX {
+            return None;
+        }
+        let key = encode(&(collection, query, yields, limit, trimmed_limit, page_documents_max));
+        (key.len() <= REQUEST_BYTES_MAX).then_some(Self(key))
+    }
+}
+
+impl KeptPages {
+    /// `clock` is above every write so far.
+    pub(crate) fn new(bytes_max: usize, clock: Timestamp) -> Self {
+        let requests_seen = vec![0; REQUESTS_SEEN_MAX].into();
+        Self { pages: Cache::new(bytes_max), requests_seen, versions: Recent::new(clock), gained: Recent::new(clock) }
+    }
+
+    /// The page, if it holds at `time`, and the first time at which it no longer does.
+    pub(crate) fn get(
+        &mut self,
+        key: &PageKey,
+        collection: &Arc<CollectionState>,
+        time: Timestamp,
+    ) -> Option<(Arc<KeptPage>, Timestamp)> {
+        let Slot { kept, fetched, passed, changed_at, versions_checked, gained_checked } = self.pages.get_mut(key)?;
+        if Rule::KeptPagesHeedEntries.holds() {
+            // Even one from before the page's time. A read does not wait for a prepared document that fails its filter, so
+            // it never fetched that one, and would overlook the later version that matches.
+            let first = self.gained.first_after(Timestamp::ZERO, gained_checked, |it| passed.contains(it));
+            *changed_at = first.min(*changed_at);
+        }
+        if Rule::KeptPagesHeedVersions.holds() {
+            let first = self.versions.first_after(kept.page.time, versions_checked, |it| fetched.contains(it));
+            *changed_at = first.min(*changed_at);
+        }
+        if time >= *changed_at || kept.search.collection.revision != collection.revision {
+            return None;
+        }
+        let since = kept.page.unchanged_since;
+        (since <= time && collection.placed_as_of(time) <= since).then(|| (kept.clone(), *changed_at))
+    }
+
+    /// When a search that has just run at `time` would first find something else, by the writes staged so far. It is zero if
+    /// that cannot be told.
+    pub(crate) fn first_change_after(&self, time: Timestamp, search: &Search, trail: &Trail) -> Timestamp {
+        let first = || {
+            let (fetched, passed) = trail.extent(search)?;
+            let version = self.versions.first_after(time, &mut self.versions.through(time)?, |it| fetched.contains(it));
+            Some(version.min(self.gained.first_after(time, &mut self.gained.through(time)?, |it| passed.contains(it))))
+        };
+        if Rule::ProlongOnlyUnchanged.holds() { first().unwrap_or(Timestamp::ZERO) } else { Timestamp::MAX }
+    }
+
+    /// For a complete page.
+    pub(crate) fn offer(
+        &mut self,
+        key: PageKey,
+        page: &Page,
+        (search, compiled_bytes): (Search, usize),
+        trail: &Trail,
+        reveal_after: EntryNumber,
+    ) {
+        let Some((fetched, passed)) = trail.extent(&search) else { return };
+        let hash = FxBuildHasher.hash_one(&key);
+        if std::mem::replace(&mut self.requests_seen[hash as usize % REQUESTS_SEEN_MAX], hash) != hash {
+            return;
+        }
+        let from = if Rule::KeptPagesHeedStaged.holds() { page.time } else { Timestamp::MAX };
+        let Some((versions_checked, gained_checked)) = self.versions.through(from).zip(self.gained.through(from))
+        else {
+            return;
+        };
+        let ranges =
+            search.legs().iter().flat_map(|leg| leg.plan.rivals.iter().chain([&leg.plan])).flat_map(|it| &it.ranges);
+        let range_bytes = ranges.map(|range| size_of_val(range) + range.start.len() + range.end.len());
+        let bytes = page.documents.iter().map(Document::len).chain(range_bytes).sum::<usize>()
+            + key.0.len()
+            + SEARCH_BYTES
+            + compiled_bytes;
+        if bytes <= KEPT_BYTES_MAX {
+            let kept = Arc::new(KeptPage { search, page: page.clone(), reveal_after });
+            let (fetched, changed_at) = (fetched.into(), Timestamp::MAX);
+            self.pages.insert(key, Slot { kept, fetched, passed, changed_at, versions_checked, gained_checked }, bytes);
+        }
+    }
+
+    /// Every version must pass through here.
+    pub(crate) fn note_edit(&mut self, key: &DocumentKey, entries: &[EntryChange], time: Timestamp) {
+        self.versions.push(DocumentMark::of(key), time);
+        // An entry that is lost matters only if the page passed it, and then the page fetched its document.
+        for change in entries.iter().filter(|change| change.gained) {
+            self.gained.push(EntryMark::of(change.entry.bytes()), time);
+        }
+    }
+}
+
+impl<T> Recent<T> {
+    fn new(forgotten_through: Timestamp) -> Self {
+        Self { changes: VecDeque::new(), count: 0, forgotten_through }
+    }
+
+    fn push(&mut self, mark: T, time: Timestamp) {
+        let highest = self.changes.back().map_or(time, |last| last.highest.max(time));
+        if self.changes.len() == CHANGES_MAX
+            && let Some(first) = self.changes.pop_front()
+        {
+            self.forgotten_through = self.forgotten_through.max(first.time);
+        }
+        self.changes.push_back(Change { mark, time, highest });
+        self.count += 1;
+    }
+
+    /// How many changes came before the first one that is later than `time`, unless that may have been forgotten.
+    fn through(&self, time: Timestamp) -> Option<u64> {
+        let later = self.changes.iter().rev().take_while(|change| change.highest > time).count();
+        (self.forgotten_through <= time).then_some(self.count - later as u64)
+    }
+
+    /// The earliest time after `after` at which a change passes the test, leaving out the first `checked`. It is zero if
+    /// some have been forgotten. Brings `checked` up to date.
+    fn first_after(&self, after: Timestamp, checked: &mut u64, test: impl Fn(&T) -> bool) -> Timestamp {
+        let unchecked = (self.count - std::mem::replace(checked, self.count)) as usize;
+        let Some(first) = self.changes.len().checked_sub(unchecked) else { return Timestamp::ZERO };
+        let changes = self.changes.range(first..).filter(|change| test(&change.mark) && change.time > after);
+        changes.map(|change| change.time).min().unwrap_or(Timestamp::MAX)
+    }
+}

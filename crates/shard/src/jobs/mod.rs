@@ -1,0 +1,4 @@
+//! What a primary does unasked.
+
+pub(crate) mod index_build;
+pub(crate) mod upkeep;

@@ -1,0 +1,154 @@
+//! The claim replicas that this group holds: they rule on claims to transactions' IDs, and move as groups come and go.
+//!
+//! Invariant: a claim replica that is open here has every row that it has ever had anywhere, and is open nowhere else. Its donor
+//! closes it before listing a row, and it opens here only after the last. Each move has a higher version than the one
+//! before, and a step is heeded only if its version is above the claim replica's here, so a late one changes nothing.
+//!
+//! Rows are never deleted: when a claim replica comes back, its newer rows replace all that it left behind.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use waybill_protocol::{
+    CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimReplica, ClaimResult, ClaimRow, ClaimRows, GroupId, Rule, SessionId,
+    Transferred,
+};
+use waybill_storage::{Scan, Store, StoreError, Table};
+
+use crate::env::halt::{damaged, decode_row};
+use crate::ledger::sessions::count_namesake;
+use crate::log::keys;
+use crate::log::overlay::{Overlay, View};
+
+pub(crate) struct ClaimReplicas {
+    /// Only those that have moved to or from this group.
+    moved: BTreeMap<ClaimReplica, OrphanRanges>,
+    /// Every claim replica begins in the catalog's group.
+    is_first_home: bool,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct OrphanRanges {
+    /// Of the move that brought the claim replica here, or took it away.
+    version: u64,
+    is_open: bool,
+}
+
+impl ClaimReplicas {
+    pub(crate) fn load(store: &dyn Store, group: GroupId) -> Result<Self, StoreError> {
+        let moved = store.get(Table::Records, keys::CLAIM_REPLICAS)?.as_deref().map(decode_row).transpose()?;
+        Ok(Self { moved: moved.unwrap_or_default(), is_first_home: group == GroupId::CATALOG })
+    }
+
+    /// It changes nothing before its last read, so `store` may miss.
+    pub(crate) fn rule(
+        &self,
+        store: &dyn Store,
+        overlay: &mut Overlay,
+        claim: &Claim,
+    ) -> Result<[Option<ClaimResult>; CLAIM_REPLICAS_PER_BUCKET], StoreError> {
+        let (mut claim_results, mut changes) = ([None; CLAIM_REPLICAS_PER_BUCKET], Vec::new());
+        for (claim_replica, claim_result) in
+            ClaimReplica::bucket_of(claim.id.session).into_iter().zip(&mut claim_results)
+        {
+            if self.orphan_ranges(claim_replica).is_open {
+                let key = keys::claim(claim_replica, claim.id.session);
+                let before: Option<ClaimRow> = overlay.view(store).record(&key)?;
+                let (verdict, after) = claim.rule(before);
+                *claim_result = Some(verdict);
+                changes.extend((before != Some(after)).then_some((key, after)));
+            }
+        }
+        if !changes.is_empty() {
+            overlay.count_operation();
+        }
+        changes.into_iter().for_each(|(key, row)| overlay.put_record(key, &row));
+        Ok(claim_results)
+    }
+
+    pub(crate) fn close(&mut self, overlay: &mut Overlay, version: u64, claim_replicas: &[ClaimReplica]) {
+        if Rule::CloseClaimReplicas.holds() {
+            self.change(overlay, claim_replicas, OrphanRanges { version, is_open: false });
+        }
+    }
+
+    pub(crate) fn open(&mut self, overlay: &mut Overlay, version: u64, claim_replicas: &[ClaimReplica]) {
+        self.change(overlay, claim_replicas, OrphanRanges { version, is_open: true });
+    }
+
+    pub(crate) fn import(&self, overlay: &mut Overlay, version: u64, rows: &ClaimRows) {
+        for (claim_replica, session, row) in rows.iter().filter(|_| Rule::CarryClaims.holds()) {
+            if version > self.orphan_ranges(*claim_replica).version {
+                overlay.put_record(keys::claim(*claim_replica, *session), row);
+            }
+        }
+    }
+
+    fn orphan_ranges(&self, claim_replica: ClaimReplica) -> OrphanRanges {
+        self.moved.get(&claim_replica).copied().unwrap_or(OrphanRanges { version: 0, is_open: self.is_first_home })
+    }
+
+    fn change(&mut self, overlay: &mut Overlay, claim_replicas: &[ClaimReplica], next: OrphanRanges) {
+        let is_news = |held: OrphanRanges| next.version > held.version && !(next.is_open && held.is_open);
+        let changed: Vec<_> =
+            claim_replicas.iter().filter(|&&claim_replica| is_news(self.orphan_ranges(claim_replica))).collect();
+        if !changed.is_empty() {
+            self.moved.extend(changed.into_iter().map(|&claim_replica| (claim_replica, next)));
+            overlay.log_record(keys::CLAIM_REPLICAS, &self.moved);
+        }
+    }
+}
+
+/// Claim replicas that have moved away count too.
+pub(crate) fn claims_of(view: View<'_>, session: SessionId) -> Result<Vec<ClaimRow>, StoreError> {
+    let row_in = |claim_replica| view.record(&keys::claim(claim_replica, session)).transpose();
+    ClaimReplica::bucket_of(session).into_iter().filter_map(row_in).collect()
+}
+
+/// Those that have begun a transaction, though it may have written nothing. Claim replicas that have moved away count too.
+pub(crate) fn claiming_namesakes(view: View<'_>, of: SessionId) -> crate::env::halt::Result<Vec<SessionId>> {
+    let mut found = Vec::new();
+    for claim_replica in ClaimReplica::bucket_of(of) {
+        let [start, mut end] = of.namesakes().map(|session| keys::claim(claim_replica, session));
+        end.push(0);
+        let scan = Scan { table: Table::Records, start: &start, end: &end, reverse: false, one_document: false };
+        let (mut scan, mut passed) = (view.scan(scan), 0);
+        while scan.advance()? {
+            count_namesake(&mut passed)?;
+            found.push(claimant(scan.key())?);
+        }
+    }
+    Ok(found)
+}
+
+fn claimant(key: &[u8]) -> Result<SessionId, StoreError> {
+    key.last_chunk().copied().map(SessionId).ok_or_else(|| damaged("a claim's key"))
+}
+
+/// Goes through `claim_replicas` in the order given.
+pub(crate) fn list_claims(
+    view: View<'_>,
+    claim_replicas: &[ClaimReplica],
+    resume: Option<(ClaimReplica, SessionId)>,
+    rows_max: usize,
+) -> Result<Transferred, StoreError> {
+    let mut rows = ClaimRows::new();
+    for &claim_replica in
+        claim_replicas.iter().skip_while(|&&claim_replica| resume.is_some_and(|(first, _)| claim_replica != first))
+    {
+        let [start, end] = keys::claims_of(claim_replica);
+        let start = resume
+            .filter(|&(first, _)| first == claim_replica)
+            .map_or(start, |(_, from)| keys::claim(claim_replica, from));
+        let scan = Scan { table: Table::Records, start: &start, end: &end, reverse: false, one_document: false };
+        let mut scan = view.scan(scan);
+        while scan.advance()? {
+            let session = claimant(scan.key())?;
+            if rows.len() == rows_max {
+                return Ok(Transferred::Claims { rows, resume: Some((claim_replica, session)) });
+            }
+            rows.push((claim_replica, session, decode_row(scan.value())?));
+        }
+    }
+    Ok(Transferred::Claims { rows, resume: None })
+}

@@ -1,0 +1,306 @@
+//! Rows that this primary has written, and that a majority or its own store may not hold yet.
+//!
+//! Invariant: the store plus the overlay is the state that the log will have if all of it commits. Requests read that
+//! state, so writes to one document need not wait for each other's replication. The price is that a reply must wait
+//! for the entries that it saw; `View` notes them.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque, btree_map};
+use std::ops::Bound;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use waybill_protocol::encode;
+use waybill_storage::{Batch, Mutation, Rows, Scan, Store, StoreError, Table};
+
+use crate::env::halt::decode_row;
+use crate::log::dead_runs::DeadRuns;
+use crate::migration::SizeChanges;
+
+/// Counts the log entries of one term's primary, from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct EntryNumber(pub u64);
+
+impl EntryNumber {
+    /// Nothing to wait for.
+    pub(crate) const NONE: EntryNumber = EntryNumber(0);
+}
+
+/// An entry is closed at the first boundary between operations after this size.
+const ENTRY_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+pub(crate) struct Overlay {
+    tables: [BTreeMap<Bytes, Row>; Table::ALL.len()],
+    /// Oldest first, numbered from `applied + 1`.
+    unapplied: VecDeque<Entry>,
+    applied: EntryNumber,
+    bytes: usize,
+    /// The latest entry that some request has seen since `take_seen`.
+    seen: Cell<EntryNumber>,
+    /// Kept here, where no write can pass them by.
+    dead_runs: RefCell<DeadRuns>,
+}
+
+struct Row {
+    value: Option<Bytes>,
+    written_in: EntryNumber,
+    secrecy: Secrecy,
+}
+
+/// Whether a reply that shows a row must wait for the row's entry.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Secrecy {
+    UntilCommitted,
+    /// The row carries out a decision that stands even if this entry is lost: a successor would write it again.
+    Decided,
+}
+
+#[derive(Default)]
+struct Entry {
+    /// Absent once it has been handed to the log.
+    batch: Option<Batch>,
+    closed: bool,
+    rows: Vec<(Table, Bytes)>,
+    sizes: SizeChanges,
+    bytes: usize,
+}
+
+impl Overlay {
+    pub(crate) fn put(&mut self, table: Table, key: Bytes, value: Bytes, secrecy: Secrecy) {
+        self.log(Mutation::Put { table, key: &key, value: &value });
+        self.remember(table, key, Some(value), secrecy);
+    }
+
+    pub(crate) fn put_record(&mut self, key: impl Into<Bytes>, record: &impl Serialize) {
+        self.put(Table::Records, key.into(), encode(record).into(), Secrecy::UntilCommitted);
+    }
+
+    pub(crate) fn delete_record(&mut self, key: impl Into<Bytes>) {
+        let key = key.into();
+        self.log(Mutation::Delete { table: Table::Records, key: &key });
+        self.remember(Table::Records, key, None, Secrecy::UntilCommitted);
+    }
+
+    /// Logs a change that views will not show, to rows that this primary does not read until it is applied.
+    pub(crate) fn log(&mut self, mutation: Mutation<'_>) {
+        let entry = self.open_entry();
+        let batch = entry.batch.get_or_insert_default();
+        batch.push(mutation);
+        let grown = batch.size_bytes() - entry.bytes;
+        entry.bytes += grown;
+        self.bytes += grown;
+    }
+
+    pub(crate) fn log_record(&mut self, key: &[u8], record: &impl Serialize) {
+        self.log(Mutation::Put { table: Table::Records, key, value: &encode(record) });
+    }
+
+    /// Logged at the end of the entry that is being filled.
+    pub(crate) fn size_changes(&mut self) -> &mut SizeChanges {
+        let entry = self.open_entry();
+        entry.batch.get_or_insert_default();
+        &mut entry.sizes
+    }
+
+    /// Shows a row that is in the log already.
+    pub(crate) fn replay(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
+        self.remember(table, Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice), Secrecy::Decided);
+    }
+
+    pub(crate) fn count_operation(&mut self) {
+        self.open_entry().batch.get_or_insert_default().count_operation();
+    }
+
+    /// Says that what is staged so far stands on its own, so that an entry may end here.
+    pub(crate) fn mark_boundary(&mut self) {
+        if let Some(entry) = self.unapplied.back_mut() {
+            entry.closed |= entry.bytes >= ENTRY_BYTES;
+        }
+    }
+
+    fn open_entry(&mut self) -> &mut Entry {
+        if self.unapplied.back().is_none_or(|entry| entry.closed) {
+            self.unapplied.push_back(Entry::default());
+        }
+        self.unapplied.back_mut().expect("just ensured")
+    }
+
+    fn remember(&mut self, table: Table, key: Bytes, value: Option<Bytes>, secrecy: Secrecy) {
+        self.dead_runs.get_mut().cut_at(table, &key);
+        self.open_entry().rows.push((table, key.clone()));
+        let written_in = self.latest();
+        self.tables[table as usize].insert(key, Row { value, written_in, secrecy });
+    }
+
+    /// The entry that holds the last thing staged.
+    pub(crate) fn latest(&self) -> EntryNumber {
+        EntryNumber(self.applied.0 + self.unapplied.len() as u64)
+    }
+
+    pub(crate) fn applied(&self) -> EntryNumber {
+        self.applied
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// The oldest entry that has not been handed to the log.
+    pub(crate) fn next_to_take(&self) -> Option<EntryNumber> {
+        let taken = self.unapplied.partition_point(|entry| entry.batch.is_none());
+        (taken < self.unapplied.len()).then_some(EntryNumber(self.applied.0 + 1 + taken as u64))
+    }
+
+    pub(crate) fn take_entry(&mut self) -> Option<(EntryNumber, Bytes)> {
+        let number = self.next_to_take()?;
+        let entry = &mut self.unapplied[(number.0 - self.applied.0 - 1) as usize];
+        entry.closed = true;
+        let mut batch = entry.batch.take()?;
+        std::mem::take(&mut entry.sizes).append_to(&mut batch);
+        Some((number, batch.into_entry()))
+    }
+
+    pub(crate) fn handle_applied(&mut self, through: EntryNumber) {
+        while self.applied < through {
+            let entry = self.unapplied.pop_front().expect("only entries that were taken are applied");
+            assert!(entry.batch.is_none(), "entry {through:?} was applied before it was taken");
+            self.applied.0 += 1;
+            self.bytes -= entry.bytes;
+            for (table, key) in entry.rows {
+                if let btree_map::Entry::Occupied(row) = self.tables[table as usize].entry(key)
+                    && row.get().written_in == self.applied
+                {
+                    row.remove();
+                }
+            }
+        }
+    }
+
+    pub(crate) fn note_seen(&self, entry: EntryNumber) {
+        self.seen.set(self.seen.get().max(entry));
+    }
+
+    pub(crate) fn seen(&self) -> EntryNumber {
+        self.seen.get()
+    }
+
+    pub(crate) fn take_seen(&self) -> EntryNumber {
+        self.seen.take()
+    }
+
+    pub(crate) fn view<'a>(&'a self, store: &'a dyn Store) -> View<'a> {
+        View { store, overlay: self }
+    }
+}
+
+impl Row {
+    fn reveal_after(&self) -> EntryNumber {
+        match self.secrecy {
+            Secrecy::UntilCommitted => self.written_in,
+            Secrecy::Decided => EntryNumber::NONE,
+        }
+    }
+}
+
+/// The store with the overlay on top.
+#[derive(Clone, Copy)]
+pub(crate) struct View<'a> {
+    store: &'a dyn Store,
+    overlay: &'a Overlay,
+}
+
+impl<'a> View<'a> {
+    pub(crate) fn record<T: DeserializeOwned>(self, key: &[u8]) -> Result<Option<T>, StoreError> {
+        match self.overlay.tables[Table::Records as usize].get(key) {
+            Some(row) => {
+                self.note_seen(row.reveal_after());
+                row.value.as_deref().map(decode_row).transpose()
+            }
+            None => self.store.get(Table::Records, key)?.as_deref().map(decode_row).transpose(),
+        }
+    }
+
+    /// The caller must `note_seen` the rows that bear on its answer.
+    pub(crate) fn scan(self, scan: Scan<'_>) -> ViewRows<'a> {
+        let bounds = (Bound::Included(scan.start), Bound::Excluded(scan.end.max(scan.start)));
+        let mut staged = self.overlay.tables[scan.table as usize].range::<[u8], _>(bounds);
+        let next_staged = if scan.reverse { staged.next_back() } else { staged.next() };
+        let stored = self.store.scan(scan);
+        ViewRows { stored, stored_is: Stored::Used, staged, next_staged, current_staged: None, reverse: scan.reverse }
+    }
+
+    pub(crate) fn stores_at_least(self, scan: Scan<'_>, rows: u32) -> Result<bool, StoreError> {
+        self.store.holds_at_least(scan, rows)
+    }
+
+    pub(crate) fn dead_runs(self) -> &'a RefCell<DeadRuns> {
+        &self.overlay.dead_runs
+    }
+
+    pub(crate) fn note_seen(self, entry: EntryNumber) {
+        self.overlay.note_seen(entry);
+    }
+}
+
+pub(crate) struct ViewRows<'a> {
+    stored: Box<dyn Rows + 'a>,
+    stored_is: Stored,
+    staged: btree_map::Range<'a, Bytes, Row>,
+    next_staged: Option<(&'a Bytes, &'a Row)>,
+    current_staged: Option<(&'a Bytes, &'a Row)>,
+    reverse: bool,
+}
+
+#[derive(PartialEq)]
+enum Stored {
+    Used,
+    Waiting,
+    Exhausted,
+}
+
+impl ViewRows<'_> {
+    pub(crate) fn advance(&mut self) -> Result<bool, StoreError> {
+        loop {
+            if self.stored_is == Stored::Used {
+                self.stored_is = if self.stored.advance()? { Stored::Waiting } else { Stored::Exhausted };
+            }
+            let stored_key = (self.stored_is == Stored::Waiting).then(|| self.stored.key());
+            let staged_first = |(key, _): &(&Bytes, &Row)| {
+                stored_key.is_none_or(|stored| if self.reverse { key[..] >= *stored } else { key[..] <= *stored })
+            };
+            self.current_staged = self.next_staged.filter(staged_first);
+            let Some((key, row)) = self.current_staged else {
+                let found = stored_key.is_some();
+                if found {
+                    self.stored_is = Stored::Used;
+                }
+                return Ok(found);
+            };
+            if stored_key == Some(key) {
+                self.stored_is = Stored::Used;
+            }
+            self.next_staged = if self.reverse { self.staged.next_back() } else { self.staged.next() };
+            if row.value.is_some() {
+                return Ok(true);
+            }
+        }
+    }
+
+    pub(crate) fn key(&self) -> &[u8] {
+        self.current_staged.map_or_else(|| self.stored.key(), |(key, _)| key)
+    }
+
+    pub(crate) fn value(&self) -> &[u8] {
+        self.current_staged.and_then(|(_, row)| row.value.as_deref()).unwrap_or_else(|| self.stored.value())
+    }
+
+    pub(crate) fn tombstones_passed(&self) -> u64 {
+        self.stored.tombstones_passed()
+    }
+
+    pub(crate) fn reveal_after(&self) -> EntryNumber {
+        self.current_staged.map_or(EntryNumber::NONE, |(_, row)| row.reveal_after())
+    }
+}

@@ -1,0 +1,479 @@
+//! Documents that several transactions are incrementing at once.
+//!
+//! Invariant: to every reader, it is as if each of those transactions had run alone at its commit time.
+//!
+//! - Its increment's guard holds then, whatever the others do; see `increment`.
+//! - All that it read is unchanged then, because its prepare *pins* those documents, or is refused. So an application
+//!   that increments a shared document in order to force a conflict is as safe as it would be with an exclusive lock.
+//! - Increments become versions in order of commit time. A decision that arrives out of turn waits, still prepared,
+//!   for every increment that might commit before it. If that takes long, its other writes go ahead; see `prepared`.
+//! - An increment may *follow* a prepared transaction that has the document to itself, if it holds on either outcome. Its
+//!   transaction goes on with its statements, and is prepared here only after that one is decided.
+//! - A write outside a transaction may go ahead of increments that are not yet prepared, if they all hold on its result.
+//!
+//! Nothing goes through all of a document's shares. A backlog can bring thousands, and would then never be worked off.
+//!
+//! Sharing is tried when a statement would otherwise wait or conflict, and from the start on a document where that has
+//! lately happened several times. A quiet document never pays for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{ControlFlow, RangeFrom};
+use std::sync::Arc;
+
+use waybill_document::{Code, Error, Filter, KeyPattern, check_stored, field, trusted};
+use waybill_protocol::{Attempt, Change, CollectionId, Document, Instant, Rule, Target, Timestamp};
+use waybill_storage::{Store, StoreError};
+
+use crate::data::collections::CollectionState;
+use crate::data::edit::{Edit, FinishedEdit, ROW_OVERHEAD_BYTES};
+use crate::data::increment::{Increment, Roles, Terms, Totals};
+use crate::data::search::{Searched, Source};
+use crate::env::effort::rows_in;
+use crate::env::halt::{Halt, Result, damaged, fail};
+use crate::log::keys::DocumentKey;
+use crate::schedule::waiting::Wait;
+use crate::serve::statement::{Context, Executed, conflict};
+use crate::shard::Shard;
+use crate::txn::locks::{LONE_WRITE_PATIENCE, LockKey, Mode};
+
+/// After this many, the first increment shares too. If it took the document to itself, the next would have to wait.
+const MEETINGS_OF_A_BUSY_DOCUMENT: u32 = 3;
+/// In one transaction and group. Its statements look through the list, and its decision applies them all at once.
+const SHARES_MAX: usize = 1024;
+
+const ONLY_ITS_OWN: &str = "a transaction lists only its own shares";
+
+#[derive(Default)]
+pub(crate) struct Escrow {
+    pools: BTreeMap<DocumentKey, Pool>,
+    /// Some increment's decision is overdue, and nothing new is shared. Whoever followed it would commit and yet stay
+    /// prepared, holding its other documents, and so would whoever followed that: an outage would spread without end.
+    pub(crate) stuck: bool,
+    unwritten_bytes: usize,
+}
+
+/// The increments pending on one document.
+#[derive(Default)]
+pub(crate) struct Pool {
+    roles: Roles,
+    /// Some version since the pool began. They differ only in the fields that change.
+    body: Document,
+    shares: BTreeMap<Attempt, Share>,
+    totals: Totals,
+    /// Those of them that are prepared, in that order. Everyone who waits for the document asks for the first.
+    prepared: BTreeSet<(Timestamp, Attempt)>,
+    /// The same, by the earliest time at which each could commit.
+    turns: BTreeSet<(Timestamp, Attempt)>,
+}
+
+struct Share {
+    increment: Increment,
+    terms: Terms,
+    prepared_at: Option<Timestamp>,
+    /// Its guard holds at this snapshot, and from the version that was the latest when it was admitted. It may not between.
+    holds_at: (Timestamp, RangeFrom<Timestamp>),
+    /// Known, but waiting its turn.
+    commits_at: Option<Timestamp>,
+    /// Its part of `Escrow::unwritten_bytes`.
+    unwritten_bytes: usize,
+}
+
+impl Share {
+    fn earliest_commit(&self) -> Option<Timestamp> {
+        self.commits_at.or(self.prepared_at)
+    }
+}
+
+impl Pool {
+    /// Whether the document could match, whatever the increments make of it. It errs towards yes.
+    pub(crate) fn may_match(&self, filter: &Filter) -> Result<bool, Error> {
+        filter.may_match(trusted(&self.body), &|path| self.roles.may_change(path))
+    }
+
+    pub(crate) fn may_change(&self, key: &KeyPattern) -> bool {
+        key.paths().any(|path| self.roles.may_change(path))
+    }
+
+    /// Whether every increment would still match, and hold, after this edit.
+    fn tolerates(&self, edit: &Edit) -> bool {
+        let (Some(before), Some(after)) = (&edit.before.body, &edit.after) else { return false };
+        !Rule::SpareShares.holds()
+            || self.roles.allow_change(before, after) && self.roles.all_hold(after, &self.totals, &Terms::default())
+    }
+
+    pub(crate) fn body(&self) -> &Document {
+        &self.body
+    }
+
+    pub(crate) fn first_prepared(&self) -> Option<Attempt> {
+        self.prepared.first().map(|&(_, first)| first)
+    }
+
+    pub(crate) fn was_prepared_by(&self, time: Timestamp) -> bool {
+        self.prepared.first().is_some_and(|&(prepared_at, _)| prepared_at <= time)
+    }
+
+    fn insert(&mut self, attempt: Attempt, share: Share) {
+        self.totals.add(&share.terms);
+        self.prepared.extend(share.prepared_at.map(|time| (time, attempt)));
+        self.turns.extend(share.earliest_commit().map(|time| (time, attempt)));
+        assert!(self.shares.insert(attempt, share).is_none(), "{attempt:?} has two shares of one document");
+    }
+
+    fn remove(&mut self, attempt: Attempt) -> Option<Share> {
+        let share = self.shares.remove(&attempt)?;
+        self.totals.remove(&share.terms);
+        share.prepared_at.inspect(|&time| _ = self.prepared.remove(&(time, attempt)));
+        share.earliest_commit().inspect(|&time| _ = self.turns.remove(&(time, attempt)));
+        Some(share)
+    }
+}
+
+impl Escrow {
+    /// What the prepared increments may add to the store. Any of them may be the one that writes its whole document.
+    pub(crate) fn unwritten_bytes(&self) -> usize {
+        self.unwritten_bytes
+    }
+
+    pub(crate) fn pool(&self, key: &DocumentKey) -> Option<&Pool> {
+        self.pools.get(key)
+    }
+
+    pub(crate) fn pools_in(&self, collection: CollectionId) -> impl Iterator<Item = (&DocumentKey, &Pool)> {
+        crate::log::keys::in_collection(&self.pools, collection)
+    }
+
+    /// Of an increment that is waiting for its turn.
+    pub(crate) fn commit_time(&self, key: &DocumentKey, attempt: Attempt) -> Option<Timestamp> {
+        self.pools.get(key)?.shares.get(&attempt)?.commits_at
+    }
+
+    fn share_mut(&mut self, key: &DocumentKey, attempt: Attempt) -> &mut Share {
+        self.pools.get_mut(key).and_then(|pool| pool.shares.get_mut(&attempt)).expect(ONLY_ITS_OWN)
+    }
+
+    /// For a change to its times, which the pool is ordered by.
+    fn retime<T>(&mut self, key: &DocumentKey, attempt: Attempt, change: impl FnOnce(&mut Share) -> T) -> T {
+        let pool = self.pools.get_mut(key).expect(ONLY_ITS_OWN);
+        let mut share = pool.remove(attempt).expect(ONLY_ITS_OWN);
+        let output = change(&mut share);
+        pool.insert(attempt, share);
+        output
+    }
+
+    /// Returns the increment, for the prepare record.
+    pub(crate) fn prepare(&mut self, key: &DocumentKey, attempt: Attempt, time: Timestamp) -> Increment {
+        let body = &self.pools.get(key).expect(ONLY_ITS_OWN).body.clone();
+        let (increment, bytes) = self.retime(key, attempt, |share| {
+            (share.prepared_at, share.unwritten_bytes) = (Some(time), share_bytes(key, &share.increment, body));
+            (share.increment.clone(), share.unwritten_bytes)
+        });
+        self.unwritten_bytes += bytes;
+        increment
+    }
+
+    /// The last of the document's increments that might commit before this one. Ties are broken by attempt, so that every
+    /// primary would apply them in the same order.
+    pub(crate) fn previous(
+        &self,
+        key: &DocumentKey,
+        attempt: Attempt,
+        time: Timestamp,
+    ) -> Option<(Timestamp, Attempt)> {
+        self.pools
+            .get(key)?
+            .turns
+            .range(..(time, attempt))
+            .next_back()
+            .copied()
+            .filter(|_| Rule::IncrementsInOrder.holds())
+    }
+
+    pub(crate) fn inherit(
+        &mut self,
+        key: DocumentKey,
+        attempt: Attempt,
+        increment: Increment,
+        prepared_at: Timestamp,
+        body: Document,
+    ) -> Result<(), StoreError> {
+        let unwritten_bytes = share_bytes(&key, &increment, &body);
+        let pool = self.pools.entry(key).or_default();
+        let terms = increment.terms(&mut pool.roles).filter(|_| increment.apply(&body).is_ok());
+        let terms =
+            terms.filter(|_| !pool.shares.contains_key(&attempt)).ok_or_else(|| damaged("a prepared increment"))?;
+        pool.body = body;
+        let (prepared_at, holds_at) = (Some(prepared_at), (prepared_at, prepared_at..));
+        pool.insert(attempt, Share { increment, terms, prepared_at, holds_at, commits_at: None, unwritten_bytes });
+        self.unwritten_bytes += unwritten_bytes;
+        Ok(())
+    }
+
+    pub(crate) fn withdraw(&mut self, key: &DocumentKey, attempt: Attempt) -> Option<Increment> {
+        let pool = self.pools.get_mut(key)?;
+        let share = pool.remove(attempt)?;
+        self.unwritten_bytes -= share.unwritten_bytes;
+        if pool.shares.is_empty() {
+            self.pools.remove(key);
+        }
+        Some(share.increment)
+    }
+}
+
+impl Shard {
+    /// Fails a search that met a document that its own transaction shares, whose value is not known until the others
+    /// are decided. That document is not shared for a while, so the transaction will do better when it is run again.
+    pub(crate) fn check_unshared(&mut self, searched: &Searched) -> Result<()> {
+        let Some(key) = &searched.own_share else { return Ok(()) };
+        self.shared_in_vain.note(key, self.now.instant);
+        Err(fail(Code::WriteConflict, "Write conflict: this transaction needs a document that others are incrementing"))
+    }
+
+    pub(crate) fn is_often_shared(&self, key: &DocumentKey) -> bool {
+        self.often_shared.count(key) >= MEETINGS_OF_A_BUSY_DOCUMENT
+    }
+
+    /// Takes the statement as a share of its document, if it can be. `met` says that another was in its way.
+    pub(crate) fn try_share(
+        &mut self,
+        context: Context<'_>,
+        attempt: Attempt,
+        change: &Change,
+        rank: Timestamp,
+        met: bool,
+    ) -> Result<bool> {
+        let Change::Update { target, update, image: None, .. } = change else { return Ok(false) };
+        let increment = Increment { filter: target.query.filter.clone(), update: update.clone() };
+        if self.escrow.stuck || target.query.sort.is_some() || increment.terms(&mut Roles::default()).is_none() {
+            return Ok(false);
+        }
+        let is_full = self.open.get(attempt).is_some_and(|open| open.writes.shares.len() >= SHARES_MAX);
+        if is_full || context.collection.has_moved_under(change, context.snapshot) {
+            return Ok(false);
+        }
+        let Some((key, filter)) = self.latest_match(context, target)? else { return Ok(false) };
+        let lock = LockKey::Document(key.clone());
+        if context.has_read(&key)
+            || self.shared_in_vain.contains(&key)
+            || !self.locks.may_share(&lock, Mode::Increment, attempt, rank)
+        {
+            return Ok(false);
+        }
+        let latest = self.documents.latest(self.overlay.view(context.store), &key)?;
+        let (Some(body), holds_at) = (latest.body, (context.snapshot, latest.time..)) else { return Ok(false) };
+        // Behind a prepared write, it must hold whether or not that commits.
+        let followed_body = match self.prepared.prepared_body(&key) {
+            _ if self.locks.is_held_alone(&lock) && self.is_stuck(&lock) => return Ok(false),
+            Some(_) if !Rule::FollowEitherOutcome.holds() => None,
+            Some(body) if filter.matches(trusted(body)) == Ok(true) && increment.apply(body).is_ok() => Some(body),
+            None if self.prepared.edit_of(&key).is_none() => None,
+            _ => return Ok(false),
+        };
+        // Even a transaction that goes on to abort must be told only what was true at its snapshot.
+        let at_snapshot = self.documents.at(self.overlay.view(context.store), &key, context.snapshot, true)?.body;
+        if !at_snapshot.is_some_and(|body| filter.matches(trusted(&body)) == Ok(true)) {
+            return Ok(false);
+        }
+        let pool = self.escrow.pools.get(&key);
+        let mut roles = pool.map(|pool| pool.roles.clone()).unwrap_or_default();
+        let Some(terms) = increment.terms(&mut roles) else { return Ok(false) };
+        let none = Totals::default();
+        let pending = pool.map_or(&none, |pool| &pool.totals);
+        let guards_hold = followed_body.into_iter().chain([&body]).all(|body| roles.all_hold(body, pending, &terms))
+            || !Rule::EscrowGuards.holds();
+        let may_be_stored = |after: Document| check_stored(trusted(&after), context.collection.required_key());
+        // Nor could a validator be asked about a result that is not known.
+        if !guards_hold
+            || context.validator.is_some()
+            || changes_a_key(context.collection, &roles)
+            || increment.apply(&body).and_then(may_be_stored).is_err()
+        {
+            return Ok(false);
+        }
+
+        if met {
+            self.often_shared.note(&key, self.now.instant);
+        }
+        let pool = self.escrow.pools.entry(key.clone()).or_default();
+        if !pool.shares.is_empty() {
+            self.hotspots.note(&key, |heat| &mut heat.shares);
+        }
+        let bytes = share_bytes(&key, &increment, &body);
+        (pool.roles, pool.body) = (roles, body);
+        pool.insert(
+            attempt,
+            Share { increment, terms, prepared_at: None, holds_at, commits_at: None, unwritten_bytes: 0 },
+        );
+        self.locks.acquire(lock.clone(), Mode::Increment, attempt);
+        let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
+        open.locks.push(lock);
+        open.writes.shares.push(key);
+        open.writes.bytes += bytes;
+        self.counters.shared_increments += 1;
+        Ok(true)
+    }
+
+    /// Fails unless each of the transaction's shared increments would have matched at this snapshot too.
+    pub(crate) fn check_guards_at(&mut self, store: &dyn Store, attempt: Attempt, snapshot: Timestamp) -> Result<()> {
+        for key in self.open.get(attempt).into_iter().flat_map(|open| &open.writes.shares) {
+            let Share { increment, holds_at: (checked_at, since), .. } = self.escrow.share_mut(key, attempt);
+            if *checked_at == snapshot || since.contains(&snapshot) {
+                continue;
+            }
+            let body = self.documents.at(self.overlay.view(store), key, snapshot, true)?.body;
+            self.effort += 1 + rows_in(increment.filter.len() + body.as_ref().map_or(0, Document::len));
+            let filter = Filter::parse(trusted(&increment.filter))?;
+            if !body.is_some_and(|body| filter.matches(trusted(&body)) == Ok(true)) {
+                return Err(conflict());
+            }
+            *checked_at = snapshot;
+        }
+        Ok(())
+    }
+
+    /// An increment is prepared only once the write that it follows has been decided, since it must commit later.
+    /// Returns false if that is taking too long: the transaction's other groups may have prepared it already.
+    pub(crate) fn await_followed(&mut self, store: &dyn Store, attempt: Attempt) -> Result<bool> {
+        for key in self.open.get(attempt).into_iter().flat_map(|open| &open.writes.shares) {
+            let lock = LockKey::Document(key.clone());
+            if self.locks.is_follower(&lock, attempt) {
+                self.counters.votes_behind_writes += 1;
+                return if self.is_stuck(&lock) { Ok(false) } else { Err(Wait::ToRead(lock).into()) };
+            }
+            let body = self.documents.latest(self.overlay.view(store), key)?.body;
+            self.escrow.pools.get_mut(key).into_iter().zip(body).for_each(|(pool, body)| pool.body = body);
+        }
+        Ok(true)
+    }
+
+    /// Runs a statement outside any transaction. It takes no time, so it needs only a moment at which no transaction is
+    /// prepared on its document, and for a while it waits for one outside the queue. In the queue it would hold up everyone
+    /// behind it until the document was free.
+    pub(crate) fn execute_alone(
+        &mut self,
+        context: Context<'_>,
+        change: &Change,
+        first_blocked: &mut Option<Instant>,
+    ) -> Result<Executed> {
+        let key = match self.execute(context, change) {
+            Err(Halt::Wait(Wait::ToWrite(LockKey::Document(key)))) => key,
+            executed => return executed,
+        };
+        let (lock, pool) = (LockKey::Document(key.clone()), self.escrow.pool(&key));
+        let is_patient = self.now.instant - *first_blocked.get_or_insert(self.now.instant) < LONE_WRITE_PATIENCE;
+        if self.locks.is_prepared(&lock) || pool.is_some_and(|pool| pool.first_prepared().is_some()) {
+            return Err(if is_patient { Wait::ToRead(lock) } else { Wait::ToWrite(lock) }.into());
+        }
+        if pool.is_some() {
+            let executed = self.execute(Context { passes_shares: Some(&key), ..context }, change)?;
+            let is_harmless = |edit: &Edit| edit.key == key && self.escrow.pools[&key].tolerates(edit);
+            if executed.edit.as_ref().is_some_and(is_harmless) {
+                self.counters.writes_between_shares += 1;
+                return Ok(executed);
+            }
+        }
+        Err(Wait::ToWrite(lock).into())
+    }
+
+    fn rank_of(&self, attempt: Attempt) -> Timestamp {
+        self.open.get(attempt).map_or(Timestamp::MAX, |open| open.rank)
+    }
+
+    /// No prepared write is waited for. Any match will do, and the caller checks that nothing else holds this one.
+    fn latest_match(&mut self, context: Context<'_>, target: &Target) -> Result<Option<(DocumentKey, Arc<Filter>)>> {
+        let search = self.search_for(context.at(Timestamp::MAX), target)?;
+        if search.may_have_twins {
+            return Ok(None);
+        }
+        let source = Source {
+            view: self.overlay.view(context.store),
+            documents: &mut self.documents,
+            own: context.attempt.and_then(|attempt| self.open.get(attempt)).map(|open| &open.writes),
+            time: Timestamp::MAX,
+            rows_max: self.config.rows_per_turn,
+        };
+        let mut found = None;
+        search.run(source, None, &mut |key, _| {
+            found = Some(key);
+            Ok(ControlFlow::Break(()))
+        })?;
+        Ok(found.map(|key| (key, search.filter)))
+    }
+
+    /// Whether these documents can be held as they were at `snapshot`. A prepare never queues for an open transaction, so it is now or never.
+    pub(crate) fn may_pin(
+        &mut self,
+        store: &dyn Store,
+        attempt: Attempt,
+        pins: &[DocumentKey],
+        snapshot: Timestamp,
+    ) -> Result<bool, StoreError> {
+        for key in pins.iter().filter(|_| Rule::PinReads.holds()) {
+            let lock = LockKey::Document(key.clone());
+            if self.collections.known(key.collection()).is_some_and(|held| !held.can_pin(key)) {
+                return Ok(false);
+            }
+            // Taking an exclusive lock showed the document unchanged.
+            if self.locks.mode_held_by(&lock, attempt) == Some(Mode::Exclusive) {
+                continue;
+            }
+            let changed_at = self.documents.latest(self.overlay.view(store), key)?.time.max(self.timeline.horizon());
+            if changed_at > snapshot
+                || !self.locks.may_share(&lock, Mode::Pin, attempt, self.rank_of(attempt).min(snapshot))
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    pub(crate) fn await_turn(&mut self, attempt: Attempt, shares: &[DocumentKey], time: Timestamp) -> Result<(), Wait> {
+        for key in shares {
+            if self.escrow.share_mut(key, attempt).commits_at != Some(time) {
+                self.escrow.retime(key, attempt, |share| share.commits_at = Some(time));
+                self.locks.wake_readers(&LockKey::Turn(attempt));
+            }
+        }
+        // Waiting on the document would wake every decided transaction each time that one went.
+        match shares.iter().filter_map(|key| self.escrow.previous(key, attempt, time)).max() {
+            Some((_, previous)) => {
+                self.counters.increments_out_of_turn += 1;
+                Err(Wait::ToRead(LockKey::Turn(previous)))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Runs an increment whose turn has come. Returns nothing if its collection's documents are gone.
+    pub(crate) fn redeem(
+        &mut self,
+        store: &dyn Store,
+        key: DocumentKey,
+        attempt: Attempt,
+        time: Timestamp,
+    ) -> Result<Option<FinishedEdit>, StoreError> {
+        let increment = self.escrow.withdraw(&key, attempt);
+        let Some(increment) = increment.filter(|_| self.collections.has_documents(key.collection())) else {
+            return Ok(None);
+        };
+        let before = self.documents.latest(self.overlay.view(store), &key)?;
+        let after = before.body.as_ref().and_then(|body| increment.apply(body).ok());
+        assert!(after.is_some(), "an increment that was admitted does not apply to {key:?}");
+        // Two groups can give out the same time. A whole version sorts before a delta, and so replaces it.
+        let deltas_max = if before.time == time { 0 } else { self.config.deltas_max };
+        Ok(Some(Edit { key, before, after, entries: Vec::new(), follows_deletion: false }.finish(deltas_max)))
+    }
+}
+
+/// The prepare record holds the statement, and the decision may write the whole document.
+fn share_bytes(key: &DocumentKey, increment: &Increment, body: &Document) -> usize {
+    ROW_OVERHEAD_BYTES + key.bytes().len() + increment.filter.len() + increment.update.len() + body.len()
+}
+
+/// Index entries are planned when a statement runs, and an increment's result is not known then.
+fn changes_a_key(collection: &CollectionState, roles: &Roles) -> bool {
+    let is_partial = |index: &waybill_protocol::Index| field(trusted(&index.spec), "partialFilterExpression").is_some();
+    let patterns = collection.indexes.iter().map(|index| index.spec.pattern()).chain(collection.required_key());
+    let mut keyed = patterns.flat_map(|pattern| pattern.paths()).chain(["_id"]);
+    collection.definition.indexes.iter().any(is_partial) || keyed.any(|path| roles.may_change(path))
+}

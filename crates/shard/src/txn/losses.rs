@@ -1,0 +1,145 @@
+//! Prepared transactions that name a group which has been lost, and its vote with it.
+//!
+//! Invariant: once one is *in doubt after a loss*, it takes only a decision that was reached without exactly the groups that it is in doubt after a loss
+//! of. A router may still hold the lost vote, or take the successor's silence for one, and its decision could reach some
+//! of the other groups and not the rest.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use waybill_protocol::{
+    Attempt, CollectionId, Decision, GroupId, GroupIncarnation, InDoubtAfterLoss, ParticipantList, PrecommitRecord,
+    Timestamp, Vote,
+};
+use waybill_storage::{Store, StoreError};
+
+use crate::env::halt::Result;
+use crate::log::keys;
+use crate::log::overlay::Overlay;
+use crate::shard::{Progress, Shard};
+
+pub(crate) struct Losses {
+    row: LossesRow,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct LossesRow {
+    written_off: BTreeSet<(GroupId, GroupIncarnation)>,
+    /// Some may have been decided since.
+    in_doubt_after_loss: BTreeMap<Attempt, Bereavement>,
+    /// The times at which some transaction may truly have committed, though its versions are later.
+    uncertain: BTreeMap<CollectionId, Range<Timestamp>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Bereavement {
+    lost: BTreeSet<GroupId>,
+    time: Timestamp,
+}
+
+impl Losses {
+    pub(crate) fn load(store: &dyn Store) -> Result<Self, StoreError> {
+        Ok(Self { row: Overlay::default().view(store).record(keys::LOSSES)?.unwrap_or_default() })
+    }
+
+    /// Whether a read at that time could miss a transaction that had been acknowledged by then.
+    pub(crate) fn is_uncertain(&self, collection: CollectionId, time: Timestamp) -> bool {
+        self.row.uncertain.get(&collection).is_some_and(|times| times.contains(&time))
+    }
+}
+
+impl Shard {
+    /// Returns the participant lists that name the group. A repeat changes nothing, since it may come after the successor is listed.
+    pub(crate) fn write_off(&mut self, lost: GroupId, group_incarnation: GroupIncarnation) -> Vec<ParticipantList> {
+        let naming = self.prepared.iter().filter(|it| it.is_undecided() && it.participant_list.groups.contains(&lost));
+        let mut participant_lists: Vec<_> = naming.map(|prepared| prepared.participant_list.clone()).collect();
+        participant_lists.sort_by_key(|participant_list| participant_list.attempt);
+        if self.losses.row.written_off.insert((lost, group_incarnation)) {
+            // Then every attempt that the lost group may have voted for is in doubt after a loss or refused, and the old numbers are complete.
+            for attempt in self.open.iter().map(|(attempt, _)| attempt).collect::<BTreeSet<_>>() {
+                self.abort_open(attempt, "the loss of another group was accepted");
+            }
+            self.losses.row.in_doubt_after_loss.retain(|&attempt, _| self.prepared.get(attempt).is_some());
+            for participant_list in &participant_lists {
+                self.note_in_doubt_after_loss(participant_list.attempt, &BTreeSet::from([lost]));
+            }
+            self.overlay.log_record(keys::LOSSES, &self.losses.row);
+        }
+        participant_lists
+    }
+
+    /// Does nothing unless the attempt is prepared here.
+    pub(crate) fn bereave(&mut self, attempt: Attempt, lost: &BTreeSet<GroupId>) {
+        if self.note_in_doubt_after_loss(attempt, lost) {
+            self.overlay.log_record(keys::LOSSES, &self.losses.row);
+        }
+    }
+
+    /// Does nothing unless the attempt is prepared here, and in doubt after a loss of exactly these groups. A router that knows of a further
+    /// loss may be aborting it, because none of the groups that are left had pre-committed it.
+    pub(crate) fn precommit(&mut self, attempt: Attempt, lost: &BTreeSet<GroupId>, precommit_record: PrecommitRecord) {
+        if self.losses.row.in_doubt_after_loss.get(&attempt).map_or(lost.is_empty(), |known| known.lost == *lost) {
+            self.prepared.precommit(&mut self.overlay, attempt, precommit_record);
+        }
+    }
+
+    /// Aborts the attempt, and records that this proves nothing. Returns as `decide` does.
+    pub(crate) fn abstain(&mut self, store: &dyn Store, attempt: Attempt, progress: &mut Progress) -> Result<bool> {
+        if let Some(Vote::InDoubtAfterLoss(in_doubt_after_loss)) = self.in_doubt_after_loss_vote(attempt) {
+            self.sessions.abstain(store, &mut self.overlay, in_doubt_after_loss.participant_list.id)?;
+        }
+        self.decide(store, attempt, Decision::Abort, progress)
+    }
+
+    /// Comes before a decision that was reached without the lost votes. Unless it was pre-committed with its time, one of those
+    /// may have been the true one.
+    pub(crate) fn note_guessed_time(&mut self, attempt: Attempt, decision: Decision) {
+        let prepared = self
+            .prepared
+            .get(attempt)
+            .filter(|it| it.is_undecided() && it.precommit_record <= PrecommitRecord::Untimed);
+        let (Some(prepared), Decision::Commit(time)) = (prepared, decision) else { return };
+        let (uncertain, mut is_news) = (&mut self.losses.row.uncertain, false);
+        uncertain.retain(|_, times| times.end > self.timeline.horizon());
+        for &collection in &prepared.collections {
+            let times = uncertain.entry(collection).or_insert(time..time);
+            let wider = times.start.min(prepared.prepared_at)..times.end.max(time);
+            is_news |= std::mem::replace(times, wider.clone()) != wider;
+        }
+        if is_news {
+            self.overlay.log_record(keys::LOSSES, &self.losses.row);
+        }
+    }
+
+    /// Whether this is news.
+    fn note_in_doubt_after_loss(&mut self, attempt: Attempt, lost: &BTreeSet<GroupId>) -> bool {
+        let Some(prepared) = self.prepared.get(attempt).filter(|prepared| prepared.is_undecided()) else {
+            return false;
+        };
+        // A primary that hears the commit time lets earlier reads and increments pass, before it has logged that.
+        let heard = prepared.shares.first().and_then(|key| self.escrow.commit_time(key, attempt));
+        // Otherwise the lost vote may be later than any read so far, and that group may have answered one without the writes.
+        let time = heard.unwrap_or_else(|| self.tick());
+        let known =
+            self.losses.row.in_doubt_after_loss.entry(attempt).or_insert(Bereavement { lost: BTreeSet::new(), time });
+        let is_news = !known.lost.is_superset(lost);
+        known.lost.extend(lost);
+        is_news
+    }
+
+    pub(crate) fn in_doubt_after_loss_vote(&self, attempt: Attempt) -> Option<Vote> {
+        let Bereavement { lost, time } = self.losses.row.in_doubt_after_loss.get(&attempt)?;
+        let prepared = self.prepared.get(attempt).filter(|prepared| prepared.is_undecided())?;
+        let (participant_list, has_writes) = (prepared.participant_list.clone(), !prepared.collections.is_empty());
+        let presumed = if participant_list.is_one_round { PrecommitRecord::Untimed } else { PrecommitRecord::Absent };
+        let precommit_record = prepared.precommit_record.max(presumed);
+        Some(Vote::InDoubtAfterLoss(Box::new(InDoubtAfterLoss {
+            participant_list,
+            lost: lost.clone(),
+            time: *time,
+            has_writes,
+            precommit_record,
+        })))
+    }
+}

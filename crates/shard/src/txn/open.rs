@@ -1,0 +1,352 @@
+//! Transactions that are still sending statements. They live only in the primary's memory.
+//!
+//! Invariant: a transaction whose statements were lost, with a primary or to a wound, never commits without them. Each
+//! request says how many came before it and in which term, and a group that holds anything else refuses it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
+
+use rustc_hash::FxHashMap;
+use waybill_document::Code;
+use waybill_protocol::{
+    Attempt, CollectionId, Failure, Instant, LinkId, Participation, Posting, Rule, SessionId, Stall, StatementResult,
+    Timestamp, TransactionId, Written, encoded_size,
+};
+use waybill_storage::Store;
+
+use crate::data::edit::{Edit, EntryChange, ROW_OVERHEAD_BYTES};
+use crate::env::halt::{Halt, Result, fail};
+use crate::jobs::upkeep::QUERY_PERIOD;
+use crate::ledger::sessions::Fate;
+use crate::log::keys::{DocumentKey, EntryKey};
+use crate::log::overlay::EntryNumber;
+use crate::schedule::waiting::Ticket;
+use crate::serve::read_locks::ReadLocks;
+use crate::shard::Shard;
+use crate::txn::drain::Drain;
+use crate::txn::leases::Lease;
+use crate::txn::locks::LockKey;
+
+pub(crate) struct Open {
+    pub(crate) id: TransactionId,
+    pub(crate) age: Timestamp,
+    /// The best that its requests here have had.
+    pub(crate) rank: Timestamp,
+    pub(crate) snapshot: Timestamp,
+    pub(crate) began: Instant,
+    /// When its latest write was answered.
+    pub(crate) answered: Instant,
+    /// When its router is next asked whether it still wants it.
+    pub(crate) query_at: Instant,
+    pub(crate) writes: Writes,
+    pub(crate) locks: Vec<LockKey>,
+    /// Those of its locks that only a read has asked for.
+    pub(crate) read_locks: ReadLocks,
+    pub(crate) lease: Option<Lease>,
+    /// How many requests have been answered.
+    pub(crate) sequence: u32,
+    /// The results so far of a request that had to wait part-way. They are kept here and not with the request, since
+    /// a copy of it may arrive on another link.
+    pub(crate) partial: Vec<StatementResult>,
+    /// The entries of global indexes that those statements need.
+    pub(crate) unposted: Vec<Posting>,
+    /// The later snapshot that those statements have moved to.
+    pub(crate) refreshed_to: Option<Timestamp>,
+    /// For a repeat of the last request.
+    pub(crate) last_reply: Option<Written>,
+    /// The latest entry that its statements have seen.
+    pub(crate) seen: EntryNumber,
+    /// As last seen here or reported by its router, and since when.
+    pub(crate) stall: (Stall, Instant),
+    /// What its router has reported since its last write was answered.
+    pub(crate) stall_elsewhere: Stall,
+    /// Its request that is waiting for a lock here.
+    pub(crate) parked: Option<Ticket>,
+    /// Where its latest write came from.
+    pub(crate) link: Option<LinkId>,
+    /// Of `partial` and `unposted`.
+    partial_bytes: usize,
+    last_reply_bytes: usize,
+    /// Its part of the total.
+    counted_bytes: usize,
+}
+
+/// About what an open transaction takes before it has written anything, with its places in tables.
+const OPEN_BYTES: usize = 2 << 10;
+
+impl Open {
+    pub(crate) fn add_result(&mut self, result: StatementResult) {
+        self.partial_bytes += size_of::<StatementResult>() + encoded_size(&result);
+        self.partial.push(result);
+    }
+
+    pub(crate) fn add_unposted(&mut self, postings: Vec<Posting>) {
+        self.partial_bytes += postings.iter().map(|it| size_of::<Posting>() + encoded_size(it)).sum::<usize>();
+        self.unposted.extend(postings);
+    }
+
+    /// It must hold what was in `partial` and `unposted`.
+    pub(crate) fn keep_reply(&mut self, reply: Written) {
+        (self.last_reply, self.last_reply_bytes) = (Some(reply), std::mem::take(&mut self.partial_bytes));
+    }
+
+    pub(crate) fn counted_bytes(&self) -> usize {
+        self.counted_bytes
+    }
+}
+
+/// A transaction's own changes, arranged for its reads to merge in.
+#[derive(Default)]
+pub(crate) struct Writes {
+    pub(crate) edits: BTreeMap<DocumentKey, Edit>,
+    /// Every index entry that an edit has gained. Like stored entries, they are checked against their documents.
+    pub(crate) entries: BTreeSet<EntryKey>,
+    /// The documents that it is incrementing along with others.
+    pub(crate) shares: Vec<DocumentKey>,
+    /// One place in each collection in which it has deleted a version of its own. It has relied on that version's shard
+    /// key, which no edit shows any more, so it holds every range there.
+    pub(crate) undone: Vec<DocumentKey>,
+    pub(crate) bytes: usize,
+}
+
+impl Writes {
+    /// Those of this first place that it has edited, in order. The store and its listing may know nothing of them.
+    pub(crate) fn numbered_places(&self, first: &DocumentKey) -> Vec<DocumentKey> {
+        self.numbered_edits(first).map(|edit| edit.key.clone()).collect()
+    }
+
+    pub(crate) fn numbered_edits(&self, first: &DocumentKey) -> impl Iterator<Item = &Edit> + use<'_> {
+        let [start, end] = first.numbered_places();
+        let bounds = (Bound::Included(&start[..]), Bound::Excluded(&end[..]));
+        self.edits.range::<[u8], _>(bounds).map(|(_, edit)| edit)
+    }
+
+    pub(crate) fn has_undone_in(&self, collection: CollectionId) -> bool {
+        self.undone.iter().any(|place| place.collection() == collection)
+    }
+
+    pub(crate) fn insert(&mut self, mut edit: Edit) {
+        let last = self.edits.get(&edit.key);
+        edit.follows_deletion = last.is_some_and(|last| last.after.is_none() || last.follows_deletion);
+        if edit.after.is_none() && last.is_some() && !self.has_undone_in(edit.key.collection()) {
+            self.undone.push(edit.key.clone());
+        }
+        let entry_size = |change: &EntryChange| ROW_OVERHEAD_BYTES + change.entry.bytes().len();
+        // The version before is held too, so a deletion counts for as much as it deletes.
+        let size = |edit: &Edit| {
+            let body = edit.before.body.iter().chain(&edit.after).map(|body| body.len()).max().unwrap_or(0);
+            let lost: usize = edit.entries.iter().filter(|change| !change.gained).map(entry_size).sum();
+            ROW_OVERHEAD_BYTES + edit.key.bytes().len() + body + lost
+        };
+        let gained = edit.entries.iter().filter(|change| change.gained && self.entries.insert(change.entry.clone()));
+        self.bytes += gained.map(entry_size).sum::<usize>();
+        self.bytes += size(&edit);
+        self.bytes -= self.edits.insert(edit.key.clone(), edit).as_ref().map_or(0, size);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct OpenTransactions {
+    by_attempt: FxHashMap<Attempt, Open>,
+    by_session: FxHashMap<SessionId, Attempt>,
+    /// Why recent attempts ended. It also stops a late copy of a first statement from taking locks again.
+    ended: FxHashMap<Attempt, &'static str>,
+    ended_order: VecDeque<(Instant, Attempt)>,
+    /// Recently aborted by their clients, perhaps ahead of a first statement that is still on its way.
+    abandoned: FxHashMap<TransactionId, Instant>,
+    bytes: usize,
+}
+
+impl OpenTransactions {
+    /// What they hold together.
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// After anything that may have made it larger.
+    pub(crate) fn recount(&mut self, attempt: Attempt) {
+        let Some(open) = self.by_attempt.get_mut(&attempt) else { return };
+        let replies = open.partial_bytes + open.last_reply_bytes;
+        let bytes = OPEN_BYTES + open.writes.bytes + open.read_locks.bytes() + replies;
+        self.bytes = self.bytes + bytes - std::mem::replace(&mut open.counted_bytes, bytes);
+    }
+
+    pub(crate) fn first_began(&self) -> Option<Instant> {
+        self.by_attempt.values().map(|open| open.began).min()
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.by_attempt.len()
+    }
+
+    pub(crate) fn get(&self, attempt: Attempt) -> Option<&Open> {
+        self.by_attempt.get(&attempt)
+    }
+
+    pub(crate) fn get_mut(&mut self, attempt: Attempt) -> Option<&mut Open> {
+        self.by_attempt.get_mut(&attempt)
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (Attempt, &Open)> {
+        self.by_attempt.iter().map(|(&attempt, open)| (attempt, open))
+    }
+
+    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = (Attempt, &mut Open)> {
+        self.by_attempt.iter_mut().map(|(&attempt, open)| (attempt, open))
+    }
+
+    /// The attempt that a session has open, and its number.
+    pub(crate) fn of_session(&self, session: SessionId) -> Option<(Attempt, u64)> {
+        self.by_session.get(&session).map(|&attempt| (attempt, self.by_attempt[&attempt].id.number))
+    }
+
+    pub(crate) fn writing_to(&self, collection: CollectionId) -> Vec<Attempt> {
+        let writes_to =
+            |open: &Open| open.writes.edits.keys().chain(&open.writes.shares).any(|key| key.collection() == collection);
+        self.iter().filter(|(_, open)| writes_to(open)).map(|(attempt, _)| attempt).collect()
+    }
+
+    pub(crate) fn remove(&mut self, attempt: Attempt) -> Option<Open> {
+        let open = self.by_attempt.remove(&attempt)?;
+        self.by_session.remove(&open.id.session);
+        self.bytes -= open.counted_bytes;
+        Some(open)
+    }
+
+    pub(crate) fn why_ended(&self, attempt: Attempt) -> Option<&'static str> {
+        self.ended.get(&attempt).copied()
+    }
+
+    pub(crate) fn forget_ended(&mut self, expired: impl Fn(Instant) -> bool) {
+        while let Some((_, attempt)) = self.ended_order.pop_front_if(|(at, _)| expired(*at)) {
+            self.ended.remove(&attempt);
+        }
+        self.abandoned.retain(|_, at| !expired(*at));
+    }
+}
+
+const ABANDONED: &str = "its client aborted it";
+const ABANDONED_MAX: usize = 10_000;
+pub(crate) const LOST_WITH_PRIMARY: &str = "a group that it wrote to has changed primary";
+
+pub(crate) fn aborted(reason: &str) -> Halt {
+    fail(Code::NoSuchTransaction, format!("The transaction was aborted: {reason}"))
+}
+
+impl Shard {
+    /// Checks that this primary holds what the router thinks it does, and that the router is not ahead of it.
+    pub(crate) fn held_for(&self, participation: &Participation) -> Result<&Open, &'static str> {
+        let same_term = participation.sequence == 0 || participation.term == Some(self.term);
+        let held =
+            |open: &&Open| (same_term && participation.sequence <= open.sequence) || !Rule::CountStatements.holds();
+        let open = self.open.get(participation.attempt).filter(held);
+        open.ok_or_else(|| self.open.why_ended(participation.attempt).unwrap_or(LOST_WITH_PRIMARY))
+    }
+
+    /// Opens the transaction if this is its first request here.
+    pub(crate) fn join(
+        &mut self,
+        store: &dyn Store,
+        participation: &Participation,
+        snapshot: Timestamp,
+        age: Timestamp,
+    ) -> Result<()> {
+        let Participation { id, attempt, sequence, .. } = *participation;
+        if self.open.get(attempt).is_some() || (sequence > 0 && Rule::CountStatements.holds()) {
+            return self.held_for(participation).map(drop).map_err(aborted);
+        }
+        if let Some(reason) = self.open.why_ended(attempt) {
+            return Err(aborted(reason));
+        }
+        if self.open.abandoned.contains_key(&id) {
+            return Err(aborted(ABANDONED));
+        }
+        let fate = self.sessions.fate(self.overlay.view(store), id)?;
+        if self.prepared.attempt_of(id).is_some() || matches!(fate, Fate::Committed | Fate::Written) {
+            let message = "This transaction number has already been used to commit";
+            return Err(fail(Code::ConflictingOperationInProgress, message));
+        }
+        if fate == Fate::Refused && Rule::WriteOnceVote.holds() {
+            return Err(aborted("its status was asked for, or its session has moved on"));
+        }
+        self.supersede_open(id);
+        if self.drain != Drain::Off {
+            self.turned_away += 1;
+            return Err(Failure::Overloaded.into());
+        }
+        if self.open.of_session(id.session).is_some() {
+            return Err(aborted("its session has the same or a later transaction open elsewhere"));
+        }
+        let open = Open {
+            id,
+            age,
+            rank: age,
+            snapshot,
+            began: self.now.instant,
+            answered: self.now.instant,
+            query_at: self.now.instant + QUERY_PERIOD,
+            writes: Writes::default(),
+            locks: Vec::new(),
+            read_locks: ReadLocks::default(),
+            lease: None,
+            sequence,
+            partial: Vec::new(),
+            unposted: Vec::new(),
+            refreshed_to: None,
+            last_reply: None,
+            seen: EntryNumber::NONE,
+            stall: (Stall::Running, self.now.instant),
+            stall_elsewhere: Stall::Running,
+            parked: None,
+            link: None,
+            partial_bytes: 0,
+            last_reply_bytes: 0,
+            counted_bytes: 0,
+        };
+        self.open.by_attempt.insert(attempt, open);
+        self.open.by_session.insert(id.session, attempt);
+        Ok(())
+    }
+
+    /// For a first statement that queued here and is then sent elsewhere. This group is no voter, so it would not hear
+    /// if the transaction were settled through another router. The transaction may join again.
+    pub(crate) fn leave_if_untouched(&mut self, attempt: Attempt) {
+        let is_waiting = |open: &Open| open.parked.is_some_and(|ticket| self.waiting.is_parked(ticket));
+        if self.open.get(attempt).is_some_and(|open| open.sequence == 0 && open.locks.is_empty() && !is_waiting(open)) {
+            self.open.remove(attempt);
+        }
+    }
+
+    /// A session that uses a higher number has given up on its open transaction.
+    pub(crate) fn supersede_open(&mut self, id: TransactionId) {
+        if let Some((attempt, _)) = self.open.of_session(id.session).filter(|&(_, number)| number < id.number) {
+            self.abort_open(attempt, "its session started a later transaction");
+        }
+    }
+
+    pub(crate) fn abandon_open(&mut self, id: TransactionId) {
+        if self.open.abandoned.len() < ABANDONED_MAX {
+            self.open.abandoned.insert(id, self.now.instant);
+        }
+        if let Some((attempt, _)) = self.open.of_session(id.session).filter(|&(_, number)| number == id.number) {
+            self.abort_open(attempt, ABANDONED);
+        }
+    }
+
+    /// Needs no log entry: a transaction that this group has lost cannot get its vote.
+    pub(crate) fn abort_open(&mut self, attempt: Attempt, reason: &'static str) {
+        if let std::collections::hash_map::Entry::Vacant(vacant) = self.open.ended.entry(attempt) {
+            vacant.insert(reason);
+            self.open.ended_order.push_back((self.now.instant, attempt));
+        }
+        if let Some(open) = self.open.remove(attempt) {
+            for key in &open.writes.shares {
+                self.escrow.withdraw(key, attempt);
+            }
+            self.release_after_lease(attempt, open.lease, open.locks);
+            if let Some(ticket) = open.parked {
+                self.waiting.interrupt(&mut self.locks, ticket, self.now.instant);
+            }
+        }
+    }
+}

@@ -1,0 +1,565 @@
+//! Prepared transactions, and the outcomes of those that committed.
+//!
+//! Invariant: once this group votes yes, every later primary holds that transaction's locks until its outcome is in
+//! the log. The vote waits for a majority to store the prepare record, any electable member has that record, and a new
+//! primary loads them all before it serves; see `successor`.
+//!
+//! A large commit is staged a turn at a time, in the order of its documents' keys. Until its last turn it stays prepared and
+//! keeps every lock, so a reader of a document that is still to be written waits, as it would for another group. Each turn
+//! logs how far it got, with the versions that it wrote, so that a successor writes none of them twice.
+//!
+//! A commit that has waited long for one increment's turn passes over that, stages the rest, and then keeps only the
+//! documents that it has still to increment. It logs that too, so that a successor takes back no other lock.
+//!
+//! Nothing here aborts a prepared transaction on a timer: it may have been committed. Nor is an outcome dropped on
+//! one: another participant may still need the commit time.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use waybill_protocol::{
+    Attempt, CollectionId, GroupId, Instant, ParticipantList, PrecommitRecord, Receipt, Rule, Term, Timestamp,
+    TransactionId,
+};
+use waybill_storage::{Mutation, Rows, Scan, Store, StoreError, Table};
+
+use crate::data::edit::{FinishedEdit, StoredEdit};
+use crate::data::increment::Increment;
+use crate::env::halt::decode_row;
+use crate::jobs::upkeep::Marks;
+use crate::log::keys::{self, DocumentKey};
+use crate::log::overlay::{Overlay, View};
+use crate::migration::PinnedKeys;
+use crate::shard::Shard;
+use crate::txn::locks::{LockKey, Locks, Mode};
+use crate::txn::recovery_cost::RecoveryCost;
+
+/// How many prepared transactions a store holds, on any member.
+pub fn count_prepared(store: &dyn Store) -> Result<usize, StoreError> {
+    let (mut rows, mut prepared) = (rows_from(store, &first_key(&Marks::load(store)?)), 0);
+    while rows.advance()? {
+        // Only the start of a `Record`, whose writes may run to megabytes.
+        let (_, _, stage): (StoredParticipantList, Timestamp, Stage<()>) = decode_row(rows.value())?;
+        prepared += usize::from(matches!(stage, Stage::Prepared(())));
+    }
+    Ok(prepared)
+}
+
+/// What a row holds, unless its transaction has been decided.
+pub(crate) fn prepared_in(row: &[u8]) -> Result<Option<(ParticipantList, Timestamp, PrepareRecord)>, StoreError> {
+    let Record { participant_list, prepared_at, stage: Stage::Prepared(prepare) } = decode_row(row)? else {
+        return Ok(None);
+    };
+    Ok(Some((participant_list.into(), prepared_at, prepare)))
+}
+
+/// Rows are keyed by time and a scan starts at a logged mark, or it would wade through millions of deleted ones.
+pub(crate) fn first_key(marks: &Marks) -> Vec<u8> {
+    keys::prepared(marks.prepared_from)
+}
+
+pub(crate) fn rows_from<'a>(store: &'a dyn Store, start: &[u8]) -> Box<dyn Rows + 'a> {
+    store.scan(Scan { table: Table::Records, start, end: keys::PREPARED_END, reverse: false, one_document: false })
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub(crate) participant_list: StoredParticipantList,
+    pub(crate) prepared_at: Timestamp,
+    pub(crate) stage: Stage<PrepareRecord>,
+}
+
+/// A `ParticipantList`, in the form that format 29 gave it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoredParticipantList {
+    id: TransactionId,
+    attempt: Attempt,
+    groups: Vec<GroupId>,
+    /// Only format 29 set this.
+    unused: Option<GroupId>,
+    needs_precommitting: bool,
+}
+
+impl From<&ParticipantList> for StoredParticipantList {
+    fn from(&ParticipantList { id, attempt, ref groups, is_one_round }: &ParticipantList) -> Self {
+        Self { id, attempt, groups: groups.clone(), unused: None, needs_precommitting: !is_one_round }
+    }
+}
+
+impl From<StoredParticipantList> for ParticipantList {
+    fn from(StoredParticipantList { id, attempt, groups, needs_precommitting, .. }: StoredParticipantList) -> Self {
+        Self { id, attempt, groups, is_one_round: !needs_precommitting }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Stage<P> {
+    Prepared(P),
+    Committed(Timestamp),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PrepareRecord {
+    /// Its weight; see `recovery_cost`.
+    pub(crate) rows: usize,
+    pub(crate) edits: Vec<StoredEdit>,
+    pub(crate) increments: Vec<(DocumentKey, Increment)>,
+    /// Documents that it holds without changing them, and those that it has both pinned and edited.
+    pub(crate) pins: Vec<DocumentKey>,
+    pub(crate) receipt: Option<Receipt>,
+    /// Only format 29 filled this.
+    pub(crate) unused: Vec<(GroupId, Term, Timestamp)>,
+}
+
+/// How far a commit that takes several turns has got.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Staged {
+    pub(crate) commit_time: Timestamp,
+    pub(crate) reach: Reach,
+    /// The documents within that reach that it has still to increment, in order.
+    pub(crate) passed_over: Vec<DocumentKey>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Reach {
+    /// Its writes of this document, and of those before it, are versions now.
+    Through(DocumentKey),
+    /// All are, and it has let go of their locks and of its pins.
+    Unlocked,
+}
+
+impl Staged {
+    pub(crate) fn includes(&self, key: &DocumentKey) -> bool {
+        let is_reached = match &self.reach {
+            Reach::Through(last) => key <= last,
+            Reach::Unlocked => true,
+        };
+        is_reached && self.passed_over.binary_search(key).is_err()
+    }
+
+    pub(crate) fn load(view: View<'_>, prepared_at: Timestamp) -> Result<Option<Self>, StoreError> {
+        view.record(&keys::staged(prepared_at))
+    }
+}
+
+pub(crate) struct PreparedTransaction {
+    pub(crate) participant_list: ParticipantList,
+    pub(crate) prepared_at: Timestamp,
+    /// Present once all of it has been written.
+    pub(crate) committed_at: Option<Timestamp>,
+    /// When this primary prepared or inherited it.
+    pub(crate) held_since: Instant,
+    /// When it is next reported as in doubt.
+    pub(crate) doubt_at: Instant,
+    pub(crate) doubted: bool,
+    /// Its weight while it is prepared.
+    pub(crate) rows: usize,
+    /// The documents that it has still to edit or increment, last first.
+    pub(crate) unwritten: Vec<DocumentKey>,
+    /// Those of them that it increments, in order.
+    pub(crate) shares: Vec<DocumentKey>,
+    /// All that it writes to.
+    pub(crate) collections: CollectionIds,
+    /// Those in which it may have a pin. The read behind a pin may be of any range, whatever is in its place.
+    pub(crate) pinned_in: CollectionIds,
+    /// Narrows that, if it is known.
+    pub(crate) pinned_keys: Option<Box<PinnedKeys>>,
+    pub(crate) staged: Option<Staged>,
+    pub(crate) precommit_record: PrecommitRecord,
+    /// As in `Prepare`.
+    pub(crate) is_contended: bool,
+    pub(crate) locks: Vec<LockKey>,
+    pub(crate) receipt: Option<Receipt>,
+}
+
+pub(crate) type CollectionIds = SmallVec<[CollectionId; 4]>;
+
+/// Each once, if the keys are in order.
+pub(crate) fn collections_of<'a>(keys: impl Iterator<Item = &'a DocumentKey>) -> CollectionIds {
+    let mut collections = CollectionIds::new();
+    for id in keys.map(DocumentKey::collection) {
+        if collections.last() != Some(&id) {
+            collections.push(id);
+        }
+    }
+    collections
+}
+
+impl PreparedTransaction {
+    pub(crate) fn new(
+        participant_list: ParticipantList,
+        prepared_at: Timestamp,
+        held_since: Instant,
+        doubt_at: Instant,
+    ) -> Self {
+        Self {
+            participant_list,
+            prepared_at,
+            committed_at: None,
+            held_since,
+            doubt_at,
+            doubted: false,
+            rows: 0,
+            unwritten: Vec::new(),
+            shares: Vec::new(),
+            collections: CollectionIds::new(),
+            pinned_in: CollectionIds::new(),
+            pinned_keys: None,
+            staged: None,
+            precommit_record: PrecommitRecord::Absent,
+            is_contended: false,
+            locks: Vec::new(),
+            receipt: None,
+        }
+    }
+
+    /// Takes all the documents that it edits or increments.
+    pub(crate) fn list_writes<'a>(&mut self, keys: impl Iterator<Item = &'a DocumentKey>) {
+        let mut keys: Vec<_> = keys.collect();
+        keys.sort();
+        self.collections = collections_of(keys.iter().copied());
+        self.unwritten = keys.into_iter().rev().filter(|key| !self.has_staged(key)).cloned().collect();
+    }
+
+    fn has_to_write(&self, key: &DocumentKey) -> bool {
+        self.unwritten.binary_search_by(|it| key.cmp(it)).is_ok()
+    }
+
+    /// Nothing of its commit has been logged.
+    pub(crate) fn is_undecided(&self) -> bool {
+        self.committed_at.is_none() && self.staged.is_none()
+    }
+
+    pub(crate) fn has_staged(&self, key: &DocumentKey) -> bool {
+        self.staged.as_ref().is_some_and(|staged| staged.includes(key))
+    }
+
+    /// One that has gone round increments has finished with every collection but theirs.
+    pub(crate) fn is_writing_to(&self, collection: CollectionId) -> bool {
+        match &self.staged {
+            Some(Staged { reach: Reach::Unlocked, .. }) => self.shares.iter().any(|key| key.collection() == collection),
+            _ => self.collections.contains(&collection),
+        }
+    }
+
+    /// Whether it holds more than its turn and one document to increment.
+    pub(crate) fn may_hold_up_others(&self) -> bool {
+        self.locks.len() > 2
+    }
+
+    fn log_staged(&mut self, overlay: &mut Overlay, commit_time: Timestamp, reach: Reach) {
+        let reach = self.staged.take().map(|staged| staged.reach).into_iter().fold(reach, Reach::max);
+        let mut staged = Staged { commit_time, reach, passed_over: Vec::new() };
+        staged.passed_over = self.shares.iter().take_while(|key| staged.includes(key)).cloned().collect();
+        overlay.log_record(&keys::staged(self.prepared_at), self.staged.insert(staged));
+    }
+}
+
+/// One write of a prepared transaction.
+pub(crate) enum PreparedWrite {
+    Edit(FinishedEdit),
+    Share(DocumentKey),
+}
+
+/// What a transaction leaves to be done once its writes have been staged or dropped.
+pub(crate) struct Ending {
+    pub(crate) id: TransactionId,
+    pub(crate) attempt: Attempt,
+    pub(crate) collections: CollectionIds,
+    pub(crate) receipt: Option<Receipt>,
+    pub(crate) locks: Vec<LockKey>,
+}
+
+#[derive(Default)]
+pub(crate) struct PreparedTransactions {
+    by_attempt: FxHashMap<Attempt, PreparedTransaction>,
+    by_id: FxHashMap<TransactionId, Attempt>,
+    /// The edits of those that are prepared, until they are staged, each with its prepare time.
+    edits: BTreeMap<DocumentKey, (FinishedEdit, Timestamp)>,
+    /// What those will add to the store.
+    unwritten_bytes: usize,
+    /// The retryable statements that prepared transactions are carrying out.
+    receipts: BTreeSet<(TransactionId, u32)>,
+    prepared: usize,
+    pub(crate) recovery_cost: RecoveryCost,
+    newest: Timestamp,
+}
+
+impl PreparedTransactions {
+    pub(crate) fn undecided(&self) -> usize {
+        self.prepared
+    }
+
+    pub(crate) fn unwritten_bytes(&self) -> usize {
+        self.unwritten_bytes
+    }
+
+    pub(crate) fn outcomes(&self) -> usize {
+        self.by_attempt.len() - self.prepared
+    }
+
+    pub(crate) fn get(&self, attempt: Attempt) -> Option<&PreparedTransaction> {
+        self.by_attempt.get(&attempt)
+    }
+
+    pub(crate) fn attempt_of(&self, id: TransactionId) -> Option<Attempt> {
+        self.by_id.get(&id).copied()
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &PreparedTransaction> {
+        self.by_attempt.values()
+    }
+
+    /// What a prepared transaction will make of this document, unless it deletes it.
+    pub(crate) fn prepared_body(&self, key: &DocumentKey) -> Option<&waybill_protocol::Document> {
+        self.edits.get(key)?.0.after.as_ref()
+    }
+
+    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut PreparedTransaction> {
+        self.by_attempt.values_mut()
+    }
+
+    pub(crate) fn oldest(&self) -> Option<Timestamp> {
+        self.by_attempt.values().map(|prepared| prepared.prepared_at).min()
+    }
+
+    pub(crate) fn oldest_prepared(&self) -> Option<Timestamp> {
+        self.by_attempt
+            .values()
+            .filter(|prepared| prepared.committed_at.is_none())
+            .map(|prepared| prepared.prepared_at)
+            .min()
+    }
+
+    /// The latest prepare time that this primary has held.
+    pub(crate) fn newest(&self) -> Timestamp {
+        self.newest
+    }
+
+    pub(crate) fn edit_of(&self, key: &DocumentKey) -> Option<Timestamp> {
+        self.edits.get(key).map(|&(_, prepared_at)| prepared_at)
+    }
+
+    /// Whether the commit that holds this document has written it, and has turns still to come.
+    pub(crate) fn is_written_early(&self, key: &DocumentKey, locks: &Locks) -> bool {
+        let holder = locks.holders(&LockKey::Document(key.clone())).first();
+        holder.and_then(|&holder| self.get(holder)).is_some_and(|prepared| prepared.has_staged(key))
+    }
+
+    pub(crate) fn edits_in(&self, collection: CollectionId) -> impl Iterator<Item = (&FinishedEdit, Timestamp)> {
+        keys::in_collection(&self.edits, collection).map(|(_, (edit, prepared_at))| (edit, *prepared_at))
+    }
+
+    /// The lock to wait on, if a prepared transaction is carrying out any statement of this retryable write.
+    pub(crate) fn receipt_lock(&self, id: TransactionId) -> Option<LockKey> {
+        self.receipts.range((id, 0)..=(id, u32::MAX)).next().map(|&(id, statement)| LockKey::Receipt(id, statement))
+    }
+
+    /// The lock to wait on, if a transaction that was prepared by this time is carrying out a retryable write that `matters`.
+    pub(crate) fn receipt_prepared_by(&self, time: Timestamp, matters: impl Fn(&Receipt) -> bool) -> Option<LockKey> {
+        let carriers = self.by_attempt.values().filter(|prepared| prepared.prepared_at <= time);
+        let receipt = carriers.filter_map(|prepared| prepared.receipt.as_ref()).find(|receipt| matters(receipt))?;
+        Some(LockKey::Receipt(receipt.id, receipt.statement))
+    }
+
+    /// Its edits are added afterwards.
+    pub(crate) fn insert(&mut self, prepared: PreparedTransaction) {
+        if prepared.committed_at.is_none() {
+            self.receipts.extend(prepared.receipt.iter().map(|receipt| (receipt.id, receipt.statement)));
+            self.prepared += 1;
+            self.recovery_cost.add(prepared.rows, prepared.held_since);
+        }
+        self.newest = self.newest.max(prepared.prepared_at);
+        self.by_id.insert(prepared.participant_list.id, prepared.participant_list.attempt);
+        self.by_attempt.insert(prepared.participant_list.attempt, prepared);
+    }
+
+    fn held(&mut self, attempt: Attempt) -> &mut PreparedTransaction {
+        self.by_attempt.get_mut(&attempt).expect("the caller found it prepared")
+    }
+
+    pub(crate) fn add_edit(&mut self, attempt: Attempt, edit: FinishedEdit) {
+        let prepared_at = self.held(attempt).prepared_at;
+        self.unwritten_bytes += edit.stored.bytes();
+        self.edits.insert(edit.stored.key.clone(), (edit, prepared_at));
+    }
+
+    pub(crate) fn add_share(&mut self, attempt: Attempt, key: DocumentKey) {
+        let shares = &mut self.held(attempt).shares;
+        shares.insert(shares.partition_point(|other| *other < key), key);
+    }
+
+    pub(crate) fn add_lock(&mut self, attempt: Attempt, lock: LockKey) {
+        self.held(attempt).locks.push(lock);
+    }
+
+    /// Takes the first write that is left, for the caller to stage or drop.
+    pub(crate) fn take_write(&mut self, attempt: Attempt) -> Option<PreparedWrite> {
+        loop {
+            let prepared = self.held(attempt);
+            let key = prepared.unwritten.pop()?;
+            if prepared.shares.first() == Some(&key) {
+                return Some(PreparedWrite::Share(prepared.shares.remove(0)));
+            }
+            // A successor has none for a collection whose documents are gone.
+            if let Some((edit, _)) = self.edits.remove(&key) {
+                self.unwritten_bytes -= edit.stored.bytes();
+                return Some(PreparedWrite::Edit(edit));
+            }
+        }
+    }
+
+    /// For shares that were taken, in this order, and not staged.
+    pub(crate) fn put_back(&mut self, attempt: Attempt, shares: Vec<DocumentKey>) {
+        let prepared = self.held(attempt);
+        prepared.unwritten.extend(shares.iter().rev().cloned());
+        prepared.shares.splice(..0, shares);
+    }
+
+    pub(crate) fn precommit(&mut self, overlay: &mut Overlay, attempt: Attempt, precommit_record: PrecommitRecord) {
+        let is_news = |prepared: &&mut PreparedTransaction| {
+            prepared.is_undecided() && prepared.precommit_record < precommit_record
+        };
+        if let Some(prepared) = self.by_attempt.get_mut(&attempt).filter(is_news) {
+            prepared.precommit_record = precommit_record;
+            overlay.log_record(&keys::precommitted(prepared.prepared_at), &precommit_record);
+            overlay.count_operation();
+        }
+    }
+
+    /// Ends one turn of a commit, unless it has nothing left to write. Returns whether it did.
+    pub(crate) fn pause(
+        &mut self,
+        overlay: &mut Overlay,
+        attempt: Attempt,
+        time: Timestamp,
+        last: DocumentKey,
+    ) -> bool {
+        let prepared = self.held(attempt);
+        let has_more = !prepared.unwritten.is_empty();
+        if has_more {
+            prepared.log_staged(overlay, time, Reach::Through(last));
+        }
+        has_more
+    }
+
+    /// For a commit that has only increments left. Gives up the locks that those do not need, if it has any.
+    pub(crate) fn unlock_staged(&mut self, overlay: &mut Overlay, attempt: Attempt, time: Timestamp) -> Option<Ending> {
+        let prepared = self.held(attempt);
+        assert_eq!(prepared.unwritten.len(), prepared.shares.len(), "{attempt:?} let go with edits left");
+        let is_spare = |lock: &mut LockKey| match lock {
+            LockKey::Document(key) => prepared.shares.binary_search(key).is_err(),
+            LockKey::Unique(_) => true,
+            LockKey::Receipt(..) | LockKey::Turn(_) => false,
+        };
+        let locks: Vec<_> = prepared.locks.extract_if(.., is_spare).collect();
+        if locks.is_empty() {
+            return None;
+        }
+        prepared.log_staged(overlay, time, Reach::Unlocked);
+        Some(Ending {
+            id: prepared.participant_list.id,
+            attempt,
+            collections: prepared.collections.clone(),
+            receipt: None,
+            locks,
+        })
+    }
+
+    /// Replaces a prepare record with its outcome, or on an abort with nothing. Its writes must all have been taken.
+    pub(crate) fn decide(
+        &mut self,
+        overlay: &mut Overlay,
+        attempt: Attempt,
+        committed_at: Option<Timestamp>,
+        doubt_at: Instant,
+    ) -> Ending {
+        let prepared = self.by_attempt.get_mut(&attempt).expect("the caller found it prepared");
+        assert!(prepared.unwritten.is_empty(), "{attempt:?} was ended with writes left");
+        (prepared.unwritten, prepared.shares) = Default::default();
+        let (locks, receipt) = (std::mem::take(&mut prepared.locks), prepared.receipt.take());
+        let (id, collections) = (prepared.participant_list.id, std::mem::take(&mut prepared.collections));
+        if let Some(receipt) = &receipt {
+            self.receipts.remove(&(receipt.id, receipt.statement));
+        }
+        if prepared.staged.take().is_some() {
+            overlay.log(Mutation::Delete { table: Table::Records, key: &keys::staged(prepared.prepared_at) });
+        }
+        if std::mem::take(&mut prepared.precommit_record) != PrecommitRecord::Absent {
+            overlay.log(Mutation::Delete { table: Table::Records, key: &keys::precommitted(prepared.prepared_at) });
+        }
+        self.prepared -= 1;
+        self.recovery_cost.remove(prepared.rows);
+        match committed_at.filter(|_| Rule::KeepOutcome.holds()) {
+            Some(time) => {
+                (prepared.committed_at, prepared.doubt_at) = (Some(time), doubt_at);
+                let PreparedTransaction { participant_list, prepared_at, .. } = prepared;
+                let record = Record {
+                    participant_list: (&*participant_list).into(),
+                    prepared_at: *prepared_at,
+                    stage: Stage::Committed(time),
+                };
+                overlay.log_record(&keys::prepared(*prepared_at), &record);
+            }
+            None => self.remove(overlay, attempt),
+        }
+        Ending { id, attempt, collections, receipt, locks }
+    }
+
+    pub(crate) fn forget(&mut self, overlay: &mut Overlay, attempt: Attempt) {
+        if self.get(attempt).is_some_and(|prepared| prepared.committed_at.is_some()) {
+            self.remove(overlay, attempt);
+        }
+    }
+
+    fn remove(&mut self, overlay: &mut Overlay, attempt: Attempt) {
+        let prepared = self.by_attempt.remove(&attempt).expect("the caller found it");
+        self.by_id.remove(&prepared.participant_list.id);
+        overlay.log(Mutation::Delete { table: Table::Records, key: &keys::prepared(prepared.prepared_at) });
+    }
+}
+
+impl Shard {
+    /// Logs the prepare record. `prepared` has its weight, its shares, its receipt, and the locks that the attempt holds.
+    pub(crate) fn hold_prepared(
+        &mut self,
+        mut prepared: PreparedTransaction,
+        edits: Vec<FinishedEdit>,
+        mut pinned: Vec<DocumentKey>,
+    ) {
+        let (attempt, prepared_at) = (prepared.participant_list.attempt, prepared.prepared_at);
+        let mut shares = std::mem::take(&mut prepared.shares);
+        shares.sort();
+        prepared.list_writes(edits.iter().map(|edit| &edit.stored.key).chain(&shares));
+        let increment = |key: &DocumentKey| (key.clone(), self.escrow.prepare(key, attempt, prepared_at));
+        pinned.sort();
+        prepared.pinned_in = collections_of(pinned.iter());
+        let is_pin = |key: &DocumentKey| !prepared.has_to_write(key) || pinned.binary_search(key).is_ok();
+        let pins = prepared.locks.iter().filter_map(|lock| match lock {
+            LockKey::Document(key) if is_pin(key) => Some(key.clone()),
+            _ => None,
+        });
+        let prepare = PrepareRecord {
+            rows: prepared.rows,
+            edits: edits.iter().map(|edit| edit.stored.clone()).collect(),
+            increments: shares.iter().map(increment).collect(),
+            pins: pins.collect(),
+            receipt: prepared.receipt.clone(),
+            unused: Vec::new(),
+        };
+        let record = Record {
+            participant_list: (&prepared.participant_list).into(),
+            prepared_at,
+            stage: Stage::Prepared(prepare),
+        };
+        self.overlay.log_record(&keys::prepared(prepared_at), &record);
+        if !shares.is_empty() {
+            self.locks.acquire(LockKey::Turn(attempt), Mode::Exclusive, attempt);
+            prepared.locks.push(LockKey::Turn(attempt));
+        }
+        self.prepared.insert(PreparedTransaction { shares, ..prepared });
+        edits.into_iter().for_each(|edit| self.prepared.add_edit(attempt, edit));
+    }
+}

@@ -1,0 +1,69 @@
+//! Who goes first for a lock, and who wins if two may be deadlocked. No answer rests on it.
+//!
+//! A transaction's *rank* is its age, with two corrections. Each is bounded, so nobody starves.
+//!
+//! - One that has a busy document to itself gets a head start, since a whole queue waits for as long as it does.
+//! - By age alone, increments, which could all share a document, would alternate with writers that need it alone, and pass
+//!   in twos and threes. So the increments of each stretch of time count as being as old as its start, and pass as one
+//!   *priority batch*. The longer they have waited, the longer the stretch. Every group draws the stretches alike, so a priority batch that
+//!   has one document is also first in line for the next.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use waybill_protocol::{Change, Request, Statement, Timestamp, Write, WriteScope};
+
+use crate::data::increment::{Increment, Roles};
+
+/// Within these, twice its age. If it were ever less than a stretch, it could lose to a priority batch that was waiting for it.
+const HEAD_START: RangeInclusive<Duration> = Duration::from_millis(500)..=Duration::from_secs(4);
+/// Powers of two, so that a longer stretch is made of shorter ones.
+const STRETCH_MS_MIN: u64 = 128;
+const STRETCH_MS_MAX: u64 = 1024;
+/// A priority batch keeps its order of age, in this fraction of its stretch.
+const SQUEEZE: u32 = 128;
+/// Larger requests are not looked through.
+const STATEMENTS_MAX: usize = 8;
+const STATEMENT_BYTES_MAX: usize = 4 << 10;
+
+/// Lower goes first. A write outside a transaction takes no time, so it goes with the increments.
+pub(crate) fn rank(request: &Request, now: Timestamp) -> Timestamp {
+    match request {
+        Request::Write(Write { scope: WriteScope::Transaction { age, contended, .. }, .. }) => {
+            age.before(head_start(*age, *contended, now))
+        }
+        _ => in_stretch(now, STRETCH_MS_MIN),
+    }
+}
+
+/// The rank in the same priority batch of one who came this much later.
+pub(crate) fn behind(rank: Timestamp, by: Duration) -> Timestamp {
+    rank.after(by / SQUEEZE)
+}
+
+/// The rank of the request's priority batch, if it belongs in one that is ahead of its `present` rank.
+pub(crate) fn priority_batch(request: &Request, present: Timestamp, now: Timestamp) -> Option<Timestamp> {
+    let Request::Write(Write { scope, statements, .. }) = request else { return None };
+    let WriteScope::Transaction { age, contended, may_share: true, .. } = scope else { return None };
+    let waited_ms = now.to_unix().saturating_sub(age.to_unix()).as_millis() as u64;
+    let stretch_ms = waited_ms.clamp(STRETCH_MS_MIN, STRETCH_MS_MAX).next_power_of_two();
+    let rank = in_stretch(*age, stretch_ms).before(head_start(*age, *contended, now));
+    let is_all_increments = || statements.iter().all(is_increment);
+    (rank < present && statements.len() <= STATEMENTS_MAX && is_all_increments()).then_some(rank)
+}
+
+fn in_stretch(age: Timestamp, stretch_ms: u64) -> Timestamp {
+    let start = Duration::from_millis(age.to_unix().as_millis() as u64 / stretch_ms * stretch_ms);
+    behind(Timestamp::from_unix(start), age.to_unix() - start)
+}
+
+fn head_start(age: Timestamp, contended: bool, now: Timestamp) -> Duration {
+    let waited = now.to_unix().saturating_sub(age.to_unix());
+    if contended { (2 * waited).clamp(*HEAD_START.start(), *HEAD_START.end()) } else { Duration::ZERO }
+}
+
+fn is_increment(statement: &Statement) -> bool {
+    let Change::Update { target, update, image: None, .. } = &statement.change else { return false };
+    let increment = Increment { filter: target.query.filter.clone(), update: update.clone() };
+    increment.filter.len() + update.len() <= STATEMENT_BYTES_MAX && increment.terms(&mut Roles::default()).is_some()
+}
