@@ -140,6 +140,62 @@ def test_a_lost_document_is_not_doubled_and_its_collection_is_not_mistaken(own, 
         assert ids(freight.replaced.find()) == ["old"] and ids(pallets.find({"site": 13})) == ["ousted"]
 
 
+def test_a_lost_document_comes_back_though_its_twin_has_moved(own, tmp_path):
+    cluster, client = own
+    pallets = laid_out(client, "pallets", "site", ["g0", "g1"])
+    pallets.insert_many({"_id": "twin", "site": site} for site in (1, 11))
+    waybill("backup", "--uri", cluster.uri, "--out", tmp_path)
+    pallets.update_one({"site": 1}, {"$set": {"site": 2}})
+    with losing(cluster, client, "g1"):
+        said = waybill("restore", "--uri", cluster.uri, "--from", tmp_path, "--lost-group", "g1")
+        assert sorted(pallets.distinct("site")) == [2, 11] and '_id "twin": several documents' in said
+
+
+def test_a_repair_follows_collections_that_are_renamed_before_it_or_under_it(own, tmp_path):
+    cluster, client = own
+    freight, renamed = client.freight, []
+    for name in ("left", "right", "scans"):
+        freight[name].insert_one({"_id": name})
+        client.admin.command("moveCollection", f"freight.{name}", toShard="g1")
+    waybill("backup", "--uri", cluster.uri, "--out", tmp_path)
+    for old, new in [("left", "spare"), ("right", "left"), ("spare", "right")]:
+        freight[old].rename(new)
+
+    def rename_at_the_insert(name, *_):
+        if name == "insert" and not renamed:
+            renamed.append(freight.scans.rename("archive"))
+
+    with losing(cluster, client, "g1"):
+        restore = ["restore", "--from", tmp_path, "--lost-group", "g1"]
+        waybill(*restore, "--uri", cluster.uri, "--collection", "freight.left")
+        assert [ids(freight[name].find()) for name in ("left", "right")] == [[], ["left"]]
+        with relay(cluster, rename_at_the_insert) as uri:
+            assert "renamed or dropped" in waybill(*restore, "--uri", uri, "--collection", "freight.scans", succeeds=False)
+        waybill(*restore, "--uri", cluster.uri)
+        assert [ids(freight[name].find()) for name in ("left", "right", "archive")] == [["right"], ["left"], ["scans"]]
+
+
+@pytest.mark.parametrize("ousted", [2, 300])
+def test_a_repair_tries_its_refused_documents_again_and_while_they_are_few_no_others(own, tmp_path, ousted):
+    cluster, client = own
+    slots = client.freight.slots
+    slots.create_index("slot", unique=True)
+    slots.insert_many({"_id": id, "slot": id} for id in range(400))
+    client.admin.command("moveCollection", slots.full_name, toShard="g1")
+    waybill("backup", "--uri", cluster.uri, "--out", tmp_path)
+    with losing(cluster, client, "g1"):
+        restore = ["restore", "--uri", cluster.uri, "--from", tmp_path, "--lost-group", "g1"]
+        slots.insert_many({"slot": slot, "is_new": True} for slot in range(ousted))
+        waybill(*restore, succeeds=False)
+        slots.delete_one({"slot": 0})
+        waybill(*restore, succeeds=False)
+        deleted = [0, 399] if ousted == 2 else []
+        assert slots.delete_many({"_id": {"$in": deleted}}).deleted_count == len(deleted)
+        slots.delete_many({"is_new": True})
+        waybill(*restore)
+        assert set(ids(slots.find())) == set(range(400)) - set(deleted)
+
+
 def test_the_roles_that_the_pages_name_suffice(tmp_path, monkeypatch):
     monkeypatch.setenv("WAYBILL_ADMIN_PASSWORD", PASSWORD)
     with Cluster.running(groups=2, settings={"auth": "true"}) as cluster, cluster.router(0, username="admin", password=PASSWORD) as client:

@@ -5,7 +5,7 @@
 //!
 //! It restores no outcomes: the cluster's own account of its transactions already allows for the loss.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -17,6 +17,7 @@ use waybill_client::Deployment;
 use waybill_document::{KeyPattern, field, show};
 
 use super::checksums::Sums;
+use super::file_progress::FileProgress;
 use super::manifest::{Collection, DataFile, Manifest};
 use super::misfits::id_of;
 use super::restore::AS_STORED;
@@ -29,14 +30,15 @@ use crate::threads::{Failure, share};
 const PARTIAL: &str = "\
 Those ranges are as of the backup, and all others are up to date. So a transaction across groups since the backup is now
 PARTIAL: its writes to those ranges are gone, and its others remain. Documents that were deleted from them since the
-backup are back. Check whatever must agree across documents.";
+backup are back, even if that was after the loss. Those that were inserted into them, or given a shard key in them, between
+the backup and the loss are MISSING. Check whatever must agree across documents.";
 
 pub(super) struct Repair<'a> {
     pub(super) deployment: &'a Deployment,
     pub(super) directory: &'a Path,
     pub(super) sums: &'a Sums,
     pub(super) manifest: &'a Manifest,
-    /// The operator has named the collections, so their names count and not their identities.
+    /// The operator has named the collections, so one that has been replaced is restored all the same.
     pub(super) goes_by_name: bool,
     pub(super) jobs: u16,
     pub(super) progress: Progress,
@@ -55,6 +57,16 @@ struct Loss {
 
 /// `_id`s, encoded.
 type Ids = BTreeSet<Vec<u8>>;
+
+/// The documents that have a lost one's `_id`.
+#[derive(Default)]
+struct Namesakes {
+    /// The shard keys of live ones that the backup lacks.
+    new_keys: BTreeSet<Option<Vec<u8>>>,
+    is_in_backup: bool,
+    /// As text, if the backup has several.
+    twins_id: Option<String>,
+}
 
 impl<'a> Repair<'a> {
     pub(super) fn run(&self, groups: &[String]) -> Result<()> {
@@ -78,7 +90,7 @@ impl<'a> Repair<'a> {
     }
 
     fn plan(&self, groups: &[String], problems: &Problems) -> Result<Vec<(Loss, &'a Collection)>> {
-        let (mut client, mut plan) = (Client::new(self.deployment, 0)?, Vec::new());
+        let (mut client, mut losses) = (Client::new(self.deployment, 0)?, Vec::new());
         for group in groups {
             let records = client.all(ADMIN, &rawdoc! {"listLosses": group.as_str()})?;
             ensure!(!records.is_empty(), "the cluster has no record that {group} lost any range of its collections");
@@ -87,21 +99,24 @@ impl<'a> Repair<'a> {
             };
             ensure!(records.iter().any(is_later), "this backup was taken after {group} was lost: use an earlier one");
             for record in records.into_iter().filter(is_later) {
-                let loss = Loss::read(record)?;
-                plan.extend(self.source_of(&loss, problems).map(|collection| (loss, collection)));
+                losses.push(Loss::read(record)?);
             }
         }
-        Ok(plan)
+        let living = BTreeSet::from_iter(losses.iter().map(|loss| loss.identity.clone()));
+        let with_source = |loss| self.source_of(&loss, &living, problems).map(|collection| (loss, collection));
+        Ok(losses.into_iter().filter_map(with_source).collect())
     }
 
-    /// It follows a rename, and does not take a dropped collection for the one that now has its name.
-    fn source_of(&self, loss: &Loss, problems: &Problems) -> Option<&'a Collection> {
+    /// It follows a rename, and does not take a dropped collection for the one that now has its name. `living`
+    /// are identities that the cluster is known to have still.
+    fn source_of(&self, loss: &Loss, living: &BTreeSet<String>, problems: &Problems) -> Option<&'a Collection> {
         let (collections, namespace) = (&self.manifest.collections, loss.namespace());
         let namesake = collections.iter().find(|it| it.namespace() == namespace);
-        if self.goes_by_name {
-            return namesake;
-        }
+        let namesake = namesake.filter(|it| it.identity.as_ref().is_none_or(|identity| !living.contains(identity)));
         let same = collections.iter().find(|it| it.identity.as_ref() == Some(&loss.identity));
+        if self.goes_by_name {
+            return same.or(namesake);
+        }
         let cluster = |identity: &str| identity.split('.').next().map(str::to_owned);
         match (same, namesake) {
             (Some(_), _) => return same,
@@ -122,36 +137,40 @@ impl<'a> Repair<'a> {
     }
 
     fn put_back(&self, loss: &Loss, collection: &Collection, kept: &AtomicU64, problems: &Problems) -> Result<()> {
+        let progress_of = |file: &DataFile| FileProgress::read(&loss.record, self.key_of(file));
         let mut files = collection.files.clone();
-        files.retain(|file| loss.documents_done(&self.key_of(file)) < file.documents);
+        files.retain(|file| !progress_of(file).is_finished(file.documents));
         if files.is_empty() {
             return Ok(());
         }
         let superseded = self.find_superseded(loss, collection)?;
-        Client::new(self.deployment, 0)?.begin_changes(&loss.database)?;
+        let mut client = Client::new(self.deployment, 0)?;
+        client.begin_changes(&loss.database)?;
+        loss.check_name(&mut client)?;
         let put_back = |client: &mut Client, file: &DataFile, failure: &Failure| {
             client.join_changes(&loss.database)?;
-            let (key, mut is_whole) = (self.key_of(file), true);
-            self.each_batch(loss, file, loss.documents_done(&key), |found, done| {
+            let (earlier, mut progress) = (progress_of(file), progress_of(file));
+            let is_left = |place| earlier.is_left(place);
+            self.each_batch(loss, file, is_left, |found, places, done| {
                 failure.check()?;
-                let mut batch = Batch::default();
-                for document in found.documents {
-                    match superseded.contains(&id_of(&document)?) {
-                        true => _ = kept.fetch_add(1, Relaxed),
-                        false => batch.push(document),
+                let (mut batch, mut sent) = (Batch::default(), Vec::new());
+                for (document, &place) in found.documents.into_iter().zip(places) {
+                    if superseded.contains(&id_of(&document)?) {
+                        kept.fetch_add(1, Relaxed);
+                    } else {
+                        batch.push(document);
+                        sent.push(place);
                     }
                 }
-                // A later run must try again whatever was refused.
-                is_whole &= self.insert(client, loss, &batch, kept, problems)?;
-                let record = loss.record.get_str("_id")?;
-                let note = rawdoc! {"noteLossRestored": record, "file": key.as_str(), "documents": done as i64};
-                if is_whole { client.run(ADMIN, &note).map(drop) } else { Ok(()) }
+                let refused = self.insert(client, loss, &batch, kept, problems)?.into_iter().map(|it| sent[it]);
+                loss.check_name(client)?;
+                progress.note(client, places, &refused.collect(), done)
             })
         };
         share(&files, self.jobs, |number| Client::new(self.deployment, number), put_back).map(drop)
     }
 
-    /// Says whether each is now there.
+    /// Gives the places in `batch` of those that are still not there.
     fn insert(
         &self,
         client: &mut Client,
@@ -159,9 +178,9 @@ impl<'a> Repair<'a> {
         batch: &Batch,
         kept: &AtomicU64,
         problems: &Problems,
-    ) -> Result<bool> {
+    ) -> Result<Vec<usize>> {
         if batch.documents.is_empty() {
-            return Ok(true);
+            return Ok(Vec::new());
         }
         let refusals = client.insert((&loss.database, &loss.name), batch, AS_STORED)?;
         self.progress.add(batch.documents.len().saturating_sub(refusals.len()) as u64, batch.bytes());
@@ -171,63 +190,83 @@ impl<'a> Repair<'a> {
             let id = batch.documents.get(*place).and_then(|it| field(it, "_id")).context("a malformed reply")?;
             problems.report(format_args!("{}, _id {}", loss.namespace(), show(id)), refusal);
         }
-        Ok(others.is_empty())
+        Ok(others.into_iter().map(|(place, _)| place).collect())
     }
 
-    /// The lost documents that live on under another shard key, where no insert would meet them. A twin that the backup
-    /// has too is another document, and does not count.
+    /// The lost documents that live on under another shard key, where no insert would meet them. If the backup has twins,
+    /// their `_id` cannot say which of them that is, so none counts: a copy too many can be deleted, and one too few is lost.
     fn find_superseded(&self, loss: &Loss, collection: &Collection) -> Result<Ids> {
         let Some(key) = loss.shard_key.as_ref().filter(|key| key.paths().any(|path| path != "_id")) else {
             return Ok(Ids::new());
         };
         let place_of = |document: &RawDocument| anyhow::Ok((id_of(document)?, key.shard_key(document).ok()));
-        let elsewhere = Mutex::new(BTreeSet::new());
+        let elsewhere = Mutex::new(BTreeMap::<Vec<u8>, Namesakes>::new());
         let look = |client: &mut Client, file: &DataFile, failure: &Failure| {
-            self.each_batch(loss, file, 0, |lost, _| {
+            let look = |lost: Batch, _: &[u64], _| {
                 failure.check()?;
                 let own = lost.documents.iter().map(|it| place_of(it)).collect::<Result<BTreeSet<_>>>()?;
                 let ids: RawArrayBuf = lost.documents.iter().filter_map(|it| field(it, "_id")).collect();
                 let find = rawdoc! {"find": loss.name.as_str(), "filter": {"_id": {"$in": ids}}};
                 client.each(&loss.database, &find, |live| {
-                    elsewhere.lock().extend(Some(place_of(live)?).filter(|place| !own.contains(place)));
+                    if let Some((id, key)) = Some(place_of(live)?).filter(|place| !own.contains(place)) {
+                        elsewhere.lock().entry(id).or_default().new_keys.insert(key);
+                    }
                     Ok(())
                 })
-            })
+            };
+            self.each_batch(loss, file, |_| true, look)
         };
         share(&collection.files, self.jobs, |number| Client::new(self.deployment, number), look)?;
-        let pass_over_twins = |_: &mut (), file: &DataFile, failure: &Failure| {
+        let look_for_twins = |_: &mut (), file: &DataFile, failure: &Failure| {
             read_file(self.directory, self.sums, file, |document| {
-                let place = place_of(&document)?;
-                elsewhere.lock().remove(&place);
+                let (id, key) = place_of(&document)?;
+                if let Some(namesakes) = elsewhere.lock().get_mut(&id) {
+                    namesakes.new_keys.remove(&key);
+                    if std::mem::replace(&mut namesakes.is_in_backup, true) {
+                        namesakes.twins_id = field(&document, "_id").map(|id| show(id).to_string());
+                    }
+                }
                 failure.check()
             })
         };
         if !elsewhere.lock().is_empty() {
-            share(&collection.files, self.jobs, |_| Ok(()), pass_over_twins)?;
+            share(&collection.files, self.jobs, |_| Ok(()), look_for_twins)?;
         }
-        Ok(elsewhere.into_inner().into_iter().map(|(id, _)| id).collect())
+        let mut superseded = Ids::new();
+        for (id, namesakes) in elsewhere.into_inner().into_iter().filter(|(_, it)| !it.new_keys.is_empty()) {
+            match namesakes.twins_id {
+                None => _ = superseded.insert(id),
+                Some(id) => eprintln!(
+                    "warning: {}, _id {id}: several documents had it, and one has a new shard key. All that were lost are \
+                     put back, so see whether one is now there twice",
+                    loss.namespace()
+                ),
+            }
+        }
+        Ok(superseded)
     }
 
-    /// The lost documents of a file, after its first `skipped` of any kind. `visit` is also told how many have been read.
+    /// The lost documents of a file whose places in it are wanted. `visit` is also given those, and how many have been read.
     fn each_batch(
         &self,
         loss: &Loss,
         file: &DataFile,
-        skipped: u64,
-        mut visit: impl FnMut(Batch, u64) -> Result<()>,
+        is_wanted: impl Fn(u64) -> bool,
+        mut visit: impl FnMut(Batch, &[u64], u64) -> Result<()>,
     ) -> Result<()> {
-        let (mut batch, mut read) = (Batch::default(), 0);
+        let (mut batch, mut places, mut read) = (Batch::default(), Vec::new(), 0);
         read_file(self.directory, self.sums, file, |document| {
-            if read >= skipped && loss.ranges.iter().any(|ranges| ranges.contain(&document)) {
+            if is_wanted(read) && loss.ranges.iter().any(|ranges| ranges.contain(&document)) {
                 if !batch.has_room_for(&document) {
-                    visit(std::mem::take(&mut batch), read)?;
+                    visit(std::mem::take(&mut batch), &std::mem::take(&mut places), read)?;
                 }
                 batch.push(document);
+                places.push(read);
             }
             read += 1;
             Ok(())
         })?;
-        visit(batch, file.documents)
+        visit(batch, &places, file.documents)
     }
 
     /// By its contents, so that no other backup's file has it.
@@ -254,8 +293,17 @@ impl Loss {
         format!("{}.{}", self.database, self.name)
     }
 
-    /// By earlier runs.
-    fn documents_done(&self, file: &str) -> u64 {
-        self.record.get_document("progress").and_then(|progress| progress.get_i64(file)).unwrap_or(0) as u64
+    /// An insert goes by name, and after a rename or a drop would make another collection.
+    fn check_name(&self, client: &mut Client) -> Result<()> {
+        let listing = rawdoc! {"listCollections": 1, "filter": {"name": self.name.as_str()}};
+        let uuid = u128::try_from(self.record.get_i64("collection")?)?.to_be_bytes();
+        let is_same = |entry: &RawDocumentBuf| {
+            entry.get_document("info").and_then(|info| info.get_binary("uuid")).is_ok_and(|it| it.bytes == uuid)
+        };
+        ensure!(
+            client.all(&self.database, &listing)?.iter().any(is_same),
+            "it has been renamed or dropped meanwhile; whatever has its name now may have been given some of its documents"
+        );
+        Ok(())
     }
 }

@@ -9,6 +9,7 @@
 
 mod checksums;
 mod comparison;
+mod file_progress;
 mod lost_group;
 mod manifest;
 mod misfits;
