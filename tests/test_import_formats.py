@@ -110,6 +110,8 @@ UNREADABLE = [
     ("tariffs.csv", TABLE.replace(",", ";"), "--delimiter"),
     ("tariffs.csv", "Tariffs,,\n" + TABLE, "no title"),
     ("tariffs.jsonl", "", "is empty"),
+    ("tariffs.jsonl", "\ufeff\r\n", "is empty"),
+    ("tariffs.csv", "_id,name,zip\n", "is empty"),
     ("tariffs.csv", "a,a.b\n1,2", "two columns"),
     ("dump", ARCHIVE[:-40], "cut short"),
     ("dump", ARCHIVE.replace(b"S19", b"S91"), "checksum"),
@@ -127,7 +129,8 @@ def test_nothing_is_replaced_by_a_file_that_is_not_whole(own, client, load):
     assert not [name for name in client.yard.list_collection_names() if name.startswith("tmp.")]
 
 
-def test_a_killed_import_replaces_nothing_and_the_next_clears_up(own, client, load, tmp_path):
+@pytest.mark.parametrize("dropped_by_hand", [False, True])
+def test_a_killed_import_replaces_nothing_and_the_next_clears_up(own, client, load, tmp_path, dropped_by_hand):
     load("ports.json", '{"_id": "live"}')
     (tmp_path / "ports.json").write_text(LINES)
     held = []
@@ -137,8 +140,15 @@ def test_a_killed_import_replaces_nothing_and_the_next_clears_up(own, client, lo
     ):
         eventually(lambda: held, "the import sends its documents")
     assert ids(client.yard.ports.find()) == ["live"]
+    if dropped_by_hand:
+        client.yard.ports.drop()
     load("ports.json", LINES, "--drop")
     assert client.yard.list_collection_names() == ["ports"] and found(client.yard.ports) == PORTS
+
+
+def test_the_last_item_of_a_bad_document_is_not_stored(client, load):
+    load("invoices.json", '{"_id": 1}\n{"_id": 2, "lines": [\n{"sku": 1},\n{"sku": 2}\n], "total": oops}\n', succeeds=False)
+    assert ids(client.yard.invoices.find()) == [1]
 
 
 def test_each_file_of_a_directory_is_loaded_or_named(own, client, tmp_path):

@@ -149,8 +149,7 @@ impl ImportArgs {
             // Even an empty collection is dumped with such a file, so it has been lost or renamed.
             let lacks_documents = *contents == Contents::Nothing && !definition.is_view();
             ensure!(!replaces || !lacks_documents, "{} has no file of documents beside it", path.display());
-            let replacement =
-                replaces.then(|| Replacement::prepare(client, definition, &names[database])).transpose()?;
+            let replacement = Replacement::prepare(client, definition, &names[database])?;
             eprintln!(
                 "{} {} {}",
                 path.display(),

@@ -47,7 +47,6 @@ pub(super) struct TextOptions {
 pub(super) struct Input {
     pub(super) bytes: Bytes,
     pub(super) is_archive: bool,
-    pub(super) is_empty: bool,
 }
 
 pub(super) type Bytes = Box<dyn BufRead + Send>;
@@ -66,7 +65,7 @@ impl Input {
             if is_compressed {
                 (first, bytes) = peek(MultiGzDecoder::new(bytes))?;
             }
-            io::Result::Ok(Self { bytes, is_archive: first == ARCHIVE_MAGIC.to_le_bytes(), is_empty: first.is_empty() })
+            io::Result::Ok(Self { bytes, is_archive: first == ARCHIVE_MAGIC.to_le_bytes() })
         };
         open().with_context(|| format!("cannot open {}", path.display()))
     }

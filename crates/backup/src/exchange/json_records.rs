@@ -52,7 +52,8 @@ impl<R: Read> JsonRecords<R> {
         }
         let length = if self.layout == Layout::Lines {
             let length = self.line_length()?;
-            let is_part = !self.is_at_margin || self.rest()[..length].trim_ascii() == b"{";
+            let line = self.rest()[..length].trim_ascii();
+            let is_part = !self.is_at_margin || line == b"{" || line.ends_with(b"},") || self.is_last_item(length)?;
             ensure!(!is_part, "after a bad record, this may be part of another");
             length
         } else {
@@ -80,6 +81,17 @@ impl<R: Read> JsonRecords<R> {
         let position = self.next;
         self.pass(length);
         Ok(Some((position, document.map(RawDocumentBuf::into_bytes).and_then(|bytes| check(bytes, true)))))
+    }
+
+    /// Whether what follows a line closes or continues something that it would be a part of.
+    fn is_last_item(&mut self, line_length: usize) -> Result<bool> {
+        loop {
+            match self.rest()[line_length..].trim_ascii_start().first().copied() {
+                Some(next) => return Ok(matches!(next, b']' | b'}' | b',')),
+                None if !self.read_more()? => return Ok(false),
+                None => {}
+            }
+        }
     }
 
     /// Says whether anything follows them.
@@ -216,6 +228,8 @@ mod tests {
         assert_eq!(read("{ \"a\": oops, \"b\": [\n  {\"_id\": 2}\n]}"), [-1]);
         assert_eq!(read("title\n{\"b\": [\n  {\"_id\": 2}\n]}"), [-1, -2, -3]);
         assert_eq!(read("{\"a\": [\n{\"_id\": 2}\n{\"_id\": 3}"), [-1, 2, 3]);
+        assert_eq!(read("{\"a\": [\n{\"_id\": 2}\n], \"b\": oops}"), [-1, -2]);
+        assert_eq!(read("{\"a\": [\n{\"_id\": 2},\n{\"_id\": 3}"), [-1, -2]);
     }
 
     #[test]

@@ -16,11 +16,13 @@ pub(super) struct Replacement {
 
 impl Replacement {
     /// `names` are those in its database. Whatever an interrupted import left among them for this collection is dropped.
-    pub(super) fn prepare(client: &mut Client, real: &Definition, names: &[String]) -> Result<Self> {
+    /// Absent if there is nothing to replace.
+    pub(super) fn prepare(client: &mut Client, real: &Definition, names: &[String]) -> Result<Option<Self>> {
         let prefix = format!("tmp.import.{}.", hex(&digest(&SHA256, real.name.as_bytes()).as_ref()[..6]));
         let named = |name| Definition { name, ..real.clone() };
         names.iter().filter(|name| name.starts_with(&prefix)).try_for_each(|name| named(name.clone()).drop(client))?;
-        Ok(Self { real: real.clone(), stand_in: named(format!("{prefix}{}", ObjectId::new())) })
+        let stand_in = named(format!("{prefix}{}", ObjectId::new()));
+        Ok(names.contains(&real.name).then(|| Self { real: real.clone(), stand_in }))
     }
 
     pub(super) fn complete(&self, client: &mut Client, loaded: &Loaded) -> Result<()> {

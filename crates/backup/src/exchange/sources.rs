@@ -142,9 +142,12 @@ impl Source {
     ) -> Result<Box<dyn Iterator<Item = Record> + 'a>> {
         let Contents::File(format) = self.contents else { return Ok(Box::new(std::iter::empty())) };
         let input = self.opened.lock().take().map_or_else(|| Input::open(&self.path), Ok)?;
-        let is_suspect = replaces && input.is_empty && self.definition.kind.is_empty();
+        let records = input.records(format, options).with_context(|| format!("cannot read {}", self.path.display()));
+        let mut records = records?.peekable();
+        // It may have got as far as a byte order mark, a header or a bracket.
+        let is_suspect = replaces && self.definition.kind.is_empty() && records.peek().is_none();
         ensure!(!is_suspect, "{} is empty, as a failed export leaves a file, and has no metadata", self.path.display());
-        input.records(format, options).with_context(|| format!("cannot read {}", self.path.display()))
+        Ok(Box::new(records))
     }
 
     fn new(definition: Definition, path: &Path, contents: Contents, is_ordinary: bool) -> Self {
