@@ -8,6 +8,7 @@ import random
 
 import bson
 from bson import Decimal128, Int64, MaxKey, MinKey, Regex
+from harness import as_a_tool
 from pymongo import ReturnDocument
 from pymongo.errors import OperationFailure
 from tools import RAW, awkward_documents, contents
@@ -43,7 +44,11 @@ class Commotion:
         [method] = self.dice.choices(list(KINDS), list(KINDS.values()))
         self.steps += 1
         try:
-            method(self, self.collection())
+            collection = self.collection()
+            # Only a tool can make it now, but clusters may hold one.
+            if collection.name.startswith("system.") and not collection.database.list_collection_names(filter={"name": collection.name}):
+                as_a_tool(collection.database, {"create": collection.name})
+            method(self, collection)
         except OperationFailure as error:
             assert error.code != 1, f"{method.__name__} met an internal error: {error}"
 
@@ -162,7 +167,7 @@ class Commotion:
     def change_index(self, collection):
         name = self.one_of("*", *(index["name"] for index in collection.list_indexes()))
         if self.dice.random() < 0.6:
-            collection.database.command("dropIndexes", collection.name, index=name)
+            as_a_tool(collection.database, {"dropIndexes": collection.name, "index": name})
         else:
             change = self.one_of({"hidden": True}, {"hidden": False}, {"expireAfterSeconds": 2**31 - 1})
             collection.database.command("collMod", collection.name, index={"name": name, **change})
