@@ -18,14 +18,14 @@ showed it: of 300 later writes about two thirds survived the loss, and none the 
 
 One reading of the layouts is not enough. Before the successor is listed, a handover *to* the lost group may be decided but not yet in the
 catalog. Afterwards, a drain may already have moved a range *away*. So they are read at both moments, and a key in either counts.
-These were reasoned, and no test stages those two races.
+These were reasoned, and no test stages those two races. [An independent check](check-of-the-tools-and-commands.md) lost groups amid moves and drains.
 
 ## Not bringing back too much
 
 - Inserts alone never overwrite. But a document whose shard key has changed lives on in a healthy group, where an insert does not meet it.
-  Refusing every `_id` that exists would lose real twins. So a live document supersedes the lost one only if the backup does not have it too.
+  Refusing every `_id` that exists would lose real twins. So a live document supersedes the lost one only if the backup has no twin of it.
   That costs a query by `_id` for each batch, and one more reading of the collection's files if any is found.
-- A second run would bring back what had been deleted since the first. So the catalog keeps a count for each file.
+- A second run would bring back what had been deleted since the first. So the catalog keeps a count for each file, and a list of those that were refused.
 - A collection that was dropped and made again has the old name. Format 3 gives each collection an identity, which also follows renames.
 
 What cannot be told is a deletion in a lost range, before or after the loss: nothing is left of it. Refusing writes to those ranges until the
