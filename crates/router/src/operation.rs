@@ -9,7 +9,7 @@ use waybill_catalog::Route;
 use waybill_document::{Code, Resources, UpdateContext};
 use waybill_protocol::{SessionId, Timestamp, TransactionId};
 
-use crate::epochs::Epoch;
+use crate::commit::epochs::Epoch;
 use crate::error::{Cause, is_outage, is_transient};
 use crate::global::Poster;
 use crate::memory::{Borrower, Loan};

@@ -11,15 +11,18 @@ use waybill_protocol::{Attempt, Instant, Now, RouterId};
 
 use crate::Worker;
 use crate::access::{AccessConfig, Accounts, Secrets};
-use crate::epochs::Epochs;
+use crate::commit::Holds;
+use crate::commit::KnownClaimPlacement;
+use crate::commit::epochs::Epochs;
 use crate::global::{IndexManager, Misses};
 use crate::memory::{Shares, Transit};
 use crate::read::{Cursors, KeptSessions, Pins};
-use crate::reshape::{KnownClaimPlacement, Sparing};
+use crate::reshape::Sparing;
+use crate::reshape::spread::Spread;
 use crate::routing::{Directory, GroupIncarnations, Memberships, Routes};
 use crate::runtime::{SharedClock, lock};
-use crate::spread::Spread;
-use crate::transaction::{Holds, LockPredictor, Sessions};
+use crate::transaction::LockPredictor;
+use crate::transaction::Sessions;
 
 /// Cheap to clone, `Send` and `Sync`.
 #[derive(Clone)]
@@ -122,8 +125,8 @@ pub(crate) struct Process {
     /// A term of the catalog's in whose era the groups have been given copies of all its entries.
     pub(crate) copies_renewed_in: Mutex<waybill_protocol::Term>,
     pub(crate) renewals: crate::ddl::Renewals,
-    pub(crate) loss_watermarks: crate::transaction::LossWatermarks,
-    pub(crate) unseated: crate::transaction::Unseated,
+    pub(crate) loss_watermarks: crate::commit::LossWatermarks,
+    pub(crate) unseated: crate::commit::Unseated,
     pub(crate) restored: crate::replays::Restored,
     pub(crate) holds: Holds,
     pub(crate) committed: Counter,
@@ -143,7 +146,7 @@ pub(crate) struct Process {
     pub(crate) expiry_due: Mutex<Instant>,
     pub(crate) publication_due: Mutex<Option<Instant>>,
     pub(crate) quotas: crate::ddl::Quotas,
-    pub(crate) stopped_expiry: crate::expiry::StoppedExpiry,
+    pub(crate) stopped_expiry: crate::admin::expiry::StoppedExpiry,
     workers: Counter,
     attempts: Counter,
     seeds: Mutex<SmallRng>,

@@ -15,8 +15,8 @@ use waybill_protocol::{
     TransactionId, WallClock, Witnesses,
 };
 
+use crate::admin::expiry::EXPIRY_INTERVAL;
 use crate::error::Cause;
-use crate::expiry::EXPIRY_INTERVAL;
 use crate::router::Process;
 use crate::routing::Loads;
 use crate::runtime::{Executor, Introduction, Links, Pace, Timers, lock};
@@ -49,11 +49,11 @@ pub(crate) struct Core {
     pub(crate) timers: RefCell<Timers>,
     pub(crate) links: RefCell<Links>,
     pub(crate) loads: RefCell<Loads>,
-    pub(crate) inspections: RefCell<crate::survey::Inspections>,
+    pub(crate) inspections: RefCell<crate::admin::survey::Inspections>,
     /// The router's own sessions that no write is using, each with the last number that it used.
     pub(crate) spare_ids: RefCell<Vec<TransactionId>>,
     pub(crate) rivals: crate::write::Rivals,
-    pub(crate) freshness_probes: crate::transaction::FreshnessProbes,
+    pub(crate) freshness_probes: crate::commit::FreshnessProbes,
     pub(crate) retry_limiter: crate::transaction::RetryLimiter,
     pub(crate) spacing: crate::reshape::Spacing,
     chores: RefCell<FxHashSet<Chore>>,
@@ -333,7 +333,7 @@ impl Worker {
     }
 
     pub(crate) fn date(&self) -> bson::DateTime {
-        crate::dating::to_date(self.stamp())
+        crate::runtime::dating::to_date(self.stamp())
     }
 
     pub(crate) fn tick(&self) -> Timestamp {

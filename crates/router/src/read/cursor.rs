@@ -12,7 +12,7 @@ use waybill_protocol::{Attempt, Document, Instant, SessionId};
 
 use super::KeptSessions;
 use super::results::Results;
-use crate::epochs::Epoch;
+use crate::commit::epochs::Epoch;
 use crate::error::Cause;
 use crate::operation::perform_noted;
 use crate::runtime::{Sharded, TimeLimit};

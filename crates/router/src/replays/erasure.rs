@@ -14,7 +14,7 @@ use waybill_protocol::{Document, GroupId, Outcomes, Reply, Request, encode};
 
 use crate::error::{Cause, unexpected_reply};
 use crate::operation::perform;
-use crate::outcomes::{
+use crate::replays::outcomes::{
     INHERITED_PER_PAGE, OUTCOMES, Place, WRITES_IN_FLIGHT_MAX, as_kept, block_to_document, blocks_in, named,
     session_prefix,
 };

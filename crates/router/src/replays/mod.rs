@@ -9,6 +9,7 @@
 
 mod erasure;
 mod highest;
+pub(crate) mod outcomes;
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
@@ -21,7 +22,7 @@ use waybill_protocol::{Instant, Outcomes, StatementResult, TransactionId};
 
 use self::highest::Highest;
 use crate::error::Cause;
-use crate::outcomes::Naming;
+use crate::replays::outcomes::Naming;
 use crate::runtime::lock;
 use crate::{Operation, Worker};
 

@@ -7,7 +7,6 @@ mod balancer;
 mod bookmark;
 mod carry;
 mod census;
-mod claim_replicas;
 mod jobs;
 mod load;
 mod moves;
@@ -17,6 +16,7 @@ mod progress;
 mod removal;
 mod settings;
 mod spacing;
+pub(crate) mod spread;
 mod survey;
 mod usage;
 
@@ -26,7 +26,6 @@ use waybill_document::Code;
 use waybill_protocol::{Failure, GroupId, Instant, Reply, Request, Transfer, Transferred};
 
 pub(crate) use self::bookmark::{Bookmark, PAGES_AT_ONCE};
-pub(crate) use self::claim_replicas::KnownClaimPlacement;
 pub use self::load::Sparing;
 pub use self::progress::{BalancerStatus, MoveProgress};
 pub use self::removal::{Removal, RemovalState};

@@ -11,9 +11,9 @@ use waybill_protocol::{
 
 use super::overtaken::WayOut;
 use crate::Operation;
+use crate::commit::RECEIPT_MAY_BE_LOST;
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::runtime::{Answer, Call, replaced_meanwhile};
-use crate::transaction::RECEIPT_MAY_BE_LOST;
 
 impl Operation {
     pub(crate) async fn ask_read(&self, route: &Arc<Route>, group: GroupId, read: Read) -> Result<Page, Fault> {

@@ -23,8 +23,8 @@ use waybill_protocol::{
 use super::flights::Flights;
 use super::group::{Group, Introduction};
 use super::removed::{StandIn, stand_in};
+use crate::commit::RECEIPT_MAY_BE_LOST;
 use crate::error::Cause;
-use crate::transaction::RECEIPT_MAY_BE_LOST;
 
 const SWEEP_GAP: Duration = Duration::from_millis(5);
 /// With thousands in flight the gap widens, or sweeping a backlog would take the time that is needed to drain it.

@@ -2,6 +2,7 @@
 
 mod call;
 mod clock;
+pub(crate) mod dating;
 mod detour;
 mod executor;
 mod flights;

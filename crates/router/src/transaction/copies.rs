@@ -45,7 +45,7 @@ impl Copies {
         }
     }
 
-    pub(super) fn contains(&self, group: GroupId, key: &Pin) -> bool {
+    pub(crate) fn contains(&self, group: GroupId, key: &Pin) -> bool {
         self.0.iter().any(|copy| (copy.group, &copy.key) == (group, key))
     }
 
@@ -75,7 +75,7 @@ impl Copies {
         self.0.iter().any(|copy| copy.is_deferred && (copy.collection.id, copy.group) == (collection, group))
     }
 
-    pub(super) fn deferred(&self, group: GroupId) -> Vec<DeferredWrite> {
+    pub(crate) fn deferred(&self, group: GroupId) -> Vec<DeferredWrite> {
         let deferred = self.0.iter().filter(|copy| copy.is_deferred && copy.group == group);
         let write = |copy: &DocumentCopy| DeferredWrite {
             collection: copy.collection,
@@ -86,7 +86,7 @@ impl Copies {
     }
 
     /// The group has run its deferred writes, and then statements that may have `changed` a collection.
-    pub(super) fn note_written(&mut self, group: GroupId, changed: Option<CollectionId>) {
+    pub(crate) fn note_written(&mut self, group: GroupId, changed: Option<CollectionId>) {
         self.0.iter_mut().filter(|copy| copy.group == group).for_each(|copy| copy.is_deferred = false);
         if Rule::DropStaleCopies.holds() {
             self.0.retain(|copy| copy.group != group || Some(copy.collection.id) != changed);

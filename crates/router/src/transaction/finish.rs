@@ -11,9 +11,10 @@ use waybill_protocol::{Decision, ParticipantList, RouterMessage, Rule, Transacti
 
 use super::retry_limiter::Pass;
 use super::session::{IN_USE_PAUSE, Stage, aborted};
-use super::status::Sought;
-use super::{Outcome, Transaction};
+use crate::commit::Outcome;
+use crate::commit::status::Sought;
 use crate::error::Cause;
+use crate::transaction::Transaction;
 use crate::{Advice, Error, RecoveryToken, Result, Worker};
 
 const IN_USE_PAUSE_MAX: Duration = Duration::from_millis(50);

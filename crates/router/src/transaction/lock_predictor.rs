@@ -61,7 +61,7 @@ impl LockPredictor {
     }
 
     /// From a transaction that its client has ended.
-    pub(super) fn learn(&self, reads: &WatchedReads) {
+    pub(crate) fn learn(&self, reads: &WatchedReads) {
         for WatchedRead { shape, unwritten, .. } in &reads.0 {
             let old = self.scores[shape.0].load(Relaxed);
             let new = match unwritten {
@@ -79,7 +79,7 @@ impl LockPredictor {
     }
 
     /// On a busy document, transactions that read without a lock may never get as far as a commit.
-    pub(super) fn learn_from_conflict(&self, reads: &WatchedReads) {
+    pub(crate) fn learn_from_conflict(&self, reads: &WatchedReads) {
         for read in reads.0.iter().filter(|read| read.was_followed) {
             if let Unwritten::Count(0..Locked::DOCUMENTS_MAX) = read.unwritten {
                 let score = &self.scores[read.shape.0];

@@ -5,7 +5,7 @@
 use waybill_protocol::{Glimpse, Reply, Request, TransactionId};
 
 use super::session::Stage;
-use super::status::lost_outcome;
+use crate::commit::status::lost_outcome;
 use crate::error::{Cause, unexpected_reply};
 use crate::{Result, Status, Worker};
 

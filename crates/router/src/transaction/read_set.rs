@@ -30,16 +30,16 @@ pub(crate) struct ReadSet {
     has_unlisted: bool,
 }
 
-pub(super) struct Reading {
-    pub(super) route: Arc<Route>,
-    pub(super) query: Query,
+pub(crate) struct Reading {
+    pub(crate) route: Arc<Route>,
+    pub(crate) query: Query,
     /// Each group that was asked.
-    pub(super) parts: SmallVec<[(GroupId, Option<Limit>); 1]>,
+    pub(crate) parts: SmallVec<[(GroupId, Option<Limit>); 1]>,
     hold: Hold,
 }
 
 /// What could keep a reading true until the commit, as it must be if the transaction shares a document.
-pub(super) enum Hold {
+pub(crate) enum Hold {
     Nothing,
     /// A read of one document, which its group can pin.
     Pin(Pin),
@@ -63,27 +63,27 @@ impl ReadSet {
     }
 
     /// Absent if the snapshot is fixed.
-    pub(super) fn readings(&self) -> Option<&[Reading]> {
+    pub(crate) fn readings(&self) -> Option<&[Reading]> {
         (!self.is_fixed).then_some(&self.readings)
     }
 
-    pub(super) fn is_all_pinned(&self) -> bool {
+    pub(crate) fn is_all_pinned(&self) -> bool {
         !self.has_unlisted && !self.readings.iter().any(|reading| matches!(reading.hold, Hold::Nothing))
     }
 
-    pub(super) fn pins_in(&self, group: GroupId) -> impl Iterator<Item = (&Reading, &Pin)> {
+    pub(crate) fn pins_in(&self, group: GroupId) -> impl Iterator<Item = (&Reading, &Pin)> {
         self.readings.iter().filter_map(move |reading| match &reading.hold {
             Hold::Pin(pin) | Hold::LockedPin(pin) if reading.parts[0].0 == group => Some((reading, pin)),
             _ => None,
         })
     }
 
-    pub(super) fn pinning_groups(&self) -> impl Iterator<Item = GroupId> {
+    pub(crate) fn pinning_groups(&self) -> impl Iterator<Item = GroupId> {
         let pinned = self.readings.iter().filter(|it| matches!(it.hold, Hold::Pin(_) | Hold::LockedPin(_)));
         pinned.map(|reading| reading.parts[0].0)
     }
 
-    pub(super) fn note_query(
+    pub(crate) fn note_query(
         &mut self,
         route: &Arc<Route>,
         query: &Query,
@@ -163,7 +163,7 @@ impl ReadSet {
 impl Reading {
     /// The group whose lock on one document, while it lasts, keeps this reading true. A lock does not keep a document first
     /// among several matches.
-    pub(super) fn locked_in(&self) -> Option<GroupId> {
+    pub(crate) fn locked_in(&self) -> Option<GroupId> {
         let is_kept =
             matches!(self.hold, Hold::LockedPin(_)) && self.route.names_one_document(trusted(&self.query.filter));
         is_kept.then(|| self.parts[0].0)

@@ -90,7 +90,7 @@ impl Operation {
     }
 }
 
-pub(super) fn conflict() -> Cause {
+pub(crate) fn conflict() -> Cause {
     let message =
         "another transaction changed a document that this one writes, and what this one read may have changed";
     Cause::new(Code::WriteConflict, message)

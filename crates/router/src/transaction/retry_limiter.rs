@@ -83,7 +83,7 @@ impl RetryLimiter {
 }
 
 impl Pass {
-    pub(super) fn note_committed(&mut self) {
+    pub(crate) fn note_committed(&mut self) {
         self.has_committed = true;
     }
 }

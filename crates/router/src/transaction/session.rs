@@ -14,20 +14,20 @@ use waybill_protocol::{
 };
 
 use super::Transaction;
-use super::claim::defeat;
-use super::freshness_probe::Hearing;
+use crate::commit::claim::defeat;
+use crate::commit::freshness_probe::Hearing;
 use crate::error::{Cause, is_transient};
 use crate::operation::in_transaction;
 use crate::runtime::Sharded;
 use crate::{Advice, Error, Grounds, Result, Worker};
 
 /// Threads never wake each other, so a command that finds its transaction in use looks again after this.
-pub(super) const IN_USE_PAUSE: Duration = Duration::from_millis(1);
+pub(crate) const IN_USE_PAUSE: Duration = Duration::from_millis(1);
 /// An idle session keeps the reason for its abort for half an hour, and no budget counts it.
 const REASON_BYTES_MAX: usize = 512;
 
 #[derive(Default)]
-pub(crate) struct Sessions(pub(super) Sharded<SessionId, Session>);
+pub(crate) struct Sessions(pub(crate) Sharded<SessionId, Session>);
 
 #[derive(Clone, Copy, Debug)]
 pub struct OpenTransaction {
@@ -35,23 +35,23 @@ pub struct OpenTransaction {
     pub began: Instant,
 }
 
-pub(super) struct Session {
-    pub(super) number: u64,
-    pub(super) stage: Stage,
+pub(crate) struct Session {
+    pub(crate) number: u64,
+    pub(crate) stage: Stage,
     /// The age of a transaction that lost a conflict. The next keeps it, so that a rerun cannot starve.
-    pub(super) age: Option<Timestamp>,
+    pub(crate) age: Option<Timestamp>,
     /// It lost to other work, and not to an outage, so its rerun goes through the `retry_limiter`.
-    pub(super) was_crowded_out: bool,
+    pub(crate) was_crowded_out: bool,
     /// The last to start was itself a rerun.
     was_rerun: bool,
     /// Its transactions share no documents until then, because one that did could not commit.
-    pub(super) shares_from: Instant,
-    pub(super) used: Instant,
+    pub(crate) shares_from: Instant,
+    pub(crate) used: Instant,
     /// Of its open transaction.
     grounds: Grounds,
 }
 
-pub(super) enum Stage {
+pub(crate) enum Stage {
     /// The number is a retryable write's.
     Write,
     /// Its first statement is waiting for the claim replicas.
@@ -133,11 +133,11 @@ impl Session {
 }
 
 impl Stage {
-    pub(super) fn aborted(attempt: Option<Attempt>, reason: &str) -> Self {
+    pub(crate) fn aborted(attempt: Option<Attempt>, reason: &str) -> Self {
         Self::Aborted { attempt, reason: reason[..reason.floor_char_boundary(REASON_BYTES_MAX)].to_owned() }
     }
 
-    pub(super) fn attempt(&self) -> Option<Attempt> {
+    pub(crate) fn attempt(&self) -> Option<Attempt> {
         match self {
             Stage::Open(transaction) => Some(transaction.attempt),
             Stage::Running { attempt, .. } | Stage::Committing(attempt) => Some(*attempt),
@@ -217,7 +217,7 @@ impl Worker {
 
     /// Stops whichever router has won the ID from committing it, unless that is too late. Returns what its client may
     /// then be told. An error promises nothing.
-    pub(super) async fn contest(&self, id: TransactionId) -> Result<Cause, Cause> {
+    pub(crate) async fn contest(&self, id: TransactionId) -> Result<Cause, Cause> {
         if let Some(Session { number, stage: Stage::Lost(cause), .. }) =
             self.process().sessions.0.shard(&id.session).get(&id.session)
             && *number == id.number
@@ -303,7 +303,7 @@ impl Worker {
     }
 
     /// Whether a transaction that is checked out has not been aborted meanwhile.
-    pub(super) fn is_still_running(&self, transaction: &Transaction) -> bool {
+    pub(crate) fn is_still_running(&self, transaction: &Transaction) -> bool {
         let shard = self.process().sessions.0.shard(&transaction.id.session);
         shard.get(&transaction.id.session).is_some_and(|session| is_running(session, transaction))
     }
@@ -332,7 +332,7 @@ impl Worker {
 
     /// A driver that gives up on a first statement sends its abort on another connection, so that may arrive first.
     /// The statement must not then open a transaction, and take locks, that nobody will ever end.
-    pub(super) fn miss_tentatively(&self, id: TransactionId, reason: &str) {
+    pub(crate) fn miss_tentatively(&self, id: TransactionId, reason: &str) {
         let now = self.now().instant;
         let aborted = || Stage::aborted(None, reason);
         let mut shard = self.process().sessions.0.shard(&id.session);
@@ -488,7 +488,7 @@ impl Worker {
         Ok(true)
     }
 
-    pub(super) fn abort_session(&self, session: &mut Session, reason: &str) {
+    pub(crate) fn abort_session(&self, session: &mut Session, reason: &str) {
         match &session.stage {
             Stage::Open(transaction) => self.discard(transaction),
             // The statement releases them again when it ends, with any group that it has added.
@@ -509,7 +509,7 @@ fn is_running(session: &Session, transaction: &Transaction) -> bool {
     matches!(session.stage, Stage::Running { attempt, .. } if attempt == transaction.attempt)
 }
 
-pub(super) fn aborted(id: TransactionId, reason: &str) -> Cause {
+pub(crate) fn aborted(id: TransactionId, reason: &str) -> Cause {
     Cause::new(Code::NoSuchTransaction, format!("transaction {} has been aborted: {reason}", id.number))
 }
 

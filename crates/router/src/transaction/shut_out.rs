@@ -24,7 +24,7 @@ pub(crate) struct TurnedAway(Mutex<BTreeSet<Option<IpAddr>>>);
 
 /// The sender of a transaction's latest statement.
 #[derive(Default)]
-pub(super) struct Client {
+pub(crate) struct Client {
     address: Option<IpAddr>,
     shut_out_at: Option<Instant>,
 }

@@ -10,43 +10,43 @@ use waybill_protocol::{
 };
 
 use super::copies::Copies;
-use super::freshness_probe::Hearing;
 use super::lock_predictor::WatchedReads;
 use super::read_set::{Hold, Limit, ReadSet};
 use super::retry_limiter::Pass;
 use super::shut_out::Client;
-use crate::epochs::Epoch;
+use crate::commit::epochs::Epoch;
+use crate::commit::freshness_probe::Hearing;
 use crate::runtime::Watch;
 use crate::worker::Chore;
 use crate::{CursorId, RecoveryToken, Worker};
 
 pub(crate) struct Transaction {
     pub(crate) id: TransactionId,
-    pub(super) attempt: Attempt,
+    pub(crate) attempt: Attempt,
     pub(crate) snapshot: Timestamp,
     pub(crate) epoch: Epoch,
     /// By then the index shards of global indexes had all its entries.
     pub(crate) posted_at: Timestamp,
-    pub(super) age: Timestamp,
-    pub(super) pass: Option<Pass>,
-    pub(super) expires: Instant,
-    pub(super) client: Client,
+    pub(crate) age: Timestamp,
+    pub(crate) pass: Option<Pass>,
+    pub(crate) expires: Instant,
+    pub(crate) client: Client,
     /// Every group that has been sent a write, entered before it is sent, so that an abort reaches it.
-    pub(super) participants: SmallVec<[Participant; 5]>,
+    pub(crate) participants: SmallVec<[Participant; 5]>,
     pub(crate) read_set: ReadSet,
     /// Absent if its client, or the router's own work, chose the snapshot.
-    pub(super) hearing: Option<Hearing>,
+    pub(crate) hearing: Option<Hearing>,
     /// If its write statements reach no group, one of these votes, so that the commit has a record. No token names one,
     /// since a token's groups must vote whatever comes after.
     pub(crate) witnesses: Groups,
     /// No other group is prepared unless this one has prepared.
-    pub(super) votes_first: Option<GroupId>,
+    pub(crate) votes_first: Option<GroupId>,
     /// False while it has only read, even if it took locks to do so. It then needs no votes and leaves no record.
     pub(crate) has_written: bool,
     /// False if sharing has lately done its session no good.
-    pub(super) may_share: bool,
+    pub(crate) may_share: bool,
     /// Some group has let it increment a document along with other transactions.
-    pub(super) shared: bool,
+    pub(crate) shared: bool,
     /// It has taken a contended document for itself.
     pub(crate) has_queued: bool,
     pub(crate) copies: Copies,
@@ -59,13 +59,13 @@ pub(crate) struct Transaction {
     pub(crate) watched_reads: WatchedReads,
     pub(crate) cursors: Vec<CursorId>,
     /// Kept only for the hold points.
-    pub(super) namespaces: Vec<String>,
+    pub(crate) namespaces: Vec<String>,
 }
 
-pub(super) struct Participant {
-    pub(super) group: GroupId,
-    pub(super) sequence: u32,
-    pub(super) term: Option<Term>,
+pub(crate) struct Participant {
+    pub(crate) group: GroupId,
+    pub(crate) sequence: u32,
+    pub(crate) term: Option<Term>,
     /// As in `Written`.
     locked_until: Timestamp,
 }
@@ -139,7 +139,7 @@ impl Transaction {
         Some(self.participation(group)).filter(|participation| participation.sequence > 0)
     }
 
-    pub(super) fn participation(&self, group: GroupId) -> Participation {
+    pub(crate) fn participation(&self, group: GroupId) -> Participation {
         let participant = self.participants.iter().find(|participant| participant.group == group);
         let (sequence, term) = participant.map_or((0, None), |participant| (participant.sequence, participant.term));
         Participation { id: self.id, attempt: self.attempt, sequence, term }
@@ -178,11 +178,11 @@ impl Transaction {
     }
 
     /// Whether the group has promised that the transaction's locks there hold up to `time`.
-    pub(super) fn has_lease(&self, group: GroupId, time: Timestamp) -> bool {
+    pub(crate) fn has_lease(&self, group: GroupId, time: Timestamp) -> bool {
         self.participants.iter().any(|participant| participant.group == group && participant.locked_until >= time)
     }
 
-    pub(super) fn is_contended(&self) -> bool {
+    pub(crate) fn is_contended(&self) -> bool {
         self.shared || self.has_queued
     }
 
@@ -191,7 +191,7 @@ impl Transaction {
     }
 
     /// Whether groups could keep all that it has read from changing, as they must if it has shared a document.
-    pub(super) fn is_all_pinned(&self) -> bool {
+    pub(crate) fn is_all_pinned(&self) -> bool {
         self.read_set.is_all_pinned()
     }
 
@@ -237,7 +237,7 @@ impl Transaction {
         Watch { attempt: self.attempt, groups: self.groups(), is_patient: self.has_lost_twice }
     }
 
-    pub(super) fn groups(&self) -> Groups {
+    pub(crate) fn groups(&self) -> Groups {
         self.participants.iter().map(|participant| participant.group).collect()
     }
 
@@ -246,14 +246,14 @@ impl Transaction {
     }
 
     /// The groups that have answered a write. They will all vote.
-    pub(super) fn voters(&self) -> Groups {
+    pub(crate) fn voters(&self) -> Groups {
         let answered = self.participants.iter().filter(|participant| self.has_written && participant.sequence > 0);
         answered.map(|participant| participant.group).collect()
     }
 
     /// Takes the token that came with the commit. A repeat may bring it to another router, which will take the refusals of
     /// its groups for everyone's. If it lacks some voter, one of its own votes first, so that no other is left prepared.
-    pub(super) fn note_token(&mut self, token: Option<&RecoveryToken>) {
+    pub(crate) fn note_token(&mut self, token: Option<&RecoveryToken>) {
         let (named, voters) = (token.map_or(&[][..], |token| &token.groups), self.voters());
         if voters.iter().any(|voter| !named.contains(voter)) {
             self.votes_first = voters.into_iter().find(|voter| named.contains(voter));
@@ -267,24 +267,24 @@ impl Transaction {
 
 impl Worker {
     /// Only for an attempt that will never be prepared at these groups.
-    pub(super) fn release(&self, attempt: Attempt, groups: &[GroupId]) {
+    pub(crate) fn release(&self, attempt: Attempt, groups: &[GroupId]) {
         let floor = self.floor();
         self.call_each(groups, |_| Request::Release { attempt, floor }).detach();
     }
 
     /// For an attempt that the group has asked about. However often it asks, one request is in flight.
-    pub(super) fn release_once(&self, group: GroupId, attempt: Attempt) {
+    pub(crate) fn release_once(&self, group: GroupId, attempt: Attempt) {
         self.start_chore(Chore::Release(group, attempt), async move |worker| {
             worker.call(group, Request::Release { attempt, floor: worker.floor() }, None).await.reply().map(drop)
         });
     }
 
-    pub(super) fn discard(&self, transaction: &Transaction) {
+    pub(crate) fn discard(&self, transaction: &Transaction) {
         self.release(transaction.attempt, &transaction.groups());
         self.close_cursors(transaction);
     }
 
-    pub(super) fn close_cursors(&self, transaction: &Transaction) {
+    pub(crate) fn close_cursors(&self, transaction: &Transaction) {
         for &cursor in &transaction.cursors {
             self.kill_cursor(cursor);
         }

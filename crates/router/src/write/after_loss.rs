@@ -14,8 +14,8 @@ use waybill_protocol::{GroupId, Reply, Request, StatementResult, TransactionId};
 
 use super::missing::keep_best;
 use crate::Operation;
+use crate::commit::RECEIPT_MAY_BE_LOST;
 use crate::error::{Cause, unexpected_reply};
-use crate::transaction::RECEIPT_MAY_BE_LOST;
 
 impl Operation {
     /// The ID of a retryable write, if it may precede a loss that this router has heard of.

@@ -22,11 +22,12 @@ use waybill_protocol::{
 use super::losses::{Losses, Seniority};
 use super::op::id_of;
 use super::send::{LentId, Round};
+use crate::commit::Outcome;
 use crate::error::{Cause, Fault, is_outage, is_transient, unexpected_reply};
 use crate::operation::Scope;
 use crate::read::{Scan, ScanPlan};
 use crate::routing::WayOut;
-use crate::transaction::{Outcome, Transaction};
+use crate::transaction::Transaction;
 use crate::{Applied, Operation, WriteOp};
 
 /// Each try that fails lost to a write that succeeded, so this many mean a document under siege.
@@ -264,10 +265,10 @@ impl Operation {
             Outcome::Aborted(reason) if reason.ends_with(Vote::NO_SPACE) => {
                 Err(Cause::new(Code::OutOfDiskSpace, reason))
             }
-            Outcome::Aborted(reason) if reason == crate::transaction::FENCED => {
+            Outcome::Aborted(reason) if reason == crate::commit::FENCED => {
                 Err(Cause::new(Code::TransactionTooOld, reason))
             }
-            Outcome::Aborted(reason) if reason == crate::transaction::RECEIPT_MAY_BE_LOST => {
+            Outcome::Aborted(reason) if reason == crate::commit::RECEIPT_MAY_BE_LOST => {
                 Err(Cause::new(Code::OutcomeUnknown, reason))
             }
             Outcome::Aborted(_) => Ok(false),

@@ -57,7 +57,7 @@ impl Unseated {
 
 impl Worker {
     /// Call it before the write is sent.
-    pub(super) fn note_unseated(&self, id: TransactionId) {
+    pub(crate) fn note_unseated(&self, id: TransactionId) {
         self.process().unseated.note(id);
         self.report_unseated_if_any();
     }
@@ -76,7 +76,7 @@ impl Worker {
         }
     }
 
-    pub(super) async fn report_unseated(&self) -> Result<(), Cause> {
+    pub(crate) async fn report_unseated(&self) -> Result<(), Cause> {
         let unseated = &self.process().unseated;
         for numbers in unseated.list().chunks(SESSIONS_PER_REPORT) {
             self.store_unseated_numbers(numbers.to_vec()).await?;

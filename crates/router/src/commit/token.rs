@@ -12,13 +12,13 @@ use crate::Worker;
 /// Tells another router where to look for a transaction's outcome.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecoveryToken {
-    pub(super) id: TransactionId,
-    pub(super) attempt: Attempt,
+    pub(crate) id: TransactionId,
+    pub(crate) attempt: Attempt,
     /// Some of the groups that must vote, so that a refusal from any of them is final. There may be more, even when
     /// this is empty: the reply that carried a later token may have been lost or overtaken.
-    pub(super) groups: Groups,
+    pub(crate) groups: Groups,
     /// A token that named other groups would have one that never voted declare a committed transaction aborted.
-    pub(super) signature: [u8; 16],
+    pub(crate) signature: [u8; 16],
 }
 
 impl RecoveryToken {

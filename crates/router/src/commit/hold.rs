@@ -101,7 +101,7 @@ impl Router {
 }
 
 impl Worker {
-    pub(super) fn is_held(&self, point: HoldPoint, written: &[String]) -> bool {
+    pub(crate) fn is_held(&self, point: HoldPoint, written: &[String]) -> bool {
         self.process().config.test_commands && {
             let hold = &lock(&self.process().holds.0)[point as usize];
             hold.set && hold.namespace.as_ref().is_none_or(|namespace| written.contains(namespace))

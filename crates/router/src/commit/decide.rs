@@ -12,9 +12,10 @@ use waybill_protocol::{Decision, GroupId, NameHash, ParticipantList, Prepare, Re
 
 use super::settle::{Tally, vote_of};
 use super::status::lost_outcome;
-use super::{HoldPoint, Transaction};
 use crate::Worker;
+use crate::commit::HoldPoint;
 use crate::error::Cause;
+use crate::transaction::Transaction;
 
 /// Only for showing that a test notices a coordinator which aborts on a timer.
 const UNSAFE_PATIENCE: Duration = Duration::from_millis(200);

@@ -63,7 +63,7 @@ impl Worker {
 
     /// Returns once the groups that are left have stored the decision. They forget it in the usual way.
     /// An abort may be an abstention, which `confirm_abort` finds out.
-    pub(super) async fn settle_in_doubt_after_loss(
+    pub(crate) async fn settle_in_doubt_after_loss(
         &self,
         InDoubtAfterLoss { participant_list, mut lost, .. }: InDoubtAfterLoss,
     ) -> Result<Decision, Cause> {
@@ -92,7 +92,7 @@ impl Worker {
     }
 
     /// Whether any of the groups may have taken the place of a lost one, since `successors_listed_by` was this.
-    pub(super) async fn has_successor(&self, groups: &[GroupId], since: u64) -> Result<bool, Cause> {
+    pub(crate) async fn has_successor(&self, groups: &[GroupId], since: u64) -> Result<bool, Cause> {
         let is_new = |group: GroupId| self.process().group_incarnations.has_successor_since(group, since);
         Ok(self.load_groups().await?.iter().any(|it| groups.contains(&it.id) && is_new(it.id))
             || groups.iter().any(|&group| self.0.links.borrow().is_usurped(group)))

@@ -20,13 +20,13 @@ use waybill_protocol::{
     RouterMessage, Rule, Stall, TransactionId,
 };
 
-use super::Transaction;
-use super::session::aborted;
 use crate::Worker;
 use crate::error::Cause;
 use crate::runtime::{Calls, cut_off};
+use crate::transaction::Transaction;
+use crate::transaction::session::aborted;
 
-pub(super) const MAJORITY: usize = CLAIM_REPLICAS_PER_BUCKET / 2 + 1;
+pub(crate) const MAJORITY: usize = CLAIM_REPLICAS_PER_BUCKET / 2 + 1;
 /// Before groups that have answered without a claim replica's claim result are asked again.
 const PAUSES: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::from_millis(100);
 /// A claim replica that has been missing for this long is sought in every group, whatever the catalog says.
@@ -49,7 +49,7 @@ struct Canvass<'w> {
 
 impl Worker {
     /// Before an attempt's first statement, or for a rival that will never run one. An error promises nothing.
-    pub(super) async fn claim(&self, id: TransactionId, attempt: Attempt) -> Result<ClaimResult, Cause> {
+    pub(crate) async fn claim(&self, id: TransactionId, attempt: Attempt) -> Result<ClaimResult, Cause> {
         let claim = Claim { id, attempt, is_committing: false, is_contended: false, insists: false };
         let claim_result = Canvass::new(self, claim).run(&[]).await?;
         // A successor's claim replicas are empty, though their predecessors may have let another attempt commit.
@@ -78,7 +78,7 @@ impl Worker {
     }
 
     /// An error is the reason why it must abort.
-    pub(super) async fn claim_to_commit(&self, transaction: &Transaction) -> Result<(), String> {
+    pub(crate) async fn claim_to_commit(&self, transaction: &Transaction) -> Result<(), String> {
         let (id, attempt, is_contended) = (transaction.id, transaction.attempt, transaction.is_contended());
         let claim = Claim { id, attempt, is_committing: true, is_contended, insists: false };
         match Canvass::new(self, claim).run(&transaction.groups()).await {
@@ -93,7 +93,7 @@ impl Worker {
 const SPLIT: &str = "some of its commands were sent to another router";
 
 /// What a rival may tell its client. Only `NoSuchTransaction` says that the ID will never commit.
-pub(super) fn defeat(id: TransactionId, claim_result: ClaimResult, reason: Option<&str>) -> Cause {
+pub(crate) fn defeat(id: TransactionId, claim_result: ClaimResult, reason: Option<&str>) -> Cause {
     match claim_result {
         ClaimResult::Granted | ClaimResult::Refused => aborted(id, reason.unwrap_or(SPLIT)),
         ClaimResult::Passed => {

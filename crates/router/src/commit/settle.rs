@@ -23,16 +23,16 @@ use crate::worker::Chore;
 
 const GROUP_LOST: &str = "one of its groups has been lost";
 
-pub(super) struct Tally {
-    pub(super) decision: Decision,
+pub(crate) struct Tally {
+    pub(crate) decision: Decision,
     /// Present exactly when the decision is to abort.
-    pub(super) refusal: Option<String>,
+    pub(crate) refusal: Option<String>,
     /// Some group is known to hold a prepare.
-    pub(super) is_prepared: bool,
+    pub(crate) is_prepared: bool,
 }
 
 impl Tally {
-    pub(super) fn refused(by: GroupId, reason: &str, is_prepared: bool) -> Self {
+    pub(crate) fn refused(by: GroupId, reason: &str, is_prepared: bool) -> Self {
         let refusal = Some(format!("group {} refused it: {reason}", GroupEntry::name_of(by)));
         Self { decision: Decision::Abort, refusal, is_prepared }
     }
@@ -54,7 +54,7 @@ impl Worker {
     }
 
     /// Returns once the decision may be reported. The groups are told afterwards.
-    pub(super) async fn settle(&self, participant_list: ParticipantList) -> Result<Decision, Cause> {
+    pub(crate) async fn settle(&self, participant_list: ParticipantList) -> Result<Decision, Cause> {
         let decision = self.poll(&participant_list).await?;
         if decision == Decision::Abort {
             self.check_refusal(participant_list.id, &participant_list.groups, 0).await?;
@@ -72,14 +72,14 @@ impl Worker {
     /// A group that has refused will never prepare, so nobody can pre-commit the attempt, and one refusal is enough. But a
     /// successor refuses whatever its predecessor had voted for. And a participant list of one round would commit if the refusal were lost.
     /// `prepared_after` is what `successors_listed_by` was before the first prepare, or zero if that is not known.
-    pub(super) fn is_refusal_in_doubt(&self, participant_list: &ParticipantList, prepared_after: u64) -> bool {
+    pub(crate) fn is_refusal_in_doubt(&self, participant_list: &ParticipantList, prepared_after: u64) -> bool {
         let is_new = |&group: &GroupId| self.process().group_incarnations.has_successor_since(group, prepared_after);
         let has_successor = participant_list.groups.iter().any(is_new) && Rule::DoubtSuccessor.holds();
         participant_list.groups.len() > 1 && (participant_list.is_one_round || has_successor)
     }
 
     /// Returns once every group has refused too, or one shows that it has committed after all. It fails if one has abstained.
-    pub(super) async fn confirm_abort(
+    pub(crate) async fn confirm_abort(
         &self,
         participant_list: &ParticipantList,
         prepared_after: u64,
@@ -125,7 +125,7 @@ impl Worker {
     }
 
     /// `votes` are the `Prepare`s, the `Poll`s or the `Precommit`s of every listed group. One refusal, or one commit record, decides.
-    pub(super) async fn tally<'w>(
+    pub(crate) async fn tally<'w>(
         &'w self,
         id: TransactionId,
         attempt: Attempt,
@@ -173,7 +173,7 @@ impl Worker {
     }
 
     /// If a group cannot be reached, the others keep the outcome, and report it in doubt until it can.
-    pub(super) async fn announce(&self, attempt: Attempt, groups: &[GroupId], decision: Decision) {
+    pub(crate) async fn announce(&self, attempt: Attempt, groups: &[GroupId], decision: Decision) {
         let (mut calls, mut is_stored) = (self.call_each(groups, |_| Request::Decide { attempt, decision }), true);
         while let Some((_, answer)) = calls.next().await {
             is_stored &= match answer.reply() {
@@ -189,7 +189,7 @@ impl Worker {
     }
 }
 
-pub(super) fn vote_of(answer: Answer) -> Result<Vote, Cause> {
+pub(crate) fn vote_of(answer: Answer) -> Result<Vote, Cause> {
     match answer.reply()? {
         Reply::Vote(vote) => Ok(vote),
         _ => Err(unexpected_reply()),

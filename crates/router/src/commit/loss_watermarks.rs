@@ -60,7 +60,7 @@ struct Page {
 
 impl Worker {
     /// A group never deletes a claim replica's rows, so those of a claim replica that is moving are found too.
-    pub(super) async fn record_loss_watermarks(&self, left: &[GroupId]) -> Result<(), Cause> {
+    pub(crate) async fn record_loss_watermarks(&self, left: &[GroupId]) -> Result<(), Cause> {
         let claim_placement = self.load_claim_placement().await?;
         let is_lost = |claim_replica: &&ClaimReplica| {
             claim_placement.places_of(**claim_replica).any(|it| it != GroupId::CATALOG && !left.contains(&it))
@@ -83,7 +83,7 @@ impl Worker {
     }
 
     /// Call it once these groups can no longer prepare anything that the lost one had voted for.
-    pub(super) async fn record_numbers_reached(&self, left: &[GroupId]) -> Result<(), Cause> {
+    pub(crate) async fn record_numbers_reached(&self, left: &[GroupId]) -> Result<(), Cause> {
         for &group in left {
             let mut next = Some(None);
             while let Some(from) = next {
@@ -102,7 +102,7 @@ impl Worker {
         self.walk_catalog(SystemCollection::LossWatermarks, rawdoc! { "unseated": { "$exists": true } }, make_old).await
     }
 
-    pub(super) async fn store_unseated_numbers(&self, numbers: Vec<(SessionId, u64)>) -> Result<(), Cause> {
+    pub(crate) async fn store_unseated_numbers(&self, numbers: Vec<(SessionId, u64)>) -> Result<(), Cause> {
         let page = Binary { subtype: BinarySubtype::Generic, bytes: encode(&Page { numbers, ..Page::default() }) };
         self.insert_numbered(SystemCollection::LossWatermarks, rawdoc! { "unseated": page }).await.map(drop)
     }
@@ -133,12 +133,12 @@ impl Worker {
         self.consult_loss_watermarks(|old| old.by_session.get(&id.session).is_some_and(|&it| id.number <= it)).await
     }
 
-    pub(super) async fn is_blind(&self, session: SessionId) -> Result<bool, Cause> {
+    pub(crate) async fn is_blind(&self, session: SessionId) -> Result<bool, Cause> {
         self.consult_loss_watermarks(|old| old.blind.contains(&ClaimReplica::bucket_of(session)[0])).await
     }
 
     /// Whether its bucket is blind, and no claim replica shows that it is new. The first that does ends the wait.
-    pub(super) async fn may_precede_loss_of_claim_replicas(&self, id: TransactionId) -> Result<bool, Cause> {
+    pub(crate) async fn may_precede_loss_of_claim_replicas(&self, id: TransactionId) -> Result<bool, Cause> {
         // Nobody runs anything as `anyones`.
         if !self.is_blind(id.session).await? || id.session == id.session.anyones() {
             return Ok(false);

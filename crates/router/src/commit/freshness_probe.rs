@@ -17,10 +17,10 @@ use rustc_hash::FxHashMap;
 use waybill_catalog::{Groups, Route};
 use waybill_protocol::{GroupId, Instant, ReadTime, Reply, Request, Timestamp};
 
-use super::refresh::conflict;
 use crate::error::{Cause, is_transient, unexpected_reply};
 use crate::routing::WayOut;
 use crate::runtime::{Answer, lock};
+use crate::transaction::refresh::conflict;
 use crate::{Operation, Worker};
 
 /// A large cluster's freshness probes are a millisecond apart for each this many groups, which bounds what a thread spends on them.
@@ -30,7 +30,7 @@ const ANSWERS_WAIT: Duration = Duration::from_millis(500);
 
 /// The answers to one freshness probe, so far. Transactions that begin together share it.
 #[derive(Default)]
-pub(super) struct Probed(Mutex<FxHashMap<GroupId, Timestamp>>);
+pub(crate) struct Probed(Mutex<FxHashMap<GroupId, Timestamp>>);
 
 /// One worker's.
 #[derive(Default)]
@@ -41,7 +41,7 @@ pub(crate) struct FreshnessProbes {
 }
 
 /// What one transaction knows of the groups.
-pub(super) struct Hearing {
+pub(crate) struct Hearing {
     probed: Arc<Probed>,
     /// The snapshot covers these, whatever the probe has of them.
     caught_up: Groups,
@@ -54,7 +54,7 @@ impl Probed {
 }
 
 impl Hearing {
-    pub(super) fn new(probed: Arc<Probed>) -> Self {
+    pub(crate) fn new(probed: Arc<Probed>) -> Self {
         Self { probed, caught_up: Groups::new() }
     }
 
@@ -65,7 +65,7 @@ impl Hearing {
 
 impl Worker {
     /// Returns when its requests are due, without waiting for any answer.
-    pub(super) async fn join_freshness_probe(&self) -> Arc<Probed> {
+    pub(crate) async fn join_freshness_probe(&self) -> Arc<Probed> {
         let calls = &self.0.freshness_probes;
         let due = calls.next_due.get();
         let start = || {

@@ -13,9 +13,9 @@ use waybill_catalog::{ClaimPlacement, GroupEntry, SystemCollection};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{ClaimReplica, GroupId, Instant, Transfer, Transferred};
 
-use super::Bookmark;
 use crate::Worker;
 use crate::error::{Cause, unexpected_reply};
+use crate::reshape::Bookmark;
 use crate::runtime::lock;
 use crate::worker::Chore;
 
@@ -57,7 +57,7 @@ impl Worker {
     }
 
     /// Afterwards it holds no claim replica, and will never be given one.
-    pub(super) async fn take_claim_replicas_from(&self, group: GroupId) -> Result<(), Cause> {
+    pub(crate) async fn take_claim_replicas_from(&self, group: GroupId) -> Result<(), Cause> {
         let is_out = |claim_placement: &ClaimPlacement| !claim_placement.groups().contains(&group);
         if self.place_claim_replicas(|claim_placement| claim_placement.without_member(group), is_out).await? {
             return Ok(());

@@ -15,9 +15,9 @@ use waybill_catalog::SystemCollection;
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Decision, Document, GroupId, Reply, Request, TransactionId, Vote, decode, encode};
 
-use super::session::Stage;
 use super::settle::vote_of;
 use crate::error::{Cause, is_outage, unexpected_reply};
+use crate::transaction::session::Stage;
 use crate::{RecoveryToken, Result, Worker};
 
 /// Long enough for most elections to end.
@@ -93,7 +93,7 @@ impl Worker {
     }
 
     /// Whether it committed. If not, it never will.
-    pub(super) async fn inquire(
+    pub(crate) async fn inquire(
         &self,
         id: TransactionId,
         token: Option<RecoveryToken>,
@@ -171,7 +171,7 @@ impl Worker {
 
     /// For a participant list that has been refused. Successors alone cannot say that their predecessors had not committed it.
     /// `prepared_after` is as in `confirm_abort`.
-    pub(super) async fn check_refusal(
+    pub(crate) async fn check_refusal(
         &self,
         id: TransactionId,
         groups: &[GroupId],
@@ -223,7 +223,7 @@ impl Worker {
         self.was_called_aborted(id).await
     }
 
-    pub(super) async fn was_called_aborted(&self, id: TransactionId) -> Result<bool, Cause> {
+    pub(crate) async fn was_called_aborted(&self, id: TransactionId) -> Result<bool, Cause> {
         Ok(self.is_fenced(id).await? && !self.has_fence_bit(id, "written").await?)
     }
 
@@ -283,7 +283,7 @@ impl Worker {
     }
 }
 
-pub(super) fn lost_outcome() -> Cause {
+pub(crate) fn lost_outcome() -> Cause {
     let message = "the transaction's outcome is unknown: it may have committed in a group that has been lost";
     Cause::new(Code::OutcomeUnknown, message)
 }
