@@ -154,6 +154,8 @@ fn copied_to(cluster: &Cluster, group: GroupId) -> usize {
 /// Two clients make the change again and again, each with its own number.
 fn drain_beside(change: impl AsyncFn(&Client, usize) + Clone + 'static) -> Cluster {
     let (mut cluster, is_removed) = (with_stock_in_g1(3000), Rc::new(Cell::new(false)));
+    // So a handover, which sends the last writes, takes longer than a change.
+    cluster.lags.insert(G0, Duration::from_millis(20));
     cluster.requests.clear();
     let changing = [1, 2].map(|router| {
         let (change, should_stop) = (change.clone(), is_removed.clone());
@@ -193,6 +195,10 @@ fn a_drain_ends_beside_builds_that_keep_failing() {
 #[test]
 fn a_drain_ends_beside_changes_of_validator_that_never_pause() {
     drain_beside(async |client, number| {
+        if number == 2 {
+            let write = update(rawdoc! { "_id": 0 }, rawdoc! { "$inc": { "seen": 1 } }, false, false);
+            return drop(client.write(write).await.unwrap());
+        }
         let options = bytes(rawdoc! { "validator": { "count": { "$lt": number as i32 } } });
         client.begin().await.unwrap().modify_collection(STOCK, Modification { options, index: None }).await.unwrap();
     });
