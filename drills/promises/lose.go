@@ -29,14 +29,14 @@ func checkLossIsJudged(chosen []fault, workloads []workload) error {
 	return nil
 }
 
-// lose destroys a data group's three disks, forms it again and accepts the loss. With rough, routers and other groups
-// are harmed too, so that commits stop at any of their steps.
-func (s *scene) lose(rough bool) error {
+// lose destroys a data group's three disks, forms it again and accepts the loss. With no prelude, the other groups
+// count as untouched.
+func (s *scene) lose(before prelude) error {
 	group := s.a.Group
 	if group == "catalog" {
 		group = pick(s.rng, s.run.groups)
 	}
-	if s.op.Groups = []string{group}; rough {
+	if s.op.Groups = []string{group}; before != nil {
 		s.op.Groups = s.run.groups
 	}
 	members := s.status.members(group)
@@ -53,8 +53,9 @@ func (s *scene) lose(rough bool) error {
 	defer repaired()
 	sleep(s.ctx, between(s.rng, 300*time.Millisecond, time.Second))
 	var doomed []Process
-	if rough {
-		if doomed, err = s.stallCommits(group); err != nil {
+	if before != nil {
+		defer s.run.hushed.Store(false)
+		if doomed, err = before(s, group); err != nil {
 			return err
 		}
 	}
@@ -68,6 +69,10 @@ func (s *scene) lose(rough bool) error {
 	s.run.history.add(loss)
 	if err == nil {
 		sleep(s.ctx, between(s.rng, 0, time.Second))
+		if s.run.hushed.Load() { // Let the successor commit with the others before they hear of the router's time.
+			sleep(s.ctx, 3*time.Second)
+			s.run.hushed.Store(false)
+		}
 		_, err = s.run.recover(s.ctx)
 	}
 	if repaired(); err == nil {
@@ -77,35 +82,6 @@ func (s *scene) lose(rough bool) error {
 		err = fmt.Errorf("%w: %w", errNoRecovery, err)
 	}
 	return err
-}
-
-// stallCommits pauses a few processes, and returns those that are to die with the group. The others stay paused until
-// the loss has been accepted, if they are routers. One router is always left to accept it.
-func (s *scene) stallCommits(group string) (doomed []Process, err error) {
-	others := filter(s.all, func(p Process) bool { return p.State == "primary" && p.Group != group })
-	if s.rng.IntN(2) == 0 { // Commits pile up at whichever round needs this primary.
-		slow := pick(s.rng, append(others, s.status.members(group)[0]))
-		err = s.pause(slow)
-		sleep(s.ctx, between(s.rng, 0, 300*time.Millisecond))
-		s.resume()
-		sleep(s.ctx, between(s.rng, 0, 10*time.Millisecond))
-	}
-	routers := s.status.routers()
-	s.rng.Shuffle(len(routers), func(i, j int) { routers[i], routers[j] = routers[j], routers[i] })
-	var paused []Process
-	switch s.rng.IntN(4) {
-	case 0:
-		doomed = routers
-	case 1:
-		doomed = routers[:1]
-	default:
-		paused = routers[1:]
-	}
-	if s.rng.IntN(4) == 0 {
-		doomed = append(doomed, pick(s.rng, others))
-	}
-	s.op.Status += fmt.Sprintf(" killed=%d paused=%d", len(doomed), len(paused))
-	return doomed, errors.Join(err, s.pause(paused...))
 }
 
 // formingCommands returns each member's own command line, with --new-group.
@@ -136,7 +112,7 @@ func (s *scene) repairLoss(members []Process, commands []*exec.Cmd, dead []Proce
 		}
 	}
 	defer stopByHand()
-	if err := s.start(s.ctx, dead...); err != nil {
+	if err := errors.Join(s.wall.heal(), s.start(s.ctx, dead...)); err != nil {
 		return err
 	}
 	sleep(s.ctx, between(s.rng, 0, 3*time.Second))
@@ -178,10 +154,11 @@ func isReady(p Process) bool {
 	return reply.StatusCode == http.StatusOK
 }
 
-// acceptLoss repeats the command, as an operator would, through the routers that are not paused.
+// acceptLoss repeats the command, as an operator would, through the routers that are running.
 func (s *scene) acceptLoss(hosts string) (err error) {
 	awake := filter(s.run.askers, func(c *Client) bool {
-		return !slices.ContainsFunc(s.paused, func(p Process) bool { return p.Name == s.status.routers()[c.number].Name })
+		router := s.status.routers()[c.number]
+		return !s.killed[router.Name] && !slices.Contains(s.paused, router)
 	})
 	if !poll(s.ctx, s.run.recoveryLimit, 200*time.Millisecond, func() bool {
 		err = pick(s.rng, awake).admin(s.ctx, time.Minute, &bson.M{}, bson.E{Key: "addShard", Value: hosts}, bson.E{Key: "acceptDataLoss", Value: true})

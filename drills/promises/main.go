@@ -1,4 +1,4 @@
-// Command promises starts a cluster, breaks it under load, and checks what clients saw against docs/promises.md.
+// Command promises starts a cluster, breaks it under load, and checks what clients saw against PROMISES.md.
 // The last line of its output is JSON. It exits 0 if the promises held, 1 if one did not, and 2 if it cannot say.
 package main
 
@@ -58,6 +58,7 @@ type Run struct {
 	report  Report
 
 	survival *survival
+	hushed   atomic.Bool // no probes are sent
 }
 
 type Report struct {

@@ -4,6 +4,7 @@ package main
 // every move itself, so the history says which documents a loss may have taken.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,7 @@ type survival struct {
 	steps  atomic.Int64
 	tokens [3]atomic.Int64 // the _ids that are being fought over
 	coming atomic.Pointer[comingLoss]
+	strays sync.WaitGroup // readers that a fault has started
 
 	mu      sync.Mutex
 	txns    []*Op
@@ -62,7 +64,9 @@ func (r *Run) surviveWorkload() workload {
 }
 
 func (v *survival) setup(ctx context.Context, c *Client) error {
-	v.groups = v.run.groups
+	if v.groups = v.run.groups; len(v.groups) > fixedHomes {
+		return fmt.Errorf("it wants %d groups at most", fixedHomes)
+	}
 	namespace := database + ".survive"
 	err := errors.Join(c.admin(ctx, time.Minute, &bson.M{}, bson.E{Key: "balancerStop", Value: 1}),
 		c.admin(ctx, time.Minute, &bson.M{}, bson.E{Key: "shardCollection", Value: namespace}, bson.E{Key: "key", Value: bson.M{"home": 1}}))
@@ -78,6 +82,10 @@ func (v *survival) setup(ctx context.Context, c *Client) error {
 }
 
 func (v *survival) firstOwner(home int64) string { return v.groups[int(home)%len(v.groups)] }
+
+func (v *survival) fixedHomeIn(group string) int64 {
+	return int64(cmp.Or(slices.Index(v.groups, group), len(v.groups)))
+}
 
 func (v *survival) move(ctx context.Context, c *Client, home int64, to string) *Op {
 	return c.do(ctx, "move", 20*time.Second, func(ctx context.Context, op *Op) error {
@@ -130,14 +138,17 @@ func (v *survival) write(ctx context.Context, c *Client) {
 func (v *survival) token(ctx context.Context, c *Client) int64 {
 	slot := &v.tokens[c.rng.IntN(len(v.tokens))]
 	if slot.Load() == 0 || c.rng.IntN(8) == 0 {
-		c.do(ctx, "mint", patience, func(ctx context.Context, op *Op) error {
-			op.Key, op.Value = v.steps.Add(1)*idsPerStep, 1+c.rng.Int64N(homes)
-			slot.Store(op.Key)
-			_, err := c.coll.InsertOne(ctx, Doc{ID: op.Key, Home: op.Value, Held: 1})
-			return err
-		})
+		slot.Store(v.mint(ctx, c, 1+c.rng.Int64N(homes)))
 	}
 	return slot.Load()
+}
+
+func (v *survival) mint(ctx context.Context, c *Client, home int64) int64 {
+	return c.do(ctx, "mint", patience, func(ctx context.Context, op *Op) error {
+		op.Key, op.Value = v.steps.Add(1)*idsPerStep, home
+		_, err := c.coll.InsertOne(ctx, Doc{ID: op.Key, Home: home, Held: 1})
+		return err
+	}).Key
 }
 
 // moveToken takes a token to another home, by a new shard key or by a delete and an insert.
@@ -151,14 +162,19 @@ func (v *survival) moveToken(ctx context.Context, c *Client) {
 		})
 		return
 	}
-	c.transact(ctx, "carry", func(ctx context.Context, op *Op) error {
-		op.Key, op.Value = token, to
+	v.carry(ctx, c, id(token), to, func() {})
+}
+
+func (v *survival) carry(ctx context.Context, c *Client, token bson.M, to int64, beforeCommit func()) *Op {
+	return c.transact(ctx, "carry", func(ctx context.Context, op *Op) error {
+		op.Key, op.Value = token["_id"].(int64), to
 		var doc Doc
-		if err := c.coll.FindOneAndDelete(ctx, id(token)).Decode(&doc); err != nil {
+		if err := c.coll.FindOneAndDelete(ctx, token).Decode(&doc); err != nil {
 			return err
 		}
 		doc.Home = to
 		_, err := c.coll.InsertOne(ctx, doc)
+		beforeCommit()
 		return err
 	})
 }
@@ -199,24 +215,32 @@ func (v *survival) retrier() func(context.Context, *Client) {
 
 func since(step int64) bson.M { return bson.M{"$gte": step * idsPerStep} }
 
+func (v *survival) recent() int64 { return max(0, v.steps.Load()-60) }
+
 // read reads all recent documents at one time.
 func (v *survival) read(ctx context.Context, c *Client) {
-	from := max(0, v.steps.Load()-60)
-	byHomes := func(fixed bool) func(context.Context, *Op) error {
-		return func(ctx context.Context, op *Op) error { return v.readByHomes(ctx, c, op, from, fixed) }
-	}
-	switch c.number % 3 {
+	switch from := v.recent(); c.rng.IntN(3) {
 	case 0:
 		v.scan(ctx, c, from, patience)
 	case 1:
-		c.transact(context.WithValue(ctx, patienceKey{}, time.Minute), "txn-read", byHomes(false))
+		c.transact(context.WithValue(ctx, patienceKey{}, time.Minute), "txn-read", func(ctx context.Context, op *Op) error {
+			return v.readByHomes(ctx, c, op, from, false)
+		})
 	default:
-		if session, err := c.driver.StartSession(options.Session().SetSnapshot(true)); err == nil {
-			c.do(mongo.NewSessionContext(ctx, session), "snapshot", v.run.recoveryLimit, byHomes(true))
-			within(ctx, time.Second, func(ctx context.Context) error { session.EndSession(ctx); return nil })
-		}
+		v.snapshot(ctx, c, from)
 	}
 	sleep(ctx, between(c.rng, 0, 100*time.Millisecond))
+}
+
+func (v *survival) snapshot(ctx context.Context, c *Client, from int64) {
+	session, err := c.driver.StartSession(options.Session().SetSnapshot(true))
+	if err != nil {
+		return
+	}
+	defer session.EndSession(ctx)
+	c.do(mongo.NewSessionContext(ctx, session), "snapshot", v.run.recoveryLimit, func(ctx context.Context, op *Op) error {
+		return v.readByHomes(ctx, c, op, from, true)
+	})
 }
 
 func (v *survival) scan(ctx context.Context, c *Client, from int64, limit time.Duration) *Op {
@@ -233,7 +257,7 @@ func (v *survival) readByHomes(ctx context.Context, c *Client, op *Op, from int6
 	var early, late []int64
 	coming, byGroup := v.coming.Load(), c.rng.IntN(3) > 0
 	for _, i := range c.rng.Perm(homes) {
-		if home := int64(i) + 1; coming != nil && (byGroup && v.firstOwner(home) == coming.group || !byGroup && c.rng.IntN(2) == 0) {
+		if home := int64(i) + 1; coming != nil && (byGroup && home <= fixedHomes && v.firstOwner(home) == coming.group || !byGroup && c.rng.IntN(2) == 0) {
 			early = append(early, home)
 		} else {
 			late = append(late, home)
@@ -280,7 +304,8 @@ func (v *survival) audit(ctx context.Context, loss *Op) error {
 	if err != nil {
 		return err
 	}
-	defer within(ctx, time.Second, c.driver.Disconnect)
+	defer c.disconnect()
+	v.strays.Wait()
 	v.settle(ctx, loss.Start-time.Second, loss.End)
 	from := v.audited[0]
 	v.audited = [2]int64{v.audited[1], v.steps.Load()}
