@@ -56,7 +56,7 @@ the power cuts since they were first written. It left out only what has a verdic
 | `test_a_transaction_belongs_to_its_user` | [Another user's status](bug-status_says_aborted_to_another_user.md) |
 | `hints_are_obeyed_or_refused` | [Natural order](bug-wrong_answers_admitted-natural-order.md) |
 | The first replacement of chaos's count, which was not as strict | [A coverage count that was wrong](a-coverage-count-that-was-wrong.md) |
-| `drills/chaos/PROMISES.md`, now part of [the promises](../docs/promises.md) | [The round's check](checks-of-the-last-round.md) |
+| `drills/chaos/PROMISES.md`, now part of [the promises](../drills/promises/PROMISES.md) | [The round's check](checks-of-the-last-round.md) |
 
 One recorded case in `tests/differential/cases/found.jsonl`, an upsert by an `_id` that another group holds, was marked as differing from MongoDB.
 [Reserving the `_id`](bug-racing_upserts_then_a_move_go_backwards.md) made it agree, which failed the test. It must now give MongoDB's answer in every layout. An independent check found that sound.

@@ -1,6 +1,6 @@
 # The independent check of the round of fixes
 
-Someone who wrote none of the server ran [the promises](../docs/promises.md) against the fixes as they arrived, with every node as its own process.
+Someone who wrote none of the server ran [the promises](../drills/promises/PROMISES.md) against the fixes as they arrived, with every node as its own process.
 These are all of those runs, failures included. [One section](#repeated-after-the-last-fix) repeats the check on what was then the final server, [the next](#repeated-on-the-fixes-since-8d0580a) on later fixes, and the rest on [2798367](#repeated-on-2798367) and later commits, down to [49cd659](#repeated-on-49cd659), which lacks one small fix of the final server. Until then the machine had 32 cores and a load of 50 to 225 for all but the last two drills, so other timings here mean little.
 A commit marked * was built with the optimised `dev` profile, and the others for release. **None before those sections is a final server.**
 

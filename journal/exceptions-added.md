@@ -1,6 +1,6 @@
 # Exceptions that the fixes added
 
-A weaker promise is no fix. So an independent check compared the documents at c43cd52 with those of 59a52e3, and with [the list of promises](../docs/promises.md). These are the places
+A weaker promise is no fix. So an independent check compared the documents at c43cd52 with those of 59a52e3, and with [the list of promises](../drills/promises/PROMISES.md). These are the places
 where they now allow an error or a wait that they did not. Each must be the recorded cost of a fix, or have an argument that nothing else keeps the promises, or be a known issue.
 The rows for fixes since c43cd52 were added afterwards, from those fixes' pages, and were no part of that check.
 

@@ -40,7 +40,7 @@ By reading, a handover of the range evicts it as it does any holder.
 No answer is wrong, and `withTransaction` runs it again. MongoDB aborts every open transaction when its primary changes, and no promise spares a reader.
 [Moves](../docs/reshaping.md) were already said to abort any transaction. The guarantees spoke only of writers in an election, and now name such readers too.
 
-An independent check found that line weaker than nothing in [the list of promises](../docs/promises.md) or the brief. A fault may cost time (P53), the label is true (P31), and a writer is run again likewise. The nearest
+An independent check found that line weaker than nothing in [the list of promises](../drills/promises/PROMISES.md) or the brief. A fault may cost time (P53), the label is true (P31), and a writer is run again likewise. The nearest
 sentence, that a read which queues "does not fail for that", is about the wait, which still fails nothing. Sparing such a reader would mean starting it afresh in the successor, where a deferred write may rest on the lost lock.
 
 ### A large commit on a slow disk
@@ -66,7 +66,7 @@ backup that has not yet said the same. Here none took it. One that does makes an
 | `long-partition` starts again without limit | On one machine [it never does](changed-tests.md#checks-that-had-been-loosened-before-this-round). On several it is unchanged: the new start comes before the cut, so it discards no result |
 | Others asked the status of abandoned transactions | [New seeds](changed-tests.md#checks-that-had-been-loosened-before-this-round) have silent clients, and nobody asks |
 | The seeds in `failed-seeds.txt` have drifted | [True, and unavoidable](changed-tests.md#checks-that-had-been-loosened-before-this-round). The stories have tests of their own |
-| `others-serve` probed only single writes | It [now probes](../docs/promises.md#how-the-chaos-drill-checks-them) transactions, lists of keys, joins, views and moved collections (53f29f0) |
+| `others-serve` probed only single writes | It [now probes](../drills/promises/PROMISES.md#how-the-chaos-drill-checks-them) transactions, lists of keys, joins, views and moved collections (53f29f0) |
 | `ten-seconds` did not run under three faults | [It does](waits-that-remain.md#the-ten-seconds-in-the-chaos-drill), unless every link of the group loses 30% |
 | Chaos never reaches the turnstile, views or logins | It reads a view, but does not judge the answer. The [`promises` drill](../drills/promises/README.md) has the rest: `availability` probes with reruns, `bulky` sums through a view, and `--logins` |
 | Nor the expiry of receipts, validators or vouching | **Still true of both drills.** Validators meet faults in the simulator (`workload/yards.rs`). The others have only staged stories: `router/receipts.rs`, the replica's `group/given_up.rs`, and `tests/test_bad_disks.py` |

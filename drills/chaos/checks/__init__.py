@@ -1,4 +1,4 @@
-"""Judges a record against the promises. Nothing here touches a cluster; docs/promises.md says which rule tests what."""
+"""Judges a record against the promises. Nothing here touches a cluster; drills/promises/PROMISES.md says which rule tests what."""
 
 from ..record import Record
 from . import availability, coverage, global_indexes, inventory, isolation, order, reshaping, status, writes
