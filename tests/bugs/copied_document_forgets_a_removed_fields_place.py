@@ -2,7 +2,7 @@
 between, or if `$setField` set it. MongoDB 8.3, on one server, returns it to its old place.
 
 Cause: those did not pass on the holes that removed fields leave (crates/document/src/pipeline/holes.rs). After `$group`, MongoDB
-itself gives either order, so either is right. See journal/bug-copied_document_forgets_a_removed_fields_place.md.
+itself gives either order, so either is right. See journal/bugs/queries/bug-copied_document_forgets_a_removed_fields_place.md.
 """
 from _answers import Case, aggregate, compare
 from _cluster import run

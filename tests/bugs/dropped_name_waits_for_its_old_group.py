@@ -2,7 +2,7 @@
 retry. That is against the brief's fifth promise. A retryable write does need that group, which may have its receipt.
 
 Cause: the old group's receipts are passed on before the new collection is stored, and not when a retry first needs them
-(`create_over` in crates/router/src/ddl/collections.rs). See journal/waits-that-remain.md."""
+(`create_over` in crates/router/src/ddl/collections.rs). See journal/reviews/waits-that-remain.md."""
 from _cluster import Cluster, run
 from _outages import PATIENCE_S, electing, is_served, require_served, through
 

@@ -2,7 +2,7 @@
 minutes, here a few seconds). The time has no bound.
 
 Cause: the row of an expired session that had receipts is never deleted, and the first move to a group in each half hour sends them
-all (crates/shard/src/live_sessions.rs; journal/bug-expired_retry_applies_twice.md)."""
+all (crates/shard/src/live_sessions.rs; journal/bugs/retries/bug-expired_retry_applies_twice.md)."""
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor

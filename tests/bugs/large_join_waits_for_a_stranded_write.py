@@ -1,7 +1,7 @@
 """A join whose results cannot be held back waits for an election if a group that it reads holds a write to another document of the joined collection,
 which is prepared with the electing group. So does one whose trial runs keep searching for new keys. This is what is left of `large_join_waits_for_unrelated_group`.
 
-Cause: such a group answers only a probe for one search, and a later run may make other searches (crates/router/src/read/freshness.rs). See journal/waits-that-remain.md."""
+Cause: such a group answers only a probe for one search, and a later run may make other searches (crates/router/src/read/freshness.rs). See journal/reviews/waits-that-remain.md."""
 from concurrent.futures import ThreadPoolExecutor
 
 from _cluster import Cluster, run

@@ -2,7 +2,7 @@
 at once, and acknowledged writes are lost.
 
 Promises broken: 1, and 6 ("A node that returns with an old or empty disk catches up before it votes or answers").
-Cause: nothing in such a machine differs from one that has been paused (journal/bug-old_disk_restored_with_its_mark.md).
+Cause: nothing in such a machine differs from one that has been paused (journal/bugs/storage/bug-old_disk_restored_with_its_mark.md).
 A laggard that had heard of the writes would refuse its vote. This one was down, and heard nothing.
 
 Here the snapshot is taken between a crash of the node and its next start. The mark's memory is put back through a mapping that

@@ -2,7 +2,7 @@
 a counter, and has read a document of another range in g0. That is against the brief's fifth promise. Only the move waits: the range is served meanwhile.
 
 Cause: a pin names a place and no shard key, so a prepared one holds every range of its collection in that group (`holders` in
-crates/shard/src/moves/handover.rs). That is the price of journal/bug-range_leaves_a_prepared_pin.md."""
+crates/shard/src/moves/handover.rs). That is the price of journal/bugs/sharding/bug-range_leaves_a_prepared_pin.md."""
 import time
 
 from _cluster import Cluster, run

@@ -2,7 +2,7 @@
 
 100 clients each send a query of 15 MB, again and again. Served in turn none would wait for more than a few seconds.
 
-Promises broken: past capacity, work queues or gets error 462 (journal/overload.md).
+Promises broken: past capacity, work queues or gets error 462 (journal/decisions/overload.md).
 Cause: a backup that relays cannot slow the router, so it drops large messages while 64 MiB are unsent on its link to the primary
 (`Links::offer`, from `carry_out_effects` in crates/server/src/node/event_loop.rs). A copy comes seconds later, and may be dropped
 again. By reading, large replies meet the same if the backup's link to the router is the slower of the two.

@@ -2,7 +2,7 @@
 groups until it is back, against the brief's fifth promise. This is what is left of `rename_spreads_an_outage`.
 
 Cause: the catalog decides a rename before its groups have promised to stop serving the old name, so it can then be neither finished
-nor called off (crates/router/src/ddl/rename.rs). See journal/waits-that-remain.md."""
+nor called off (crates/router/src/ddl/rename.rs). See journal/reviews/waits-that-remain.md."""
 import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor

@@ -4,7 +4,7 @@ the same session and number. Both take effect. No stock driver uses a number twi
 This breaks docs/guarantees.md: "A number is for one run". The status itself never changes.
 
 Cause: a retryable write goes on if three of its session's seats cannot rule (crates/router/src/transaction/claim.rs), since it must be
-served while other groups elect. journal/bug-retryable_write_takes_a_transactions_number.md shows that no design can do both."""
+served while other groups elect. journal/bugs/retries/bug-retryable_write_takes_a_transactions_number.md shows that no design can do both."""
 import os
 import signal
 

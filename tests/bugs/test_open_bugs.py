@@ -39,6 +39,6 @@ def test_every_script_is_listed():
     assert sorted(bug.name for bug in Bug.all()) == sorted(scripts)
 
 
-def test_the_readme_names_the_open_bugs_and_no_others():
-    named = re.findall(r"\(tests/bugs/(\w+)\.py\)", (ROOT / "README.md").read_text())
+def test_the_known_issues_name_the_open_bugs_and_no_others():
+    named = re.findall(r"\(\.\./tests/bugs/(\w+)\.py\)", (ROOT / "docs/known-issues.md").read_text())
     assert sorted(named) == sorted(bug.name for bug in Bug.all() if bug.is_open)

@@ -2,7 +2,7 @@
 reports that with `--seed 1 --seconds 50 --faults kill_majority`.
 
 Cause: only those two can say that the view has not changed (crates/router/src/ddl/views.rs). For every group to say so, a change would have to wait
-for any one group's election. See journal/waits-that-remain.md."""
+for any one group's election. See journal/reviews/waits-that-remain.md."""
 from _cluster import Cluster, run
 from _outages import PATIENCE_S, electing, is_served, one_warehouse_each, require_served, through
 

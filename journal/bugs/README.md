@@ -1,0 +1,394 @@
+# Bugs
+
+<!-- Generated by scripts/journal.py from each page's first lines. -->
+
+How each showed, its cause, and its fix. [What they had in common](../what-the-bugs-had-in-common.md) sums them up.
+
+## Backups
+
+| Page | Date | Status |
+|---|---|---|
+| [A backup held the collection of a transaction that it did not hold](backups/bug-backup-holds-an-uncommitted-collection.md) | 2027-01-05 | fixed |
+| [A backup lacked a collection that was still in use](backups/bug-backup-amid-a-drop.md) | 2027-01-05 | fixed |
+| [A backup of 59a52e3 did not always come back whole](backups/bug-first-release-backup-refused-whole.md) | 2027-01-05 | fixed |
+| [A backup that was cut off still passed `/ready`](backups/bug-ready_outlasts_a_backups_use.md) | 2027-01-05 | fixed |
+| [A backup that was taken after a loss called a commit aborted](backups/bug-backup_after_a_loss_calls_a_commit_aborted.md) | 2027-01-05 | fixed |
+| [A backup's own directory was not durable](backups/bug-backup_never_syncs_its_parent.md) | 2027-01-05 | fixed |
+| [A cluster restored with many sessions needed the catalog for good](backups/bug-many-restored-sessions-wait-for-the-catalog.md) | 2027-01-05 | fixed |
+| [A collection named like one of `$out`'s was left out of backups](backups/bug-backup_leaves_out_a_collection_named_like_outs.md) | 2027-01-05 | fixed |
+| [A late `createIndexes` made a finished restore look unfinished](backups/bug-paused_router_unfinishes_a_restore.md) | 2027-01-05 | fixed |
+| [A late `dropIndexes` took a restored collection's unique index](backups/bug-restore_loses_a_unique_index_to_a_paused_router.md) | 2027-01-05 | fixed |
+| [A late copy of an import's `drop` dropped what it had loaded](backups/bug-import_repeats_drop_and_loses_documents.md) | 2027-01-05 | fixed |
+| [A restore compared counts, and not contents](backups/bug-restore-compared-only-counts.md) | 2027-01-05 | fixed |
+| [A restore gave up at once if its routers were down](backups/bug-restore-begun-while-routers-are-down.md) | 2027-01-05 | fixed |
+| [A restored cluster called committed transactions aborted](backups/bug-restore_calls_committed_transactions_aborted.md) | 2027-01-05 | fixed |
+| [A restored transaction committed again](backups/bug-restored_transaction_commits_again.md) | 2027-01-05 | fixed |
+| [A resumed restore exited 0 with collections missing](backups/bug-resumed_restore_skips_missing_collections.md) | 2027-01-05 | fixed |
+| [An export left out `local` and `system.` collections](backups/bug-export_and_import_change_data_silently-reserved-names.md) | 2027-01-05 | fixed |
+| [An import dropped a collection that it could not make again](backups/bug-import-drops-what-it-cannot-make.md) | 2027-01-05 | fixed |
+| [An import left a collection without the TTL on its shard key](backups/bug-import_loses_the_ttl_of_a_shard_key.md) | 2027-01-05 | fixed |
+| [An import replaced empty timestamps](backups/bug-export_and_import_change_data_silently-timestamps.md) | 2027-01-05 | fixed |
+| [An import skipped a collection named `prelude`](backups/bug-export_and_import_change_data_silently-prelude.md) | 2027-01-05 | fixed |
+| [Importing a renamed file replaced the live collection](backups/bug-import_of_a_renamed_file_replaces_the_live_collection.md) | 2027-01-05 | fixed |
+| [Many partial indexes made a backup unrestorable](backups/bug-many-partial-indexes-spoil-a-backup.md) | 2027-01-05 | fixed |
+| [Nested code in a validator stopped every backup](backups/bug-nested_code_in_a_validator_stops_all_backups.md) | 2027-01-05 | fixed |
+| [One deep validator stopped every backup](backups/bug-one_validator_stops_all_backups.md) | 2027-01-05 | fixed |
+| [One view made a whole backup unrestorable](backups/bug-one_view_makes_backup_unrestorable.md) | 2027-01-05 | fixed |
+
+## Catalog
+
+| Page | Date | Status |
+|---|---|---|
+| [A collection that the catalog had forgotten came back in its elections](catalog/bug-forgotten-collection-comes-back.md) | 2027-01-05 | fixed |
+| [A drop was seen before a transaction whose write it took](catalog/bug-drop-seen-before-a-write-that-it-took.md) | 2027-01-05 | fixed |
+| [A dropped name waits for its old group (open)](catalog/bug-dropped_name_waits_for_its_old_group.md) | 2027-01-05 | open |
+| [A failed write was called committed after a drop](catalog/bug-failed_write_is_called_committed_after_a_drop.md) | 2027-01-05 | fixed |
+| [A full catalog stopped reads of a collection that was being renamed](catalog/bug-full_catalog_stops_reads_of_a_renamed_collection.md) | 2027-01-05 | fixed |
+| [A listing missed a collection that a transaction had made](catalog/bug-listing-misses-a-new-collection.md) | 2027-01-05 | fixed |
+| [A match that changed nothing outlived its collection](catalog/bug-unchanged_match_outlives_its_collection.md) | 2027-01-05 | fixed |
+| [A rename ran twice, or answered ok without having run](catalog/bug-rename_misjudges_its_own_outcome.md) | 2027-01-05 | fixed |
+| [A rename spread one group's outage to the others](catalog/bug-rename_spreads_an_outage.md) | 2027-01-05 | fixed |
+| [A rename waited for a group that failed late](catalog/bug-rename_waits_for_a_group_that_fails_late.md) | 2027-01-05 | fixed |
+| [A router's first read of a view waited for the catalog](catalog/bug-first_read_of_a_view_waits_for_the_catalog.md) | 2027-01-05 | fixed |
+| [A snapshot that began at a missing collection saw half of a transaction](catalog/bug-snapshot_of_a_missing_collection_sees_half.md) | 2027-01-05 | fixed |
+| [A snapshot's second read changed when a view took the name, or lost it](catalog/bug-snapshot_changes_when_a_view_takes_the_name.md) | 2027-01-05 | fixed |
+| [A transaction read a view as it was before an acknowledged change](catalog/bug-transaction_reads_a_view_from_before_its_change.md) | 2027-01-05 | fixed |
+| [A view waited while the catalog and its sponsor were both down](catalog/bug-view_waits_for_the_catalog_and_its_sponsor.md) | 2027-01-05 | fixed |
+| [A view was read by a definition that no longer held](catalog/bug-view-read-by-an-earlier-definition.md) | 2027-01-05 | fixed |
+| [A view whose change lost its router needed the catalog for long](catalog/bug-view_left_without_its_sponsor.md) | 2027-01-05 | fixed |
+| [A write that was refused for a view ran later](catalog/bug-write_refused_for_a_view_runs_later.md) | 2027-01-05 | fixed |
+| [An aborted transaction left its collection behind](catalog/bug-aborted_transaction_leaves_its_collection.md) | 2027-01-05 | fixed |
+| [New and missing collections waited for any group](catalog/bug-new_and_missing_collections_wait_for_any_group.md) | 2027-01-05 | fixed |
+| [Views waited for a catalog that was slow, and not silent](catalog/bug-views-wait-for-a-slow-catalog.md) | 2027-01-05 | fixed |
+| [`collMod` and `dropIndexes` stayed half done](catalog/bug-coll_mod_left_half_done.md) | 2027-01-05 | fixed |
+| [`dropDatabase` kept a write and removed a later one](catalog/bug-drop_database_keeps_an_earlier_write.md) | 2027-01-05 | fixed |
+| [`dropDatabase` missed a collection that was renamed meanwhile](catalog/bug-drop_database_misses_renamed_collection.md) | 2027-01-05 | fixed |
+
+## Clocks
+
+| Page | Date | Status |
+|---|---|---|
+| [A clock that jumped behind a new cut hid a write from a transaction](clocks/bug-clock_jump_behind_a_cut_hides_a_write.md) | 2027-01-05 | fixed |
+| [A slow router that had just started stamped dates that expire at once](clocks/bug-slow-router-stamps-before-it-has-heard.md) | 2027-01-05 | fixed |
+| [A transaction saw a later write without one that came through a fast router](clocks/bug-transaction_misses_a_write_through_a_fast_router.md) | 2027-01-05 | fixed |
+| [One clock past the year 2106 used up cluster time](clocks/bug-a_clock_past_2106_uses_up_cluster_time.md) | 2027-01-05 | fixed |
+| [One slow clock expired documents that had just been renewed](clocks/bug-slow_clock_expires_fresh_documents.md) | 2027-01-05 | fixed |
+
+## Indexes
+
+| Page | Date | Status |
+|---|---|---|
+| [A cursor resumed on a half-built index](indexes/bug-cursor_resumes_on_half_built_index.md) | 2027-01-05 | fixed |
+| [A global index lost a keeper's entries for good](indexes/bug-global-index-copied-from-a-successor.md) | 2027-01-05 | fixed |
+| [A refused `createIndexes` left its TTL index](indexes/bug-refused_create_indexes_leaves_a_ttl_index.md) | 2027-01-05 | fixed |
+| [An aborted transaction left its index behind](indexes/bug-aborted_transaction_leaves_its_index.md) | 2027-01-05 | fixed |
+| [One insert logged its collection's definition 63 times](indexes/bug-one_insert_logs_its_definition_for_each_index.md) | 2027-01-05 | fixed |
+| [Two entries of a global index that collided hid a document](indexes/bug-colliding_entries_hide_a_document.md) | 2027-01-05 | fixed |
+| [`$out` threw away its target's new index and validator](indexes/bug-out_discards_new_unique_index.md) | 2027-01-05 | fixed |
+| [`createIndexes` was told that it had failed, though its index lived on in another database](indexes/bug-create_indexes_misses_an_heir_in_another_database.md) | 2027-01-05 | fixed |
+
+## Limits
+
+| Page | Date | Status |
+|---|---|---|
+| [A machine restored with its memory loses writes (open where there is no VM generation ID)](limits/bug-machine_restored_with_its_memory.md) | 2027-01-05 | open |
+| [A parcel of sessions deposed a primary](limits/bug-parcel_of_sessions_deposes_a_primary.md) | 2027-01-05 | fixed |
+| [A relay dropped large messages](limits/bug-relay_drops_large_messages.md) | 2027-01-05 | fixed |
+| [A request that stopped one primary was given to the next](limits/bug-relayed_request_stops_two_primaries.md) | 2027-01-05 | fixed |
+| [A transaction overwrote an acknowledged update after reading a limited cursor](limits/bug-lost_update_after_limited_cursor.md) | 2027-01-05 | fixed |
+| [A transaction's second update of a document stopped its primary](limits/bug-second_update_of_a_document_stops_a_primary.md) | 2027-01-05 | fixed |
+| [Aborted transactions kept huge errors](limits/bug-aborted_transactions_keep_huge_errors.md) | 2027-01-05 | fixed |
+| [Carrying out one decision deposed every primary](limits/bug-one_decision_deposes_every_primary.md) | 2027-01-05 | fixed |
+| [Costly TTL indexes froze every router](limits/bug-costly_ttl_indexes_freeze_every_router.md) | 2027-01-05 | fixed |
+| [Costly TTL indexes in many databases kept a group busy](limits/bug-costly_ttl_indexes_keep_a_group_busy.md) | 2027-01-05 | fixed |
+| [Costly validators made every election last for 20 s](limits/bug-costly_validators_prolong_every_election.md) | 2027-01-05 | fixed |
+| [Failed multi-updates filled a router](limits/bug-failed_multi_updates_fill_a_router.md) | 2027-01-05 | fixed |
+| [Large definitions filled every primary](limits/bug-large_definitions_fill_every_primary.md) | 2027-01-05 | fixed |
+| [Large entries held up heartbeats](limits/bug-large_entries_hold_up_heartbeats.md) | 2027-01-05 | fixed |
+| [Large receipts deposed a primary](limits/bug-large_receipts_depose_a_primary.md) | 2027-01-05 | fixed |
+| [Large replies starved other requests](limits/bug-large_replies_starve_other_requests.md) | 2027-01-05 | fixed |
+| [Large validators filled every router](limits/bug-large_validators_fill_every_router.md) | 2027-01-05 | fixed |
+| [Long `_id`s swelled a member's memory](limits/bug-long_ids_swell_a_members_memory.md) | 2027-01-05 | fixed |
+| [Long batches' receipts deposed a primary](limits/bug-long_batches_receipts_depose_a_primary.md) | 2027-01-05 | fixed |
+| [Long index keys stayed in every member's memory](limits/bug-long_index_keys_stay_in_every_members_memory.md) | 2027-01-05 | fixed |
+| [Making a key escaped the work budget](limits/bug-encoding_a_key_escapes_the_work_budget.md) | 2027-01-05 | fixed |
+| [One `createIndexes` froze a router](limits/bug-create_indexes_freezes_a_router.md) | 2027-01-05 | fixed |
+| [One `find` beside prepared increments stopped a primary](limits/bug-find_beside_prepared_increments_stops_a_primary.md) | 2027-01-05 | fixed |
+| [One deep update destroyed a group](limits/bug-one_deep_update_destroys_a_group.md) | 2027-01-05 | fixed |
+| [Open transactions filled a primary's memory](limits/bug-open_transactions_fill_a_primary.md) | 2027-01-05 | fixed |
+| [Pipelined commands froze a router](limits/bug-pipelined_commands_freeze_a_router.md) | 2027-01-05 | fixed |
+| [Prepared transactions deposed every successor](limits/bug-prepared_transactions_depose_every_successor.md) | 2027-01-05 | fixed |
+| [Reads that waited for prepared increments froze the new primary](limits/bug-prepared_increments_freeze_the_new_primary.md) | 2027-01-05 | fixed |
+| [Shard keys of tiny decimals deposed a primary](limits/bug-costly_shard_keys_depose_a_primary.md) | 2027-01-05 | fixed |
+| [Small validators filled every primary](limits/bug-small_validators_fill_every_primary.md) | 2027-01-05 | fixed |
+| [Ten costly partial indexes kept a group electing](limits/bug-costly_partial_indexes_depose_every_primary.md) | 2027-01-05 | fixed |
+
+## Lost groups
+
+| Page | Date | Status |
+|---|---|---|
+| [A catalog that was vouched for on old disks gave out collection ids again](lost-groups/bug-vouched-catalog-reuses-collection-ids.md) | 2027-01-05 | fixed |
+| [A change of shard key that a lost group had refused left a second copy of its document](lost-groups/bug-lost_refusal_copies_a_document.md) | 2027-01-05 | fixed |
+| [A handover was undone when its donor was lost](lost-groups/bug-handover-lost-with-its-donor.md) | 2027-01-05 | fixed |
+| [A lease vouched for the absence of a twin](lost-groups/bug-lease_vouches_for_an_absent_twin.md) | 2027-01-05 | fixed |
+| [A lost group's commits were called aborted](lost-groups/bug-lost_group_calls_its_commits_aborted.md) | 2027-01-05 | fixed |
+| [A lost group's word that a collection was empty hid its successor's documents](lost-groups/bug-lost-groups-word-hides-writes.md) | 2027-01-05 | fixed |
+| [A read that spanned a loss saw half of a transaction](lost-groups/bug-read-sees-half-across-a-loss.md) | 2027-01-05 | fixed |
+| [A retry applied twice after a rename to a forgotten name](lost-groups/bug-rename-to-a-forgotten-name-misses-a-loss.md) | 2027-01-05 | fixed |
+| [A retry applied twice, once the group with its receipt was lost](lost-groups/bug-retry_applies_twice_once_its_receipt_is_lost.md) | 2027-01-05 | fixed |
+| [A retry under a reused name applied twice after a loss](lost-groups/bug-retry_under_a_reused_name_applies_twice_after_a_loss.md) | 2027-01-05 | fixed |
+| [A router that has not heard of a vouching counts forgotten losses](lost-groups/bug-cut_off_router_counts_forgotten_losses.md) | 2027-01-05 | fixed |
+| [A second vouching for the same disks used the same terms](lost-groups/bug-second_vouching_reuses_terms.md) | 2027-01-05 | fixed |
+| [A vouched catalog forgets a refusal](lost-groups/bug-vouching_forgets_a_refusal.md) | 2027-01-05 | fixed |
+| [A vouched sponsor was believed by a router that had not heard its term](lost-groups/bug-vouched-sponsor-is-believed-before-its-term-is-known.md) | 2027-01-05 | fixed |
+| [A write that was not retryable applied twice, once its group was lost](lost-groups/bug-plain-write-applies-twice-after-a-loss.md) | 2027-01-05 | fixed |
+| [A write that went on without its seats applied twice after a loss](lost-groups/bug-unseated_retry_applies_twice_after_a_loss.md) | 2027-01-05 | fixed |
+| [A write that went on without its seats is called aborted after a loss (open if its router dies too)](lost-groups/bug-unseated_write_is_called_aborted_after_a_loss.md) | 2027-01-05 | partly fixed |
+| [Accepting one group's loss aborted an acknowledged transaction in another](lost-groups/bug-lost_group_aborts_an_acknowledged_transaction.md) | 2027-01-05 | fixed |
+| [After the loss of a cluster's only group, its commits were called aborted](lost-groups/bug-only_groups_loss_calls_its_commits_aborted.md) | 2027-01-05 | fixed |
+| [An ID that is used again after a loss is called aborted (open unless its status was asked first)](lost-groups/bug-id_used_again_after_a_loss_is_called_aborted.md) | 2027-01-05 | partly fixed |
+| [Half of a transaction committed, once the group that had dropped it was lost](lost-groups/bug-lost_refusal_commits_half_of_a_transaction.md) | 2027-01-05 | fixed |
+| [Losses that a vouched catalog had forgotten hid the next one](lost-groups/bug-forgotten-losses-hide-the-next.md) | 2027-01-05 | fixed |
+| [Seats stayed wrong after a group had lost its disks](lost-groups/bug-seats-after-lost-disks.md) | 2027-01-05 | fixed |
+| [Vouching as advised left the group down](lost-groups/bug-vouching_as_advised_leaves_the_group_down.md) | 2027-01-08 | fixed |
+
+## Operations
+
+| Page | Date | Status |
+|---|---|---|
+| [A commit's first vote left its other groups unattended](operations/bug-first-vote-leaves-the-other-groups-unattended.md) | 2027-01-05 | fixed |
+| [A deep comment hid a router from `killOp`](operations/bug-deep_comment_hides_a_router_from_kill_op.md) | 2027-01-05 | fixed |
+| [A group that replaced a lost one answered for times before it was formed](operations/bug-successor-answers-for-an-earlier-time.md) | 2027-01-05 | fixed |
+| [A group told of all its collections in one message](operations/bug-usage-unpaged.md) | 2027-01-05 | fixed |
+| [A new client got errors from a restart](operations/bug-new_client_gets_errors_from_a_restart.md) | 2027-01-05 | fixed |
+| [A reader cut a router off from a group](operations/bug-reader_cuts_a_router_off_from_a_group.md) | 2027-01-05 | fixed |
+| [A stalled change gave a lost group's successor a stale definition](operations/bug-stalled_change_misleads_a_successor.md) | 2027-01-05 | fixed |
+| [Three expressions answered as MongoDB 6.0, to clients that were told 8.0](operations/bug-announces-8-and-follows-6.md) | 2027-01-05 | fixed |
+
+## Queries
+
+| Page | Date | Status |
+|---|---|---|
+| [A `$jsonSchema` rule on a dotted name checked nothing](queries/bug-wrong_answers_validators_and_views-dotted-names.md) | 2027-01-05 | fixed |
+| [A copied document forgot a removed field's place](queries/bug-copied_document_forgets_a_removed_fields_place.md) | 2027-01-05 | fixed |
+| [A decimal `$log` missed whole answers](queries/bug-wrong_answers_expressions-decimal-log.md) | 2027-01-05 | fixed |
+| [A field that was removed and set again went last](queries/bug-wrong_answers_admitted-field-order.md) | 2027-01-05 | fixed |
+| [A filter that excluded its own shard key lost its receipt](queries/bug-filter_that_excludes_its_own_shard_key.md) | 2027-01-05 | fixed |
+| [A find that gave no hint was told that its hint was bad](queries/bug-dropped-index-blamed-on-a-hint.md) | 2027-01-05 | fixed |
+| [A hint narrowed a query by another index than it read](queries/bug-hint_by_pattern_narrows_with_another_index.md) | 2027-01-05 | fixed |
+| [A request that could match no key waited for one particular group](queries/bug-empty_filter_waits_for_one_group.md) | 2027-01-05 | fixed |
+| [A server-made `_id` had a random time](queries/bug-wrong_answers_updates-made-id.md) | 2027-01-05 | fixed |
+| [A sparse index missed documents with arrays](queries/bug-wrong_answers_indexes-sparse.md) | 2027-01-05 | fixed |
+| [A validator that named `$$NOW` refused every document](queries/bug-validator-that-names-now.md) | 2027-01-05 | fixed |
+| [An aggregation put a removed field last](queries/bug-aggregation_forgets_a_removed_fields_place.md) | 2027-01-05 | fixed |
+| [An ambiguous hint took the oldest index](queries/bug-wrong_answers_indexes-ambiguous-hint.md) | 2027-01-05 | fixed |
+| [An upsert with `$expr` inserted duplicates](queries/bug-wrong_answers_updates-upsert-with-expr.md) | 2027-01-05 | fixed |
+| [Date arithmetic was out by an hour, or a millisecond](queries/bug-wrong_answers_dates-arithmetic.md) | 2027-01-05 | fixed |
+| [Names that were given twice](queries/bug-wrong_answers_expressions-repeated-names.md) | 2027-01-05 | fixed |
+| [Text beyond a decimal's range converted](queries/bug-wrong_answers_expressions-decimal-range.md) | 2027-01-05 | fixed |
+| [The calendar ended before 9999-12-31](queries/bug-wrong_answers_dates-last-day.md) | 2027-01-05 | fixed |
+| [The sort of one match differs from MongoDB's](queries/bug-sort_of_one_match_differs_from_mongodb.md) | 2027-01-05 | fixed |
+| [Writes that MongoDB refuses were carried out](queries/bug-writes-that-mongodb-refuses.md) | 2027-01-05 | fixed |
+| [`$currentDate` gave documents the same timestamp](queries/bug-wrong_answers_updates-timestamps.md) | 2027-01-05 | fixed |
+| [`$getField` read `$$ROOT`](queries/bug-wrong_answers_expressions-get-field.md) | 2027-01-05 | fixed |
+| [`$graphLookup` returned one of two documents that share an `_id`](queries/bug-graph-lookup-drops-twins.md) | 2027-01-05 | fixed |
+| [`$merge` inserted a dotted name as one field](queries/bug-wrong_answers_updates-merge-dotted.md) | 2027-01-05 | fixed |
+| [`$merge` stored `Timestamp(0, 0)`](queries/bug-wrong_answers_admitted-merge-timestamps.md) | 2027-01-05 | fixed |
+| [`$natural` order was that of `_id`](queries/bug-wrong_answers_admitted-natural-order.md) | 2027-01-05 | fixed |
+| [`$topN` ordered arrays otherwise than MongoDB](queries/bug-top-n-and-arrays.md) | 2027-01-05 | fixed |
+| [`\p{Lu}` matched small letters](queries/bug-wrong_answers_expressions-case-property.md) | 2027-01-05 | fixed |
+| [`collMod` dropped a view's pipeline](queries/bug-wrong_answers_validators_and_views-view-pipeline.md) | 2027-01-05 | fixed |
+| [`collStats` counted a moving range twice](queries/bug-coll_stats_counts_a_moving_range_twice.md) | 2027-01-05 | fixed |
+| [`collStats` counted a write that was then rolled back](queries/bug-coll_stats_counts_a_write_that_rolls_back.md) | 2027-01-05 | fixed |
+| [`collStats` counted none or a part of an acknowledged commit](queries/bug-coll_stats_counts_part_of_a_commit.md) | 2027-01-05 | fixed |
+| [`collStats` read each group at its own time](queries/bug-coll-stats-reads-each-group-at-its-own-time.md) | 2027-01-05 | fixed |
+| [`dbStats` counted half of a transaction](queries/bug-db_stats_counts_half_of_a_transaction.md) | 2027-01-05 | fixed |
+| [`nModified` was 0 for a replacement without `_id`](queries/bug-wrong_answers_admitted-replacement-count.md) | 2027-01-05 | fixed |
+| [`onError` replaced good dates](queries/bug-wrong_answers_dates-unread-forms.md) | 2027-01-05 | fixed |
+| [`system.views` and `admin.system.users` read as empty](queries/bug-wrong_answers_validators_and_views-system-collections.md) | 2027-01-05 | fixed |
+
+## Replication
+
+| Page | Date | Status |
+|---|---|---|
+| [A laggard that knew of lost writes kept quiet about them](replication/bug-laggard_keeps_quiet_about_lost_writes.md) | 2027-01-05 | fixed |
+| [A machine that had been frozen stamped early dates](replication/bug-frozen_machine_stamps_early_as_it_thaws.md) | 2027-01-05 | fixed |
+| [A machine that returned after its name was taken voted at once](replication/bug-old_machine_returns_after_its_name_was_taken.md) | 2027-01-05 | fixed |
+| [A reboot during `cluster replace` stopped the group](replication/bug-reboot_during_replace_stops_the_group.md) | 2027-01-05 | fixed |
+| [A replaced member's disk was called disposable, though it held writes that were given up](replication/bug-replaced-member-is-called-disposable.md) | 2027-01-05 | fixed |
+| [A replacement that was refused took effect](replication/bug-refused-replacement-takes-effect.md) | 2027-01-05 | fixed |
+| [A slow router stamped early dates while a member was down](replication/bug-slow_router_stamps_early_with_a_member_down.md) | 2027-01-05 | fixed |
+| [An election in the catalog stalled healthy groups](replication/bug-catalog_election_stalls_healthy_groups.md) | 2027-01-05 | fixed |
+| [Members that were equally starved passed the lead around](replication/bug-equally_starved_members_pass_the_lead_around.md) | 2027-01-05 | fixed |
+| [No view could be read while the catalog elected](replication/bug-views_stall_while_the_catalog_elects.md) | 2027-01-05 | fixed |
+| [One fast machine expired documents early](replication/bug-one_fast_machine_expires_documents_early.md) | 2027-01-05 | fixed |
+| [Replacing a well member could leave a write on one disk](replication/bug-replacing_a_well_member_leaves_one_copy.md) | 2027-01-05 | fixed |
+| [Write skew got past a common counter when a collection was replaced](replication/bug-write_skew_when_a_collection_is_replaced.md) | 2027-01-05 | fixed |
+| [`--new-group` was believed of an emptied member](replication/bug-new-group-on-an-emptied-member.md) | 2027-01-05 | fixed |
+| [`cluster replace` deleted the directory of a live member](replication/bug-replace-deletes-a-live-member.md) | 2027-01-05 | fixed |
+
+## Retries
+
+| Page | Date | Status |
+|---|---|---|
+| [A `create`, or the `drop` of a view, could run twice](retries/bug-create-and-drop-of-a-view-ran-twice.md) | 2027-01-05 | fixed |
+| [A batch that had stopped went on in a late copy](retries/bug-stopped_batch_goes_on_in_a_late_copy.md) | 2027-01-05 | fixed |
+| [A batch that stopped at its first statement was called committed](retries/bug-stopped-batch-is-called-committed.md) | 2027-01-05 | fixed |
+| [A copy with an old route was told "no match" though the write had run](retries/bug-old-route-recalls-a-miss.md) | 2027-01-05 | fixed |
+| [A group's removal failed a write to a missing collection](retries/bug-removal-fails-a-miss.md) | 2027-01-05 | fixed |
+| [A late copy of an insert made its collection again](retries/bug-late_retry_makes_a_dropped_collection_again.md) | 2027-01-05 | fixed |
+| [A paused refusal disagreed with a miss](retries/bug-paused_refusal_disagrees_with_a_miss.md) | 2027-01-05 | fixed |
+| [A refusal was called final though a group had not stored it](retries/bug-refusal-that-a-group-never-stored.md) | 2027-01-05 | fixed |
+| [A refused retryable insert took effect later, and an applied one was refused](retries/bug-refused_insert_takes_effect_later.md) | 2027-01-05 | fixed |
+| [A retry applied again once its dropped name was forgotten](retries/bug-retry_after_a_name_is_forgotten_applies_twice.md) | 2027-01-05 | fixed |
+| [A retry failed at its own `$$NOW`, though the write was applied](retries/bug-retry_fails_at_its_own_now.md) | 2027-01-05 | fixed |
+| [A retry repeated an insert whose `_id` was made for an old route](retries/bug-retry-repeats-an-insert-whose-id-was-made-early.md) | 2027-01-05 | fixed |
+| [A retry that outlived its receipt applied again after a move](retries/bug-expired_retry_applies_twice.md) | 2027-01-05 | fixed |
+| [A retryable write can take a transaction's number while its seats are down (open)](retries/bug-retryable_write_takes_a_number_without_its_seats.md) | 2027-01-05 | open |
+| [A retryable write took a transaction's number](retries/bug-retryable_write_takes_a_transactions_number.md) | 2027-01-05 | partly fixed |
+| [A session that nobody had heard of was `aborted`, and then committed](retries/bug-status_of_an_unheard_session_says_aborted.md) | 2027-01-05 | fixed |
+| [A status query failed the retry of a miss that a group slept through](retries/bug-status_fails_the_retry_of_a_miss_that_a_group_slept_through.md) | 2027-01-05 | fixed |
+| [A status turned from `aborted` to `committed`, and back](retries/bug-status_turns_from_aborted_to_committed.md) | 2027-01-05 | fixed |
+| [A unique key was seen in two documents between the turns of a commit](retries/bug-unique_key_seen_twice_between_turns.md) | 2027-01-05 | fixed |
+| [A wide listing of receipts held a primary](retries/bug-wide-listing-of-receipts-holds-a-primary.md) | 2027-01-05 | fixed |
+| [A write that had run was refused, once its name was a view's](retries/bug-retry-refused-once-its-name-is-a-view.md) | 2027-01-05 | fixed |
+| [A write that was not retryable could apply twice, or deny that it had applied](retries/bug-plain-write-applies-twice-across-sharding.md) | 2027-01-05 | fixed |
+| [A write was told "no match" though a copy had run in a new group](retries/bug-miss-overlooks-a-new-group.md) | 2027-01-05 | fixed |
+| [After a status query and a drop, an applied write's retry failed](retries/bug-status_then_a_drop_fails_an_applied_retry.md) | 2027-01-05 | fixed |
+| [After a status query and a move, an applied write's retry failed](retries/bug-status_then_a_move_fails_an_applied_retry.md) | 2027-01-05 | fixed |
+| [Every session that had ever written made moves slower](retries/bug-expired_sessions_slow_every_move.md) | 2027-01-05 | fixed |
+| [Many sessions kept a drain from ending](retries/bug-many_sessions_keep_a_drain_from_ending.md) | 2027-01-05 | fixed |
+| [One transaction ID committed twice](retries/bug-one_transaction_id_commits_twice.md) | 2027-01-05 | fixed |
+| [Two copies were refused, and a third went on](retries/bug-outranked-miss-is-found-later.md) | 2027-01-05 | fixed |
+| [Writes that found no collection kept it from being made](retries/bug-misses_keep_a_collection_from_being_made.md) | 2027-01-05 | fixed |
+
+## Security
+
+| Page | Date | Status |
+|---|---|---|
+| [A committed transaction was `aborted` to every other user](security/bug-status_says_aborted_to_another_user.md) | 2027-01-05 | fixed |
+| [A cursor outlived its user's roles](security/bug-cursor_outlives_its_users_roles.md) | 2027-01-05 | fixed |
+| [A dropped user kept a user's allowance](security/bug-dropped_user_keeps_a_users_allowance.md) | 2027-01-05 | fixed |
+| [A late write brought a dropped user back](security/bug-late_create_user_brings_a_user_back.md) | 2027-01-05 | fixed |
+| [A router that was cut off from the catalog honoured revoked roles for ever](security/bug-cut_off_router_honours_revoked_roles.md) | 2027-01-05 | fixed |
+| [A stranger pinned a router's memory](security/bug-stranger_pins_router_memory.md) | 2027-01-05 | fixed |
+| [A verdict was taken for another user's session](security/bug-verdict-is-taken-for-another-users-session.md) | 2027-01-05 | fixed |
+| [A web page could vouch for a node](security/bug-web_page_vouches_for_a_node.md) | 2027-01-05 | fixed |
+| [One database's owner could end any user's transactions](security/bug-tenant_kills_any_users_sessions.md) | 2027-01-05 | fixed |
+| [One database's users filled a router](security/bug-one_databases_users_fill_every_router.md) | 2027-01-05 | fixed |
+| [`--replace-users` kept `customData` that the backup lacked](security/bug-replaced_user_keeps_custom_data.md) | 2027-01-05 | fixed |
+| [`/ready` told a stranger why](security/bug-ready_tells_a_stranger_why.md) | 2027-01-05 | fixed |
+| [`dbAdmin` was shown documents](security/bug-db_admin_is_shown_documents.md) | 2027-01-05 | fixed |
+
+## Sharding
+
+| Page | Date | Status |
+|---|---|---|
+| [A `shardCollection` that met an outage left its index behind](sharding/bug-sharding_in_an_outage_leaves_its_index.md) | 2027-01-05 | fixed |
+| [A `shardCollection` whose router died stayed half done](sharding/bug-sharding-left-by-a-dead-router.md) | 2027-01-05 | fixed |
+| [A change of shard key failed after a move that was long over](sharding/bug-shard-key-change-fails-after-an-old-move.md) | 2027-01-05 | fixed |
+| [A change of shard key moved the snapshot without checking its own command](sharding/bug-shard_key_change_moves_snapshot_unchecked.md) | 2027-01-05 | fixed |
+| [A change of shard key was refused as a duplicate of its own document](sharding/bug-overtaken_change_of_shard_key_reports_a_duplicate.md) | 2027-01-05 | fixed |
+| [A collection that was made in a removed group could not be read](sharding/bug-collection_made_in_a_removed_group_cannot_be_read.md) | 2027-01-05 | fixed |
+| [A cursor died after 256 moves](sharding/bug-cursor_dies_after_256_moves.md) | 2027-01-05 | fixed |
+| [A cursor on one `_id` could repeat its document after a failover](sharding/bug-cursor_repeats_a_document_after_an_unreplicated_twin.md) | 2027-01-05 | fixed |
+| [A divided `$in` missed undefined shard keys](sharding/bug-split_list_misses_undefined_shard_keys.md) | 2027-01-05 | fixed |
+| [A full catalog stranded a move, which stopped backups and its collection](sharding/bug-full_catalog_strands_a_move.md) | 2027-01-05 | fixed |
+| [A global index hid a document that was upserted over an orphan](sharding/bug-upsert_over_an_orphan_is_not_posted.md) | 2027-01-05 | fixed |
+| [A group that replaced a lost one served routes and views that were stale](sharding/bug-successor_serves_a_stale_route.md) | 2027-01-05 | fixed |
+| [A group that was left joining was needed, unlisted and could not be removed](sharding/bug-group-left-joining.md) | 2027-01-05 | fixed |
+| [A group with full disks could not be removed, nor freed by a drop](sharding/bug-full_group_cannot_be_removed.md) | 2027-01-05 | fixed |
+| [A lost keeper's successor hid other groups' documents while it joined](sharding/bug-joining-keeper-hides-documents.md) | 2027-01-05 | fixed |
+| [A move and a rename starved each other](sharding/bug-move_and_rename_starve_each_other.md) | 2027-01-05 | fixed |
+| [A move failed when a donor was removed](sharding/bug-move-fails-when-a-donor-is-removed.md) | 2027-01-05 | fixed |
+| [A move waits for a pin in another range (open after a second election)](sharding/bug-move_waits_for_a_pin_in_another_range.md) | 2027-01-05 | partly fixed |
+| [A move's recipient waited for its donor](sharding/bug-recipient_waits_for_its_donor.md) | 2027-01-05 | fixed |
+| [A range could move to a group whose build of an index had failed](sharding/bug-move-to-a-failed-index.md) | 2027-01-05 | fixed |
+| [A range move changed which twin a read or a write by `_id` met](sharding/bug-move_changes_which_twin_is_read.md) | 2027-01-05 | fixed |
+| [A range move stopped an `updateMany` whose matches shared an `_id`](sharding/bug-move_stops_update_many_half_way.md) | 2027-01-05 | fixed |
+| [A range moved from under a prepared pin](sharding/bug-range_leaves_a_prepared_pin.md) | 2027-01-05 | fixed |
+| [A range moved from under a shard key that a transaction had used and left](sharding/bug-range_leaves_a_key_that_was_passed_through.md) | 2027-01-05 | fixed |
+| [A removed donor seemed to have kept its range](sharding/bug-removed-donor-seems-to-keep-its-range.md) | 2027-01-05 | fixed |
+| [A rename during `shardCollection` left the key behind](sharding/bug-rename_during_sharding_leaves_key_behind.md) | 2027-01-05 | fixed |
+| [A rename during a drain destroyed its collection](sharding/bug-rename_during_drain_loses_collection.md) | 2027-01-05 | fixed |
+| [A router read a removed group's ranges from the group that was formed in its place](sharding/bug-removed_group_formed_again_is_believed.md) | 2027-01-05 | fixed |
+| [A shared increment could change a shard key that was being given](sharding/bug-shared_increment_changes_a_coming_shard_key.md) | 2027-01-05 | fixed |
+| [A shared increment's guard was false at the snapshot that its transaction moved to](sharding/bug-shared_guard_is_false_at_the_moved_snapshot.md) | 2027-01-05 | fixed |
+| [A stale route waited for the group that a range had left](sharding/bug-stale_route_waits_for_a_former_owner.md) | 2027-01-05 | fixed |
+| [A transaction missed a twin that it had itself brought into a group](sharding/bug-transaction_misses_its_own_twin.md) | 2027-01-05 | fixed |
+| [A twin's change of shard key failed or not, by where ranges lived](sharding/bug-twins_fail_a_copy_or_a_new_shard_key.md) | 2027-01-05 | fixed |
+| [A write that was reported aborted became committed while a group was added](sharding/bug-aborted-write-misses-in-a-joining-group.md) | 2027-01-05 | fixed |
+| [A write to a twin stopped an `updateMany`, which then reported no change](sharding/bug-write_to_a_twin_stops_update_many.md) | 2027-01-05 | fixed |
+| [An insert was refused for the shard key of a dropped collection](sharding/bug-insert-refused-for-a-dropped-shard-key.md) | 2027-01-05 | fixed |
+| [Moves and index builds gave way to load for ever](sharding/bug-moves_give_way_for_ever.md) | 2027-01-05 | fixed |
+| [Racing upserts by `_id` both inserted, and a move then showed the other](sharding/bug-racing_upserts_then_a_move_go_backwards.md) | 2027-01-05 | fixed |
+| [Renames kept a drain from ending](sharding/bug-renames_starve_a_drain.md) | 2027-01-05 | fixed |
+| [Renames starved listings and `removeShard`](sharding/bug-renames_starve_listings_and_drains.md) | 2027-01-05 | fixed |
+| [`add-group` could not be repeated after a crash](sharding/bug-add_group_cannot_be_repeated_after_a_crash.md) | 2027-01-05 | fixed |
+| [`addShard` accepted a group that held another catalog's collections](sharding/bug-add_shard_accepts_a_group_that_holds_data.md) | 2027-01-05 | fixed |
+| [`addShard` accepted a list that lacked members, or had two swapped](sharding/bug-add_shard_accepts_a_group_it_will_lose.md) | 2027-01-05 | fixed |
+| [`cluster remove-group` drained another cluster's group](sharding/bug-remove_group_asks_another_cluster.md) | 2027-01-05 | fixed |
+| [`shardCollection` and a drain undid each other for ever](sharding/bug-sharding_and_draining_never_end.md) | 2027-01-05 | fixed |
+| [`updateMany` and `deleteMany` skipped a document, by a route from before the sharding](sharding/bug-update_many_by_a_route_from_before_sharding.md) | 2027-01-05 | fixed |
+
+## Storage
+
+| Page | Date | Status |
+|---|---|---|
+| [A compaction swept by a horizon that a crash could take back](storage/bug-sweep-by-an-unflushed-horizon.md) | 2027-01-05 | fixed |
+| [A first start that failed erased acknowledged writes](storage/bug-failed_first_start_erases_acknowledged_writes.md) | 2027-01-05 | fixed |
+| [A log file was missing for a moment while it was set aside](storage/bug-log-file-missing-while-it-is-set-aside.md) | 2027-01-05 | fixed |
+| [A member served another group's store as its own](storage/bug-another_groups_store_is_trusted.md) | 2027-01-05 | fixed |
+| [A member that had been away had no room to resync](storage/bug-lagging_member_has_no_room_to_resync.md) | 2027-01-05 | fixed |
+| [A member whose disk filled as it installed a copy waited for space for ever](storage/bug-failed_install_waits_for_space_for_ever.md) | 2027-01-05 | fixed |
+| [A primary whose store could write nothing kept the lead](storage/bug-primary_with_a_stuck_store_keeps_the_lead.md) | 2027-01-05 | fixed |
+| [A read error at the start erased the store](storage/bug-passing_read_error_at_start_erases_the_store.md) | 2027-01-05 | fixed |
+| [A read error passed for the end of the log](storage/bug-unreadable_log_segment_passes_as_sound.md) | 2027-01-05 | fixed |
+| [A resync copied the same rot for ever](storage/bug-resync_copies_the_same_rot_for_ever.md) | 2027-01-05 | fixed |
+| [A store never resumed after a quota](storage/bug-store_never_resumes_after_a_quota.md) | 2027-01-05 | fixed |
+| [A stored term below the last entry's panicked a member](storage/bug-stored-term-below-its-entries.md) | 2027-01-05 | fixed |
+| [An old disk that came back with its old mark voted at once](storage/bug-old_disk_restored_with_its_mark.md) | 2027-01-05 | fixed |
+| [Commits used up the disk reserve, and then reads stopped](storage/bug-commits_overrun_the_disk_reserve.md) | 2027-01-05 | fixed |
+| [One backup's full disk filled the other two with log](storage/bug-one_full_disk_fills_the_other_two.md) | 2027-01-05 | fixed |
+| [One disk from before a rebuild took its group over](storage/bug-disk_from_before_a_rebuild_takes_over.md) | 2027-01-05 | fixed |
+| [One flipped bit in the MANIFEST hung a node](storage/bug-flipped_bit_in_manifest_hangs_a_node.md) | 2027-01-05 | fixed |
+| [Rot could gather unseen in a quiet group's logs](storage/bug-rot_gathers_unseen_in_quiet_logs.md) | 2027-01-05 | fixed |
+
+## Transactions
+
+| Page | Date | Status |
+|---|---|---|
+| [A busy counter never caught up after a pause](transactions/bug-hot_counter_never_recovers_from_a_pause.md) | 2027-01-05 | fixed |
+| [A commit that only its pins outlived was called aborted](transactions/bug-commit_that_only_pins_outlive_is_called_aborted.md) | 2027-01-05 | fixed |
+| [A failed `updateMany` did not count what its first request had changed](transactions/bug-update-many-does-not-count-its-first-copy.md) | 2027-01-05 | fixed |
+| [A full router left documents locked](transactions/bug-full_router_leaves_documents_locked.md) | 2027-01-05 | fixed |
+| [A join too large to hold back waited for a group that it did not read](transactions/bug-large_join_waits_for_unrelated_group.md) | 2027-01-05 | fixed |
+| [A join waited for a group that it did not read](transactions/bug-join_waits_for_unrelated_group.md) | 2027-01-05 | fixed |
+| [A large join waited for a stranded write](transactions/bug-large_join_waits_for_a_stranded_write.md) | 2027-01-05 | fixed |
+| [A prepared increment held up searches for other documents](transactions/bug-stuck_increment_blocks_other_documents.md) | 2027-01-05 | fixed |
+| [A router that was cut off from a group saw a later write without an earlier one](transactions/bug-cut_off_router_sees_later_write_without_earlier.md) | 2027-01-05 | fixed |
+| [A scan that waited for a lost group missed a document that had left it](transactions/bug-scan-joins-a-successor-to-older-pages.md) | 2027-01-05 | fixed |
+| [A shared counter spread an outage to other documents](transactions/bug-shared_counter_spreads_an_outage.md) | 2027-01-05 | fixed |
+| [A shared increment turned `$currentDate` back](transactions/bug-shared_increment_turns_current_date_back.md) | 2027-01-05 | fixed |
+| [A snapshot that began in `config` read at time zero](transactions/bug-snapshot_begun_in_config_reads_at_time_zero.md) | 2027-01-05 | fixed |
+| [A sorted findAndModify never returned while its first document was busy](transactions/bug-sorted_find_and_modify_never_ends.md) | 2027-01-05 | fixed |
+| [A sorted write starved behind a run of long transactions](transactions/bug-sorted_write_starves_behind_long_transactions.md) | 2027-01-05 | fixed |
+| [A transaction committed after `TransientTransactionError`](transactions/bug-transient_error_then_half_commits.md) | 2027-01-05 | fixed |
+| [A transaction hid a document from itself, by writing over its orphan](transactions/bug-transaction_writes_over_what_its_snapshot_shows.md) | 2027-01-05 | fixed |
+| [A transaction saw a later write without an earlier one](transactions/bug-transaction_sees_later_write_without_earlier.md) | 2027-01-05 | fixed |
+| [A transaction that was reported aborted committed in a lost group's successor](transactions/bug-aborted_transaction_commits_in_a_successor.md) | 2027-01-05 | fixed |
+| [A transaction with one slow batch was wounded for ever](transactions/bug-slow_statement_is_wounded_for_ever.md) | 2027-01-05 | fixed |
+| [A write that gave its shard key in `$expr` waited for an unrelated group](transactions/bug-write_by_expr_waits_for_unrelated_group.md) | 2027-01-05 | fixed |
+| [A write that kept being overtaken got a write conflict](transactions/bug-overtaken_write_gets_a_conflict.md) | 2027-01-05 | fixed |
+| [An aborted transaction's commit was acknowledged, if a write took its number](transactions/bug-commit_is_acknowledged_for_a_write_that_took_its_number.md) | 2027-01-05 | fixed |
+| [An interrupted launcher left a process that it could not find](transactions/bug-launcher-leaves-a-process-it-cannot-find.md) | 2027-01-05 | fixed |
+| [An upsert never returned if its new `_id` or unique key belonged to a busy document](transactions/bug-upsert_of_a_busy_id_never_ends.md) | 2027-01-05 | fixed |
+| [Node's recipe named the previous transaction](transactions/bug-node_recipe_names_the_previous_transaction.md) | 2027-01-05 | fixed |
+| [Parallel statements through two routers committed half of a transaction](transactions/bug-parallel_statements_through_two_routers_half_commit.md) | 2027-01-05 | fixed |
+| [Scans that waited for one group blocked reads of the others](transactions/bug-waiting_scans_block_reads_in_healthy_groups.md) | 2027-01-05 | fixed |
+| [The right of way made a whole collection wait for idle transactions](transactions/bug-right_of_way_waits_for_idle_transactions.md) | 2027-01-05 | fixed |
+| [The same `findOne` gave two documents in one transaction](transactions/bug-find_one_changes_inside_transaction.md) | 2027-01-05 | fixed |
+| [Transactions that shared a counter never committed](transactions/bug-sharing_transactions_never_commit.md) | 2027-01-05 | fixed |
+| [Two kinds of write needed a group that they did not touch](transactions/bug-writes_need_an_unrelated_group.md) | 2027-01-05 | fixed |
+| [Writes that were given up came back by a copy, and cost those acknowledged since](transactions/bug-given_up_writes_come_back_by_a_copy.md) | 2027-01-05 | fixed |
+| [`updateMany` and `deleteMany` never ended beside a document that kept moving](transactions/bug-update_many_never_ends_beside_a_busy_document.md) | 2027-01-08 | fixed |

@@ -1,0 +1,162 @@
+# Decisions
+
+<!-- Generated by scripts/journal.py from each page's first lines. -->
+
+The problem, the options that were tried, and why one was chosen.
+
+## Backups
+
+| Page | Date | Status |
+|---|---|---|
+| [Backups are snapshot reads](backups.md) | 2027-01-04 | current |
+| [Every state can be backed up, and every backup restores](every-backup-restores.md) | 2027-01-04 | current |
+| [Checking a backup in one pass](checking-a-backup-in-one-pass.md) | 2027-01-08 | current |
+| [Importing: whole, or not at all](importing-whole-or-not-at-all.md) | 2027-01-08 | current |
+| [Restoring only what a lost group held](restoring-a-lost-group.md) | 2027-01-08 | current |
+| [What a restore in place says of the commits that it erases](erased-commits.md) | 2027-01-08 | current |
+
+## Indexes
+
+| Page | Date | Status |
+|---|---|---|
+| [Choosing indexes, and figures that cost little](planner.md) | 2027-01-04 | current |
+| [Entries written first, or in the same transaction](written-first-or-together.md) | 2027-01-04 | current |
+| [Global indexes that only choose groups](global-indexes.md) | 2027-01-04 | current |
+| [Writes whose keepers are all down](lost-keepers.md) | 2027-01-04 | current |
+
+## Operations
+
+| Page | Date | Status |
+|---|---|---|
+| [Nothing grows without bound, but status](bounds.md) | 2027-01-04 | current |
+| [One request fails alone](containment.md) | 2027-01-04 | current |
+| [Watching a cluster](watching.md) | 2027-01-04 | current |
+| [A randomised test that looks for one order](randomised-orders.md) | 2027-01-05 | current |
+| [The promises at 59a52e3](promises-at-59a52e3.md) | 2027-01-08 | current |
+
+## Queries
+
+| Page | Date | Status |
+|---|---|---|
+| [Answers that were silently different](same-answers.md) | 2027-01-04 | current |
+| [Documents stay as bytes](raw-documents.md) | 2027-01-04 | current |
+| [Pipelines: joins, partial groups and one memory budget](pipelines.md) | 2027-01-04 | current |
+| [Loops within loops](loops-within-loops.md) | 2027-01-08 | current |
+| [MongoDB 8 is the reference](mongodb-8-is-the-reference.md) | 2027-01-08 | current |
+
+## Replication
+
+| Page | Date | Status |
+|---|---|---|
+| [Failover, and what replication costs](failover.md) | 2027-01-04 | current |
+| [Members that are neither well nor dead](grey-failures.md) | 2027-01-04 | current |
+| [Noticing a change of format](format-versions.md) | 2027-01-04 | current |
+| [Replacing a member: a new node in the same place](replacing-members.md) | 2027-01-04 | current |
+| [Replacing a silent primary in half a second](silent-primaries.md) | 2027-01-04 | current |
+| [Restarts and handovers that clients do not notice](unnoticed-restarts.md) | 2027-01-04 | current |
+| [Resync](resync.md) | 2027-01-04 | current |
+| [The log holds rows, and only a primary has a shard](physical-log.md) | 2027-01-04 | current |
+| [The log's files](log-format.md) | 2027-01-04 | current |
+| [The restart gate](restart-gate.md) | 2027-01-04 | current |
+| [Writes that vouching gives up](given-up-writes.md) | 2027-01-04 | current |
+| [Telling a restored machine by its VM generation ID](vm-generation.md) | 2027-01-08 | current |
+
+## Routers
+
+| Page | Date | Status |
+|---|---|---|
+| [Renames, expiry and views, with nobody in charge](renames-and-expiry.md) | 2027-01-04 | current |
+| [Speaking to drivers](wire-protocol.md) | 2027-01-04 | current |
+| [The catalog is ordinary documents](catalog.md) | 2027-01-04 | current |
+| [The router is async code on an executor of its own](router-core.md) | 2027-01-04 | current |
+| [Reserved names, and the shard key's index](reserved-names.md) | 2027-01-08 | current |
+| [What keeps a cursor alive, and what ends it](cursor-lifetimes.md) | 2027-01-08 | current |
+
+## Security
+
+| Page | Date | Status |
+|---|---|---|
+| [Limits on clients and on regular expressions](limits.md) | 2027-01-04 | current |
+| [Logins, signed times, and whose a session is](logins.md) | 2027-01-04 | current |
+| [One budget for all work on a client's input](work-budget.md) | 2027-01-04 | current |
+| [TLS, and what it costs](tls.md) | 2027-01-04 | current |
+
+## Sharding
+
+| Page | Date | Status |
+|---|---|---|
+| [Changing a shard key](changing-a-shard-key.md) | 2027-01-04 | current |
+| [Growing at the peak: a handover concerns two groups](growing-at-the-peak.md) | 2027-01-04 | current |
+| [Many moves at once, which resume, and cost only their range](many-moves.md) | 2027-01-04 | current |
+| [Moving ranges, balancing them, and removing groups](moving-ranges.md) | 2027-01-04 | current |
+| [One `_id` in two groups](twins.md) | 2027-01-04 | current |
+| [Queries that go to every group](queries-to-every-group.md) | 2027-01-04 | current |
+| [Reads without the shard key](reads-without-the-shard-key.md) | 2027-01-04 | current |
+| [Sparing a group that holds a hub](sparing-busy-groups.md) | 2027-01-04 | current |
+| [Writing one document without its shard key](writes-without-the-shard-key.md) | 2027-01-04 | current |
+| [Moves keep their progress](moves-keep-their-progress.md) | 2027-01-08 | current |
+| [Upserts that search at length](upserts-that-search-at-length.md) | 2027-01-08 | current |
+
+## Speed
+
+| Page | Date | Status |
+|---|---|---|
+| [CPU per write: the request path](cpu-per-write.md) | 2027-01-04 | current |
+| [Past capacity, transactions go first](overload.md) | 2027-01-04 | current |
+| [RocksDB is compiled once](build-cache.md) | 2027-01-04 | current |
+| [Room on a primary's thread, and cheaper backups](room-on-the-thread.md) | 2027-01-04 | current |
+| [The load generator has its own client](load-generator.md) | 2027-01-04 | current |
+| [Threads and sockets](threads.md) | 2027-01-04 | current |
+| [Where the 8% went, and six ways to a cheaper write](fewer-wake-ups.md) | 2027-01-04 | current |
+
+## Storage
+
+| Page | Date | Status |
+|---|---|---|
+| [A document updated a million times](worn-documents.md) | 2027-01-04 | current |
+| [How RocksDB is set up](rocksdb.md) | 2027-01-04 | current |
+| [Queues: scans that leap over the dead](queues.md) | 2027-01-04 | current |
+| [Reads from disk, off the primary's thread](reads-from-disk.md) | 2027-01-04 | current |
+| [Scans and bulk loads beside live traffic](long-work.md) | 2027-01-04 | current |
+| [The stalls in the tail](stalls.md) | 2027-01-04 | current |
+| [Values inline against blob files](blob-files.md) | 2027-01-04 | current |
+| [Versions as deltas, and index entries without versions](versions-and-indexes.md) | 2027-01-04 | current |
+| [Whole documents against deltas](whole-or-deltas.md) | 2027-01-04 | current |
+| [Checking the disk, not the kernel's cache](past-the-kernels-cache.md) | 2027-01-08 | current |
+| [Getting back the space of deleted and moved documents](getting-space-back.md) | 2027-01-08 | current |
+
+## Testing
+
+| Page | Date | Status |
+|---|---|---|
+| [Fuzzing](fuzzing.md) | 2027-01-04 | current |
+| [Model checking](model-checking.md) | 2027-01-04 | current |
+| [The drills](drills.md) | 2027-01-04 | current |
+| [The simulator](simulator.md) | 2027-01-04 | current |
+
+## Transactions
+
+| Page | Date | Status |
+|---|---|---|
+| [A collapse at sixty groups: reruns, and hubs found by a unique key](hub-collapse.md) | 2027-01-04 | current |
+| [A fresh read across groups in one round](fresh-reads.md) | 2027-01-04 | current |
+| [A transaction run again under its old ID](reruns.md) | 2027-01-04 | current |
+| [Backlogs that do not drain, and convoys](backlogs.md) | 2027-01-04 | current |
+| [Changing a collection beside unrelated traffic](changes-under-load.md) | 2027-01-04 | current |
+| [Hot documents: escrow, queues by age, and locking at the read](hot-documents.md) | 2027-01-04 | current |
+| [Late copies of a retryable write](late-copies.md) | 2027-01-04 | current |
+| [Leases on locks](leases.md) | 2027-01-04 | current |
+| [Locking at the first read, and updates that need no round trip](deferred-writes.md) | 2027-01-04 | current |
+| [Next in line: notices, ranks, and what still limits the busiest item](next-in-line.md) | 2027-01-04 | current |
+| [One round to commit, against a logged decision](commit-rounds.md) | 2027-01-04 | superseded by a second round |
+| [Routers settle transactions in doubt; groups never talk to each other](settling-through-routers.md) | 2027-01-04 | current |
+| [Routers' clocks run at half speed after a jump](clocks-after-an-election.md) | 2027-01-04 | current |
+| [The busiest item: who goes first, and who need not wait](busiest-item.md) | 2027-01-04 | current |
+| [Who waits, and who is wounded](locks-and-waiting.md) | 2027-01-04 | current |
+| [Limits that were thought unavoidable](unavoidable.md) | 2027-01-05 | current |
+| [One fate for each transaction ID](one-fate.md) | 2027-01-05 | current |
+| [Why each request ends](why-each-request-ends.md) | 2027-01-05 | current |
+| [Epochs: what a lost group had promised](epochs.md) | 2027-01-08 | current |
+| [Ratifying every commit across groups](ratify-every-commit.md) | 2027-01-08 | current |
+| [Room for small writes beside a crowd on a large document](headroom.md) | 2027-01-08 | current |
+| [The order of a batch](order-of-a-batch.md) | 2027-01-08 | current |

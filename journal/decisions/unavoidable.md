@@ -1,0 +1,68 @@
+# Limits that were thought unavoidable
+
+*2027-01-05 · transactions · current*
+
+For each, either an argument that no fix keeps the other promises, or what was changed. They are under the promises that they bound, in
+[the guarantees](../../docs/guarantees.md). An independent check's verdicts are [at the end](#independent-check).
+
+## Two of a group's three disks are lost while the third lags
+
+A write counts once two members have it: that is the brief. If those two disks go, no copy is left, so no design recovers it. Waiting for all three would stop
+writes whenever one member is away, against promise 5.
+
+What can be asked is that the loss is not silent. It is not, if both members know that they lost their disks, or if the third has [heard that the write was committed](../bugs/replication/bug-laggard_keeps_quiet_about_lost_writes.md) and has run since: the group
+[stops until an operator vouches](restart-gate.md). It is silent if one comes back on an older disk that looks sound, on a rebooted machine, and the other does too or is empty. Then every byte in the
+group is as in a story in which those two lost power before the write, and at most one its disk, and there the group must come back by itself. Only a witness outside the group could tell them apart, and it would have to
+record each write before its acknowledgement. That is a fourth copy of the log's position in another group, whose election would then stop this one, against promise 5.
+A witness that is told afterwards narrows the window and leaves the case.
+
+## A machine is restored with its memory
+
+[No fix exists](../bugs/limits/bug-machine_restored_with_its_memory.md), and a partial one was tried. Another was kept: a laggard that has heard of the write refuses its vote.
+
+## After a reboot, a member needs both of its peers
+
+Say that B has rebooted, C lags, and A is away. B's disk may be current, or a copy from before a write that only A and B had. B and C hold the same bytes in both stories.
+If they serve, the second loses an acknowledged write. So they wait, unless an operator says which story it is. Promise 1 outranks promise 5 here, and only when two of
+three members have failed at once.
+
+## A prepared transaction's documents wait while another of its groups elects
+
+G has voted yes, and H is silent. H's vote may be durable, and the client may have been told that the transaction committed; or H may never have voted, and will refuse.
+G sees the same in both. To show the old document breaks promise 3 in the first story, and to show the new one breaks promise 2 in the second. Recording the outcome in a third place before the
+reply would only move the wait to that place's election. Spreading it over a quorum of groups, as [the seats](one-fate.md) do for an ID, would end the wait, but only for groups that elect one at a time, and
+at the price of one more durable round in every commit across groups. The brief asks for two-phase commit, and lets such documents be blocked for seconds; that was not built.
+
+## Three keepers of a global index are down
+
+[Some case must remain](lost-keepers.md#why-some-case-must-remain). A collection with no global index has no such wait.
+
+## An `_id` is unique only within a group, unless it is the shard key
+
+An insert in G cannot know of the same `_id` in H without asking H, or a keeper of that `_id`. Either makes a plain insert wait for another group's election, against promise 5.
+MongoDB makes the same choice, and applications that are written for it expect no more. What can be avoided has been: such [twins](twins.md) lose no data and stop no move.
+
+## A cursor's later batches keep the time of its first
+
+Its session may meanwhile have read something newer. A batch at a newer time could show the second half of a transaction whose first half an earlier batch had missed, against promise 2. The other way
+out is to fail the cursor whenever its session has read or written since, which would fail every loop that updates what it finds. A cursor is therefore one read, made when it is opened, and promise 3 orders it there.
+
+## A transaction that only read has the status `aborted`
+
+Its commit changes nothing, so both answers describe the same data, and the answer is still given once and for good. A client that lost the reply and is told `aborted` reads again, which is harmless. This one *could* be
+changed, by a durable write in every such commit. Likewise a group that a transaction only read has no effect to lose, so it stores nothing, unless [a pin](../reviews/checking-shared-increments.md) depends on it.
+
+## Independent check
+
+Each argument was read against the code, for a claim that is untrue and for a fix that it overlooks.
+
+| Limit | Verdict |
+|---|---|
+| Two lost disks | The argument holds, but two claims were untrue. One member that knows of its loss does not stop the group, and cannot; the text is corrected. Nor did a laggard that had heard of the write; that is now fixed. |
+| A machine restored with its memory | Holds, if the laggard heard nothing. One that had heard of the commit could refuse its vote, which would narrow the case. That has [since been built](../bugs/limits/bug-machine_restored_with_its_memory.md#a-laggard-that-has-heard-refuses). |
+| Both peers after a reboot | Holds for a loss of power. It overlooks a *planned* reboot: a member that stops cleanly could leave its mark with one peer, to be used once. That would gain only availability, and was not built. |
+| A prepared transaction's documents | A choice, as it says, and not an impossibility. The brief allows it. |
+| Three keepers | Holds. |
+| `_id` within a group | Holds. |
+| A cursor's time | Holds. |
+| A transaction that only read | True of the code. It is a choice too, and no data can contradict either answer. |

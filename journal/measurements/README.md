@@ -1,0 +1,41 @@
+# Measurements
+
+<!-- Generated by scripts/journal.py from each page's first lines. -->
+
+Runs of earlier builds. [The manual](../../docs/performance.md) has the current figures.
+
+## Sharding
+
+| Page | Date | Status |
+|---|---|---|
+| [Queries without the shard key, at the full peak](wide-at-the-peak.md) | 2027-01-04 | record |
+
+## Speed
+
+| Page | Date | Status |
+|---|---|---|
+| [Measuring side by side, and a queue that lost](side-by-side.md) | 2027-01-04 | record |
+| [Sixty groups: what broke](sixty-groups.md) | 2027-01-04 | record |
+| [The baseline](baseline.md) | 2027-01-04 | record |
+| [What the load generators were hiding](honest-generators.md) | 2027-01-04 | record |
+| [What the safety fixes cost the main job](cost-of-safety.md) | 2027-01-04 | record |
+
+## Storage
+
+| Page | Date | Status |
+|---|---|---|
+| [Ten minutes on data far larger than the cache](ten-minutes.md) | 2027-01-04 | record |
+| [Why long runs get slower](long-runs.md) | 2027-01-04 | record |
+
+## Testing
+
+| Page | Date | Status |
+|---|---|---|
+| [Failures at the full peak](failures-at-the-peak.md) | 2027-01-04 | record |
+| [`long-partition` blamed the server for writes that a majority had stored](long-partition-burst.md) | 2027-01-05 | record |
+
+## Transactions
+
+| Page | Date | Status |
+|---|---|---|
+| [Hot documents that were slow to clear after a replacement](slow-to-clear-after-a-replacement.md) | 2027-01-08 | record |

@@ -1,0 +1,53 @@
+# Reviews
+
+<!-- Generated by scripts/journal.py from each page's first lines. -->
+
+Checks and hunts, and the tools that they used.
+
+## Operations
+
+| Page | Date | Status |
+|---|---|---|
+| [Checking the promises after the commit of two rounds](checks-after-two-rounds.md) | 2027-01-08 | record |
+
+## Testing
+
+| Page | Date | Status |
+|---|---|---|
+| [A second hunt for requests that stop a group](second-hunt.md) | 2027-01-04 | record |
+| [A third hunt for requests that stop a group](third-hunt.md) | 2027-01-04 | record |
+| [An independent check of the promises](independent-check.md) | 2027-01-04 | record |
+| [An independent review](independent-review.md) | 2027-01-04 | record |
+| [Bugs found by simulation](bugs-found-by-simulation.md) | 2027-01-04 | record |
+| [Checking global indexes, joins, `$out`, expiry and restores](checking-global-indexes.md) | 2027-01-04 | record |
+| [Checking shared increments](checking-shared-increments.md) | 2027-01-04 | record |
+| [Checking the query language against MongoDB](checking-against-mongodb.md) | 2027-01-04 | record |
+| [Failures that were seen once](unexplained-failures.md) | 2027-01-04 | record |
+| [The black-box check](black-box-check.md) | 2027-01-04 | record |
+| [The last checks](final-checks.md) | 2027-01-04 | record |
+| [A coverage count that was wrong](a-coverage-count-that-was-wrong.md) | 2027-01-05 | record |
+| [A fourth hunt: renames and accepted losses](fourth-hunt.md) | 2027-01-05 | record |
+| [A hunt in the catalog, in routes and in reads](third-hunt-ddl.md) | 2027-01-05 | record |
+| [A third hunt: indexes, twins and moves](third-hunt-indexes.md) | 2027-01-05 | record |
+| [A third hunt: locks, shared increments and commits in turns](third-hunt-commits.md) | 2027-01-05 | record |
+| [A third hunt: lost groups and a vouched catalog](third-hunt-lost-groups.md) | 2027-01-05 | record |
+| [A third hunt: the store, the log and old versions](third-hunt-storage.md) | 2027-01-05 | record |
+| [A third hunt: the tools](third-hunt-tools.md) | 2027-01-05 | record |
+| [A third hunt: the wire, the server and the launcher](third-hunt-wire.md) | 2027-01-05 | record |
+| [A third hunt: transactions, retries and time](third-hunt-transactions.md) | 2027-01-05 | record |
+| [Existing tests that the round of fixes changed](changed-tests.md) | 2027-01-05 | record |
+| [Suspect: a successor reads documents on its own thread](suspect-inherit-reads-on-the-thread.md) | 2027-01-05 | record |
+| [The fixes' tests, run against 59a52e3](tests-against-59a52e3.md) | 2027-01-05 | record |
+| [The independent check of the round of fixes](checks-of-the-last-round.md) | 2027-01-05 | record |
+| [The third hunt: replicas, logs and stores](third-hunt-replica.md) | 2027-01-05 | record |
+| [The third hunt: security](third-hunt-security.md) | 2027-01-05 | record |
+| [Third hunt: writes that are sent again](third-hunt-resends.md) | 2027-01-05 | record |
+| [What was suspected at 59a52e3, and which checks had been loosened](suspects.md) | 2027-01-05 | record |
+| [An independent check of the tools and the commands](check-of-the-tools-and-commands.md) | 2027-01-08 | record |
+
+## Transactions
+
+| Page | Date | Status |
+|---|---|---|
+| [Exceptions that the fixes added](exceptions-added.md) | 2027-01-05 | record |
+| [The waits that remain under promise 5](waits-that-remain.md) | 2027-01-05 | record |

@@ -1,0 +1,3 @@
+# What the bugs had in common
+
+[The index](bugs/README.md) lists them by area.

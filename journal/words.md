@@ -1,0 +1,36 @@
+# The journal's words, and today's
+
+The project once coined many words. The code and the manual now use those of the papers and of MongoDB. Older pages, and the names of
+pages and of bugs' scripts, keep the old ones.
+
+| In the journal | Today | What it is |
+|---|---|---|
+| admission (of a disk) | disk generation | A count that tells a member's current disk from an earlier one |
+| advance | refresh | Moving a transaction's snapshot forward |
+| ballot | participant list | The groups that must vote on a commit |
+| bereft | in doubt after a loss | Of a prepared transaction, one of whose groups has lost every disk |
+| burden | recovery cost | The work that a new primary needs to take over prepared transactions |
+| convoy | priority batch | Waiters that are let through a hot document together |
+| custody | orphan ranges | Ranges that a group stores and does not own |
+| forestalled | tentative no-match | A retryable write's record that it found nothing in a group, so far |
+| founding | group incarnation | Tells a group from one that was formed again under its name |
+| habits | lock predictor | Guesses which reads will be followed by a write |
+| hearsay | known commit index | How far a member has heard that the log is committed |
+| keeper | index shard | A group that holds a global index's entries for a value |
+| leg | migration attempt | One try at moving a range |
+| old number | loss watermark | The transaction number up to which a lost group may have known a session |
+| parcel | migration batch | Rows that travel together when a range moves |
+| ratify | pre-commit | Log that every group has prepared |
+| roll call | freshness probe | Asking every group for its latest acknowledged write |
+| roster | membership | The nodes of a group |
+| ruling | claim result | A claim replica's answer |
+| seal | prepare | Log a transaction's writes, and vote to commit |
+| seat | claim replica | One of five places that decide which run gets a transaction's number |
+| shown | read set | What a transaction has read |
+| sighting | location hint | Where a router last saw a document |
+| sponsor | view holder | A group that keeps a copy of a view's definition |
+| steward | index manager | The router's task that makes and drops global indexes |
+| stranger | unauthenticated client | A connection that has not logged in |
+| tenure | document incarnation | Tells a document from an earlier one with its `_id` |
+| testimony | peer clock readings | Other machines' clocks, by which a node checks its own |
+| turnstile | retry limiter | Lets only a few reruns of conflicting transactions start at a time |
