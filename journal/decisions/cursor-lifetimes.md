@@ -18,6 +18,10 @@ without one reaching the cursor 53% of the time (0.9 to the sixth).
 The list is exchanged once a minute, so a refresh can be heard a minute late, or missed in a cursor's first minute. Cursors
 get two minutes more to cover both.
 
+At first a refresh waited for the catalog, and failed after 30 s without one, against promise 5. It now answers in a quarter of a second, and
+its router passes it on later; only beyond 100,000 such sessions does it wait. That alone would not do for a long outage, in which the cursor's
+router hears nothing, so a look that fails counts as a use. What is held back is lost if its router dies.
+
 **Time.** A cursor keeps what is left of its command's limit, and each batch spends from it, as in MongoDB 8.3, where a pause between
 batches was seen to be free. A router's clock stands still within a turn, so a limited cursor yields once after each batch.
 Otherwise a pipeline whose batches never wait would run for ever.

@@ -3,6 +3,8 @@
 //!
 //! So a router that has such sessions lists them in the catalog, and looks there every so often for those that others
 //! have marked. A refresh stores nothing about any other session, so the cursors' own limit bounds these lists too.
+//!
+//! While the catalog is away, a router holds its refreshes back, and one that cannot look presumes that there are some.
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -12,15 +14,17 @@ use bson::{Binary, RawArrayBuf, RawBsonRef, RawDocumentBuf, Uuid, rawdoc};
 use rustc_hash::FxHashSet;
 use waybill_catalog::SystemCollection::Bulletins;
 use waybill_document::trusted;
-use waybill_protocol::{Document, Instant, SessionId};
+use waybill_protocol::{Document, GroupId, Instant, SessionId};
 
-use crate::error::Cause;
+use crate::error::{Cause, is_outage};
 use crate::runtime::{Sharded, lock};
 use crate::worker::Chore;
 use crate::{Config, Result, Worker};
 
 /// How often a router looks at its list, within a session's idle limit.
 const LOOKS_PER_LIMIT: u32 = 30;
+/// Beyond this, a refresh waits for the catalog.
+const HELD_BACK_MAX: usize = 100_000;
 
 #[derive(Default)]
 pub(crate) struct KeptSessions {
@@ -30,6 +34,8 @@ pub(crate) struct KeptSessions {
     /// The catalog may have a list of this router's.
     is_listed: AtomicBool,
     look_due: Mutex<Instant>,
+    /// Refreshed here, and not yet marked in other routers' lists.
+    held_back: Mutex<FxHashSet<SessionId>>,
 }
 
 impl KeptSessions {
@@ -59,6 +65,14 @@ impl KeptSessions {
         sessions.iter().copied().filter(is_idle).collect()
     }
 
+    /// Says whether there was room.
+    fn hold_back(&self, sessions: &[SessionId]) -> bool {
+        let mut held = lock(&self.held_back);
+        let has_room = held.len() + sessions.len() <= HELD_BACK_MAX;
+        held.extend(sessions.iter().filter(|_| has_room));
+        has_room
+    }
+
     fn all(&self) -> Vec<SessionId> {
         self.last_used.shards().flat_map(|shard| shard.keys().copied().collect::<Vec<_>>()).collect()
     }
@@ -69,7 +83,23 @@ impl Worker {
     pub async fn refresh_sessions(&self, sessions: &[SessionId], time_limit: Option<Duration>) -> Result<()> {
         let now = self.now().instant;
         sessions.iter().for_each(|&session| self.process().kept_sessions.note_use(session, now));
-        Ok(self.time_limit(time_limit).apply(std::pin::pin!(self.mark_refreshed(sessions))).await?)
+        let pass_on = async {
+            if self.with_catalog(self.mark_refreshed(sessions)).await?
+                || self.process().kept_sessions.hold_back(sessions)
+            {
+                return Ok(());
+            }
+            self.mark_refreshed(sessions).await
+        };
+        Ok(self.time_limit(time_limit).apply(std::pin::pin!(pass_on)).await?)
+    }
+
+    /// Says whether the catalog was there for it.
+    async fn with_catalog(&self, work: impl Future<Output = Result<(), Cause>>) -> Result<bool, Cause> {
+        match self.unless_silent(&[GroupId::CATALOG], work).await {
+            Some(Err(cause)) if !is_outage(cause.code) => Err(cause),
+            outcome => Ok(outcome.is_some_and(|it| it.is_ok())),
+        }
     }
 
     async fn mark_refreshed(&self, sessions: &[SessionId]) -> Result<(), Cause> {
@@ -88,10 +118,24 @@ impl Worker {
     pub(crate) fn look_for_refreshes_if_due(&self) {
         let (kept, now) = (&self.process().kept_sessions, self.now().instant);
         let mut due = lock(&kept.look_due);
-        if now >= *due && (kept.is_any.load(Relaxed) || kept.is_listed.load(Relaxed)) {
+        let looks = kept.is_any.load(Relaxed) || kept.is_listed.load(Relaxed);
+        if now >= *due && (looks || !lock(&kept.held_back).is_empty()) {
             *due = now + look_interval(&self.process().config);
-            self.start_chore(Chore::LookForRefreshes, async |worker| worker.look_for_refreshes().await);
+            self.start_chore(Chore::LookForRefreshes, async |worker| worker.exchange_refreshes().await);
         }
+    }
+
+    async fn exchange_refreshes(&self) -> Result<(), Cause> {
+        let kept = &self.process().kept_sessions;
+        if self.with_catalog(self.look_for_refreshes()).await != Ok(true) {
+            kept.all().into_iter().for_each(|session| kept.note_use(session, self.now().instant));
+        }
+        let held = Vec::from_iter(lock(&kept.held_back).iter().copied());
+        if !held.is_empty() && self.with_catalog(self.mark_refreshed(&held)).await? {
+            let mut left = lock(&kept.held_back);
+            held.iter().for_each(|session| _ = left.remove(session));
+        }
+        Ok(())
     }
 
     async fn look_for_refreshes(&self) -> Result<(), Cause> {

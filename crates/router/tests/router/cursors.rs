@@ -74,3 +74,26 @@ fn a_session_that_is_used_or_refreshed_on_any_router_keeps_its_cursor() {
     cluster.pass(IDLE_LIMIT_MS + 6000);
     assert_eq!(cursors.map(|cursor| cluster.worker(0).has_cursor(cursor)), [false; 4]);
 }
+
+#[test]
+fn a_refresh_needs_no_catalog_and_still_counts() {
+    for outage_ms in [IDLE_LIMIT_MS / 10, 2 * IDLE_LIMIT_MS] {
+        let (mut cluster, session) = (with_many(), id(1).session);
+        let cursor = open(&mut cluster, session, None);
+        let refresh = move |cluster: &mut Cluster| {
+            let limit = Some(Duration::from_secs(2));
+            cluster.run(1, async move |client| client.worker.refresh_sessions(&[session], limit).await).unwrap();
+        };
+        cluster.pass(IDLE_LIMIT_MS * 2 / 3);
+        cluster.lose_primary(GroupId::CATALOG);
+        for _ in 0..3 {
+            refresh(&mut cluster);
+            cluster.pass(outage_ms / 3);
+        }
+        cluster.elect(GroupId::CATALOG);
+        cluster.pass(IDLE_LIMIT_MS * 2 / 3);
+        assert!(cluster.worker(0).has_cursor(cursor), "{outage_ms}");
+        cluster.pass(IDLE_LIMIT_MS);
+        assert!(!cluster.worker(0).has_cursor(cursor), "{outage_ms}");
+    }
+}
