@@ -148,7 +148,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.gate = Gate::Closed { lost: Some("empty".to_owned()) };
         }
         // With a majority's disks lost, an acknowledged entry may have been on those alone.
-        let is_excused = self.has_lost_majority() && self.reports().any(|report| report.excuses);
+        let is_excused =
+            self.gate.is_closed() && self.has_lost_majority() && self.reports().any(|it| it.excuses && !it.lost);
         if !self.wants_reports() || !self.silent_peers().is_empty() || self.has_lost_majority() && !is_excused {
             return;
         }
@@ -186,7 +187,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
         tracing::warn!("an operator vouched for this member's disk");
         self.counters.proven_by_operator += 1;
-        self.peers.iter_mut().for_each(Peer::excuse_lost_disk);
+        // No more than a majority needs. The rest become learners, whose floors stop the group if this disk is lost too.
+        let needed = self.peers_needed();
+        self.peers.iter_mut().for_each(|peer| peer.excuse(false));
+        self.peers.iter_mut().filter(|peer| peer.has_lost_disk()).take(needed).for_each(|peer| peer.excuse(true));
         let after = self.reports().map(|report| report.term).fold(self.term(), Ord::max);
         let first = first_of_new_era(after, now.wall, self.random.random());
         self.become_follower(first);

@@ -60,8 +60,8 @@ impl Peer {
         self.report.is_some_and(|report| report.lost)
     }
 
-    pub(crate) fn excuse_lost_disk(&mut self) {
-        self.excused = self.incarnation.filter(|_| self.has_lost_disk());
+    pub(crate) fn excuse(&mut self, is_excused: bool) {
+        self.excused = self.incarnation.filter(|_| is_excused);
     }
 
     /// Asks a run that is not known to prove itself, once in each tick.

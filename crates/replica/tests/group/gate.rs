@@ -196,6 +196,22 @@ fn vouching_for_a_survivor_excuses_no_later_loss() {
     waits_for(&group, first, "have lost their disks");
 }
 
+/// The operator gave up the latest writes, not all of them.
+#[test]
+fn a_survivor_that_loses_its_disk_before_it_has_taught_anyone_stops_the_group_again() {
+    for (seed, pause_ms) in (5..10).flat_map(|seed| (0..400).step_by(20).map(move |pause_ms| (seed, pause_ms))) {
+        let (mut group, [survivor, ..]) = lose_two_disks(seed, Group::crash);
+        assert!(group.vouch(survivor));
+        group.run(pause_ms);
+        empty(&mut group, &[survivor]);
+        group.run(10_000);
+        if group.primary().is_some() {
+            group.write(1);
+            group.settle();
+        }
+    }
+}
+
 #[test]
 fn a_sound_member_beside_one_lost_disk_cannot_be_vouched_for() {
     let mut group = Group::new(5, |_| {});
