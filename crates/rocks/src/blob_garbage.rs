@@ -11,13 +11,13 @@ use waybill_storage::{StoreError, Table};
 
 use crate::database::Database;
 use crate::options::family_name;
-use crate::store_error;
+use crate::{io_error, store_error};
 
 /// Collection begins when one byte of the blob files in this many is garbage, and ends at half as much.
 const BYTES_PER_GARBAGE_BYTE: u64 = 10;
 /// Likewise for compactions that are started to collect. Each byte that they free costs four or more that are moved.
 const BYTES_PER_GARBAGE_BYTE_TO_FORCE: u64 = 5;
-/// The oldest file in this many is collected at a time, which bounds the room that is needed meanwhile.
+/// At most one file in this many is collected at a time, and one byte, which bounds the room that is needed meanwhile.
 const FILES_PER_COLLECTED_FILE: u64 = 10;
 /// Tombstones are sent down to the last level when one row in this many is one.
 const ROWS_PER_TOMBSTONE: u64 = 10;
@@ -60,15 +60,45 @@ impl BlobGarbage {
         let figure = |name| figure(name).map(Option::unwrap_or_default).map_err(store_error);
         let (all, garbage) = (figure("rocksdb.live-blob-file-size")?, figure("rocksdb.live-blob-file-garbage-size")?);
         let exceeds = |bytes_per_byte: u64, has_begun| garbage * bytes_per_byte > if has_begun { all / 2 } else { all };
-        let one_in = figure("rocksdb.num-blob-files")?.clamp(1, FILES_PER_COLLECTED_FILE);
-        let has_room = || free_bytes(database) > all / one_in;
         let Plan { collects_one_in, is_forced, .. } = self.plan;
+        let sinks_tombstones = has_many_tombstones(database)?;
+        if !exceeds(BYTES_PER_GARBAGE_BYTE, collects_one_in.is_some()) {
+            return Ok(Plan { sinks_tombstones, ..Plan::default() });
+        }
+        // Once it has begun, the copy may have taken its half already.
+        let room = free_bytes(database) / if is_forced { 1 } else { 2 };
+        let sizes = blob_file_sizes(database)?;
+        let has_room = sizes.first().is_some_and(|&oldest| oldest < room);
         Ok(Plan {
-            sinks_tombstones: has_many_tombstones(database)?,
-            collects_one_in: exceeds(BYTES_PER_GARBAGE_BYTE, collects_one_in.is_some()).then_some(one_in),
-            is_forced: exceeds(BYTES_PER_GARBAGE_BYTE_TO_FORCE, is_forced) && (is_forced || has_room()),
+            sinks_tombstones,
+            collects_one_in: Some(one_in(&sizes, room.min(all / FILES_PER_COLLECTED_FILE))),
+            is_forced: exceeds(BYTES_PER_GARBAGE_BYTE_TO_FORCE, is_forced) && has_room,
         })
     }
+}
+
+/// The share of the files that comes to at most `bytes`, or else to the oldest alone. RocksDB goes by their number, but a
+/// quiet member's flushes are thousands of times smaller than a busy one's.
+fn one_in(sizes: &[u64], bytes: u64) -> u64 {
+    let totals = sizes.iter().scan(0, |total, size| {
+        *total += size;
+        Some(*total)
+    });
+    let (files, fitting) = (sizes.len().max(1) as u64, totals.take_while(|&total| total <= bytes).count().max(1));
+    files.div_ceil(fitting as u64).max(FILES_PER_COLLECTED_FILE).min(files)
+}
+
+/// Oldest first.
+fn blob_file_sizes(database: &Database) -> Result<Vec<u64>, StoreError> {
+    let mut files = Vec::new();
+    for entry in std::fs::read_dir(database.rocks.path()).map_err(io_error)? {
+        let entry = entry.map_err(io_error)?;
+        let number = entry.file_name().to_str().and_then(|name| name.strip_suffix(".blob")?.parse::<u64>().ok());
+        // A compaction may have just done away with it.
+        files.extend(number.and_then(|number| Some((number, entry.metadata().ok()?.len()))));
+    }
+    files.sort_unstable();
+    Ok(files.into_iter().map(|(_, size)| size).collect())
 }
 
 impl Plan {

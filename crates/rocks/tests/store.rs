@@ -298,6 +298,40 @@ fn deleted_documents_give_their_space_back_with_no_further_writes() {
     }
 }
 
+/// As after a load and then some quiet days: the oldest tenth of the files has nearly all of the bytes.
+#[test]
+fn collecting_needs_no_room_for_a_copy_of_the_store() {
+    let directory = tempfile::tempdir().unwrap();
+    let budget = Budget { block_cache_bytes: 1 << 20, write_buffer_bytes: 64 << 20 };
+    let mut store = RocksStore::open(directory.path(), budget).unwrap();
+    let mut random = SmallRng::seed_from_u64(1);
+    let key = |number| version_key(&document(number), Timestamp(1), VersionKind::Whole);
+    let write = |store: &mut RocksStore, batch: Batch| {
+        apply(store, batch.into_entry(), position(store.applied().unwrap().index.0 + 1)).unwrap();
+        persist(store);
+    };
+    let loads = (0..10).map(|file| 300 * file..300 * (file + 1));
+    for numbers in loads.chain((3000..3090).map(|number| number..number + 1)) {
+        let mut batch = Batch::default();
+        for number in numbers {
+            let mut value = [0; 2000];
+            random.fill(&mut value);
+            batch.push(Mutation::Put { table: Table::Documents, key: &key(number), value: &value });
+        }
+        write(&mut store, batch);
+    }
+    store.compact().unwrap();
+    let (loaded, mut batch) = (store.property("rocksdb.live-blob-file-size"), Batch::default());
+    (0..3000).step_by(3).for_each(|number| batch.push(Mutation::DeleteVersions { newest: &key(number) }));
+    write(&mut store, batch);
+    eventually(|| (store.property("rocksdb.live-blob-file-size") < loaded * 4 / 5).then_some(()));
+
+    // Each was written whole before any of the files that it replaces could go.
+    let files = std::fs::read_dir(directory.path().join("live")).unwrap();
+    let largest = files.filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len())).max().unwrap();
+    assert!(largest < loaded / 4, "{largest} of {loaded} bytes were copied at once");
+}
+
 #[test]
 fn large_versions_are_kept_apart_swept_and_copied() {
     let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
