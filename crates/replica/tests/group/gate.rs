@@ -213,6 +213,28 @@ fn a_survivor_that_loses_its_disk_before_it_has_taught_anyone_stops_the_group_ag
 }
 
 #[test]
+fn a_fault_just_after_vouching_costs_at_most_another_vouching() {
+    let faults: [fn(&mut Group, usize); 3] = [Group::crash, Group::lose_power, Group::isolate];
+    for (pause_ms, fault) in [0, 1, 5, 20, 50, 100, 200].into_iter().flat_map(|ms| faults.map(|fault| (ms, fault))) {
+        for member in ALL {
+            let (mut group, [survivor, ..]) = lose_two_disks(5, Group::crash);
+            assert!(group.vouch(survivor));
+            group.run(pause_ms);
+            fault(&mut group, member);
+            group.run(3000);
+            group.heal();
+            if group.members[member].replica.is_none() {
+                group.start(member);
+            }
+            group.run(10_000);
+            assert!(group.primary().is_some() || group.vouch(survivor));
+            group.write(10);
+            group.settle();
+        }
+    }
+}
+
+#[test]
 fn a_sound_member_beside_one_lost_disk_cannot_be_vouched_for() {
     let mut group = Group::new(5, |_| {});
     group.write(10);
