@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, CollectionId, CollectionRef, DeferredWrite, GroupId, KeySpan, NameHash, Participation, Pin,
+    AbortReason, Attempt, CollectionId, CollectionRef, DeferredWrite, GroupId, KeySpan, NameHash, Participation, Pin,
     StatementResult, Timestamp, TransactionId,
 };
 
@@ -68,9 +68,9 @@ pub enum Vote {
     Committed {
         time: Option<Timestamp>,
     },
-    /// It has not committed here and never will. The reason is for people.
+    /// It has not committed here and never will.
     Refused {
-        reason: String,
+        reason: AbortReason,
     },
     /// It is prepared, and some group on its participant list has been lost.
     InDoubtAfterLoss(Box<InDoubtAfterLoss>),
@@ -103,17 +103,6 @@ pub enum PrecommitRecord {
     Untimed,
     /// Every group had prepared it, and this is the highest of their times.
     At(Timestamp),
-}
-
-impl Vote {
-    /// The reason that `Written` stands for.
-    pub const WRITTEN: &str = "a retryable write has used its number";
-    /// A router acts on this reason, since trying again would not help.
-    pub const NO_SPACE: &str =
-        "its disks are nearly full, and what is left of `disk_reserve_mib` would not hold these writes";
-    /// And on this one: the transaction would be refused again, for as long as it shared.
-    pub const PIN_REFUSED: &str =
-        "it shared a counter with other transactions, and a document that it read has changed or is locked";
 }
 
 /// All that is needed to collect an attempt's votes.

@@ -3,6 +3,7 @@
 //! Any message may be lost, repeated, delayed or reordered. Routers resend until they are answered, so every request
 //! is safe to repeat.
 
+mod abort;
 mod checked;
 mod claim;
 mod clock;
@@ -25,6 +26,7 @@ mod wall_clock;
 mod witnesses;
 mod write;
 
+pub use abort::AbortReason;
 pub use checked::{COUNT_MAX, Documents, countable, well_formed};
 pub use claim::{Bucket, CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimReplica, ClaimResult, ClaimRow, ClaimRows};
 pub use clock::{Clock, Coasting, Instant, Now, Timestamp};

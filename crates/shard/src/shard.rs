@@ -5,9 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, CollectionId, EPOCH_LEAD, Failure, Footprint, GroupId, GroupIncarnation, IndexId, Instant, LinkId,
-    NodeMessage, Now, PeerClocks, Reply, Request, RequestId, RouterMessage, Rule, StatementResult, Term, Timestamp,
-    Vote, WriteScope, check_size, encoded_size,
+    AbortReason, Attempt, CollectionId, EPOCH_LEAD, Failure, Footprint, GroupId, GroupIncarnation, IndexId, Instant,
+    LinkId, NodeMessage, Now, PeerClocks, Reply, Request, RequestId, RouterMessage, Rule, StatementResult, Term,
+    Timestamp, Vote, WriteScope, check_size, encoded_size,
 };
 use waybill_storage::{Store, StoreError};
 
@@ -674,7 +674,7 @@ impl Shard {
             }
             Request::Release { attempt, floor } => {
                 self.surrender_lease(*attempt, *floor);
-                self.abort_open(*attempt, "its router ended it");
+                self.abort_open(*attempt, AbortReason::Released);
                 (Reply::Done, Gate::default())
             }
             Request::Recall { id, statement, collection } => {

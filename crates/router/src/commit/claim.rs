@@ -20,6 +20,7 @@ use waybill_protocol::{
     RouterMessage, Rule, Stall, TransactionId,
 };
 
+use super::abort::{Abort, SPLIT};
 use crate::Worker;
 use crate::error::Cause;
 use crate::runtime::{Calls, cut_off};
@@ -77,20 +78,17 @@ impl Worker {
         ))
     }
 
-    /// An error is the reason why it must abort.
-    pub(crate) async fn claim_to_commit(&self, transaction: &Transaction) -> Result<(), String> {
+    pub(crate) async fn claim_to_commit(&self, transaction: &Transaction) -> Result<(), Abort> {
         let (id, attempt, is_contended) = (transaction.id, transaction.attempt, transaction.is_contended());
         let claim = Claim { id, attempt, is_committing: true, is_contended, insists: false };
         match Canvass::new(self, claim).run(&transaction.groups()).await {
             Ok(ClaimResult::Granted) => Ok(()),
-            Ok(ClaimResult::Passed) => Err("its session started another".to_owned()),
-            Ok(ClaimResult::Refused | ClaimResult::Committing) => Err(SPLIT.to_owned()),
-            Err(cause) => Err(cause.message),
+            Ok(ClaimResult::Passed) => Err(Abort::Superseded),
+            Ok(ClaimResult::Refused | ClaimResult::Committing) => Err(Abort::Split),
+            Err(cause) => Err(cause.into()),
         }
     }
 }
-
-const SPLIT: &str = "some of its commands were sent to another router";
 
 /// What a rival may tell its client. Only `NoSuchTransaction` says that the ID will never commit.
 pub(crate) fn defeat(id: TransactionId, claim_result: ClaimResult, reason: Option<&str>) -> Cause {

@@ -6,10 +6,11 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use waybill_catalog::{GroupEntry, Groups};
-use waybill_document::{Code, trusted};
+use waybill_catalog::Groups;
+use waybill_document::trusted;
 use waybill_protocol::{Decision, GroupId, NameHash, ParticipantList, Prepare, Receipt, Request, Rule, Vote};
 
+use super::Abort;
 use super::settle::{Tally, vote_of};
 use super::status::lost_outcome;
 use crate::Worker;
@@ -20,11 +21,9 @@ use crate::transaction::Transaction;
 /// Only for showing that a test notices a coordinator which aborts on a timer.
 const UNSAFE_PATIENCE: Duration = Duration::from_millis(200);
 
-pub(crate) const RECEIPT_MAY_BE_LOST: &str = "the write may or may not have been applied: it was first sent before a group was lost, which may have had its receipt";
-
 pub(crate) enum Outcome {
     Committed,
-    Aborted(String),
+    Aborted(Abort),
     Unknown(ParticipantList, Cause),
 }
 
@@ -84,12 +83,11 @@ impl Commit {
         }
         if let Some(group) = self.doomed_by() {
             self.give_up();
-            let name = GroupEntry::name_of(group);
-            return report(Outcome::Aborted(format!("group {name} lost the primary that held its writes")));
+            return report(Outcome::Aborted(Abort::PrimaryLost(group)));
         }
-        if let Err(cause) = self.check_groups().await {
+        if let Err(abort) = self.check_groups().await {
             self.give_up();
-            return report(Outcome::Aborted(cause.message));
+            return report(Outcome::Aborted(abort));
         }
         if self.groups.len() > 1 && self.is_held(HoldPoint::AfterFirstPrepare) {
             worker.call(self.groups[0], self.prepare(self.groups[0]), None).await;
@@ -165,20 +163,22 @@ impl Commit {
     }
 
     /// Nothing may be awaited between this and the prepares, or one could go to a successor that was not known here.
-    async fn check_groups(&self) -> Result<(), Cause> {
+    async fn check_groups(&self) -> Result<(), Abort> {
         self.await_silent_groups().await?;
         if let Some((_, receipt)) = &self.receipt
             && self.worker.may_precede_loss(receipt.id).await?
         {
-            return Err(Cause::new(Code::OutcomeUnknown, RECEIPT_MAY_BE_LOST));
+            return Err(Abort::ReceiptMayBeLost);
         }
         if self.groups.iter().any(|&group| self.worker.process().group_incarnations.is_joining_successor(group)) {
             let id = self.receipt.as_ref().map_or(self.transaction.id, |(_, receipt)| receipt.id);
-            Box::pin(self.worker.check_fence(id)).await?;
+            if Box::pin(self.worker.is_fenced(id)).await? {
+                return Err(Abort::Fenced);
+            }
         }
         // The claim replicas that were lost may have refused it to a rival, or be about to grant it to one.
         if self.worker.process().epochs.has_ended(self.transaction.epoch) && Rule::CommitInOwnEpoch.holds() {
-            return Err(Cause::new(Code::NoSuchTransaction, "the loss of a group was accepted while it was open"));
+            return Err(Abort::EpochEnded);
         }
         Ok(())
     }
@@ -202,7 +202,7 @@ impl Commit {
         let may_prepare = match transaction.votes_first {
             Some(first) => match Box::pin(self.first_vote(first)).await {
                 // The others, which would only be polled, do not know the reason.
-                Ok(Vote::Refused { reason }) => return Ok(Tally::refused(first, &reason, false)),
+                Ok(Vote::Refused { reason }) => return Ok(Tally::refused(first, reason, false)),
                 vote => matches!(vote, Ok(Vote::Prepared { .. })),
             },
             None => true,
@@ -213,8 +213,7 @@ impl Commit {
         if Rule::AbortOnlyOnRefusal.holds() {
             return tally.await;
         }
-        let impatient =
-            Tally { decision: Decision::Abort, refusal: Some("a vote was late".to_owned()), is_prepared: true };
+        let impatient = Tally { decision: Decision::Abort, refusal: Some(Abort::VoteLate), is_prepared: true };
         worker.until(worker.now().instant + UNSAFE_PATIENCE, tally).await.unwrap_or(Ok(impatient))
     }
 

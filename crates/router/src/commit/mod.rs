@@ -1,5 +1,6 @@
 //! Deciding transactions: claims, votes, and the settling of what is in doubt.
 
+pub(crate) mod abort;
 pub(crate) mod claim;
 pub(crate) mod claim_replicas;
 pub(crate) mod decide;
@@ -13,13 +14,14 @@ pub(crate) mod status;
 pub(crate) mod token;
 pub(crate) mod unseated;
 
+pub(crate) use abort::{Abort, RECEIPT_MAY_BE_LOST};
 pub(crate) use claim_replicas::KnownClaimPlacement;
-pub(crate) use decide::{Outcome, RECEIPT_MAY_BE_LOST};
+pub(crate) use decide::Outcome;
 pub(crate) use freshness_probe::FreshnessProbes;
 pub use hold::HoldPoint;
 pub(crate) use hold::Holds;
 pub(crate) use loss_watermarks::LossWatermarks;
-pub(crate) use status::FENCED;
+
 pub use status::{Sought, Status};
 pub use token::RecoveryToken;
 pub(crate) use unseated::Unseated;

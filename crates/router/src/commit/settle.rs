@@ -7,34 +7,31 @@
 use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
-use waybill_catalog::{GroupEntry, Groups};
+use waybill_catalog::Groups;
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, Decision, GroupId, InDoubt, ParticipantList, PrecommitRecord, Reply, Request, Rule, Timestamp,
-    TransactionId, Vote,
+    AbortReason, Attempt, Decision, GroupId, InDoubt, ParticipantList, PrecommitRecord, Reply, Request, Rule,
+    Timestamp, TransactionId, Vote,
 };
 
-use super::HoldPoint;
 use super::status::lost_outcome;
+use super::{Abort, HoldPoint};
 use crate::Worker;
 use crate::error::{Cause, is_outage, unexpected_reply};
 use crate::runtime::{Answer, Calls};
 use crate::worker::Chore;
 
-const GROUP_LOST: &str = "one of its groups has been lost";
-
 pub(crate) struct Tally {
     pub(crate) decision: Decision,
     /// Present exactly when the decision is to abort.
-    pub(crate) refusal: Option<String>,
+    pub(crate) refusal: Option<Abort>,
     /// Some group is known to hold a prepare.
     pub(crate) is_prepared: bool,
 }
 
 impl Tally {
-    pub(crate) fn refused(by: GroupId, reason: &str, is_prepared: bool) -> Self {
-        let refusal = Some(format!("group {} refused it: {reason}", GroupEntry::name_of(by)));
-        Self { decision: Decision::Abort, refusal, is_prepared }
+    pub(crate) fn refused(by: GroupId, reason: AbortReason, is_prepared: bool) -> Self {
+        Self { decision: Decision::Abort, refusal: Some(Abort::Refused { by, reason }), is_prepared }
     }
 }
 
@@ -143,14 +140,14 @@ impl Worker {
                     return Ok(Tally { decision: Decision::Commit(time), refusal: None, is_prepared });
                 }
                 Ok(Vote::Committed { time: None }) => superseded = true,
-                Ok(Vote::Refused { reason }) => return Ok(Tally::refused(group, &reason, is_prepared)),
-                Ok(Vote::Written) => return Ok(Tally::refused(group, Vote::WRITTEN, is_prepared)),
+                Ok(Vote::Refused { reason }) => return Ok(Tally::refused(group, reason, is_prepared)),
+                Ok(Vote::Written) => return Ok(Tally::refused(group, AbortReason::Written, is_prepared)),
                 Ok(Vote::Abstained) => {
-                    return Ok(Tally { decision: Decision::Abort, refusal: Some(GROUP_LOST.to_owned()), is_prepared });
+                    return Ok(Tally { decision: Decision::Abort, refusal: Some(Abort::GroupLost), is_prepared });
                 }
                 Ok(Vote::InDoubtAfterLoss(in_doubt_after_loss)) => {
                     let decision = Box::pin(self.settle_in_doubt_after_loss(*in_doubt_after_loss)).await?;
-                    let refusal = (decision == Decision::Abort).then(|| GROUP_LOST.to_owned());
+                    let refusal = (decision == Decision::Abort).then_some(Abort::GroupLost);
                     return Ok(Tally { decision, refusal, is_prepared: true });
                 }
                 // An error is no vote: an earlier copy of the prepare may have been taken.

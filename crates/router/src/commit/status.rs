@@ -22,7 +22,7 @@ use crate::{RecoveryToken, Result, Worker};
 
 /// Long enough for most elections to end.
 const PENDING_AFTER: Duration = Duration::from_millis(1500);
-pub(crate) const FENCED: &str = "the status of its number has been asked for";
+pub(super) const FENCED: &str = "the status of its number has been asked for";
 const FENCES_PER_DOCUMENT: u64 = i64::BITS as u64;
 const FENCES_IN_FLIGHT_MAX: usize = 1000;
 
@@ -242,7 +242,7 @@ impl Worker {
         if self.is_fenced(id).await? { Err(Cause::new(Code::TransactionTooOld, FENCED)) } else { Ok(()) }
     }
 
-    async fn is_fenced(&self, id: TransactionId) -> Result<bool, Cause> {
+    pub(super) async fn is_fenced(&self, id: TransactionId) -> Result<bool, Cause> {
         self.has_fence_bit(id, "numbers").await
     }
 

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use waybill_document::Code;
-use waybill_protocol::{Decision, ParticipantList, RouterMessage, Rule, TransactionId, Vote};
+use waybill_protocol::{AbortReason, Decision, ParticipantList, RouterMessage, Rule, TransactionId};
 
 use super::retry_limiter::Pass;
 use super::session::{IN_USE_PAUSE, Stage, aborted};
-use crate::commit::Outcome;
 use crate::commit::status::Sought;
+use crate::commit::{Abort, Outcome};
 use crate::error::Cause;
 use crate::transaction::Transaction;
 use crate::{Advice, Error, RecoveryToken, Result, Worker};
@@ -182,14 +182,17 @@ impl Worker {
         let (worker, mut pass) = (self.clone(), transaction.pass.take());
         let report = move |outcome| {
             let process = worker.process();
+            let was_pin_refused =
+                matches!(outcome, Outcome::Aborted(Abort::Refused { reason: AbortReason::PinRefused, .. }));
             let (stage, verdict) = match outcome {
                 Outcome::Committed => {
                     process.committed.increment();
                     pass.iter_mut().for_each(Pass::note_committed);
                     (Stage::Committed { wrote }, Ok(Verdict::Committed))
                 }
-                Outcome::Aborted(reason) => {
+                Outcome::Aborted(abort) => {
                     process.aborted.increment();
+                    let reason = abort.to_string();
                     (Stage::aborted(Some(attempt), &reason), Ok(Verdict::Aborted(reason)))
                 }
                 Outcome::Unknown(participant_list, cause) => (Stage::InDoubt(participant_list), Err(cause)),
@@ -197,7 +200,7 @@ impl Worker {
             let mut shard = process.sessions.0.shard(&id.session);
             if let Some(session) = shard.get_mut(&id.session).filter(|session| session.number == id.number) {
                 session.age = matches!(stage, Stage::Aborted { .. }).then_some(age);
-                if matches!(&stage, Stage::Aborted { reason, .. } if reason.ends_with(Vote::PIN_REFUSED)) {
+                if was_pin_refused {
                     session.shares_from = worker.now().instant + UNSHARED_SPELL;
                 }
                 session.stage = stage;
@@ -209,9 +212,9 @@ impl Worker {
             let leave = if Rule::ClaimToCommit.holds() { worker.claim_to_commit(&transaction).await } else { Ok(()) };
             match leave {
                 Ok(()) => worker.commit(transaction, None, report),
-                Err(reason) => {
+                Err(abort) => {
                     worker.discard(&transaction);
-                    report(Outcome::Aborted(reason));
+                    report(Outcome::Aborted(abort));
                 }
             }
         });

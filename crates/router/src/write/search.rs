@@ -15,14 +15,14 @@ use futures::channel::oneshot;
 use waybill_catalog::Route;
 use waybill_document::{Code, Filter, trusted};
 use waybill_protocol::{
-    Change, Document, Failure, GroupId, Receipt, Reply, Request, Statement, StatementResult, Timestamp, TransactionId,
-    Vote, Yield,
+    AbortReason, Change, Document, Failure, GroupId, Receipt, Reply, Request, Statement, StatementResult, Timestamp,
+    TransactionId, Yield,
 };
 
 use super::losses::{Losses, Seniority};
 use super::op::id_of;
 use super::send::{LentId, Round};
-use crate::commit::Outcome;
+use crate::commit::{Abort, Outcome};
 use crate::error::{Cause, Fault, is_outage, is_transient, unexpected_reply};
 use crate::operation::Scope;
 use crate::read::{Scan, ScanPlan};
@@ -262,14 +262,12 @@ impl Operation {
         });
         match receiver.await.map_err(|_| unexpected_reply())? {
             Outcome::Committed => Ok(true),
-            Outcome::Aborted(reason) if reason.ends_with(Vote::NO_SPACE) => {
-                Err(Cause::new(Code::OutOfDiskSpace, reason))
+            Outcome::Aborted(abort @ Abort::Refused { reason: AbortReason::NoSpace, .. }) => {
+                Err(Cause::new(Code::OutOfDiskSpace, abort.to_string()))
             }
-            Outcome::Aborted(reason) if reason == crate::commit::FENCED => {
-                Err(Cause::new(Code::TransactionTooOld, reason))
-            }
-            Outcome::Aborted(reason) if reason == crate::commit::RECEIPT_MAY_BE_LOST => {
-                Err(Cause::new(Code::OutcomeUnknown, reason))
+            Outcome::Aborted(abort @ Abort::Fenced) => Err(Cause::new(Code::TransactionTooOld, abort.to_string())),
+            Outcome::Aborted(abort @ Abort::ReceiptMayBeLost) => {
+                Err(Cause::new(Code::OutcomeUnknown, abort.to_string()))
             }
             Outcome::Aborted(_) => Ok(false),
             Outcome::Unknown(_, cause) => {

@@ -8,7 +8,7 @@ use bson::rawdoc;
 use waybill_catalog::SystemCollection;
 use waybill_document::Code;
 use waybill_protocol::{
-    Decision, Document, GroupId, PrecommitRecord, Request, SessionId, TransactionId, Vote, WriteScope,
+    AbortReason, Decision, Document, GroupId, PrecommitRecord, Request, SessionId, TransactionId, WriteScope,
 };
 use waybill_router::{Advice, Inquiry, Mode, RangeChoice, RecoveryToken, Sought, Status, WriteOp};
 
@@ -804,7 +804,7 @@ fn a_write_whose_first_voter_has_no_room_is_told_so() {
     let rekey = update(rawdoc! { "site": 2, "_id": 2 }, rawdoc! { "$set": { "site": 0 } }, false, false);
     let error = cluster.run(0, async |it| it.retryable(id(1)).write(rekey).await).unwrap_err();
     assert_eq!(error.cause.code, Code::OutOfDiskSpace);
-    assert!(error.cause.message.ends_with(Vote::NO_SPACE), "{error:?}");
+    assert!(error.cause.message.ends_with(&AbortReason::NoSpace.to_string()), "{error:?}");
 }
 
 #[test]

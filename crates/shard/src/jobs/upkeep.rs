@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{InDoubt, NodeMessage, Timestamp};
+use waybill_protocol::{AbortReason, InDoubt, NodeMessage, Timestamp};
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table, VersionKind, version_key};
 
 use crate::env::halt::{damaged, decode_row};
@@ -75,10 +75,10 @@ impl Shard {
         self.pending_upserts.forget_ended(&self.locks);
         let abandoned = self.open.iter().filter_map(|(attempt, open)| {
             if alive.binary_search(&attempt.router).is_err() {
-                Some((attempt, "a group lost touch with its router"))
+                Some((attempt, AbortReason::RouterSilent))
             } else {
                 let too_old = self.now.instant - open.began >= self.config.transaction_lifetime;
-                too_old.then_some((attempt, "it stayed open longer than the limit"))
+                too_old.then_some((attempt, AbortReason::OpenTooLong))
             }
         });
         for (attempt, reason) in abandoned.collect::<Vec<_>>() {

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use waybill_protocol::{
-    Attempt, Backlog, Collection, CollectionId, Instant, KeySpan, Placement, Prepare, Rule, Step, Tally, Timestamp,
+    AbortReason, Attempt, Backlog, Collection, CollectionId, Instant, KeySpan, Placement, Prepare, Rule, Step, Tally,
+    Timestamp,
 };
 use waybill_storage::{Store, StoreError};
 
@@ -26,7 +27,6 @@ use crate::txn::locks::documents_in;
 const LOOK_AGAIN: Duration = Duration::from_millis(1);
 const PAUSED_WRITE_RETRY: Duration = Duration::from_millis(3);
 const ROWS_PER_HOLDER_MAX: usize = 20_000;
-const MOVED: &str = "a range that it wrote to was moved to another group";
 
 /// A transaction that has documents of the range.
 struct Holder {
@@ -71,7 +71,7 @@ impl Shard {
         let (keys, paused) = (outbound.keys().clone(), outbound.pause.is_some_and(|(_, until)| now < until));
         let mut holders = self.holders(store, &collection, &keys)?;
         for holder in holders.extract_if(.., |holder| evict && !holder.prepared && now - holder.since >= grace / 2) {
-            self.abort_open(holder.attempt, MOVED);
+            self.abort_open(holder.attempt, AbortReason::RangeMoved);
         }
         // Nobody is made to wait for a transaction that shows no sign of ending.
         if !paused && holders.iter().any(|holder| now - holder.since > lease) {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, Instant, LinkId, NodeMessage, Request, RequestId, Stall, Timestamp, Write, WriteScope,
+    AbortReason, Attempt, Instant, LinkId, NodeMessage, Request, RequestId, Stall, Timestamp, Write, WriteScope,
 };
 use waybill_storage::{Miss, Store, StoreError};
 
@@ -382,9 +382,8 @@ impl Shard {
                 open.read_locks.forgo = true;
                 return self.run(store, task);
             }
-            const REASON: &str = "it waited too long for a document that another transaction holds";
-            self.abort_open(attempt, REASON);
-            self.finish(task, Err(fail(Code::WriteConflict, format!("Write conflict: {REASON}"))))?;
+            self.abort_open(attempt, AbortReason::LockTimeout);
+            self.finish(task, Err(fail(Code::WriteConflict, format!("Write conflict: {}", AbortReason::LockTimeout))))?;
         }
         Ok(())
     }
@@ -420,7 +419,7 @@ impl Shard {
         self.prepared.get(holder?)
     }
 
-    fn grounds_to_wound(&self, holder: Attempt, key: &LockKey, waiter: &Task) -> Option<&'static str> {
+    fn grounds_to_wound(&self, holder: Attempt, key: &LockKey, waiter: &Task) -> Option<AbortReason> {
         let open = self.open.get(holder)?;
         // A rank falls as its transaction goes on, so by ranks two that each hold a document would both be wounded.
         let precedes = |(attempt, age)| match self.locks.is_held_alone(key) {
@@ -428,17 +427,14 @@ impl Shard {
             false => (waiter.rank, attempt) < (open.rank, holder),
         };
         match open.stall {
-            _ if wounds_from(&waiter.request).is_some_and(|from| from <= open.age) => {
-                Some("it held a document that an earlier write had long been trying to get")
-            }
+            _ if wounds_from(&waiter.request).is_some_and(|from| from <= open.age) => Some(AbortReason::WoundedByWrite),
             (Stall::Running, _) => None,
-            (Stall::Stranded, _) => Some("it held a lock while it waited for a group that was not answering"),
+            (Stall::Stranded, _) => Some(AbortReason::WoundedStranded),
             (Stall::Waiting, since) if self.now.instant - since < WOUND_AFTER => None,
-            (Stall::Waiting, _) if writer(&waiter.request).is_some_and(precedes) => {
-                Some("it may have been in a deadlock with an older transaction")
+            (Stall::Waiting, _) if writer(&waiter.request).is_some_and(precedes) => Some(AbortReason::Deadlock),
+            (Stall::Waiting, since) => {
+                (self.now.instant - since >= SUSPECT_OUTAGE).then_some(AbortReason::WoundedWaiting)
             }
-            (Stall::Waiting, since) => (self.now.instant - since >= SUSPECT_OUTAGE)
-                .then_some("it held a lock that was wanted while it waited a long time for another"),
         }
     }
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use waybill_document::KeyPattern;
 use waybill_protocol::{
-    Collection, CollectionId, CollectionRef, EntryCopy, Install, NameHash, Occupancy, Placement, Probe, Rule,
-    Survivors, Timestamp,
+    AbortReason, Collection, CollectionId, CollectionRef, EntryCopy, Install, NameHash, Occupancy, Placement, Probe,
+    Rule, Survivors, Timestamp,
 };
 use waybill_storage::{Mutation, Store, StoreError, Table};
 
@@ -170,7 +170,7 @@ impl Shard {
         if state.definition.dropped || gains_index || is_altered {
             // Their edits were planned against the old name, validator, shard key and indexes.
             for attempt in self.open.writing_to(id) {
-                self.abort_open(attempt, "a collection that it wrote to was dropped, renamed, modified or indexed");
+                self.abort_open(attempt, AbortReason::CollectionAltered);
             }
         }
         if state.definition.dropped {

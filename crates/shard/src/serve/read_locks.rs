@@ -28,9 +28,6 @@ const TIME_TO_WRITE: Duration = Duration::from_millis(100);
 /// A read does not wait behind a transaction whose client has been quiet for this long.
 const IDLE_HOLDER: Duration = Duration::from_millis(200);
 
-pub(crate) const DEFERRED_TOO_LATE: &str =
-    "a document that it had updated, or its collection, changed before the update arrived";
-
 #[derive(Default)]
 pub(crate) struct ReadLocks {
     held: Vec<ReadLock>,

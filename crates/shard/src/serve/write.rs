@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, Change, CollectionId, DeferredWrite, Failure, Participation, Pin, Posting, Rule, Stall, Statement,
-    StatementResult, Timestamp, TransactionId, Write, Written,
+    AbortReason, Attempt, Change, CollectionId, DeferredWrite, Failure, Participation, Pin, Posting, Rule, Stall,
+    Statement, StatementResult, Timestamp, TransactionId, Write, Written,
 };
 use waybill_storage::Store;
 
@@ -15,7 +15,6 @@ use crate::env::halt::{Halt, Result, fail};
 use crate::ledger::sessions::{Receipts, Session};
 use crate::log::overlay::Secrecy;
 use crate::schedule::waiting::Wait;
-use crate::serve::read_locks::DEFERRED_TOO_LATE;
 use crate::serve::statement::{Context, Executed, done};
 use crate::shard::{Progress, Shard};
 use crate::txn::commit::too_old;
@@ -220,12 +219,12 @@ impl Shard {
             self.overlay.note_seen(open.seen);
             let repeat = open.last_reply.clone().filter(|_| participation.sequence + 1 == open.sequence);
             // An older copy still: its router has had the answer and moved on.
-            return repeat.ok_or_else(|| aborted("a statement arrived out of turn"));
+            return repeat.ok_or_else(|| aborted(AbortReason::StatementOutOfTurn));
         }
         self.release_provisional(attempt);
         let routed = self.collections.routed(&self.overlay, write.collection);
         if routed.is_err() && self.open.get(attempt).is_some_and(|open| !open.partial.is_empty()) {
-            self.abort_open(attempt, "a collection changed part-way through one of its writes");
+            self.abort_open(attempt, AbortReason::CollectionChangedMidWrite);
         }
         if routed.is_err() {
             self.leave_if_untouched(attempt);
@@ -281,13 +280,13 @@ impl Shard {
                 let stall = if is_next { open.stall_elsewhere } else { std::mem::take(&mut open.stall_elsewhere) };
                 self.note_stall(attempt, stall);
                 if let Some(StatementResult::Failed(_)) = written.results.last() {
-                    self.abort_open(attempt, "one of its statements failed");
+                    self.abort_open(attempt, AbortReason::StatementFailed);
                 }
                 Ok(written)
             }
             Err(Halt::Fail(failure)) => {
                 self.counters.conflicts += 1;
-                self.abort_open(attempt, "one of its statements met a conflict");
+                self.abort_open(attempt, AbortReason::StatementConflicted);
                 Err(failure.into())
             }
             Err(halt) => Err(halt),
@@ -308,7 +307,7 @@ impl Shard {
         }
         // Once a statement has run, it may have changed the same documents again.
         if finished == 0 && !self.apply_deferred(context.store, attempt, context.snapshot, liberties.deferred)? {
-            return Err(fail(Code::WriteConflict, format!("Write conflict: {DEFERRED_TOO_LATE}")));
+            return Err(fail(Code::WriteConflict, format!("Write conflict: {}", AbortReason::DeferredTooLate)));
         }
         // Counted from here, or a request could spend every turn on its deferred writes.
         let effort_before = self.effort;

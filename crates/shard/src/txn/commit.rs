@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use waybill_document::{Code, Error};
 use waybill_protocol::{
-    Attempt, CollectionRef, Decision, Failure, Instant, NameFilter, ParticipantList, Prepare, Receipt, Reply, Rule,
-    SessionId, StatementResult, Timestamp, TransactionId, Vote,
+    AbortReason, Attempt, CollectionRef, Decision, Failure, Instant, NameFilter, ParticipantList, Prepare, Receipt,
+    Reply, Rule, SessionId, StatementResult, Timestamp, TransactionId, Vote,
 };
 use waybill_storage::{Store, StoreError};
 
@@ -23,19 +23,15 @@ use crate::log::keys::DocumentKey;
 use crate::log::overlay::Secrecy;
 use crate::migration::PinnedKeys;
 use crate::schedule::waiting::Wait;
-use crate::serve::read_locks::DEFERRED_TOO_LATE;
 use crate::shard::{Progress, Shard};
 use crate::txn::locks::{LockKey, Mode};
-use crate::txn::open::LOST_WITH_PRIMARY;
 use crate::txn::prepared::{Ending, PreparedTransaction, PreparedWrite, collections_of};
 use crate::txn::recovery_cost::rows_to_stage;
 
 const SESSIONS_COMPARED_PER_ROW: usize = 256;
-const FENCED: &str = "its status was asked for, it was settled without its router, or its session has moved on";
-const TOO_MUCH_PREPARED: &str = "it holds as many prepared writes as a new primary could take over in time";
 
-fn refused(reason: &str) -> Vote {
-    Vote::Refused { reason: reason.to_owned() }
+fn refused(reason: AbortReason) -> Vote {
+    Vote::Refused { reason }
 }
 
 fn pinned(prepare: &Prepare) -> Vec<DocumentKey> {
@@ -49,8 +45,8 @@ impl Shard {
             Some(Vote::Refused { .. }) if !Rule::WriteOnceVote.holds() => {}
             // This attempt's writes are still here, so it was some other that committed.
             Some(Vote::Committed { .. }) if self.open.get(attempt).is_some() => {
-                self.abort_open(attempt, "its number had already been used");
-                return Ok(refused("its number had already been used"));
+                self.abort_open(attempt, AbortReason::NumberUsed);
+                return Ok(refused(AbortReason::NumberUsed));
             }
             Some(vote) => return Ok(vote),
             None => {}
@@ -59,12 +55,12 @@ impl Shard {
         self.await_room(prepare)?;
         let grounds = match self.await_followed(store, attempt)? {
             true => self.grounds_to_refuse(store, prepare)?,
-            false => Some("it incremented a document behind a transaction whose outcome is overdue"),
+            false => Some(AbortReason::BehindOverdue),
         };
-        let grounds = grounds.or((!self.has_room_to_vote(attempt)).then_some(Vote::NO_SPACE));
+        let grounds = grounds.or((!self.has_room_to_vote(attempt)).then_some(AbortReason::NoSpace));
         let rows = self.weights(prepare).sum();
         let (is_prepared, is_crowded_out) = (self.must_prepare(prepare, rows), self.lacks_room(prepare, rows));
-        if let Some(reason) = grounds.or(is_crowded_out.then_some(TOO_MUCH_PREPARED)) {
+        if let Some(reason) = grounds.or(is_crowded_out.then_some(AbortReason::TooMuchPrepared)) {
             self.abort_open(attempt, reason);
             return Ok(self.refuse(store, id, reason)?);
         }
@@ -115,41 +111,41 @@ impl Shard {
         Ok(Vote::Prepared { participant_list, time })
     }
 
-    fn grounds_to_refuse(&mut self, store: &dyn Store, prepare: &Prepare) -> Result<Option<&'static str>, StoreError> {
+    fn grounds_to_refuse(&mut self, store: &dyn Store, prepare: &Prepare) -> Result<Option<AbortReason>, StoreError> {
         let participation = &prepare.participation;
         let reason = match self.held_for(participation) {
             _ if !Rule::CountStatements.holds() => None,
             Ok(open) if open.sequence == participation.sequence && open.partial.is_empty() => None,
-            Ok(_) => Some("a statement was still running"),
+            Ok(_) => Some(AbortReason::StatementRunning),
             // A group that only keeps the receipt, or pins, was sent no statements.
-            Err(LOST_WITH_PRIMARY) if participation.sequence == 0 => None,
+            Err(AbortReason::LostWithPrimary) if participation.sequence == 0 => None,
             Err(reason) => Some(reason),
         };
         if self.moves.closed {
-            return Ok(Some("the group is being removed"));
+            return Ok(Some(AbortReason::GroupClosed));
         } else if reason.is_none() && self.pins_are_astray(prepare, &pinned(prepare)) {
-            return Ok(Some("it shared a counter with other transactions, and a range that it read has moved"));
+            return Ok(Some(AbortReason::PinMoved));
         } else if reason.is_none() && self.rests_on_replaced(prepare) {
-            return Ok(Some("a collection that it relies on was dropped, renamed or sharded"));
+            return Ok(Some(AbortReason::DependencyReplaced));
         }
         if reason.is_none()
             && !self.apply_deferred(store, participation.attempt, prepare.snapshot, &prepare.deferred)?
         {
-            return Ok(Some(DEFERRED_TOO_LATE));
+            return Ok(Some(AbortReason::DeferredTooLate));
         }
         if reason.is_none() && !self.may_pin(store, participation.attempt, &pinned(prepare), prepare.snapshot)? {
-            return Ok(Some(Vote::PIN_REFUSED));
+            return Ok(Some(AbortReason::PinRefused));
         }
         let (None, Some(receipt)) = (reason, &prepare.receipt) else { return Ok(reason) };
         if self.is_stale(receipt.collection) {
-            return Ok(Some("its collection has changed"));
+            return Ok(Some(AbortReason::ReceiptStale));
         } else if self.check_unpaused(receipt.collection.id, Some(participation.attempt)).is_err() {
-            return Ok(Some("a range of its collection is being handed over"));
+            return Ok(Some(AbortReason::RangePaused));
         }
         let claimed = !self.locks.holders(&LockKey::Receipt(receipt.id, receipt.statement)).is_empty();
         let unused =
             matches!(self.look_up_receipt(store, receipt.id, receipt.statement, receipt.collection)?, Ok(None));
-        Ok((claimed || !unused).then_some("another copy of the same retryable write came first"))
+        Ok((claimed || !unused).then_some(AbortReason::RepeatedWrite))
     }
 
     pub(crate) fn poll(&mut self, store: &dyn Store, id: TransactionId, attempt: Option<Attempt>) -> Result<Vote> {
@@ -160,7 +156,7 @@ impl Shard {
             Some(vote) => vote,
             // Any client can ask a status. A participant list is polled only to free the locks that it holds elsewhere.
             None if attempt.is_none() && !self.has_room_to_rule() => return Err(disk_full()),
-            None => self.refuse(store, id, FENCED)?,
+            None => self.refuse(store, id, AbortReason::Fenced)?,
         };
         if attempt.is_some() && matches!(vote, Vote::Refused { .. }) {
             self.note_veto(store, id)?;
@@ -200,7 +196,7 @@ impl Shard {
             let begun_at = prepared.staged.as_ref().map(|staged| staged.commit_time);
             return Ok(Some(match prepared.committed_at.or(begun_at) {
                 _ if attempt.is_some_and(|asked| asked != prepared.participant_list.attempt) => {
-                    refused("its number had already been used")
+                    refused(AbortReason::NumberUsed)
                 }
                 Some(time) => Vote::Committed { time: Some(time) },
                 None => self.in_doubt_after_loss_vote(prepared.participant_list.attempt).unwrap_or_else(|| {
@@ -210,7 +206,7 @@ impl Shard {
         }
         Ok(match self.sessions.fate(self.overlay.view(store), id)? {
             Fate::Undecided if attempt.is_some_and(|attempt| self.prepared.get(attempt).is_some()) => {
-                Some(self.refuse(store, id, "its attempt belongs to another transaction")?)
+                Some(self.refuse(store, id, AbortReason::AttemptOfAnother)?)
             }
             Fate::Undecided => None,
             Fate::Committed => Some(Vote::Committed { time: None }),
@@ -219,16 +215,18 @@ impl Shard {
                 Some(Vote::Abstained)
             }
             Fate::Written => {
-                self.refuse(store, id, Vote::WRITTEN)?;
+                self.refuse(store, id, AbortReason::Written)?;
                 Some(Vote::Written)
             }
-            Fate::Refused => {
-                Some(self.refuse(store, id, attempt.and_then(|it| self.open.why_ended(it)).unwrap_or(FENCED))?)
-            }
+            Fate::Refused => Some(self.refuse(
+                store,
+                id,
+                attempt.and_then(|it| self.open.why_ended(it)).unwrap_or(AbortReason::Fenced),
+            )?),
         })
     }
 
-    fn refuse(&mut self, store: &dyn Store, id: TransactionId, reason: &'static str) -> Result<Vote, StoreError> {
+    fn refuse(&mut self, store: &dyn Store, id: TransactionId, reason: AbortReason) -> Result<Vote, StoreError> {
         if let Some((attempt, _)) = self.open.of_session(id.session).filter(|&(_, number)| number == id.number)
             && Rule::WriteOnceVote.holds()
         {
@@ -260,7 +258,7 @@ impl Shard {
             }
             Some(_) => return Ok(true),
             None => {
-                self.abort_open(attempt, "another group refused it");
+                self.abort_open(attempt, AbortReason::RefusedElsewhere);
                 return Ok(false);
             }
         };

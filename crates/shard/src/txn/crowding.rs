@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use waybill_protocol::{Attempt, Instant};
+use waybill_protocol::{AbortReason, Attempt, Instant};
 
 use crate::env::effort::KEYS_PER_ROW;
 use crate::shard::Shard;
@@ -17,7 +17,6 @@ use crate::txn::open::OpenTransactions;
 const ORDINARY_BYTES_MAX: usize = 128 << 10;
 /// One whose client has been quiet for this long goes first, so that those left open cannot keep new ones out.
 const IDLE: Duration = Duration::from_secs(1);
-const CROWDED_OUT: &str = "the open transactions of one of its groups held more memory than a primary allows them";
 
 impl Shard {
     /// Not while a request runs, which may be about to wait for one of their locks.
@@ -27,7 +26,7 @@ impl Shard {
             self.effort += self.open.len() / KEYS_PER_ROW;
             // More than is needed, so that they are not all looked at again for the next request.
             for attempt in victims(&self.open, bytes_max - bytes_max / 16, self.now.instant) {
-                self.abort_open(attempt, CROWDED_OUT);
+                self.abort_open(attempt, AbortReason::CrowdedOut);
             }
         }
     }

@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{
-    Attempt, CollectionId, Decision, GroupId, GroupIncarnation, InDoubtAfterLoss, ParticipantList, PrecommitRecord,
-    Timestamp, Vote,
+    AbortReason, Attempt, CollectionId, Decision, GroupId, GroupIncarnation, InDoubtAfterLoss, ParticipantList,
+    PrecommitRecord, Timestamp, Vote,
 };
 use waybill_storage::{Store, StoreError};
 
@@ -58,7 +58,7 @@ impl Shard {
         if self.losses.row.written_off.insert((lost, group_incarnation)) {
             // Then every attempt that the lost group may have voted for is in doubt after a loss or refused, and the old numbers are complete.
             for attempt in self.open.iter().map(|(attempt, _)| attempt).collect::<BTreeSet<_>>() {
-                self.abort_open(attempt, "the loss of another group was accepted");
+                self.abort_open(attempt, AbortReason::LossAccepted);
             }
             self.losses.row.in_doubt_after_loss.retain(|&attempt, _| self.prepared.get(attempt).is_some());
             for participant_list in &participant_lists {

@@ -9,8 +9,8 @@ use std::ops::Bound;
 use rustc_hash::FxHashMap;
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, CollectionId, Failure, Instant, LinkId, Participation, Posting, Rule, SessionId, Stall, StatementResult,
-    Timestamp, TransactionId, Written, encoded_size,
+    AbortReason, Attempt, CollectionId, Failure, Instant, LinkId, Participation, Posting, Rule, SessionId, Stall,
+    StatementResult, Timestamp, TransactionId, Written, encoded_size,
 };
 use waybill_storage::Store;
 
@@ -150,7 +150,7 @@ pub(crate) struct OpenTransactions {
     by_attempt: FxHashMap<Attempt, Open>,
     by_session: FxHashMap<SessionId, Attempt>,
     /// Why recent attempts ended. It also stops a late copy of a first statement from taking locks again.
-    ended: FxHashMap<Attempt, &'static str>,
+    ended: FxHashMap<Attempt, AbortReason>,
     ended_order: VecDeque<(Instant, Attempt)>,
     /// Recently aborted by their clients, perhaps ahead of a first statement that is still on its way.
     abandoned: FxHashMap<TransactionId, Instant>,
@@ -213,7 +213,7 @@ impl OpenTransactions {
         Some(open)
     }
 
-    pub(crate) fn why_ended(&self, attempt: Attempt) -> Option<&'static str> {
+    pub(crate) fn why_ended(&self, attempt: Attempt) -> Option<AbortReason> {
         self.ended.get(&attempt).copied()
     }
 
@@ -225,22 +225,20 @@ impl OpenTransactions {
     }
 }
 
-const ABANDONED: &str = "its client aborted it";
 const ABANDONED_MAX: usize = 10_000;
-pub(crate) const LOST_WITH_PRIMARY: &str = "a group that it wrote to has changed primary";
 
-pub(crate) fn aborted(reason: &str) -> Halt {
+pub(crate) fn aborted(reason: AbortReason) -> Halt {
     fail(Code::NoSuchTransaction, format!("The transaction was aborted: {reason}"))
 }
 
 impl Shard {
     /// Checks that this primary holds what the router thinks it does, and that the router is not ahead of it.
-    pub(crate) fn held_for(&self, participation: &Participation) -> Result<&Open, &'static str> {
+    pub(crate) fn held_for(&self, participation: &Participation) -> Result<&Open, AbortReason> {
         let same_term = participation.sequence == 0 || participation.term == Some(self.term);
         let held =
             |open: &&Open| (same_term && participation.sequence <= open.sequence) || !Rule::CountStatements.holds();
         let open = self.open.get(participation.attempt).filter(held);
-        open.ok_or_else(|| self.open.why_ended(participation.attempt).unwrap_or(LOST_WITH_PRIMARY))
+        open.ok_or_else(|| self.open.why_ended(participation.attempt).unwrap_or(AbortReason::LostWithPrimary))
     }
 
     /// Opens the transaction if this is its first request here.
@@ -259,7 +257,7 @@ impl Shard {
             return Err(aborted(reason));
         }
         if self.open.abandoned.contains_key(&id) {
-            return Err(aborted(ABANDONED));
+            return Err(aborted(AbortReason::AbortedByClient));
         }
         let fate = self.sessions.fate(self.overlay.view(store), id)?;
         if self.prepared.attempt_of(id).is_some() || matches!(fate, Fate::Committed | Fate::Written) {
@@ -267,7 +265,7 @@ impl Shard {
             return Err(fail(Code::ConflictingOperationInProgress, message));
         }
         if fate == Fate::Refused && Rule::WriteOnceVote.holds() {
-            return Err(aborted("its status was asked for, or its session has moved on"));
+            return Err(aborted(AbortReason::FencedBeforeJoining));
         }
         self.supersede_open(id);
         if self.drain != Drain::Off {
@@ -275,7 +273,7 @@ impl Shard {
             return Err(Failure::Overloaded.into());
         }
         if self.open.of_session(id.session).is_some() {
-            return Err(aborted("its session has the same or a later transaction open elsewhere"));
+            return Err(aborted(AbortReason::SessionBusy));
         }
         let open = Open {
             id,
@@ -320,7 +318,7 @@ impl Shard {
     /// A session that uses a higher number has given up on its open transaction.
     pub(crate) fn supersede_open(&mut self, id: TransactionId) {
         if let Some((attempt, _)) = self.open.of_session(id.session).filter(|&(_, number)| number < id.number) {
-            self.abort_open(attempt, "its session started a later transaction");
+            self.abort_open(attempt, AbortReason::Superseded);
         }
     }
 
@@ -329,12 +327,12 @@ impl Shard {
             self.open.abandoned.insert(id, self.now.instant);
         }
         if let Some((attempt, _)) = self.open.of_session(id.session).filter(|&(_, number)| number == id.number) {
-            self.abort_open(attempt, ABANDONED);
+            self.abort_open(attempt, AbortReason::AbortedByClient);
         }
     }
 
     /// Needs no log entry: a transaction that this group has lost cannot get its vote.
-    pub(crate) fn abort_open(&mut self, attempt: Attempt, reason: &'static str) {
+    pub(crate) fn abort_open(&mut self, attempt: Attempt, reason: AbortReason) {
         if let std::collections::hash_map::Entry::Vacant(vacant) = self.open.ended.entry(attempt) {
             vacant.insert(reason);
             self.open.ended_order.push_back((self.now.instant, attempt));

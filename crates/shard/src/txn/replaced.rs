@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use waybill_protocol::{Collection, CollectionId, Instant, Prepare};
+use waybill_protocol::{AbortReason, Collection, CollectionId, Instant, Prepare};
 
 use crate::data::collections::{Build, CollectionState, Index};
 use crate::log::keys::DocumentKey;
@@ -58,7 +58,7 @@ impl Shard {
             self.release_provisional(attempt);
             self.lapse_read_locks_in(attempt, collection);
             if self.open.get(attempt).is_some_and(|open| documents_in(&open.locks, collection).next().is_some()) {
-                self.abort_open(attempt, "a collection that it wrote to was dropped, renamed or redefined");
+                self.abort_open(attempt, AbortReason::CollectionReplaced);
             }
         }
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_document::Code;
+use waybill_protocol::AbortReason;
 use waybill_protocol::*;
 use waybill_shard::{Definitions, ShardConfig};
 use waybill_storage::{Scan, Store, Table};
@@ -107,7 +108,7 @@ fn open_with(primary: &mut Primary, id: i32, size: usize) -> Transaction {
 
 fn commits(primary: &mut Primary, transaction: &Transaction) -> bool {
     match primary.prepare(transaction, &[GROUP]) {
-        Vote::Refused { reason } => !reason.contains("held more memory"),
+        Vote::Refused { reason } => reason != AbortReason::CrowdedOut,
         _ => true,
     }
 }

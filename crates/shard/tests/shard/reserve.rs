@@ -2,6 +2,7 @@
 
 use bson::rawdoc;
 use waybill_document::Code;
+use waybill_protocol::AbortReason;
 use waybill_protocol::*;
 use waybill_shard::ShardConfig;
 
@@ -18,7 +19,7 @@ fn open_with_a_scan(primary: &mut Primary, id: i32) -> Transaction {
 }
 
 fn lacks_space(vote: Vote) -> bool {
-    matches!(vote, Vote::Refused { reason } if reason.contains("disks are nearly full"))
+    matches!(vote, Vote::Refused { reason: AbortReason::NoSpace })
 }
 
 #[test]

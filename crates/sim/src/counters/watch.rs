@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use bson::RawDocument;
-use waybill_protocol::{Change, NodeMessage, Reply, Request, RouterMessage, StatementResult, Timestamp, Vote};
+use waybill_protocol::{
+    AbortReason, Change, NodeMessage, Reply, Request, RouterMessage, StatementResult, Timestamp, Vote,
+};
 use waybill_storage::{Batch, Mutation, Table, split_version};
 
 use crate::coverage::Path;
@@ -36,8 +38,10 @@ pub(crate) fn path_of_request(message: &RouterMessage) -> Option<Path> {
 pub(crate) fn path_of_reply(message: &NodeMessage) -> Option<Path> {
     let NodeMessage::Reply { result: Ok(reply), .. } = message else { return None };
     match reply {
-        Reply::Vote(Vote::Refused { reason }) if reason.contains("shared a counter") => Some(Path::PinRefused),
-        Reply::Vote(Vote::Refused { reason }) if reason.contains("before the update") => Some(Path::DeferredTooLate),
+        Reply::Vote(Vote::Refused { reason: AbortReason::PinRefused | AbortReason::PinMoved }) => {
+            Some(Path::PinRefused)
+        }
+        Reply::Vote(Vote::Refused { reason: AbortReason::DeferredTooLate }) => Some(Path::DeferredTooLate),
         Reply::Written(written) if written.results == [StatementResult::Next] => Some(Path::NoticeGiven),
         Reply::Written(written) if written.shared && written.results.len() > 1 => Some(Path::SharedInBatch),
         _ => None,
