@@ -89,10 +89,10 @@ impl From<bson::error::Error> for Error {
 pub struct Code(pub i32);
 
 macro_rules! named_codes {
-    ($($name:ident = $number:literal,)*) => {
+    ($($(#[$doc:meta])* $name:ident = $number:literal,)*) => {
         #[allow(non_upper_case_globals)]
         impl Code {
-            $(pub const $name: Code = Code($number);)*
+            $($(#[$doc])* pub const $name: Code = Code($number);)*
 
             pub fn name(self) -> String {
                 match self.0 {
@@ -104,14 +104,19 @@ macro_rules! named_codes {
     };
 }
 
+// The comments are for users: docs/reference/errors.md is generated from them.
 named_codes! {
+    /// A bug in Waybill; please report it. One in evaluating a query or an update fails only that statement, which
+    /// changes nothing.
     InternalError = 1,
     BadValue = 2,
     GraphContainsCycle = 5,
+    /// A group that is needed had no primary for 30 s, or the router is cut off. A write may yet take effect.
     HostUnreachable = 6,
     UnknownError = 8,
     FailedToParse = 9,
     UserNotFound = 11,
+    /// The connection has not logged in, its user lacks the role, or the session may be another user's.
     Unauthorized = 13,
     TypeMismatch = 14,
     Overflow = 15,
@@ -128,17 +133,21 @@ named_codes! {
     RoleNotFound = 31,
     CannotBackfillArray = 34,
     ConflictingUpdateOperators = 40,
+    /// The cursor was closed, was idle for ten minutes, or is another router's.
     CursorNotFound = 43,
     NamespaceExists = 48,
+    /// `maxTimeMS` has passed, over all of a cursor's batches. A write may yet take effect.
     MaxTimeMSExpired = 50,
     DollarPrefixedFieldName = 52,
     InvalidIdField = 53,
     NotSingleValueField = 54,
     EmptyFieldName = 56,
     DottedFieldName = 57,
+    /// Waybill has no such command.
     CommandNotFound = 59,
     ShardKeyNotFound = 61,
     ImmutableField = 66,
+    /// Also for a unique index that does not begin with the shard key.
     CannotCreateIndex = 67,
     ShardNotFound = 70,
     InvalidOptions = 72,
@@ -147,33 +156,47 @@ named_codes! {
     IndexOptionsConflict = 85,
     IndexKeySpecsConflict = 86,
     OperationFailed = 96,
+    /// `w` was 3 or more. The write stands, on a majority.
     UnsatisfiableWriteConcern = 100,
+    /// The transaction lost a document to another. Run it again.
     WriteConflict = 112,
     CommandNotSupported = 115,
+    /// Also for a statement that reached a second router too late to stop its transaction's commit.
     ConflictingOperationInProgress = 117,
     NamespaceNotSharded = 118,
     DocumentValidationFailure = 121,
+    /// The request passed a limit on memory, or on the work that one document may take.
     ExceededMemoryLimit = 146,
     ViewDepthLimitExceeded = 165,
     CommandNotSupportedOnView = 166,
     OptionNotSupportedOnView = 167,
     InvalidPipelineOperator = 168,
     CannotIndexParallelArrays = 171,
+    /// Also when moves or other writes leave a cursor or an `updateMany` no exact way to go on.
     QueryPlanKilled = 175,
     InvalidIndexSpecificationOption = 197,
+    /// A time that no router had signed did not come within 2 s. Pass `$clusterTime` along with it.
     ClusterTimeFailsRateLimiter = 205,
+    /// The session has already used this number, or a higher one.
     TransactionTooOld = 225,
     QueryFeatureNotAllowed = 224,
     CursorKilled = 237,
+    /// MongoDB has this option, stage, operator or kind of index, and Waybill does not. The message names it.
     NotImplemented = 238,
+    /// The versions of that time are gone; see the settings `history_s` and `cursor_history_hours`.
     SnapshotTooOld = 239,
     ConversionFailure = 241,
+    /// That time cannot be read, as when the collection has since been dropped or renamed. Begin again.
     SnapshotUnavailable = 246,
+    /// The transaction has been aborted. Run it again if the error is labelled `TransientTransactionError`.
     NoSuchTransaction = 251,
     TransactionCommitted = 256,
+    /// The transaction passed 32 MiB in one group.
     TransactionTooLarge = 257,
     ExceededTimeLimit = 262,
+    /// Also for `create` and `createIndexes`, which could not be undone.
     OperationNotSupportedInTransaction = 263,
+    /// The router has no room for another connection. The message says which limit was reached.
     TooManyFilesOpen = 264,
     IndexBuildAborted = 276,
     QueryExceededMemoryLimitNoDiskUseAllowed = 292,
@@ -181,16 +204,24 @@ named_codes! {
     APIStrictError = 323,
     MechanismUnavailable = 334,
     CannotDropShardKeyIndex = 370,
+    /// The cluster is overloaded. Wait, and then follow the error's labels.
     IngressRequestRateLimitExceeded = 462,
     BSONObjectTooLarge = 10334,
     DuplicateKey = 11000,
     Interrupted = 11601,
     DatabaseDifferCase = 13297,
+    /// A group's disk is full. Another copy of a retryable write may yet take effect.
     OutOfDiskSpace = 14031,
     // Our own. MongoDB's codes for a lost primary would make a driver send the request again.
+    /// The request seems to have stopped a primary, and was not given to the next. It may have taken effect. Do not
+    /// repeat it.
     RequestStoppedPrimary = 900_001,
+    /// The command carried a `permit` that has been revoked, as by a later restore or import, and did nothing.
     PermitRevoked = 900_020,
+    /// A lost group or a restore has erased the record of whether this write or transaction committed. Look for its
+    /// writes.
     OutcomeUnknown = 900_021,
+    /// A message or a stored document could not be decoded, which is a bug; please report it. Only this command failed.
     Undecodable = 900_010,
 }
 

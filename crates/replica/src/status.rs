@@ -67,36 +67,54 @@ pub struct Counters {
     pub campaigns: u64,
     /// Times that it gave up on a primary before the timeout, because routers were waiting.
     pub early_suspicions: u64,
+    /// Times that it stopped being primary.
     pub step_downs: u64,
+    /// Times that it offered its place as primary to a chosen backup.
     pub handovers: u64,
+    /// Requests to replace a member that it agreed to.
     pub replacements_accepted: u64,
+    /// Requests to replace a member that it refused.
     pub replacements_refused: u64,
+    /// Times that it dropped entries which no majority had stored.
     pub rollbacks: u64,
+    /// Operations in the entries that it rolled back.
     pub rolled_back_ops: u64,
     /// Times that it kept writes which vouching had given up.
     pub histories_set_aside: u64,
     /// Checkpoints installed.
     pub resyncs: u64,
+    /// Copied from another member's store.
     pub resync_bytes_copied: u64,
     /// Found already staged by an earlier attempt.
     pub resync_bytes_reused: u64,
+    /// Checkpoints of its store that it made for other members to copy.
     pub checkpoints_served: u64,
+    /// Times that the mark in shared memory proved its disk current.
     pub proven_by_mark: u64,
+    /// Times that it needed both peers' word to rejoin.
     pub proven_by_peers: u64,
+    /// Times that an operator vouched for its disk.
     pub proven_by_operator: u64,
     /// Starts on a disk found empty, old or damaged.
     pub lost_disks: u64,
+    /// Unfinished writes cut from the end of the log.
     pub torn_tails: u64,
+    /// Times that it found its log damaged.
     pub damaged_logs: u64,
+    /// Times that it found its store damaged.
     pub damaged_stores: u64,
+    /// Times that the log or the store had to wait for space.
     pub full_disk_waits: u64,
+    /// Times that old segments of the log were deleted.
     pub log_truncations: u64,
     /// Reads of entries that had left the cache.
     pub log_reads: u64,
     pub log_syncs: u64,
     pub log_bytes_written: u64,
     pub entries_proposed: u64,
+    /// Rounds in which a primary checked that it still leads.
     pub confirmations: u64,
+    /// To the other members.
     pub messages_sent: u64,
 }
 

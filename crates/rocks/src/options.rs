@@ -1,4 +1,4 @@
-//! How RocksDB is set up. journal/rocksdb.md has the reasons and the measurements.
+//! How RocksDB is set up. journal/decisions/rocksdb.md has the reasons and the measurements.
 
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! Sockets, threads, files and signals around the cores. journal/threads.md explains the shape.
+//! Sockets, threads, files and signals around the cores. journal/decisions/threads.md explains the shape.
 //!
 //! Each core is owned by one thread with an event loop, which takes in all that is ready, runs the core once, and
 //! then writes once to each socket. So batches grow with the load, and nothing waits for one to fill.

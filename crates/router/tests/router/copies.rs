@@ -456,7 +456,7 @@ fn even_to_a_router_that_has_not_heard_of_that() {
     }
 }
 
-/// Open: see "After lost disks" in journal/waits-that-remain.md. It had lost nothing, and the view has been changed since.
+/// Open: see "After lost disks" in journal/reviews/waits-that-remain.md. It had lost nothing, and the view has been changed since.
 #[test]
 #[should_panic(expected = "site 2")]
 fn a_group_that_was_vouched_for_speaks_for_a_view_that_is_changed_later() {

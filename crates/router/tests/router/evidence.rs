@@ -110,7 +110,7 @@ fn status_after_a_silent_loss(is_write: bool) -> Result<Status, Code> {
     status_or_code(&mut cluster, 2, id(1))
 }
 
-/// Open: journal/bug-unseated_write_is_called_aborted_after_a_loss.md. Nothing that is left differs.
+/// Open: journal/bugs/lost-groups/bug-unseated_write_is_called_aborted_after_a_loss.md. Nothing that is left differs.
 #[test]
 #[should_panic(expected = "the write is called aborted")]
 fn a_write_whose_router_died_too_is_told_from_a_transaction_that_never_ran() {
@@ -136,7 +136,7 @@ fn status_of_a_transaction_after_a_silent_loss(had_committed: bool) -> Result<St
     status_or_code(&mut cluster, 1, id(1))
 }
 
-/// Open: journal/bug-id_used_again_after_a_loss_is_called_aborted.md. Nothing that is left differs.
+/// Open: journal/bugs/lost-groups/bug-id_used_again_after_a_loss_is_called_aborted.md. Nothing that is left differs.
 #[test]
 #[should_panic(expected = "the commit is called aborted")]
 fn an_id_that_is_used_again_before_anyone_asks_is_told_from_a_new_one() {

@@ -1780,7 +1780,7 @@ fn a_plain_write_that_is_being_run_again_as_a_transaction_applies_once_across_a_
     }
 }
 
-/// Open: see "After lost disks" in journal/waits-that-remain.md.
+/// Open: see "After lost disks" in journal/reviews/waits-that-remain.md.
 #[test]
 #[should_panic(expected = "the successor waits for the catalog")]
 fn long_after_a_loss_a_routers_first_write_to_the_successor_needs_no_catalog() {

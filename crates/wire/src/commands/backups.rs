@@ -106,12 +106,14 @@ pub(super) async fn mark_erased_outcomes(call: &mut Call<'_>, operation: &mut Op
     Ok(())
 }
 
+/// `{forgetUnknownOutcomes: 1}` lets statuses be `aborted` again after the restore of a backup of format 1. Send it
+/// once nobody will ask about earlier transactions.
 pub(super) async fn forget_unknown_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     call.finish_arguments()?;
     operation.set_outcomes_unknown(false).await
 }
 
-/// `{restoreBalancer: 1, stopped, chunkSize}`.
+/// `{restoreBalancer: 1, stopped, chunkSize}` applies a backup's settings of the balancer.
 pub(super) async fn restore_balancer(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let (stopped, range_mib) = (call.arguments.flag("stopped")?, call.arguments.required("chunkSize")?);
     call.finish_arguments()?;

@@ -21,7 +21,8 @@ pub(super) async fn stop(call: &mut Call<'_>, operation: &mut Operation) -> Resu
     operation.set_balancer_stopped(true).await
 }
 
-/// `{configureBalancer: 1, chunkSize: <MiB>}`.
+/// `{configureBalancer: 1, chunkSize: <MiB>}` sets the size at which ranges are split, as `chunksize` in
+/// `config.settings` does.
 pub(super) async fn configure(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let mib = call.arguments.required("chunkSize")?;
     call.finish_arguments()?;

@@ -5,6 +5,8 @@ use waybill_router::{GroupSurvey, MemberSurvey, Result};
 
 use crate::call::Call;
 
+/// `{clusterStatus: 1}` gives `groups`, each with what its `members` say of themselves, and any `refusal` of it by this
+/// router. It works while groups have no primary.
 pub(super) async fn cluster_status(call: &mut Call<'_>) -> Result<()> {
     call.finish_arguments()?;
     let groups = call.worker().survey().await;

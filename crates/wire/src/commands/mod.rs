@@ -1,4 +1,6 @@
 //! Every command that Waybill answers. To add one, write its handler in the file of its family and add a row below.
+//!
+//! A handler whose comment begins with the form of its command is described to users, in docs/reference/commands.md.
 
 mod backups;
 mod balancing;

@@ -70,7 +70,10 @@ fn is_committed(status: Status, if_pending: Advice) -> Result<bool> {
     Ok(status == Status::Committed)
 }
 
-/// Of the session that `user` or `asStored` points to, or else of whoever has used its ID. With `settle: false`, it only looks.
+/// `{transactionStatus: 1, sessionId, transactionNumber}` gives a `status`: `committed`, `aborted`, or `pending` while
+/// a group that is needed has no primary. Asking aborts a transaction that is still open. With `settle: false` it only
+/// looks, and may say `unsettled`. A `recoveryToken` spares asking every group. The session is the one that `user:
+/// {user, db}` or `asStored` points to, or else that of whoever has used its ID.
 pub(super) async fn transaction_status(call: &mut Call<'_>) -> Result<()> {
     let given = call.arguments.required("sessionId")?;
     let mut whose = call.connection.user_name();

@@ -133,6 +133,7 @@ pub(super) async fn move_primary(call: &mut Call<'_>, operation: &mut Operation)
     operation.move_unsharded(database, group).await
 }
 
+/// `{abortMove: "db.collection"}` stops all the collection's moves whose ranges have not been handed over.
 pub(super) async fn abort_move(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = writable(call.subject()?)?;
     call.finish_arguments()?;
@@ -141,6 +142,7 @@ pub(super) async fn abort_move(call: &mut Call<'_>, operation: &mut Operation) -
     Ok(())
 }
 
+/// `{locate: "collection", keys: [...]}` gives `groups`: the owner of each of those shard keys.
 pub(super) async fn locate(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.namespace()?;
     let keys: Vec<Document> = call.arguments.required("keys")?;
