@@ -1,7 +1,5 @@
 """Runs Waybill and MongoDB alternately, each run on a fresh cluster, and then tabulates and plots the results.
 
-A run of every part on both systems also rewrites the tables and plots of docs/performance.md.
-
 flat       the main job, flat out
 ladder     the main job at rising rates, until the p99 of a move passes 25 ms
 hot        every move increments one document
@@ -24,7 +22,6 @@ from pathlib import Path
 from benchmarks import plots
 from benchmarks.measure import WAYBILL, System
 from benchmarks.parts import PARTS, Round
-from benchmarks.publish import publish
 from benchmarks.results import Results
 from benchmarks.summary import against_targets, gates, summarise
 from drills.cluster import REPOSITORY, ClusterError
@@ -49,16 +46,13 @@ def main() -> None:
                 print(error, file=sys.stderr)
                 troubles.append(f"{part} {number}: {str(error).splitlines()[0]}")
 
-    table, targets = summarise(results), against_targets(results)
-    (options.output / "summary.md").write_text(table)
+    tables = "\n".join([summarise(results), against_targets(results), gates(results)])
+    (options.output / "summary.md").write_text(tables)
     plots.draw(results, options.output)
-    print(f"\n{table}\n{targets}")
-    print(f"After {(time.monotonic() - began) / 60:.0f} minutes, the runs, a table and the plots are in {options.output}")
+    print(f"\n{tables}")
+    print(f"After {(time.monotonic() - began) / 60:.0f} minutes, the runs, the tables and the plots are in {options.output}")
     if troubles:
-        sys.exit("\n".join(["These rounds did not finish, so the docs are unchanged:", *troubles]))
-    if options.parts == PARTS and {"waybill", "mongodb"} <= set(options.systems):
-        publish(options.output, {"targets": targets, "gates": gates(results)})
-        print("They are in docs/performance.md too. Check its text against them.")
+        sys.exit("\n".join(["These rounds did not finish:", *troubles]))
 
 
 def parse_options() -> argparse.Namespace:

@@ -1,6 +1,6 @@
 # Example alerts for Prometheus. docs/operating.md says what each means and what to do.
 #
-# They expect one job called `waybill` that scrapes every node and router. The thresholds suit docs/workload.md.
+# They expect one job called `waybill` that scrapes every node and router. The thresholds suit the main job (benchmarks/README.md).
 groups:
   - name: waybill
     rules:

@@ -88,6 +88,8 @@ def kind_of(path: Path) -> str:
 
 def label(path: Path) -> None:
     title, _, body = path.read_text().partition("\n")
+    if not title.startswith("# "):
+        raise ValueError(f"{path} must open with `# Title`")
     history = ["git", "log", "--follow", "--format=%as", "--", str(path)]
     days = subprocess.check_output(history, cwd=ROOT, text=True).split()
     area = next(area for area, pattern in AREAS.items() if re.search(pattern, path.stem))

@@ -32,7 +32,6 @@ The problem, the options that were tried, and why one was chosen.
 | [One request fails alone](containment.md) | 2027-01-04 | current |
 | [Watching a cluster](watching.md) | 2027-01-04 | current |
 | [A randomised test that looks for one order](randomised-orders.md) | 2027-01-05 | current |
-| [The promises at 59a52e3](promises-at-59a52e3.md) | 2027-01-08 | current |
 
 ## Queries
 

@@ -2,7 +2,7 @@
 
 *2027-01-04 · operations · current*
 
-We read through everything that a process keeps, and asked what removes it. [operating.md](../../docs/operating.md#what-grows-and-what-stops-it)
+We read through everything that a process keeps, and asked what removes it. [operating.md](../../docs/operating.md)
 has the answers. Versions, votes, outcomes and the replication log were bounded already, and receipts [had just been](late-copies.md).
 These were not. All were found by reading.
 
@@ -44,7 +44,7 @@ or 110 GB a group, and 76 TB if no session is used twice. That is small beside t
 sized for. Most of it is for retryable writes, whose status nobody is likely to ask for; promising less for those would be
 the next saving.
 
-**Runs.** [Half an hour of churn](../../docs/performance.md#a-long-run) was level in nodes and routers, and left the catalog's
+**Runs.** [Half an hour of churn](../measurements/earlier-builds.md#a-long-run) was level in nodes and routers, and left the catalog's
 buffer still filling. So we ran nothing but creates and drops, 82,000 in seven minutes. The catalog's primary stayed between 81
 and 90 MiB from the second minute, with a store of 2 to 4 MiB. The group's primary rose from 58 to 120 MiB,
 and was still rising. We guessed at RocksDB's range deletions; flushing after every thousand changed nothing, and was taken

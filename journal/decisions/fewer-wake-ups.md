@@ -80,7 +80,7 @@ application that starts at that rate from an empty pool will still have two slow
 
 ## What we would try next
 
-One round of `154fefa` gave 6.2 times MongoDB's writes per CPU-second, and a highest rate of 15,000: [both short](../../docs/performance.md#against-the-targets).
+One round of `154fefa` gave 6.2 times MongoDB's writes per CPU-second, and a highest rate of 15,000: [both short](../measurements/earlier-builds.md#against-the-targets).
 The same write costs 530 µs here and 270 with two groups on 8 cores that are all busy, where threads seldom sleep. At 3,000 writes a second it costs
 1,400, with 22 switches between threads. So the bottleneck is sleeping and waking, which code cannot be tuned out of. Next would be one process for
 all of a machine's members, with a few loops and one log between them, and routers' threads that follow their load.

@@ -75,7 +75,7 @@ has a queue. The estimate then never rose, though it began at 20 s for what took
 receipts, which have no range. One router still carries every move, at about 0.04 cores for 20 MiB a second. Wide reads that meet the donor still
 start again. And the pace is a setting, which does not follow how busy a group is.
 
-**At full size** it held: [60 groups grew to 66 and one was drained](../../docs/scale.md#growing-and-draining-at-peak) at 70,000 writes a second, with no error. We did
+**At full size** it held: [60 groups grew to 66 and one was drained](../measurements/scale.md#growing-and-draining-at-peak) at 70,000 writes a second, with no error. We did
 not run the old build there again, and the reads had changed too. A drain went at half the set pace. We have not found why; that group was reading from disk.
 
 ## Changing another collection

@@ -94,7 +94,7 @@ So the aim of 30 s is met at the shorter round trips, and not at 3 ms. Two more 
 generator ran out of ports. The faster runs allowed it 5,000 clients, for that reason.
 
 At 3 ms, `contended` passed 65 and 58 moves a second, against 56 and 52 before. `hot` was unchanged: 2,672 and 2,444, against 2,527 and 2,453.
-[On one machine](../../docs/performance.md#the-busiest-item-and-moves-over-a-network) the gain shows only beyond the item's own rate.
+[On one machine](../measurements/earlier-builds.md#the-busiest-item-and-moves-over-a-network) the gain shows only beyond the item's own rate.
 
 **So the item passes about a sixth more, and that is not enough for 4 ms.** It needs round trips of under 3 ms, with the routers' and
 primaries' queues counted in. An application that takes stock with a guarded `$inc`, and does not ask for the level, has no such limit.

@@ -66,7 +66,7 @@ A group that is short of disk or memory declines a claim, unless the router has 
   | `contended`, 16 clients: moves a second | 321 (312 to 362) | 221 (162 to 233) |
 
   So a move takes about 3 ms longer, the main job needs 10 to 15% more processor time, and a document that transactions read and
-  then write passes a third fewer. The figures in [performance](../../docs/performance.md) and [scale](../../docs/scale.md) predate this.
+  then write passes a third fewer. The figures in [performance](../measurements/earlier-builds.md) and [scale](../measurements/scale.md) predate this.
 - **Availability.** Two runs that hear from no common group cannot exclude each other, so no design outlasts any number of silent
   groups. This one outlasts any one, and from four data groups on any two. Before, a transaction needed only its own groups.
   A moving seat counts as down, so with up to three groups an election can delay a bucket until the copy ends.

@@ -36,7 +36,7 @@ There it made no difference with 128 clients (2,977 and 3,032 writes per CPU-sec
 
 ## Measured
 
-On quiet 32-core machines, one run each; [docs/performance.md](../../docs/performance.md#past-capacity) has the table.
+On quiet 32-core machines, one run each; [docs/performance.md](../measurements/earlier-builds.md#past-capacity) has the table.
 
 **Twice capacity for 30 s** kept 99% of the throughput of 512 clients at `520dcf3`, and 95% with `cache_mib=64` at `15a714c`,
 where one sampled second fell to two thirds. Memory doubled in the first, whose caches were still filling, and stayed between

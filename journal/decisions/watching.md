@@ -27,7 +27,7 @@ would have called a long sort instant. A command whose client hangs up is timed 
 has its own histograms. Hot documents are counted only when two requests collide.
 
 **Cost.** Alternate runs on an 8-core virtual machine, flat out, in writes per CPU-second: 3,771, 4,495 and 5,037 before;
-4,507, 4,694 and 4,646 after, while scraped and watched. [The rest](../../docs/performance.md#what-watching-it-costs) is as
+4,507, 4,694 and 4,646 after, while scraped and watched. [The rest](../measurements/earlier-builds.md#what-watching-it-costs) is as
 level. That bounds the cost at a few percent, and does not show what it is.
 
 **What looking found.** Prometheus's strict parser, which the tests use, refused our first histograms: the last bucket was

@@ -9,6 +9,7 @@ Runs of earlier builds. [The manual](../../docs/performance.md) has the current 
 | Page | Date | Status |
 |---|---|---|
 | [Queries without the shard key, at the full peak](wide-at-the-peak.md) | 2027-01-04 | record |
+| [How long growing and shrinking took](growing-and-shrinking.md) | 2027-01-05 | record |
 
 ## Speed
 
@@ -19,6 +20,10 @@ Runs of earlier builds. [The manual](../../docs/performance.md) has the current 
 | [The baseline](baseline.md) | 2027-01-04 | record |
 | [What the load generators were hiding](honest-generators.md) | 2027-01-04 | record |
 | [What the safety fixes cost the main job](cost-of-safety.md) | 2027-01-04 | record |
+| [Every measure of `f98e6bb`](every-measure.md) | 2027-01-05 | record |
+| [Five groups against MongoDB 6, and what the fixes cost](earlier-builds.md) | 2027-01-05 | record |
+| [Sixty groups, and the road to 300](scale.md) | 2027-01-05 | record |
+| [What the advice on sizing rested on](sizing.md) | 2027-01-05 | record |
 
 ## Storage
 

@@ -4,7 +4,7 @@
 
 **Problem.** The three drills had never run on separate machines at 70,000 writes a second, and the last faults at that size were on a build
 that was behind before the first of them. Since then we had changed how [silent](../decisions/silent-primaries.md) and [slow](../decisions/grey-failures.md) members are
-replaced, and measured that only on six groups. [docs/scale.md](../../docs/scale.md#failures-at-the-peak) has the new figures. Each is from one run, and none was repeated to get a better one.
+replaced, and measured that only on six groups. [docs/scale.md](scale.md#failures-at-the-peak) has the new figures. Each is from one run, and none was repeated to get a better one.
 
 | | Before | Now, with even items |
 |---|---|---|

@@ -8,7 +8,7 @@ single short runs on a crowded 32-core machine: good for seeing a mechanism, and
 
 ## The shard key
 
-Our schema put the shard key in all but one read in twenty. [The wide schema](../../docs/workload.md#the-wide-schema) has it in no read
+Our schema put the shard key in all but one read in twenty. [The wide schema](../../benchmarks/README.md#the-wide-schema) has it in no read
 by secondary index. We kept the old one, since the baseline used it. On 60 groups at 1,200 writes a second, at `c70145b`:
 
 | `waybill bench` | Writes per CPU-second |

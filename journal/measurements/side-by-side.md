@@ -2,7 +2,7 @@
 
 *2027-01-04 · speed · record*
 
-The figures are in [docs/performance.md](../../docs/performance.md). These are the decisions behind them.
+The figures are in [docs/performance.md](earlier-builds.md). These are the decisions behind them.
 
 **A fresh cluster for every run**, so that no run pays for the compactions of the one before.
 

@@ -3,7 +3,7 @@
 *2027-01-04 · speed · record*
 
 The first run at 70,000 writes a second, on 84 virtual machines, made 57,800 and fell further behind every second. Most
-machines were half idle. [docs/scale.md](../../docs/scale.md) has the layout and the final figures. Every figure here is
+machines were half idle. [docs/scale.md](scale.md) has the layout and the final figures. Every figure here is
 from one run, on shared hosts, so small differences mean nothing.
 
 ## The busiest item

@@ -40,7 +40,7 @@ smaller levels gave 11 and 21, and rose from 697 to 743 µs.
 ## On 32 cores
 
 Later, on quiet 32-core virtual machines: 1.7 million documents and `cache_mib=256`, one run on each of two machines.
-[docs/performance.md](../../docs/performance.md#reproducing-it) has the commands. Latencies are of moves, in ms.
+[docs/performance.md](earlier-builds.md#reproducing-it) has the commands. Latencies are of moves, in ms.
 
 | Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | All |
 |---|---|---|---|---|---|---|---|---|---|---|---|

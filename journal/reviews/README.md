@@ -4,12 +4,6 @@
 
 Checks and hunts, and the tools that they used.
 
-## Operations
-
-| Page | Date | Status |
-|---|---|---|
-| [Checking the promises after the commit of two rounds](checks-after-two-rounds.md) | 2027-01-08 | record |
-
 ## Testing
 
 | Page | Date | Status |
@@ -44,6 +38,8 @@ Checks and hunts, and the tools that they used.
 | [Third hunt: writes that are sent again](third-hunt-resends.md) | 2027-01-05 | record |
 | [What was suspected at 59a52e3, and which checks had been loosened](suspects.md) | 2027-01-05 | record |
 | [An independent check of the tools and the commands](check-of-the-tools-and-commands.md) | 2027-01-08 | record |
+| [Checking the promises after the commit of two rounds](checks-after-two-rounds.md) | 2027-01-08 | record |
+| [The promises at 59a52e3](promises-at-59a52e3.md) | 2027-01-08 | record |
 
 ## Transactions
 

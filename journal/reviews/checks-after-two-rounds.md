@@ -1,6 +1,6 @@
 # Checking the promises after the commit of two rounds
 
-*2027-01-08 · operations · record*
+*2027-01-08 · testing · record*
 
 An independent check ran [the promises](../../drills/promises/PROMISES.md) on real processes once [every commit across groups took two rounds](../decisions/ratify-every-commit.md), and losses [began epochs](../decisions/epochs.md).
 Until then no fault of [the drill](../../drills/promises/README.md) destroyed a whole group, and no workload sent ordered batches.

@@ -1,3 +1,9 @@
+# Every measure of `f98e6bb`
+
+*2027-01-05 · speed · record*
+
+As `make bench` tabulated [the runs](performance/runs.jsonl) of [that round](earlier-builds.md#against-the-targets).
+
 | Load | Measure | waybill | mongodb |
 | --- | --- | --- | --- |
 | Ladder | highest rate with a move p99 of 25 ms or less | 50,000 | 2,000 |

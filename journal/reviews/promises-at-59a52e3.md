@@ -1,9 +1,9 @@
 # The promises at 59a52e3
 
-*2027-01-08 · operations · current*
+*2027-01-08 · testing · record*
 
 An independent check listed [what Waybill promises](../../drills/promises/PROMISES.md), and judged 59a52e3 by that list with [the `promises` drill](../../drills/promises/README.md).
-These are its verdicts, the exceptions that it found in the documents, and its runs. [Later runs](../reviews/checks-of-the-last-round.md) have their own page.
+These are its verdicts, the exceptions that it found in the documents, and its runs. [Later runs](checks-of-the-last-round.md) have their own page.
 
 ## Verdicts
 
@@ -109,7 +109,7 @@ A weaker promise is not a fix. Each line is a place where the promise above stil
 | X16 | P20 | G3: "a cursor keeps the time of its first batch", so its later batches can be older than what its session has since read |
 | X17 | P69, P75 | security: denial of service, guessing passwords, and telling users' names by timing are "not covered" |
 
-X1 and X11 have since gone from the documents, and X3, X4, X5, X6, X8, X9 and X12 are narrower. The fixes [added some exceptions of their own](../reviews/exceptions-added.md).
+X1 and X11 have since gone from the documents, and X3, X4, X5, X6, X8, X9 and X12 are narrower. The fixes [added some exceptions of their own](exceptions-added.md).
 
 ## Runs
 

@@ -1,6 +1,10 @@
 # Sixty groups, and the road to 300
 
-The target is [the main job](workload.md) at 70,000 writes and 70,000 reads a second, on 60 groups, with a move p99 of
+*2027-01-05 · speed · record*
+
+This was a page of the manual. Every run here is from before [the fixes](earlier-builds.md#what-the-fixes-since-59a52e3-cost) that cost a third of the throughput.
+
+The target is [the main job](../../benchmarks/README.md) at 70,000 writes and 70,000 reads a second, on 60 groups, with a move p99 of
 25 ms. **Both schemas hold that rate for ten minutes, but for the busiest item. Neither meets the 25 ms.** No run gave a wrong answer, and every audit was clean.
 
 | Ten minutes through the stock Go driver | Sharded by customer and warehouse | Sharded by `_id`, with `--wide` | The same, with `--even-items` |
@@ -28,12 +32,12 @@ than the target assumes**, since it runs through tunnels in user space. A read b
 **The limit is the busiest item.** Almost half of its 189 moves a second need a stock document to themselves, for about six round trips.
 With the usual schema it passed just about what it was offered, so each slow stretch left a backlog that took minutes to go. With `--wide`,
 round trips were twice as long, and it never kept up: its generator's clients were soon all waiting for it. The other 23 had no failure. One generator makes all of
-an item's moves, so that machine was also the busiest. [The journal](../journal/decisions/next-in-line.md) has what was tried, and what is left.
+an item's moves, so that machine was also the busiest. [The journal](../decisions/next-in-line.md) has what was tried, and what is left.
 
 ![Throughput and move p99, sharded by _id with even items](scale/stock-driver-wide-even.png)
 
-**Queries without the shard key no longer limit it.** [Global indexes](indexes.md#global-indexes) serve the lists and the customers' pages. A depot's newest
-scans change too fast for one, so that page still goes to every group, but [nearly always in one round](../journal/measurements/wide-at-the-peak.md#holding-it).
+**Queries without the shard key no longer limit it.** [Global indexes](../../docs/indexes.md#global-indexes) serve the lists and the customers' pages. A depot's newest
+scans change too fast for one, so that page still goes to every group, but [nearly always in one round](wide-at-the-peak.md#holding-it).
 
 | With `--wide --even-items` | Aim | Result | |
 |---|---|---|---|
@@ -44,8 +48,8 @@ scans change too fast for one, so that page still goes to every group, but [near
 | Requests for a list of three | level | at most 6 | Met |
 
 **What a global index costs.** An insert took 5.6 ms in place of 2.8, and 920 µs of CPU in place of 520. A move took 9.7 ms in place of
-9.4, and a transaction that inserts an indexed document 7.0 in place of 5.6. Those are of [16 groups at a light load](../journal/decisions/written-first-or-together.md).
-At peak, an insert's median was 12 ms where a small update's was 6. [Choosing a shard key](indexes.md#choosing-a-shard-key) weighs this.
+9.4, and a transaction that inserts an indexed document 7.0 in place of 5.6. Those are of [16 groups at a light load](../decisions/written-first-or-together.md).
+At peak, an insert's median was 12 ms where a small update's was 6. [Choosing a shard key](../../docs/indexes.md) weighs this.
 
 ## Growing and draining at peak
 
@@ -63,7 +67,7 @@ third at most, and no operation failed meanwhile.**
 - The first run had 3.3 GB in each group, over six times its cache, and ended with 12 to 16 GB on disks of 24. Its p99 was high
   before anything moved, which we put down to reads from disk. Its worst second had a p99 of 3.3 s.
 - **At its pace, growing groups of 50 GB would take two hours, and draining one nearly three.** That is an extrapolation, and half again to twice
-  [what quieter machines gave](reshaping.md#how-long-it-takes). `move_mib_per_s` was the default.
+  [what quieter machines gave](../../docs/reshaping.md#how-long-it-takes). `move_mib_per_s` was the default.
 - The estimate of the time left fell steadily after its first ten seconds. With that much data it was low by about a quarter, and with little by half.
 - The last row leaves out one generator. Before the drain began it failed 259 operations and fell 36 s behind. Its machine had run out of
   ports, a minute after the previous run, and we take that to be the cause.
@@ -73,7 +77,7 @@ third at most, and no operation failed meanwhile.**
 These runs are of the usual schema through `waybill bench`, at 70,000 writes a second on 60 groups. Sixty virtual machines of four cores held
 three nodes each, in three zones, and 24 more each held a router with two threads and a generator. We left out the five slowest of 89.
 Under load, opening a connection took 1.2 ms. Each run began with two million documents, and links had no TLS.
-**No run gave a wrong answer, and every audit was clean.** [The journal](../journal/measurements/failures-at-the-peak.md) has what they taught us.
+**No run gave a wrong answer, and every audit was clean.** [The journal](failures-at-the-peak.md) has what they taught us.
 
 ## The three drills
 
@@ -121,7 +125,7 @@ before, so that row shows only that its three members resynced in 10 s without h
 - **A silent primary costs 0.6 to 0.7 s, not 0.5.** Its successor is elected after 0.4 s, and then spends 0.1 s or more on its first requests.
 - **Spreading the primaries again costs a little later.** Some 6 s after a zone returns, a few seconds have a p99 of 120 to 220 ms with even items.
 - **Operations fail only when every group stops.** Losing every node failed 242,000 of them in the first run. Most were refused by routers
-  that [took themselves to be cut off](guarantees.md#5-an-election-takes-under-10-seconds-and-other-groups-keep-serving). Others found a router out of
+  that [took themselves to be cut off](../../docs/guarantees.md#5-an-election-takes-under-10-seconds-and-other-groups-keep-serving). Others found a router out of
   file descriptors: the generators had 280,000 clients between them, and a router could have 20,000 files. The pause of two zones failed 17, in the second run.
 - **At the busiest item's true rate, a backlog of every group drains too slowly.** Three primaries' threads were then 80 to 92% busy.
   The second run ended with 1.3 million operations never started.
@@ -142,7 +146,7 @@ The rest of this page is of older builds, and of the usual schema.
 
 ## The machines
 
-84 virtual machines of four cores and 16 GiB, set up as in [deploying.md](deploying.md). Sixty held three nodes each, in
+84 virtual machines of four cores and 16 GiB, set up as in [deploying.md](../../docs/deploying.md). Sixty held three nodes each, in
 three zones of twenty. Each of the other 24 held a router and a load generator, with 10,000 connections in all. We swapped
 21 machines whose hosts were taking much of their CPU. Nodes had `cache_mib=64`, and each began with 4.5 times that of
 documents and ended with about twelve. It all fitted the kernel's page cache. Links had no TLS.
@@ -173,7 +177,7 @@ Not the number of groups. A move that reads a stock document and then writes it 
 trips, and the moves of one item queue for its five documents. On this network the busiest item can pass about as many as
 it is offered, so any pause leaves a backlog that hardly drains. Close behind, the three busiest warehouses' primaries
 had their one thread up to 82% full. A model of the queues gives twice the capacity with round trips of 1.1 ms; **that is
-an extrapolation**. [The journal](../journal/measurements/sixty-groups.md) has what was changed, and what we would try next.
+an extrapolation**. [The journal](sixty-groups.md) has what was changed, and what we would try next.
 
 ## Growing
 
@@ -181,7 +185,7 @@ an extrapolation**. [The journal](../journal/measurements/sixty-groups.md) has w
 
 With 1,167 writes a second for each group, for 60 s, a write and its read cost 635, 635 and 668 µs of all the servers'
 CPU. The move p99 was 40, 35 and 178 ms. The cost stays level because
-[a lookup without the shard key](../journal/decisions/reads-without-the-shard-key.md) no longer asks every group.
+[a lookup without the shard key](../decisions/reads-without-the-shard-key.md) no longer asks every group.
 
 ## Data beyond memory
 
@@ -235,8 +239,8 @@ processes used 0.4 cores in all, 35 to 62 MB each and 25 MB of disk. After 30 s 
 
 ## Running it again
 
-[`benchmarks/fleet.py`](../benchmarks/fleet.py) starts one machine's processes, samples their CPU and runs either load
-generator there, and [`benchmarks/fleet_report.py`](../benchmarks/fleet_report.py) sums up
+[`benchmarks/fleet.py`](../../benchmarks/fleet.py) starts one machine's processes, samples their CPU and runs either load
+generator there, and [`benchmarks/fleet_report.py`](../../benchmarks/fleet_report.py) sums up
 and draws. The faults need a means of cutting power and networks, which is not in this repository.
 
 The three drills also run against such a fleet, if it was started with `--set test_commands=true` and has a load running. Run one on
