@@ -1,5 +1,7 @@
 # An independent check of the move to MongoDB 8
 
+*2027-01-08 · queries · record*
+
 The move changed answers, tests and excuses at once, so each was checked against a real 8.3 by a model that had not written it.
 No wrong answer came of the move.
 
