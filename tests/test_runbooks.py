@@ -1,6 +1,7 @@
 """The runbooks of docs/backups.md, with their commands taken from the page, and the restores of part of a backup."""
 
 import contextlib
+import datetime
 import os
 import re
 import subprocess
@@ -290,3 +291,12 @@ def test_the_runbook_for_one_collection_leaves_all_else_alone(own, tmp_path):
         waybill("restore", "--uri", other.uri, "--from", tmp_path / "monday", "--drop")
         assert status(elsewhere, monday) == "committed"
     assert "has no shop.invoice" in waybill("restore", "--uri", cluster.uri, "--from", tmp_path / "monday", "-c", "shop.invoice", succeeds=False)
+
+
+def test_a_backup_is_not_dated_by_the_cluster_time_that_a_loss_has_sent_ahead(own, tmp_path):
+    cluster, client = own
+    client.freight.pallets.insert_one({})
+    with losing(cluster, client, "g1"):
+        before = datetime.datetime.now(datetime.UTC).replace(microsecond=0)
+        taken = waybill("backup", "--uri", cluster.uri, "--out", tmp_path)
+        assert before <= datetime.datetime.fromisoformat(re.search(r"as of (\S+Z)", taken)[1]) <= datetime.datetime.now(datetime.UTC)

@@ -24,6 +24,8 @@ pub(super) struct Manifest {
     format: u32,
     /// The cluster's time, as seconds and ticks.
     pub(super) time: (u32, u32),
+    /// A router's wall clock just afterwards, in Unix seconds. The cluster's time is hours ahead of it once losses are accepted.
+    wall_clock: Option<i64>,
     pub(super) collections: Vec<Collection>,
     /// As `usersInfo` shows them, with their credentials.
     pub(super) users: Vec<Extended>,
@@ -78,6 +80,7 @@ pub(super) struct Extended(pub(super) RawDocumentBuf);
 impl Manifest {
     pub(super) fn new(
         time: Timestamp,
+        wall_clock: bson::DateTime,
         collections: Vec<Collection>,
         users: Vec<RawDocumentBuf>,
         outcomes: DataFile,
@@ -86,6 +89,7 @@ impl Manifest {
         Self {
             format: FORMAT,
             time: (time.time, time.increment),
+            wall_clock: Some(wall_clock.timestamp_millis() / 1000),
             collections,
             users: extend(users),
             outcomes: Some(outcomes),
@@ -157,7 +161,8 @@ impl Manifest {
     }
 
     pub(super) fn date(&self) -> String {
-        bson::DateTime::from_millis(i64::from(self.time.0) * 1000).try_to_rfc3339_string().unwrap_or_default()
+        let seconds = i64::from(self.time.0).min(self.wall_clock.unwrap_or(i64::MAX));
+        bson::DateTime::from_millis(seconds * 1000).try_to_rfc3339_string().unwrap_or_default()
     }
 }
 

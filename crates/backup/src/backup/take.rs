@@ -49,6 +49,7 @@ const SNAPSHOT_UNAVAILABLE: i32 = 246;
 
 struct Snapshot {
     time: Timestamp,
+    wall_clock: bson::DateTime,
     collections: Vec<Listed>,
     users: Vec<RawDocumentBuf>,
     balancer: Balancer,
@@ -122,7 +123,8 @@ impl BackupArgs {
         sums.0.insert(OUTCOMES.to_owned(), sum);
         File::open(self.out.join(DATA))?.sync_all()?;
 
-        let manifest = Manifest::new(snapshot.time, collections, snapshot.users, outcomes, snapshot.balancer);
+        let manifest =
+            Manifest::new(snapshot.time, snapshot.wall_clock, collections, snapshot.users, outcomes, snapshot.balancer);
         sums.0.insert(MANIFEST.to_owned(), manifest.write(&self.out)?);
         let read_back = Manifest::read(&self.out, &sums)?;
         ensure!(read_back == manifest, "{MANIFEST} does not read back as it was written");
@@ -220,6 +222,7 @@ impl Pages {
 
 impl Snapshot {
     fn list(client: &mut Client, time: Timestamp) -> Result<Self> {
+        let wall_clock = client.run(ADMIN, &rawdoc! {"hello": 1})?.get_datetime("localTime")?;
         let command = rawdoc! {"listSnapshot": 1, "readConcern": at(time)};
         // A cursor does not outlive its router.
         let entries =
@@ -235,7 +238,7 @@ impl Snapshot {
             stopped: setting("balancer")?.get_bool("stopped")?,
             range_mib: setting("chunksize")?.get_i32("value")?,
         };
-        Ok(Self { time, collections, users, balancer })
+        Ok(Self { time, wall_clock, collections, users, balancer })
     }
 }
 
