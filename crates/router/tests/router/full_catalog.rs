@@ -52,6 +52,16 @@ fn a_collection_that_is_being_renamed_is_read_under_one_name() {
     });
 }
 
+/// Open: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "Code(14031)")]
+fn so_it_is_when_the_catalog_has_no_room_at_all() {
+    let rename = async |it: &mut Operation| it.rename_collection(STOCK, OTHER, false).await;
+    fill_at_every_step(false, rename, |cluster| {
+        assert!(matches!([STOCK, OTHER].map(|name| count(cluster, name)), [3, 0] | [0, 3]));
+    });
+}
+
 #[test]
 fn a_collection_whose_range_is_being_handed_over_is_read_and_written() {
     let range = RangeChoice::Holding(bytes(rawdoc! { "site": 0 }));
