@@ -18,7 +18,7 @@
 | Changing RocksDB's options while the figures call for it | **Chosen** (`rocks/src/blob_garbage.rs`). The work stays on its own low-priority threads. |
 
 While a tenth of the rows are tombstones, `ttl` is a second, which sends every file down. From a fifth of garbage until a tenth, the oldest tenth of the files is collected whatever it holds, if there
-is room for a copy of it. Fewer are taken if they hold over a tenth of the bytes, or half the free space: we had wrongly assumed (`journal/decisions/check-of-batches-drains-and-disks.md`) that files are alike in size. Beginning at a tenth would move nine bytes for each that is freed, for as long as a workload replaced whole documents; a fifth moves four. That is arithmetic: no load was measured.
+is room for a copy of it. Fewer are taken if they hold over a tenth of the bytes, or half the free space: we had wrongly assumed (`journal/reviews/check-of-batches-drains-and-disks.md`) that files are alike in size. Beginning at a tenth would move nine bytes for each that is freed, for as long as a workload replaced whole documents; a fifth moves four. That is arithmetic: no load was measured.
 
 **Measured** on two groups with `cache_mib=128` and `history_s=5`. 45,000 documents of 3.2 KB were loaded, a third of every file was moved away, and nothing more was written.
 

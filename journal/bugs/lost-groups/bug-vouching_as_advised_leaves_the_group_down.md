@@ -14,7 +14,7 @@ which the runbook forbade. With three lost, the nodes' own advice did nothing.
 | The vouched member excuses the *runs* that it knew to be lost | **Chosen.** Its answers to those incarnations say so. |
 
 An excused member passes the gate with its peers' latest log end as its floor, and may vote for a log that reaches it. As learners, two could elect nobody.
-Only as many are excused as a majority needs. At first all were, and an independent check (`journal/bugs/lost-groups/check-of-batches-drains-and-disks.md`) showed that they then served an empty group if the survivor's disk went too.
+Only as many are excused as a majority needs. At first all were, and an independent check (`journal/reviews/check-of-batches-drains-and-disks.md`) showed that they then served an empty group if the survivor's disk went too.
 The excuse is held in memory: if a process restarts in the moment before it is used, the nodes ask again.
 
 **Tests.** `a_group_that_lost_two_disks_stops_until_an_operator_vouches` had asserted the refusal. It now vouches for either kind of member, with the survivor running, restarted and rebooted.
