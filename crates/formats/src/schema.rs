@@ -42,7 +42,7 @@ const KEYS: [&str; 4] =
 /// A tuple that is given to one of these is a format with no declaration.
 const ENCODERS: [&str; 4] = ["encode", "encode_into", "log_record", "put_record"];
 
-/// Each shape, with the area whose golden file lists it: its crate, or in the protocol its top module.
+/// Each shape, with the area whose golden file lists it: its crate, or in the protocol its module.
 pub(crate) fn describe(crates: &Path) -> Result<BTreeMap<String, String>> {
     let mut schema = Schema::default();
     let mut paths: Vec<_> = SOURCES.map(|source| crates.join(source)).into();
@@ -52,8 +52,8 @@ pub(crate) fn describe(crates: &Path) -> Result<BTreeMap<String, String>> {
             paths.extend(fs::read_dir(&path)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?);
         } else if name.ends_with(".rs") && !name.ends_with("/tests.rs") && !REPORTS.contains(&&*name) {
             let owner = name.split('/').next().unwrap_or_default();
-            schema.area = match name.strip_prefix("protocol/src/").and_then(|path| path.split(['/', '.']).next()) {
-                Some(module) => format!("protocol-{module}"),
+            schema.area = match name.strip_prefix("protocol/src/").and_then(|path| path.strip_suffix(".rs")) {
+                Some(module) => format!("protocol-{}", module.trim_end_matches("/mod").replace('/', "-")),
                 None => owner.to_owned(),
             };
             schema.is_in_keys = KEYS.contains(&&*name);

@@ -18,6 +18,7 @@ mod ownership;
 mod place;
 mod read;
 mod repeats;
+pub mod request;
 mod rule;
 mod session;
 mod transfer;
@@ -49,17 +50,18 @@ pub use ids::{
     SessionId, Term, TransactionId,
 };
 pub use membership::{Membership, Replacement};
-pub use message::{
-    EPOCH_LEAD, Failure, Identity, NodeMessage, RELAY_NEWS_LIFETIME, Reply, Request, RightOfWay, RouterMessage,
-};
+pub use message::{EPOCH_LEAD, Failure, Identity, NodeMessage, RELAY_NEWS_LIFETIME, Reply, RightOfWay, RouterMessage};
 pub use ownership::{Handovers, KeySpan, MovesBegun, Ownership, PastMove};
 pub use place::{Lead, Place};
 pub use read::{Expiry, LocationHint, LocationHintKey, Page, Pin, Query, Read, ReadTime, Yield};
+pub use request::{
+    Ask, ClusterRequest, CommitRequest, DefinitionRequest, GlobalRequest, LedgerRequest, Records, RecordsRequest,
+    Request, Transfer,
+};
 pub use rule::Rule;
 pub use session::{Glimpse, LiveSession, NameFilter, NameHash, Outcomes, SessionCursor, SessionPage};
 pub use transfer::{
-    Backlog, Holding, MigrationAttempt, MigrationBatch, Pace, Recipient, Sample, Sending, Step, Transfer, Transferred,
-    Usage,
+    Backlog, Holding, MigrationAttempt, MigrationBatch, Pace, Recipient, Sample, Sending, Step, Transferred, Usage,
 };
 pub use wall_clock::WallClock;
 pub use witnesses::{PeerClocks, Witnesses, corrected};

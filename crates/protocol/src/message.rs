@@ -1,6 +1,5 @@
 //! The messages on a link between a router and a node. Routers dial; nodes of different groups never meet.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,11 +7,10 @@ use serde::{Deserialize, Serialize};
 use waybill_document::{Code, Error};
 
 use crate::{
-    Attempt, CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimResult, CollectionId, CollectionRef, Decision, Entries, EntryCopy,
-    Footprint, GroupId, GroupIncarnation, InDoubt, IndexId, IndexTraffic, Install, Lead, LiveSession, LocationHint,
-    LocationHintKey, Lookup, MemberId, Membership, NameHash, Occupancy, Page, ParticipantList, Participation, Pin,
-    Placement, Post, PrecommitRecord, Prepare, Probe, Read, RequestId, RouterId, SessionCursor, SessionId, SessionPage,
-    Stall, StatementResult, Survivors, Term, Timestamp, TransactionId, Transfer, Transferred, Vote, Write, Written,
+    Attempt, CLAIM_REPLICAS_PER_BUCKET, ClaimResult, CollectionId, Entries, EntryCopy, Footprint, GroupId,
+    GroupIncarnation, InDoubt, IndexId, IndexTraffic, Lead, LocationHint, MemberId, Membership, Occupancy, Page,
+    ParticipantList, Pin, Placement, Records, Request, RequestId, RouterId, SessionId, SessionPage, Stall,
+    StatementResult, Term, Timestamp, TransactionId, Transferred, Vote, Written,
 };
 
 pub const RELAY_NEWS_LIFETIME: Duration = Duration::from_secs(1);
@@ -46,7 +44,7 @@ pub enum RouterMessage {
     Abandon { id: TransactionId },
     /// Every listed group has acknowledged `Decide`. If this is lost, the attempt comes back as `InDoubt`.
     Forget { attempt: Attempt },
-    /// Hints, which may be lost, for `Request::Whereabouts`.
+    /// Hints, which may be lost, for `request::Whereabouts`.
     Located(Vec<LocationHint>),
     /// Asks any member to describe itself, for an operator. Answered with `Report` by the process around the node.
     Inspect { id: RequestId },
@@ -71,135 +69,6 @@ pub struct RightOfWay {
     pub age: Timestamp,
     pub router: RouterId,
     pub lasts: Duration,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Request {
-    /// Never sent. It stands in for a request that could not be decoded, and is answered with an error.
-    Undecodable,
-    /// Answered with `Page`.
-    Read(Read),
-    /// Answered with `Written`.
-    Write(Write),
-    /// Checks that a transaction still has its locks here, and so that what it wrote on is unchanged up to `snapshot`,
-    /// which counts as read at; and that the guards of its shared increments hold then. Answered with `Done`.
-    Refresh { participation: Participation, snapshot: Timestamp },
-    /// Answered with `Vote`.
-    Prepare(Prepare),
-    /// Asks for the group's vote, and logs a refusal if it has none. With an attempt, a vote for any other attempt is
-    /// reported as a refusal. Answered with `Vote`.
-    Poll { id: TransactionId, attempt: Option<Attempt> },
-    /// Which sessions of this one's stem have committed anything here, have a transaction under way, or have claimed an ID.
-    /// Changes nothing.
-    /// Answered with `Namesakes`.
-    Namesakes(SessionId),
-    /// What the group knows of an ID so far. Unlike a `Poll`, it changes nothing. Answered with `Glimpse`.
-    Look(TransactionId),
-    /// Raises the group's count of restores to this. Answered with `Restores`, by a primary that has made sure of its lead.
-    Restores(u64),
-    /// Answered with `Done`, once the outcome is majority-committed. Locks are released at once. If the attempt is
-    /// `InDoubtAfterLoss`, that `Vote` is the answer, and nothing is done.
-    Decide { attempt: Attempt, decision: Decision },
-    /// Drops an attempt that was never prepared, and its locks. Its snapshot will never pass `floor`. Answered with `Done`.
-    Release { attempt: Attempt, floor: Timestamp },
-    /// Looks for a `Prepare::receipt`, waiting for any prepared transaction that carries it. Answered with `Receipt`, or
-    /// with an error if the ID is fenced or too old.
-    Recall { id: TransactionId, statement: u32, collection: CollectionRef },
-    /// The receipts of statements `first..end` of a write, once no prepared transaction carries one. Answered with
-    /// `Receipts`, by a primary that has made sure of its lead.
-    ListReceipts { id: TransactionId, first: u32, end: u32 },
-    /// The sessions that have written here lately, or whose expired writes are not yet published, from this one on. With
-    /// `name`, those that have not written to it may be left out. Answered with `Sessions`.
-    ListSessions { from: SessionCursor, name: Option<NameHash> },
-    /// Takes in what another group listed. Answered with `Done`.
-    AdoptSessions(Vec<LiveSession>),
-    /// A step in moving a range or removing a group. Answered with `Transferred`.
-    Transfer(Box<Transfer>),
-    /// Lets a group keep a list of the old collections that are left, and not a bit for each that is gone. Answered
-    /// with `Done`.
-    DropAllBut(Survivors),
-    /// Answered with `LastCollection`: no collection that the group holds, or knows to be dropped, has a later id.
-    LastCollection,
-    /// Makes the group part of the cluster whose catalog has this incarnation, for good. Answered with `Done`, or with an
-    /// error if it is part of another.
-    Enrol(GroupIncarnation),
-    /// Answered with `Placement`.
-    Install(Install),
-    /// Answered with `Copy`: the latest that the group keeps under this name, unless its definition is no later than `known`.
-    FetchCopy { name: NameHash, known: Option<CollectionRef> },
-    /// Answered with `Occupancy`, by a primary that has made sure of its lead.
-    Probe(Probe),
-    /// Groups build indexes by themselves. Answered with `Done` when this one is built, or with the error that
-    /// stopped it.
-    AwaitIndex { collection: CollectionId, index: IndexId },
-    /// Answered with `Whereabouts`: the group of the latest location hint, if it is remembered. Only a guess.
-    Whereabouts(LocationHintKey),
-    /// Answered with `WallClock`: a time that two of the group's members have reached.
-    WallClock,
-    /// Answered with `Footprint`.
-    Measure(CollectionId),
-    /// As `Measure`, but the tallies of one route's groups count each acknowledged document once.
-    Tally(CollectionRef),
-    /// Answered with `Done`, once the entries are majority-committed.
-    Post(Post),
-    /// Answered with `Entries`.
-    LookUp(Lookup),
-    /// Answered with `IndexTraffic`. The counts start again, so some may be lost.
-    TakeIndexTraffic,
-    /// Answered with `ClaimResults`, once they are majority-committed. Unless it insists, it may be declined with `Done`.
-    Claim(Claim),
-    /// The last writes of idle sessions, whose receipts have expired: those that this group has yet to publish, or all
-    /// that it knows of. Answered with `Expired`.
-    ListExpired { from: SessionId, only_unpublished: bool },
-    /// No repeat of these writes may run here. Answered with `Done`.
-    BarExpired(Vec<TransactionId>),
-    /// Every group has barred these. Answered with `Done`.
-    NotePublished(Vec<TransactionId>),
-    /// Answered with `Acknowledged`, by a primary that has confirmed that it still leads.
-    FreshnessProbe,
-    /// For the catalog, as a loss is accepted: begins an epoch, `EPOCH_LEAD` above its clock and `floor`. Answered with `Done`.
-    ChooseEpoch { floor: Timestamp },
-    /// The catalog has begun an epoch at this time, and the group is to write nothing more beneath it. Answered with `Done`.
-    JoinEpoch(Timestamp),
-    /// That incarnation of another group has been lost. Every open transaction aborts, and each prepared one that names the
-    /// group is `InDoubtAfterLoss` from now on. Answered with their `ParticipantLists`.
-    WriteOff { lost: GroupId, group_incarnation: GroupIncarnation },
-    /// As `Poll`, but a prepared attempt is first made `InDoubtAfterLoss` of these groups.
-    PollWithout { id: TransactionId, attempt: Attempt, lost: BTreeSet<GroupId> },
-    /// As `Decide`, for an attempt that is `InDoubtAfterLoss` of exactly these groups. With no decision it is let go, and the
-    /// group has `Abstained`.
-    DecideWithout { attempt: Attempt, decision: Option<Decision>, lost: BTreeSet<GroupId> },
-    /// Answered with `Date`, by a primary that has since checked its clock against a backup's.
-    Date,
-    /// As `Tally`, but the tally is that of this time. It fails with `SnapshotTooOld` unless this primary answered a
-    /// `Tally` shortly before that.
-    TallyAt { collection: CollectionRef, time: Timestamp },
-    /// Whether the group has refused or aborted this ID as one of the groups on its participant list. Changes nothing.
-    /// Answered with `Vetoed`.
-    HasVetoed(TransactionId),
-    /// The session's rows in every claim replica that has ever been here. Answered with `Claims`.
-    FetchClaims(SessionId),
-    /// As `Poll`, but the group first logs the pre-commit, if the attempt is `InDoubtAfterLoss` of exactly these groups. It is about
-    /// to be acknowledged with this commit time, which any later primary's answer to a `FreshnessProbe` will cover.
-    Precommit {
-        id: TransactionId,
-        attempt: Attempt,
-        lost: BTreeSet<GroupId>,
-        precommit_record: PrecommitRecord,
-        time: Timestamp,
-    },
-}
-
-impl Request {
-    pub fn collection(&self) -> Option<CollectionRef> {
-        match self {
-            Request::Read(read) => Some(read.collection),
-            Request::Write(write) => Some(write.collection),
-            Request::Post(post) => Some(post.collection),
-            Request::LookUp(lookup) => Some(lookup.collection),
-            _ => None,
-        }
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -308,6 +177,7 @@ pub enum Reply {
     Copy(Option<EntryCopy>),
     Whereabouts(Option<GroupId>),
     Transferred(Transferred),
+    Records(Records),
     Done,
     WallClock(Timestamp),
     LastCollection(CollectionId),

@@ -1,4 +1,4 @@
-//! Moving a range from one group to another, and taking a group out of the cluster. A router carries everything.
+//! Moving a range from one group to another. A router carries everything, by the steps of `Transfer`.
 //!
 //! Invariant: the donor decides a handover, once. A collection may have many moves copying, whatever its version, but
 //! the catalog gives only one at a time the turn to hand over. That move's donor then chooses the next version.
@@ -9,64 +9,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClaimReplica, ClaimRows, Collection, CollectionId, CollectionRef, Document, GroupId, GroupIncarnation, KeySpan,
-    LiveSession, MoveId, RouterId, SessionId, Tally, Term, Timestamp,
+    CollectionId, CollectionRef, Document, GroupId, GroupIncarnation, LiveSession, MoveId, RouterId, SessionId, Tally,
+    Term,
 };
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Transfer {
-    /// The donor starts to note changes to these keys, or goes back to the last batch that it knows was stored.
-    /// Answered with `Offered`.
-    Offer { migration_attempt: MigrationAttempt, keys: KeySpan, mover: RouterId, recipient: Recipient },
-    /// The recipient gets ready to hold these keys unseen, and shuts out earlier migration attempts. Answered with `Receiving`.
-    Receive { migration_attempt: MigrationAttempt, keys: KeySpan },
-    /// Whether the recipient has built all the collection's indexes. Answered with `Ready`.
-    CheckIndexes { migration_attempt: MigrationAttempt },
-    /// Answered with `MigrationBatch`. A `gentle` one is small, for a recipient that has live traffic. Steps may be larger where
-    /// everything is slow, so this and `Survey` say how long the last one took.
-    Export { step: Step, gentle: bool, last_took: Duration },
-    /// Batches are applied once each, in order. Answered with `Imported`.
-    Import { migration_attempt: MigrationAttempt, sequence: u64, migration_batch: MigrationBatch },
-    /// Holds the collection's new writes back for at most `lease`, and waits for transactions to let go of the keys.
-    /// With `evict`, open ones that linger are aborted. Answered with `Ready`.
-    Pause { step: Step, lease: Duration, evict: bool },
-    /// Holds them back for `lease` from now, and waits for nothing. Answered with `Ready`.
-    Prolong { step: Step, lease: Duration },
-    /// Installs `next` and gives its last move a time above `floor`, provided that every change is in the batches
-    /// before this step. `size` is that of the recipient's copy. Answered with `Reply::Placement`, or else with `Ready(false)`.
-    HandOver { step: Step, next: Box<Collection>, floor: Timestamp, size: Tally },
-    /// One page of a sample of the documents that have these keys. Answered with `Samples`.
-    Survey {
-        collection: CollectionId,
-        keys: KeySpan,
-        bytes_per_sample: u64,
-        last_took: Duration,
-        resume: Option<Bytes>,
-    },
-    /// Checks one page of documents against the collection's coming shard key, and lists them by it. Answered with
-    /// `Listed`.
-    ListByKey { collection: CollectionRef, last_took: Duration, resume: Option<Bytes> },
-    /// Answered with `Usage`, of at most `limit` collections from that one on.
-    Usage { from: CollectionId, limit: u16 },
-    /// A group that owns nothing stops taking data and casting votes, for good. Answered with `Ready`, which is true
-    /// once nobody needs its outcomes or, with `await_readers`, its old versions.
-    Close { await_readers: bool },
-    /// One page of a closed group's record of transactions. Answered with `Ledger`.
-    ListLedger { resume: Option<Bytes> },
-    /// Has the catalog's group keep that record. Answered with `Ready`.
-    KeepLedger { of: GroupId, rows: Vec<(Bytes, Bytes)> },
-    /// One page of what has committed in any group, for a backup. Answered with `Outcomes`.
-    ListOutcomes { with_prepared: bool, resume: Option<Bytes> },
-    /// Closes these claim replicas for the move with this version, and gives one page of their rows. Answered with `Claims`.
-    YieldClaimReplicas { version: u64, claim_replicas: Vec<ClaimReplica>, resume: Option<(ClaimReplica, SessionId)> },
-    /// Stores such a page, and then opens the claim replicas that have no more to come. Answered with `Ready`.
-    TakeClaimReplicas { version: u64, rows: ClaimRows, open: Vec<ClaimReplica> },
-    /// One page of the rows of every claim replica that has ever been here.
-    /// Answered with `Claims`, by a primary that has made sure of its lead.
-    ListClaims { resume: Option<(ClaimReplica, SessionId)> },
-    /// One page of the highest number that each session has reached in this group. Answered as surely, with `Highest`.
-    ListHighest { resume: Option<Bytes> },
-}
 
 /// The group that a range moves to. One that has been formed again has nothing of what the old one was sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -125,22 +70,6 @@ pub enum Transferred {
         resume: Option<Bytes>,
     },
     Usage(Usage),
-    Ledger {
-        rows: Vec<(Bytes, Bytes)>,
-        resume: Option<Bytes>,
-    },
-    Outcomes {
-        blocks: Vec<crate::Outcomes>,
-        resume: Option<Bytes>,
-    },
-    Claims {
-        rows: ClaimRows,
-        resume: Option<(ClaimReplica, SessionId)>,
-    },
-    Highest {
-        numbers: Vec<(SessionId, u64)>,
-        resume: Option<Bytes>,
-    },
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

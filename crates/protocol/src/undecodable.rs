@@ -53,8 +53,10 @@ mod tests {
 
     #[test]
     fn a_request_keeps_its_id() {
-        let bytes =
-            encode(&RouterMessage::Request { id: ID, request: Request::Whereabouts(crate::LocationHintKey(7)) });
+        let bytes = encode(&RouterMessage::Request {
+            id: ID,
+            request: crate::request::Whereabouts(crate::LocationHintKey(7)).into(),
+        });
         let cut = RouterMessage::decode(&bytes[..bytes.len() - 1]);
         assert!(matches!(cut, Ok(RouterMessage::Request { id: ID, request: Request::Undecodable })));
         assert!(RouterMessage::decode(&bytes[..1]).is_err());

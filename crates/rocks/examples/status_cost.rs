@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use waybill_protocol::request;
 use waybill_protocol::*;
 use waybill_rocks::{Budget, RocksStore};
 use waybill_shard::{Shard, ShardConfig};
@@ -30,7 +31,7 @@ fn main() {
         let bytes = cost(sessions, share, Primary::commit);
         println!("{bytes:6.2}  {name}");
     }
-    let refuse = |primary: &mut Primary, id| primary.ask(Request::Poll { id, attempt: None });
+    let refuse = |primary: &mut Primary, id| primary.ask(Request::from(request::Poll { id, attempt: None }));
     println!("{:6.2}  an unknown session whose status is asked for", cost(TRANSACTIONS, 1.0, refuse));
 }
 
@@ -66,7 +67,7 @@ impl Primary {
         let entry = waybill_catalog::CollectionEntry::new("freight.pallets", CollectionId(16), GROUP, None);
         let install = entry.install();
         let mut primary = Self { store, shard, now, serial: 0, collection: install.collection.reference() };
-        primary.ask(Request::Install(install));
+        primary.ask(Request::from(install));
         primary
     }
 
@@ -99,7 +100,7 @@ impl Primary {
             posted: Vec::new(),
         }));
         let participation = Participation { sequence: 1, term: Some(Term(1)), ..participation };
-        self.ask(Request::Prepare(Prepare {
+        self.ask(Request::from(Prepare {
             receipt_elsewhere: None,
             deferred: Vec::new(),
             participation,

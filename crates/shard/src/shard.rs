@@ -5,9 +5,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use waybill_document::Code;
 use waybill_protocol::{
-    AbortReason, Attempt, CollectionId, EPOCH_LEAD, Failure, Footprint, GroupId, GroupIncarnation, IndexId, Instant,
-    LinkId, NodeMessage, Now, PeerClocks, Reply, Request, RequestId, RouterMessage, Rule, StatementResult, Term,
-    Timestamp, Vote, WriteScope, check_size, encoded_size,
+    AbortReason, Attempt, ClusterRequest, CollectionId, CommitRequest, DefinitionRequest, EPOCH_LEAD, Failure,
+    Footprint, GlobalRequest, GroupId, GroupIncarnation, IndexId, Instant, LedgerRequest, LinkId, NodeMessage, Now,
+    PeerClocks, Reply, Request, RequestId, RouterMessage, Rule, StatementResult, Term, Timestamp, Vote, WriteScope,
+    check_size, encoded_size, request,
 };
 use waybill_storage::{Store, StoreError};
 
@@ -470,18 +471,10 @@ impl Shard {
         let (kind, requester) = match request {
             Request::Read(_) => ("a read", requester),
             Request::Write(_) => ("a write", requester),
-            Request::Transfer(_) => ("a step of a move", requester),
-            Request::Install(_) => ("a definition", requester),
+            Request::Transfer(_) | Request::Records(_) => ("a step of a move", requester),
+            Request::Definition(DefinitionRequest::Install(_)) => ("a definition", requester),
             // These settle transactions. A successor has no open one, so it repeats none of the work of preparing it.
-            Request::Prepare(_)
-            | Request::Poll { .. }
-            | Request::PollWithout { .. }
-            | Request::Precommit { .. }
-            | Request::Decide { .. }
-            | Request::DecideWithout { .. }
-            | Request::Release { .. }
-            | Request::Refresh { .. }
-            | Request::Claim(_) => ("a vote or a decision", None),
+            Request::Commit(_) => ("a vote or a decision", None),
             _ => ("a request", requester),
         };
         self.config.activity.begin(kind, collection, requester);
@@ -580,13 +573,31 @@ impl Shard {
                     (Reply::Written(written.map_err(Halt::contained)?), self.gate_on_seen())
                 }
             },
-            Request::Refresh { participation, snapshot } => {
+            Request::Commit(request) => self.serve_commit(store, cached, request, progress)?,
+            Request::Ledger(request) => self.serve_ledger(store, request, progress)?,
+            Request::Definition(request) => self.serve_definition(store, request, progress)?,
+            Request::Global(request) => self.serve_global(store, request)?,
+            Request::Cluster(request) => self.serve_cluster(store, request)?,
+            Request::Transfer(transfer) => self.transfer(store, transfer, progress)?,
+            Request::Records(request) => self.serve_records(store, request)?,
+        })
+    }
+
+    fn serve_commit(
+        &mut self,
+        store: &dyn Store,
+        cached: &dyn Store,
+        request: &CommitRequest,
+        progress: &mut Progress,
+    ) -> Result<(Reply, Gate)> {
+        Ok(match request {
+            CommitRequest::Refresh(request::Refresh { participation, snapshot }) => {
                 self.held_for(participation).map_err(aborted)?;
                 self.timeline.read_at(&mut self.overlay, self.now, *snapshot);
                 self.check_guards_at(store, participation.attempt, *snapshot)?;
                 (Reply::Done, self.gate_on_seen())
             }
-            Request::Prepare(prepare) => {
+            CommitRequest::Prepare(prepare) => {
                 let vote = self.vote(store, prepare)?;
                 if matches!(vote, Vote::Refused { .. }) && prepare.groups.len() > 1 {
                     self.note_veto(store, prepare.participation.id)?;
@@ -597,51 +608,24 @@ impl Shard {
                 let unreplicated = matches!(vote, Vote::Prepared { .. }) && !Rule::ReplicatePrepare.holds();
                 (Reply::Vote(vote), if unreplicated { Gate::default() } else { self.gate_on_all() })
             }
-            Request::Claim(claim) if !claim.insists && self.is_short_of_room() || !self.has_room_to_rule() => {
+            CommitRequest::Claim(claim) if !claim.insists && self.is_short_of_room() || !self.has_room_to_rule() => {
                 (Reply::Done, Gate::default())
             }
-            Request::Claim(claim) => {
+            CommitRequest::Claim(claim) => {
                 let claim_results = self.claim_replicas.rule(cached, &mut self.overlay, claim)?;
                 if claim.is_contended {
                     self.contended_entry = self.overlay.latest();
                 }
                 (Reply::ClaimResults(claim_results), self.gate_on_all())
             }
-            Request::Poll { id, attempt } => (Reply::Vote(self.poll(store, *id, *attempt)?), self.gate_on_all()),
-            Request::Look(id) => {
-                (Reply::Glimpse(self.glimpse(store, *id)?), self.confirmed_if(true, self.gate_on_all()))
+            CommitRequest::Poll(request::Poll { id, attempt }) => {
+                (Reply::Vote(self.poll(store, *id, *attempt)?), self.gate_on_all())
             }
-            Request::Restores(at_least) => {
-                let count = crate::data::restores::raise(store, &mut self.overlay, *at_least)?;
-                (Reply::Restores(count), self.confirmed_if(true, self.gate_on_all()))
-            }
-            Request::Namesakes(session) => {
-                (Reply::Namesakes(self.namesakes(store, *session)?), self.confirmed_if(true, self.gate_on_all()))
-            }
-            Request::HasVetoed(id) => {
-                (Reply::Vetoed(self.sessions.has_vetoed(self.overlay.view(store), *id)?), self.gate_on_all())
-            }
-            Request::FetchClaims(session) => (
-                Reply::Claims(claims_of(self.overlay.view(store), *session)?),
-                self.confirmed_if(true, self.gate_on_all()),
-            ),
-            Request::ChooseEpoch { floor } => {
-                let began = self.tick().max(*floor).after(EPOCH_LEAD);
-                self.epoch.join(&mut self.overlay, &mut self.timeline, self.now, began);
-                (Reply::Done, self.gate_on_all())
-            }
-            Request::JoinEpoch(began) => {
-                self.epoch.join(&mut self.overlay, &mut self.timeline, self.now, *began);
-                (Reply::Done, self.gate_on_all())
-            }
-            Request::WriteOff { lost, group_incarnation } => {
-                (Reply::ParticipantLists(self.write_off(*lost, *group_incarnation)), self.gate_on_all())
-            }
-            Request::PollWithout { id, attempt, lost } => {
+            CommitRequest::PollWithout(request::PollWithout { id, attempt, lost }) => {
                 self.bereave(*attempt, lost);
                 (Reply::Vote(self.poll(store, *id, Some(*attempt))?), self.gate_on_all())
             }
-            Request::Precommit { id, attempt, lost, precommit_record, time } => {
+            CommitRequest::Precommit(request::Precommit { id, attempt, lost, precommit_record, time }) => {
                 self.precommit(*attempt, lost, *precommit_record);
                 self.acknowledged.foretell(*time);
                 // A successor starts from the ceiling.
@@ -651,92 +635,134 @@ impl Shard {
                 }
                 (Reply::Vote(self.poll(store, *id, Some(*attempt))?), self.gate_on_all())
             }
-            Request::Decide { attempt, .. } if let Some(vote) = self.in_doubt_after_loss_vote(*attempt) => {
+            CommitRequest::Decide(request::Decide { attempt, .. })
+                if let Some(vote) = self.in_doubt_after_loss_vote(*attempt) =>
+            {
                 (Reply::Vote(vote), self.gate_on_all())
             }
-            Request::DecideWithout { attempt, lost, .. }
+            CommitRequest::DecideWithout(request::DecideWithout { attempt, lost, .. })
                 if let Some(Vote::InDoubtAfterLoss(in_doubt_after_loss)) = self.in_doubt_after_loss_vote(*attempt)
                     && in_doubt_after_loss.lost != *lost =>
             {
                 (Reply::Vote(Vote::InDoubtAfterLoss(in_doubt_after_loss)), self.gate_on_all())
             }
-            Request::Decide { attempt, decision }
-            | Request::DecideWithout { attempt, decision: Some(decision), .. } => {
+            CommitRequest::Decide(request::Decide { attempt, decision })
+            | CommitRequest::DecideWithout(request::DecideWithout { attempt, decision: Some(decision), .. }) => {
                 if self.in_doubt_after_loss_vote(*attempt).is_some() {
                     self.note_guessed_time(*attempt, *decision);
                 }
                 let known = self.decide(store, *attempt, *decision, progress)?;
                 (Reply::Done, self.confirmed_if(!known, Gate { patient: true, ..self.gate_on_all() }))
             }
-            Request::DecideWithout { attempt, decision: None, .. } => {
+            CommitRequest::DecideWithout(request::DecideWithout { attempt, decision: None, .. }) => {
                 let known = self.abstain(store, *attempt, progress)?;
                 (Reply::Done, self.confirmed_if(!known, Gate { patient: true, ..self.gate_on_all() }))
             }
-            Request::Release { attempt, floor } => {
+            CommitRequest::Release(request::Release { attempt, floor }) => {
                 self.surrender_lease(*attempt, *floor);
                 self.abort_open(*attempt, AbortReason::Released);
                 (Reply::Done, Gate::default())
             }
-            Request::Recall { id, statement, collection } => {
+        })
+    }
+
+    fn serve_ledger(
+        &mut self,
+        store: &dyn Store,
+        request: &LedgerRequest,
+        progress: &mut Progress,
+    ) -> Result<(Reply, Gate)> {
+        Ok(match request {
+            LedgerRequest::Look(request::Look(id)) => {
+                (Reply::Glimpse(self.glimpse(store, *id)?), self.confirmed_if(true, self.gate_on_all()))
+            }
+            LedgerRequest::Namesakes(request::Namesakes(session)) => {
+                (Reply::Namesakes(self.namesakes(store, *session)?), self.confirmed_if(true, self.gate_on_all()))
+            }
+            LedgerRequest::HasVetoed(request::HasVetoed(id)) => {
+                (Reply::Vetoed(self.sessions.has_vetoed(self.overlay.view(store), *id)?), self.gate_on_all())
+            }
+            LedgerRequest::FetchClaims(request::FetchClaims(session)) => (
+                Reply::Claims(claims_of(self.overlay.view(store), *session)?),
+                self.confirmed_if(true, self.gate_on_all()),
+            ),
+            LedgerRequest::Recall(request::Recall { id, statement, collection }) => {
                 (Reply::Receipt(self.recall(store, *id, *statement, *collection)?), self.gate_on_all())
             }
-            Request::ListReceipts { id, first, end } => {
+            LedgerRequest::ListReceipts(request::ListReceipts { id, first, end }) => {
                 (self.list_receipts(store, *id, *first..*end)?, self.confirmed_if(true, self.gate_on_all()))
             }
-            Request::ListSessions { from, name } => {
+            LedgerRequest::ListSessions(request::ListSessions { from, name }) => {
                 let page = self.list_sessions(store, *from, *name, progress)?;
                 (Reply::Sessions(page), self.confirmed_if(true, self.gate_on_all()))
             }
-            Request::AdoptSessions(sessions) => {
+            LedgerRequest::AdoptSessions(request::AdoptSessions(sessions)) => {
                 self.for_each_session(sessions, progress, |shard, session| shard.adopt_session(store, session))?;
                 (Reply::Done, self.gate_on_all())
             }
-            Request::ListExpired { from, only_unpublished } => {
+            LedgerRequest::ListExpired(request::ListExpired { from, only_unpublished }) => {
                 (self.list_expired(store, *from, *only_unpublished)?, self.confirmed_if(true, self.gate_on_all()))
             }
-            Request::BarExpired(ids) => {
+            LedgerRequest::BarExpired(request::BarExpired(ids)) => {
                 self.bar_expired(store, ids, progress)?;
                 (Reply::Done, self.gate_on_all())
             }
-            Request::NotePublished(ids) => {
+            LedgerRequest::NotePublished(request::NotePublished(ids)) => {
                 self.note_published(store, ids)?;
                 (Reply::Done, self.gate_on_all())
             }
-            Request::Install(install) => (Reply::Placement(self.install(store, install)?), self.gate_on_all()),
-            Request::FetchCopy { name, known } => {
+        })
+    }
+
+    fn serve_definition(
+        &mut self,
+        store: &dyn Store,
+        request: &DefinitionRequest,
+        progress: &mut Progress,
+    ) -> Result<(Reply, Gate)> {
+        Ok(match request {
+            DefinitionRequest::Install(install) => {
+                (Reply::Placement(self.install(store, install)?), self.gate_on_all())
+            }
+            DefinitionRequest::FetchCopy(request::FetchCopy { name, known }) => {
                 (Reply::Copy(self.fetch_copy(store, *name, *known)?), self.gate_on_all())
             }
-            Request::Probe(probe) => {
+            DefinitionRequest::Probe(probe) => {
                 (Reply::Occupancy(self.probe(store, probe)?, self.term), self.confirmed_if(true, self.gate_on_all()))
             }
-            Request::Enrol(cluster) => {
-                self.enrolment.enrol(&mut self.overlay, *cluster)?;
-                (Reply::Done, self.gate_on_all())
-            }
-            Request::DropAllBut(survivors) => {
+            DefinitionRequest::DropAllBut(request::DropAllBut(survivors)) => {
                 self.drop_all_but(survivors)?;
                 (Reply::Done, self.gate_on_all())
             }
-            Request::LastCollection => {
+            DefinitionRequest::LastCollection(_) => {
                 (Reply::LastCollection(self.collections.last_id()), self.confirmed_if(true, self.gate_on_all()))
             }
-            Request::Measure(id) => {
+            DefinitionRequest::Measure(request::Measure(id)) => {
                 (Reply::Footprint(self.measure(store, *id)?), self.confirmed_if(true, self.gate_on_all()))
             }
-            Request::Tally(collection) => {
+            DefinitionRequest::TallyNow(request::TallyNow(collection)) => {
                 let id = self.collections.routed(&self.overlay, *collection)?.id();
                 self.keep_growth();
                 self.await_whole_commits(id, *progress.arrival_time.get_or_insert(self.timeline.clock()))?;
                 (Reply::Footprint(self.measure(store, id)?), self.confirmed_if(true, self.gate_on_all()))
             }
-            Request::TallyAt { collection, time } => {
+            DefinitionRequest::TallyAt(request::TallyAt { collection, time }) => {
                 let id = self.collections.routed(&self.overlay, *collection)?.id();
                 self.timeline.read_at(&mut self.overlay, self.now, *time);
                 self.await_whole_commits(id, *time)?;
                 let footprint = Footprint { tally: self.tally_at(id, *time)?, ..self.measure(store, id)? };
                 (Reply::Footprint(footprint), self.confirmed_if(true, self.gate_on_all()))
             }
-            Request::Post(post) => {
+            DefinitionRequest::AwaitIndex(request::AwaitIndex { collection, index }) => {
+                self.await_index(*collection, *index)?;
+                (Reply::Done, self.gate_on_all())
+            }
+        })
+    }
+
+    fn serve_global(&mut self, store: &dyn Store, request: &GlobalRequest) -> Result<(Reply, Gate)> {
+        Ok(match request {
+            GlobalRequest::Post(post) => {
                 let collection = self.collections.routed(&self.overlay, post.collection)?;
                 self.check_not_closed()?;
                 if self.disk_full {
@@ -756,7 +782,7 @@ impl Shard {
                 self.effort += post.postings.len();
                 (Reply::Done, if Rule::ReplicatePosting.holds() { self.gate_on_all() } else { Gate::default() })
             }
-            Request::LookUp(lookup) => {
+            GlobalRequest::Lookup(lookup) => {
                 let collection = self.collections.routed(&self.overlay, lookup.collection)?;
                 self.check_not_closed()?;
                 let global = collection.global_index(lookup.generation);
@@ -777,18 +803,44 @@ impl Shard {
                 let gate = self.gate_on_seen();
                 (Reply::Entries(entries), self.confirmed_if(is_fresh && Rule::ConfirmIndexShard.holds(), gate))
             }
-            Request::FreshnessProbe => {
-                (Reply::Acknowledged(self.acknowledged.bound()), self.confirmed_if(true, Gate::default()))
+            GlobalRequest::TakeIndexTraffic(_) => {
+                (Reply::IndexTraffic(self.traffic.take(&self.collections)), Gate::default())
             }
-            Request::TakeIndexTraffic => (Reply::IndexTraffic(self.traffic.take(&self.collections)), Gate::default()),
-            Request::WallClock => (Reply::WallClock(self.peer_clocks.surely_past(self.now)), Gate::default()),
-            Request::Date => (Reply::Date(self.peer_clocks.median(self.now)), Gate::default()),
-            Request::Whereabouts(key) => (Reply::Whereabouts(self.location_hints.whereabouts(*key)), Gate::default()),
-            Request::Transfer(transfer) => self.transfer(store, transfer, progress)?,
-            Request::AwaitIndex { collection, index } => {
-                self.await_index(*collection, *index)?;
+            GlobalRequest::Whereabouts(request::Whereabouts(key)) => {
+                (Reply::Whereabouts(self.location_hints.whereabouts(*key)), Gate::default())
+            }
+        })
+    }
+
+    fn serve_cluster(&mut self, store: &dyn Store, request: &ClusterRequest) -> Result<(Reply, Gate)> {
+        Ok(match request {
+            ClusterRequest::Restores(request::Restores(at_least)) => {
+                let count = crate::data::restores::raise(store, &mut self.overlay, *at_least)?;
+                (Reply::Restores(count), self.confirmed_if(true, self.gate_on_all()))
+            }
+            ClusterRequest::ChooseEpoch(request::ChooseEpoch { floor }) => {
+                let began = self.tick().max(*floor).after(EPOCH_LEAD);
+                self.epoch.join(&mut self.overlay, &mut self.timeline, self.now, began);
                 (Reply::Done, self.gate_on_all())
             }
+            ClusterRequest::JoinEpoch(request::JoinEpoch(began)) => {
+                self.epoch.join(&mut self.overlay, &mut self.timeline, self.now, *began);
+                (Reply::Done, self.gate_on_all())
+            }
+            ClusterRequest::WriteOff(request::WriteOff { lost, group_incarnation }) => {
+                (Reply::ParticipantLists(self.write_off(*lost, *group_incarnation)), self.gate_on_all())
+            }
+            ClusterRequest::Enrol(request::Enrol(cluster)) => {
+                self.enrolment.enrol(&mut self.overlay, *cluster)?;
+                (Reply::Done, self.gate_on_all())
+            }
+            ClusterRequest::FreshnessProbe(_) => {
+                (Reply::Acknowledged(self.acknowledged.bound()), self.confirmed_if(true, Gate::default()))
+            }
+            ClusterRequest::ReadWallClock(_) => {
+                (Reply::WallClock(self.peer_clocks.surely_past(self.now)), Gate::default())
+            }
+            ClusterRequest::Date(_) => (Reply::Date(self.peer_clocks.median(self.now)), Gate::default()),
         })
     }
 

@@ -11,10 +11,10 @@ use std::collections::BTreeSet;
 use bson::rawdoc;
 use waybill_catalog::{SystemCollection, UserName};
 use waybill_document::Code;
-use waybill_protocol::{Reply, Request, SessionId, TransactionId};
+use waybill_protocol::{SessionId, TransactionId, request};
 
 use super::key::{ClusterKey, Signer};
-use crate::error::{Cause, unexpected_reply};
+use crate::error::Cause;
 use crate::{Inquiry, RecoveryToken, Result, Status, Worker};
 
 #[derive(Clone, Copy)]
@@ -123,10 +123,9 @@ impl Worker {
         let groups = self.process().directory.groups();
         let mut used = BTreeSet::new();
         for asked in [stem, given] {
-            let mut answers = self.call_each(&groups, |_| Request::Namesakes(asked));
+            let mut answers = self.call_each(&groups, |_| request::Namesakes(asked));
             while let Some((_, answer)) = answers.next().await {
-                let Reply::Namesakes(differences) = answer.reply()? else { return Err(unexpected_reply()) };
-                let found = differences.into_iter().map(|difference| asked.with_tag(asked.tag() ^ difference));
+                let found = answer?.into_iter().map(|difference| asked.with_tag(asked.tag() ^ difference));
                 used.extend(found.filter(|&session| asked == stem || session == given));
             }
         }

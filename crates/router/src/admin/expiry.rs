@@ -21,12 +21,12 @@ use rustc_hash::FxBuildHasher;
 use waybill_catalog::{CollectionEntry, Route, database_of};
 use waybill_document::{Code, IndexSpec};
 use waybill_protocol::{
-    Change, CollectionId, Document, Expiry, GroupId, Instant, Query, Reply, Request, Rule, Statement, StatementResult,
-    Target, Timestamp, Yield,
+    Change, CollectionId, Document, Expiry, GroupId, Instant, Query, Rule, Statement, StatementResult, Target,
+    Timestamp, Yield, request,
 };
 
 use crate::Worker;
-use crate::error::{Cause, Fault, is_transient, unexpected_reply};
+use crate::error::{Cause, Fault, is_transient};
 use crate::operation::Scope;
 use crate::read::{Scan, ScanPlan, shared};
 use crate::runtime::lock;
@@ -139,10 +139,8 @@ impl Worker {
     /// A time that this router's wall clock has passed, and those of two of the catalog's members. Those are on
     /// different machines, so no one machine's fast clock deletes anything early.
     pub(crate) async fn agreed_time(&self) -> Result<Timestamp, Cause> {
-        match self.call(GroupId::CATALOG, Request::WallClock, None).await.reply()? {
-            Reply::WallClock(theirs) => Ok(theirs.min(self.now().wall).before(STAMP_LAG)),
-            _ => Err(unexpected_reply()),
-        }
+        let theirs = self.call(GroupId::CATALOG, request::ReadWallClock, None).await?;
+        Ok(theirs.min(self.now().wall).before(STAMP_LAG))
     }
 
     async fn expire(&self, entry: &CollectionEntry, now: Timestamp) -> Result<(), Cause> {

@@ -15,7 +15,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use waybill_catalog::{CollectionEntry, GroupEntry, Route};
 use waybill_document::Code;
-use waybill_protocol::{CollectionId, Failure, GroupId, Request, Tally, Timestamp};
+use waybill_protocol::{CollectionId, Failure, GroupId, Tally, Timestamp, request};
 
 use crate::ddl::{doomed_by, in_use, within};
 use crate::error::Cause;
@@ -104,9 +104,9 @@ impl Operation {
         let route = Route::new(if entry.is_abridged { self.entry_at(time, &entry.namespace).await? } else { entry })?;
         self.worker.find_groups(route.groups()).await?;
         let size = async |&group| {
-            let request = Request::TallyAt { collection: route.reference(group), time };
-            match self.worker.call(group, request, None).await.result {
-                Ok(reply) => GroupSize::of(&collection, group, reply).map(Some),
+            let request = request::TallyAt { collection: route.reference(group), time };
+            match self.worker.call(group, request, None).answer().await.result {
+                Ok(footprint) => Ok(Some(GroupSize::of(&collection, group, footprint))),
                 Err(Failure::Error(cause)) if cause.code != Code::SnapshotTooOld => Err(cause),
                 Err(_) if reading == Reading::Never => Ok(None),
                 Err(_) => self.read_size(&collection, group, time, reading).await,

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use waybill_catalog::{GroupEntry, Route};
 use waybill_document::{Code, Digest, Filter, FilterCache, IndexSpec, Sort, Validator, trusted};
 use waybill_protocol::{
-    CollectionId, Document, GroupId, IndexId, Query, Read, ReadTime, Reply, Request, Tally, Timestamp, Yield,
+    CollectionId, Document, Footprint, GroupId, IndexId, Query, Read, ReadTime, Tally, Timestamp, Yield, request,
 };
 
 use crate::error::{Cause, Fault, unexpected_reply};
@@ -204,7 +204,7 @@ impl Operation {
 
     pub(crate) async fn measure_in(&self, collection: &CollectionInfo, group: GroupId) -> Result<GroupSize, Cause> {
         self.worker.find_groups(&[group]).await?;
-        GroupSize::of(collection, group, self.worker.call(group, Request::Measure(collection.id), None).await.reply()?)
+        Ok(GroupSize::of(collection, group, self.worker.call(group, request::Measure(collection.id), None).await?))
     }
 
     async fn tally_in(
@@ -213,8 +213,8 @@ impl Operation {
         route: &Arc<Route>,
         group: GroupId,
     ) -> Result<GroupSize, Fault> {
-        let (_, reply) = self.ask(route, group, Request::Tally(route.reference(group))).await?;
-        Ok(GroupSize::of(collection, group, reply)?)
+        let (_, footprint) = self.ask(route, group, request::TallyNow(route.reference(group))).await?;
+        Ok(GroupSize::of(collection, group, footprint))
     }
 
     async fn check_all(&mut self, route: Arc<Route>, tries_validator: bool) -> Result<Validation, Fault> {
@@ -267,21 +267,20 @@ impl Operation {
 }
 
 impl GroupSize {
-    pub(crate) fn of(collection: &CollectionInfo, group: GroupId, reply: Reply) -> Result<Self, Cause> {
-        let Reply::Footprint(footprint) = reply else { return Err(unexpected_reply()) };
+    pub(crate) fn of(collection: &CollectionInfo, group: GroupId, footprint: Footprint) -> Self {
         let each_index = |figures: &[(IndexId, u64)]| {
             let of = |id| figures.iter().find(|(index, _)| index == id).map_or(0, |(_, figure)| *figure);
             collection.index_ids.iter().map(of).collect::<Vec<_>>()
         };
         let names = collection.indexes.iter().map(|spec| trusted(spec).get_str("name").unwrap_or_default().to_owned());
-        Ok(Self {
+        Self {
             group: GroupEntry::name_of(group),
             documents: footprint.documents,
             indexes: names.zip(each_index(&footprint.indexes)).collect(),
             uses: each_index(&footprint.uses),
             counted_since: footprint.counted_since,
             tally: footprint.tally,
-        })
+        }
     }
 }
 

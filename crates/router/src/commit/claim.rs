@@ -16,8 +16,8 @@ use std::time::Duration;
 use waybill_catalog::{ClaimPlacement, Groups};
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, Bucket, CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimReplica, ClaimResult, GroupId, Reply, Request,
-    RouterMessage, Rule, Stall, TransactionId,
+    Attempt, Bucket, CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimReplica, ClaimResult, GroupId, RouterMessage, Rule, Stall,
+    TransactionId,
 };
 
 use super::abort::{Abort, SPLIT};
@@ -42,7 +42,7 @@ struct Canvass<'w> {
     claim: Claim,
     bucket: Bucket,
     claim_results: [Option<ClaimResult>; CLAIM_REPLICAS_PER_BUCKET],
-    calls: Calls<'w>,
+    calls: Calls<'w, Claim>,
     awaited: Groups,
     /// They are short of disk or memory.
     declined: Groups,
@@ -191,7 +191,7 @@ impl<'w> Canvass<'w> {
         for group in groups {
             if !self.awaited.contains(&group) {
                 self.awaited.push(group);
-                self.calls.push(group, worker.call(group, Request::Claim(self.claim), None));
+                self.calls.push(group, worker.call(group, self.claim, None));
             }
         }
     }
@@ -201,10 +201,10 @@ impl<'w> Canvass<'w> {
         while !self.has_majority() {
             let (group, answer) = self.calls.next().await?;
             self.awaited.retain(|awaited| *awaited != group);
-            if matches!(answer.result, Ok(Reply::Done)) && !self.declined.contains(&group) {
+            if matches!(answer, Ok(None)) && !self.declined.contains(&group) {
                 self.declined.push(group);
             }
-            let Ok(Reply::ClaimResults(claim_results)) = answer.result else { continue };
+            let Ok(Some(claim_results)) = answer else { continue };
             for ((claim_replica, known), claim_result) in
                 self.bucket.into_iter().zip(&mut self.claim_results).zip(claim_results)
             {

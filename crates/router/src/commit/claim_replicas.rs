@@ -11,10 +11,10 @@ use bson::rawdoc;
 use futures::future::join_all;
 use waybill_catalog::{ClaimPlacement, GroupEntry, SystemCollection};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{ClaimReplica, GroupId, Instant, Transfer, Transferred};
+use waybill_protocol::{ClaimReplica, GroupId, Instant, request};
 
 use crate::Worker;
-use crate::error::{Cause, unexpected_reply};
+use crate::error::Cause;
 use crate::reshape::Bookmark;
 use crate::runtime::lock;
 use crate::worker::Chore;
@@ -152,12 +152,10 @@ impl Worker {
             let (mut next, mut bookmark) = (None, Bookmark::new(self, index_shard, &name, &task));
             loop {
                 let list =
-                    Transfer::YieldClaimReplicas { version, claim_replicas: claim_replicas.clone(), resume: next };
-                let Transferred::Claims { rows, resume } = self.transfer(donor, list).await? else {
-                    return Err(unexpected_reply());
-                };
+                    request::YieldClaimReplicas { version, claim_replicas: claim_replicas.clone(), resume: next };
+                let (rows, resume) = self.transfer(donor, list).await?;
                 let open = if resume.is_none() { claim_replicas.clone() } else { Vec::new() };
-                self.transfer(recipient, Transfer::TakeClaimReplicas { version, rows, open }).await?;
+                self.transfer(recipient, request::TakeClaimReplicas { version, rows, open }).await?;
                 let Some(resume) = resume else { return Ok(()) };
                 next = Some(bookmark.reach(resume).await);
             }
@@ -172,8 +170,8 @@ impl Worker {
         let claim_replicas = ClaimReplica::all()
             .filter(|&claim_replica| claim_placement.places_of(claim_replica).all(|place| place != group))
             .collect();
-        self.transfer(group, Transfer::TakeClaimReplicas { version, rows: Vec::new(), open }).await?;
-        self.transfer(group, Transfer::YieldClaimReplicas { version, claim_replicas, resume: None }).await.map(drop)
+        self.transfer(group, request::TakeClaimReplicas { version, rows: Vec::new(), open }).await?;
+        self.transfer(group, request::YieldClaimReplicas { version, claim_replicas, resume: None }).await.map(drop)
     }
 
     pub(crate) async fn load_claim_placement(&self) -> Result<Arc<ClaimPlacement>, Cause> {

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use waybill_catalog::Groups;
 use waybill_document::trusted;
-use waybill_protocol::{Decision, GroupId, NameHash, ParticipantList, Prepare, Receipt, Request, Rule, Vote};
+use waybill_protocol::{Decision, GroupId, NameHash, ParticipantList, Prepare, Receipt, Rule, Vote, request};
 
 use super::Abort;
-use super::settle::{Tally, vote_of};
+use super::settle::{Tally, VoteRequest};
 use super::status::lost_outcome;
 use crate::Worker;
 use crate::commit::HoldPoint;
@@ -90,7 +90,7 @@ impl Commit {
             return report(Outcome::Aborted(abort));
         }
         if self.groups.len() > 1 && self.is_held(HoldPoint::AfterFirstPrepare) {
-            worker.call(self.groups[0], self.prepare(self.groups[0]), None).await;
+            _ = worker.call(self.groups[0], self.prepare(self.groups[0]), None).await;
             self.park(HoldPoint::AfterFirstPrepare).await;
         }
         let participant_list =
@@ -113,7 +113,7 @@ impl Commit {
         }
         self.park(HoldPoint::AfterVotes).await;
         if self.groups.len() > 1 && self.is_held(HoldPoint::AfterFirstDecide) {
-            worker.call(self.groups[0], Request::Decide { attempt, decision: tally.decision }, None).await;
+            _ = worker.call(self.groups[0], request::Decide { attempt, decision: tally.decision }, None).await;
             self.park(HoldPoint::AfterFirstDecide).await;
         }
         if let Some(reason) = &tally.refusal
@@ -139,7 +139,7 @@ impl Commit {
         worker.discard(&self.transaction);
         let is_serving = |group: &GroupId| worker.0.links.borrow().serving_term(*group).is_some();
         let serving: Groups = self.groups.iter().copied().filter(is_serving).collect();
-        worker.call_each(&serving, |_| Request::Poll { id, attempt }).detach();
+        worker.call_each(&serving, |_| request::Poll { id, attempt }).detach();
     }
 
     /// A primary that hands over waits for the transactions that it holds, but not for those that need only its vote.
@@ -190,8 +190,8 @@ impl Commit {
         for &group in self.groups.iter().filter(|_| self.groups.len() > 1) {
             let is_silent = worker.0.links.borrow().is_silent(worker.now().instant, group);
             if let Some(participation) = transaction.writes_at(group).filter(|_| is_silent) {
-                let request = Request::Refresh { participation, snapshot: transaction.snapshot };
-                worker.call(group, request, transaction.watch(group)).await.reply()?;
+                let request = request::Refresh { participation, snapshot: transaction.snapshot };
+                worker.call(group, request, transaction.watch(group)).await?;
             }
         }
         Ok(())
@@ -207,8 +207,10 @@ impl Commit {
             },
             None => true,
         };
-        let poll = || Request::Poll { id: transaction.id, attempt: Some(transaction.attempt) };
-        let prepares = worker.call_each(&self.groups, |group| if may_prepare { self.prepare(group) } else { poll() });
+        let poll = || request::Poll { id: transaction.id, attempt: Some(transaction.attempt) };
+        let prepares = worker.call_each(&self.groups, |group| {
+            if may_prepare { VoteRequest::new(self.prepare(group)) } else { VoteRequest::new(poll()) }
+        });
         let tally = pin!(worker.tally(transaction.id, transaction.attempt, prepares));
         if Rule::AbortOnlyOnRefusal.holds() {
             return tally.await;
@@ -221,13 +223,13 @@ impl Commit {
     /// vote is, unless they are wanted while the group has no primary.
     async fn first_vote(&self, first: GroupId) -> Result<Vote, Cause> {
         let _kept_open = self.worker.process().own_attempts.keep_open(self.transaction.attempt);
-        vote_of(self.worker.call(first, self.prepare(first), self.transaction.watch(first)).await)
+        self.worker.call(first, self.prepare(first), self.transaction.watch(first)).await
     }
 
-    fn prepare(&self, group: GroupId) -> Request {
+    fn prepare(&self, group: GroupId) -> Prepare {
         let pins = || self.transaction.read_set.pins_in(group).filter(|_| self.transaction.shared);
         let elsewhere = self.receipt.as_ref().filter(|(home, _)| *home != group);
-        Request::Prepare(Prepare {
+        Prepare {
             pins: pins().map(|(read, pin)| (NameHash::of(&read.route.entry().namespace), pin.clone())).collect(),
             pinned_keys: pins()
                 .map(|(read, _)| (read.route.entry().id, read.route.keys_around(trusted(&read.query.filter))))
@@ -240,7 +242,7 @@ impl Commit {
             posted_at: self.transaction.posted_at,
             receipt: self.receipt.as_ref().filter(|(home, _)| *home == group).map(|(_, receipt)| receipt.clone()),
             receipt_elsewhere: elsewhere.map(|(_, receipt)| (receipt.id, receipt.collection.id)),
-        })
+        }
     }
 
     fn is_held(&self, point: HoldPoint) -> bool {

@@ -12,7 +12,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use waybill_document::Code;
-use waybill_protocol::{EPOCH_LEAD, GroupId, ReadTime, Request, Rule, Timestamp};
+use waybill_protocol::{EPOCH_LEAD, GroupId, ReadTime, Rule, Timestamp, request};
 
 use crate::error::Cause;
 use crate::operation::Scope;
@@ -67,10 +67,10 @@ impl Epoch {
 impl Worker {
     /// `left` must all answer, so that an acceptance which keeps failing does not raise the clocks each time.
     pub(crate) async fn begin_epoch(&self, left: &[GroupId]) -> Result<(), Cause> {
-        self.call_each(left, |_| Request::FreshnessProbe).all().await?;
-        self.call(GroupId::CATALOG, Request::ChooseEpoch { floor: self.floor() }, None).await.reply()?;
+        self.call_each(left, |_| request::FreshnessProbe).all().await?;
+        self.call(GroupId::CATALOG, request::ChooseEpoch { floor: self.floor() }, None).await?;
         let began = self.process().epochs.current().began;
-        self.call_each(left, |_| Request::JoinEpoch(began)).all().await
+        self.call_each(left, |_| request::JoinEpoch(began)).all().await
     }
 
     /// Every router reads the catalog each second, so this waits only after a leap of some clock, or a long outage.

@@ -15,11 +15,11 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use rustc_hash::FxHashMap;
 use waybill_catalog::{Groups, Route};
-use waybill_protocol::{GroupId, Instant, ReadTime, Reply, Request, Timestamp};
+use waybill_protocol::{GroupId, Instant, ReadTime, Timestamp, request};
 
-use crate::error::{Cause, is_transient, unexpected_reply};
+use crate::error::{Cause, is_transient};
 use crate::routing::WayOut;
-use crate::runtime::{Answer, lock};
+use crate::runtime::lock;
 use crate::transaction::refresh::conflict;
 use crate::{Operation, Worker};
 
@@ -88,7 +88,7 @@ impl Worker {
             .freshness_probes
             .next_due
             .set(now + Duration::from_millis((groups.len() / GROUPS_PER_MILLISECOND) as u64));
-        let mut calls = self.call_each(&groups, |_| Request::FreshnessProbe);
+        let mut calls = self.call_each(&groups, |_| request::FreshnessProbe);
         let listen = async {
             while let Some((group, answer)) = calls.next().await {
                 if let Ok(time) = self.heed_freshness_probe(answer) {
@@ -99,8 +99,8 @@ impl Worker {
         self.until(now + ANSWERS_WAIT, pin!(listen)).await;
     }
 
-    fn heed_freshness_probe(&self, answer: Answer) -> Result<Timestamp, Cause> {
-        let Reply::Acknowledged(time) = answer.reply()? else { return Err(unexpected_reply()) };
+    fn heed_freshness_probe(&self, answer: Result<Timestamp, Cause>) -> Result<Timestamp, Cause> {
+        let time = answer?;
         self.process().clock.observe(time, self.now());
         Ok(time)
     }
@@ -126,8 +126,9 @@ impl Operation {
             if let Some(time) = hearing.probed.answer(group) {
                 return Ok(Some((group, time)));
             }
-            let call = worker.call(group, Request::FreshnessProbe, transaction.watch(group));
-            match worker.heed_freshness_probe(worker.await_unless_overtaken(call, route, group, WayOut::Abort).await) {
+            let call = worker.call(group, request::FreshnessProbe, transaction.watch(group));
+            let answer = worker.await_unless_overtaken(call, route, group, WayOut::Abort).await;
+            match worker.heed_freshness_probe(answer.reply()) {
                 // The probe's own answer has usually come meanwhile, and is the earlier.
                 Ok(late) => Ok(Some((group, hearing.probed.answer(group).unwrap_or(late)))),
                 // Nothing can be read or written there, and only a try at that replaces the route which names it.

@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use waybill_catalog::{GroupEntry, Groups};
 use waybill_protocol::{
-    Decision, GroupId, InDoubtAfterLoss, ParticipantList, PrecommitRecord, Reply, Request, Rule, Timestamp, Vote,
+    Ask, Decision, GroupId, InDoubtAfterLoss, ParticipantList, PrecommitRecord, Rule, Timestamp, Vote, request,
 };
 
 use crate::Worker;
@@ -36,12 +36,11 @@ impl Worker {
         // A claim that the old numbers miss is answered in the new epoch, and so is not acted on.
         self.begin_epoch(&left).await?;
         self.record_loss_watermarks(&left).await?;
-        let write_off = |_| Request::WriteOff { lost: lost.id, group_incarnation: lost.group_incarnation };
+        let write_off = |_| request::WriteOff { lost: lost.id, group_incarnation: lost.group_incarnation };
         let mut calls = self.call_each(&left, write_off);
         let mut participant_lists = Vec::new();
         while let Some((_, answer)) = calls.next().await {
-            let Reply::ParticipantLists(named) = answer.reply()? else { return Err(unexpected_reply()) };
-            participant_lists.extend(named);
+            participant_lists.extend(answer?);
         }
         // A group that was sent no statements could otherwise prepare later, and not know of the loss.
         let close = async |participant_list: ParticipantList| {
@@ -77,13 +76,13 @@ impl Worker {
                 (participant_list.id, participant_list.attempt, precommit_record_among(&votes));
             let decision = decision_of(&votes, precommit_record)?;
             if let Some(Decision::Commit(time)) = decision {
-                let precommit = |_| Request::Precommit { id, attempt, lost: lost.clone(), precommit_record, time };
+                let precommit = |_| request::Precommit { id, attempt, lost: lost.clone(), precommit_record, time };
                 let votes = votes_in(self.call_each(&left, precommit)).await?;
                 if note_further_losses(&mut lost, &votes) {
                     continue;
                 }
             }
-            let decide = |_| Request::DecideWithout { attempt, decision, lost: lost.clone() };
+            let decide = |_| request::DecideWithout { attempt, decision, lost: lost.clone() };
             let objections = votes_in(self.call_each(&left, decide)).await?;
             if !note_further_losses(&mut lost, &objections) {
                 return Ok(decision.unwrap_or(Decision::Abort));
@@ -99,8 +98,8 @@ impl Worker {
     }
 }
 
-fn poll_without(participant_list: &ParticipantList, lost: &BTreeSet<GroupId>) -> Request {
-    Request::PollWithout { id: participant_list.id, attempt: participant_list.attempt, lost: lost.clone() }
+fn poll_without(participant_list: &ParticipantList, lost: &BTreeSet<GroupId>) -> request::PollWithout {
+    request::PollWithout { id: participant_list.id, attempt: participant_list.attempt, lost: lost.clone() }
 }
 
 /// Whether there were any.
@@ -114,12 +113,10 @@ fn note_further_losses(lost: &mut BTreeSet<GroupId>, votes: &[Vote]) -> bool {
     lost.len() > before
 }
 
-async fn votes_in(mut calls: Calls<'_>) -> Result<Vec<Vote>, Cause> {
+async fn votes_in(mut calls: Calls<'_, impl Ask<Reply: Into<Option<Vote>>>>) -> Result<Vec<Vote>, Cause> {
     let mut votes = Vec::new();
     while let Some((_, answer)) = calls.next().await {
-        if let Reply::Vote(vote) = answer.reply()? {
-            votes.push(vote);
-        }
+        votes.extend(answer?.into());
     }
     Ok(votes)
 }

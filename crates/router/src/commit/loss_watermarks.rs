@@ -19,9 +19,7 @@ use bson::{Binary, RawDocumentBuf, cstr, rawdoc};
 use serde::{Deserialize, Serialize};
 use waybill_catalog::SystemCollection;
 use waybill_document::trusted;
-use waybill_protocol::{
-    ClaimReplica, Document, GroupId, Reply, Request, SessionId, TransactionId, Transfer, Transferred, decode, encode,
-};
+use waybill_protocol::{ClaimReplica, Document, GroupId, SessionId, TransactionId, decode, encode, request};
 
 use super::claim::MAJORITY;
 use crate::Worker;
@@ -70,8 +68,7 @@ impl Worker {
         for &group in left.iter().chain([&GroupId::CATALOG]) {
             let mut next = Some(None);
             while let Some(from) = next {
-                let listing = self.transfer(group, Transfer::ListClaims { resume: from }).await?;
-                let Transferred::Claims { rows, resume } = listing else { return Err(unexpected_reply()) };
+                let (rows, resume) = self.transfer(group, request::ListClaims { resume: from }).await?;
                 let numbers = rows.iter().filter_map(|(_, session, row)| Some((*session, row.highest_committable()?)));
                 let claimed = rows.iter().filter(|(claim_replica, ..)| blind.contains(claim_replica));
                 let claimed = claimed.map(|(_, session, row)| (*session, row.number())).collect();
@@ -87,8 +84,7 @@ impl Worker {
         for &group in left {
             let mut next = Some(None);
             while let Some(from) = next {
-                let listing = self.transfer(group, Transfer::ListHighest { resume: from }).await?;
-                let Transferred::Highest { numbers, resume } = listing else { return Err(unexpected_reply()) };
+                let (numbers, resume) = self.transfer(group, request::ListHighest { resume: from }).await?;
                 self.store_loss_watermarks(Page { numbers, ..Page::default() }).await?;
                 next = resume.map(Some);
             }
@@ -145,10 +141,10 @@ impl Worker {
         }
         let highest_then = self.consult_loss_watermarks(|old| old.claimed.get(&id.session).copied()).await?;
         let groups: Vec<_> = self.process().directory.groups().into_iter().chain([GroupId::CATALOG]).collect();
-        let (mut calls, mut missing) = (self.call_each(&groups, |_| Request::FetchClaims(id.session)), None);
+        let (mut calls, mut missing) = (self.call_each(&groups, |_| request::FetchClaims(id.session)), None);
         while let Some((_, answer)) = calls.next().await {
-            match answer.reply() {
-                Ok(Reply::Claims(rows)) if rows.iter().any(|row| row.shows_new(id.number, highest_then)) => {
+            match answer {
+                Ok(rows) if rows.iter().any(|row| row.shows_new(id.number, highest_then)) => {
                     return Ok(false);
                 }
                 Ok(_) => {}

@@ -10,15 +10,15 @@ use smallvec::SmallVec;
 use waybill_catalog::Groups;
 use waybill_document::Code;
 use waybill_protocol::{
-    AbortReason, Attempt, Decision, GroupId, InDoubt, ParticipantList, PrecommitRecord, Reply, Request, Rule,
-    Timestamp, TransactionId, Vote,
+    AbortReason, Ask, Attempt, CommitRequest, Decision, GroupId, InDoubt, ParticipantList, PrecommitRecord, Reply,
+    Request, Rule, Timestamp, TransactionId, Vote, request,
 };
 
 use super::status::lost_outcome;
 use super::{Abort, HoldPoint};
 use crate::Worker;
-use crate::error::{Cause, is_outage, unexpected_reply};
-use crate::runtime::{Answer, Calls};
+use crate::error::{Cause, is_outage};
+use crate::runtime::Calls;
 use crate::worker::Chore;
 
 pub(crate) struct Tally {
@@ -83,11 +83,11 @@ impl Worker {
     ) -> Result<Decision, Cause> {
         let (id, attempt, groups) = (participant_list.id, participant_list.attempt, &participant_list.groups);
         'again: loop {
-            let aborts = self.call_each(groups, |_| Request::Decide { attempt, decision: Decision::Abort });
-            let mut polls = self.call_each(groups, |_| Request::Poll { id, attempt: Some(attempt) });
+            let aborts = self.call_each(groups, |_| request::Decide { attempt, decision: Decision::Abort });
+            let mut polls = self.call_each(groups, |_| request::Poll { id, attempt: Some(attempt) });
             let (mut is_prepared, mut has_committed) = (false, false);
             while let Some((_, answer)) = polls.next().await {
-                match vote_of(answer)? {
+                match answer? {
                     Vote::Refused { .. } | Vote::Written => {}
                     Vote::Abstained => return Err(lost_outcome()),
                     Vote::Prepared { .. } => is_prepared = true,
@@ -114,9 +114,8 @@ impl Worker {
         if participant_list.groups.is_empty() || !self.find_groups(&participant_list.groups).await? {
             return Err(Cause::new(Code::ShardNotFound, "a transaction names a group that the catalog lacks"));
         }
-        let polls = self.call_each(&participant_list.groups, |_| Request::Poll {
-            id: participant_list.id,
-            attempt: Some(participant_list.attempt),
+        let polls = self.call_each(&participant_list.groups, |_| {
+            VoteRequest::new(request::Poll { id: participant_list.id, attempt: Some(participant_list.attempt) })
         });
         Ok(self.tally(participant_list.id, participant_list.attempt, polls).await?.decision)
     }
@@ -126,15 +125,15 @@ impl Worker {
         &'w self,
         id: TransactionId,
         attempt: Attempt,
-        mut votes: Calls<'w>,
+        mut votes: Calls<'w, VoteRequest>,
     ) -> Result<Tally, Cause> {
         let mut prepared = SmallVec::<[(GroupId, Timestamp); 5]>::new();
         let (mut superseded, mut is_precommitted, mut missing) = (false, false, None);
-        while let Some((group, answer)) = votes.next().await {
-            let preparing = matches!(answer.request, Request::Prepare(_));
-            is_precommitted |= matches!(answer.request, Request::Precommit { .. });
+        while let Some((group, answer)) = votes.next_answer().await {
+            let preparing = matches!(answer.request, Request::Commit(CommitRequest::Prepare(_)));
+            is_precommitted |= matches!(answer.request, Request::Commit(CommitRequest::Precommit(_)));
             let is_prepared = !prepared.is_empty();
-            match vote_of(answer) {
+            match answer.reply() {
                 Ok(Vote::Prepared { time, .. }) => prepared.push((group, time)),
                 Ok(Vote::Committed { time: Some(time) }) => {
                     return Ok(Tally { decision: Decision::Commit(time), refusal: None, is_prepared });
@@ -152,7 +151,8 @@ impl Worker {
                 }
                 // An error is no vote: an earlier copy of the prepare may have been taken.
                 Err(cause) if preparing && !is_outage(cause.code) => {
-                    votes.push(group, self.call(group, Request::Poll { id, attempt: Some(attempt) }, None));
+                    let poll = VoteRequest::new(request::Poll { id, attempt: Some(attempt) });
+                    votes.push(group, self.call(group, poll, None));
                 }
                 Err(cause) => missing = Some(cause),
             }
@@ -162,7 +162,8 @@ impl Worker {
         if !superseded && !is_precommitted && prepared.len() > 1 && Rule::PrecommitCommit.holds() {
             let (groups, precommit_record): (Groups, _) =
                 (prepared.iter().map(|it| it.0).collect(), PrecommitRecord::At(time));
-            let precommit = |_| Request::Precommit { id, attempt, lost: BTreeSet::new(), precommit_record, time };
+            let precommit =
+                |_| VoteRequest::new(request::Precommit { id, attempt, lost: BTreeSet::new(), precommit_record, time });
             return Box::pin(self.tally(id, attempt, self.call_each(&groups, precommit))).await;
         }
         let decision = if superseded { Decision::Superseded } else { Decision::Commit(time) };
@@ -171,10 +172,10 @@ impl Worker {
 
     /// If a group cannot be reached, the others keep the outcome, and report it in doubt until it can.
     pub(crate) async fn announce(&self, attempt: Attempt, groups: &[GroupId], decision: Decision) {
-        let (mut calls, mut is_stored) = (self.call_each(groups, |_| Request::Decide { attempt, decision }), true);
+        let (mut calls, mut is_stored) = (self.call_each(groups, |_| request::Decide { attempt, decision }), true);
         while let Some((_, answer)) = calls.next().await {
-            is_stored &= match answer.reply() {
-                Ok(Reply::Vote(Vote::InDoubtAfterLoss(in_doubt_after_loss))) => {
+            is_stored &= match answer {
+                Ok(Some(Vote::InDoubtAfterLoss(in_doubt_after_loss))) => {
                     Box::pin(self.settle_in_doubt_after_loss(*in_doubt_after_loss)).await.is_ok()
                 }
                 reply => reply.is_ok(),
@@ -186,9 +187,25 @@ impl Worker {
     }
 }
 
-pub(crate) fn vote_of(answer: Answer) -> Result<Vote, Cause> {
-    match answer.reply()? {
-        Reply::Vote(vote) => Ok(vote),
-        _ => Err(unexpected_reply()),
+/// Any request that is answered with a `Vote`, so that one tally can take several kinds.
+pub(crate) struct VoteRequest(Request);
+
+impl VoteRequest {
+    pub(crate) fn new(request: impl Ask<Reply = Vote>) -> Self {
+        Self(request.into())
+    }
+}
+
+impl From<VoteRequest> for Request {
+    fn from(request: VoteRequest) -> Self {
+        request.0
+    }
+}
+
+impl Ask for VoteRequest {
+    type Reply = Vote;
+
+    fn reply_in(reply: Reply) -> Option<Vote> {
+        request::Poll::reply_in(reply)
     }
 }

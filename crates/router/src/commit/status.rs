@@ -13,9 +13,8 @@ use bson::spec::BinarySubtype;
 use bson::{Binary, RawBsonRef, RawDocumentBuf, rawdoc};
 use waybill_catalog::SystemCollection;
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Decision, Document, GroupId, Reply, Request, TransactionId, Vote, decode, encode};
+use waybill_protocol::{Decision, Document, GroupId, TransactionId, Vote, decode, encode, request};
 
-use super::settle::vote_of;
 use crate::error::{Cause, is_outage, unexpected_reply};
 use crate::transaction::session::Stage;
 use crate::{RecoveryToken, Result, Worker};
@@ -136,10 +135,10 @@ impl Worker {
         all_voters: bool,
         sought: Sought,
     ) -> Result<Shown, Cause> {
-        let mut polls = self.call_each(groups, |_| Request::Poll { id, attempt: None });
+        let mut polls = self.call_each(groups, |_| request::Poll { id, attempt: None });
         let (mut shown, mut missing) = (Shown::Nothing, None);
         while let Some((_, answer)) = polls.next().await {
-            let participant_list = match vote_of(answer) {
+            let participant_list = match answer {
                 Ok(Vote::Committed { .. }) => return Ok(Shown::Commit),
                 Ok(Vote::Written) if sought == Sought::TransactionOrWrite => return Ok(Shown::Commit),
                 Ok(Vote::Written) => {
@@ -213,10 +212,9 @@ impl Worker {
 
     /// Whether it has been called so before, or one of the groups that its commit needed has refused it.
     async fn is_known_aborted(&self, id: TransactionId, groups: &[GroupId]) -> Result<bool, Cause> {
-        let mut calls = self.call_each(groups, |_| Request::HasVetoed(id));
+        let mut calls = self.call_each(groups, |_| request::HasVetoed(id));
         while let Some((group, answer)) = calls.next().await {
-            if matches!(answer.reply()?, Reply::Vetoed(true)) && !self.process().group_incarnations.is_successor(group)
-            {
+            if answer? && !self.process().group_incarnations.is_successor(group) {
                 return Ok(true);
             }
         }
@@ -266,18 +264,18 @@ impl Worker {
             let first: TransactionId = decode(first.bytes).map_err(|_| unexpected_reply())?;
             for place in (0..FENCES_PER_DOCUMENT).filter(|place| numbers >> place & 1 == 1) {
                 let id = TransactionId { number: first.number | place, ..first };
-                polls.push_back(self.call(group, Request::Poll { id, attempt: None }, None));
+                polls.push_back(self.call(group, request::Poll { id, attempt: None }, None));
             }
             while polls.len() > FENCES_IN_FLIGHT_MAX
                 && let Some(oldest) = polls.pop_front()
             {
-                oldest.await.reply()?;
+                oldest.await?;
             }
             Ok(())
         };
         self.walk_catalog(SystemCollection::Fences, rawdoc! {}, pass_on).await?;
         for poll in polls {
-            poll.await.reply()?;
+            poll.await?;
         }
         Ok(())
     }

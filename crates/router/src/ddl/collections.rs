@@ -5,10 +5,10 @@ use std::sync::Arc;
 use bson::{RawDocument, rawdoc};
 use waybill_catalog::{CollectionEntry, Modification, Route, Stage, SystemCollection, check_namespace, database_of};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{CollectionId, CollectionRef, Document, GroupId, Probe, Reply, Request};
+use waybill_protocol::{CollectionId, CollectionRef, Document, GroupId, Probe};
 
 use super::{IfProvisional, check_not_view, unfinished};
-use crate::error::{Cause, unexpected_reply};
+use crate::error::Cause;
 use crate::global::Builder;
 use crate::{CollectionInfo, Operation, Result, Worker};
 
@@ -88,7 +88,7 @@ impl Worker {
         let (route, is_new) = self.find_or_create(namespace, IfProvisional::Evict, prepare).await?;
         if is_new {
             // So that its first use needs no catalog.
-            self.call_each(route.groups(), |_| Request::Install(route.entry().install())).detach();
+            self.call_each(route.groups(), |_| route.entry().install()).detach();
         }
         Ok((route, is_new))
     }
@@ -242,10 +242,7 @@ impl Worker {
                 entry.finish_drop(self.tick())
             }
             Stage::Relocating(relocation) => {
-                let offer = Request::Install(entry.offer(relocation));
-                let Reply::Placement(chosen) = self.call(relocation.donor, offer, None).await.reply()? else {
-                    return Err(unexpected_reply());
-                };
+                let chosen = self.call(relocation.donor, entry.offer(relocation), None).await?;
                 let mut next = entry.finish_relocation(relocation, &chosen.collection);
                 let holders = next.layout.receipt_holders();
                 let passed = self.pass_on_receipts(Some(&entry.namespace), &[relocation.donor], &holders).await?;
@@ -260,18 +257,18 @@ impl Worker {
     /// its write goes with the collection. So nobody may see it go until that is decided, which a probe waits for.
     pub(super) async fn await_last_writers(&self, groups: &[GroupId], id: CollectionId) -> Result<(), Cause> {
         let probe = Probe { collection: CollectionRef { id, version: 1 }, evicts: false, time: self.floor() };
-        self.call_each(groups, |_| Request::Probe(probe)).all().await
+        self.call_each(groups, |_| probe).all().await
     }
 
     pub(crate) async fn tell_of_drop(&self, entry: &CollectionEntry) -> Result<(), Cause> {
-        self.call_each(&entry.holders(), |_| Request::Install(entry.install())).all().await?;
+        self.call_each(&entry.holders(), |_| entry.install()).all().await?;
         self.await_last_writers(&entry.layout.groups(), entry.id).await
     }
 
     /// For the last step of a change, whose groups have no copy of the entry yet.
     pub(super) async fn store_and_share(&self, next: &CollectionEntry) -> Result<(), Cause> {
         if self.store_entry(next).await? && next.is_served() {
-            self.call_each(&next.layout.groups(), |_| Request::Install(next.install())).detach();
+            self.call_each(&next.layout.groups(), |_| next.install()).detach();
         }
         Ok(())
     }
@@ -291,6 +288,6 @@ impl Worker {
     }
 
     pub(crate) async fn install_everywhere(&self, entry: &CollectionEntry) -> Result<(), Cause> {
-        self.call_each(&entry.layout.groups(), |_| Request::Install(entry.install())).all().await
+        self.call_each(&entry.layout.groups(), |_| entry.install()).all().await
     }
 }

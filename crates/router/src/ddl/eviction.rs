@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_catalog::SystemCollection::Counters;
-use waybill_protocol::{CollectionId, GroupId, Install, Request};
+use waybill_protocol::{CollectionId, GroupId, Install};
 
 use crate::Worker;
 use crate::error::Cause;
@@ -20,8 +20,7 @@ impl Worker {
     pub(super) async fn evict(&self, gone: Install, holders: &[GroupId]) -> Result<(), Cause> {
         self.find_groups(holders).await?;
         let (id, holders) = (gone.collection.id, holders.to_vec());
-        let tell =
-            async move |worker: &Worker| worker.call_each(&holders, |_| Request::Install(gone.clone())).all().await;
+        let tell = async move |worker: &Worker| worker.call_each(&holders, |_| gone.clone()).all().await;
         if let Some(Ok(())) = self.until(self.now().instant + PATIENCE, pin!(tell(self))).await {
             return Ok(());
         }

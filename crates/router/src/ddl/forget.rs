@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex};
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, Forgotten, Route, SystemCollection};
 use waybill_document::trusted;
-use waybill_protocol::{CollectionId, GroupId, Instant, Request, Survivors, Timestamp};
+use waybill_protocol::{CollectionId, GroupId, Instant, Survivors, Timestamp, request};
 
 use super::IfProvisional;
 use crate::Worker;
@@ -149,7 +149,7 @@ impl Worker {
             return Ok(());
         }
         // A group that misses it is told the next time.
-        self.call_each(&self.active_groups().await?, |_| Request::DropAllBut(survivors.clone())).detach();
+        self.call_each(&self.active_groups().await?, |_| request::DropAllBut(survivors.clone())).detach();
         Ok(())
     }
 }

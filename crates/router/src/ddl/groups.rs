@@ -5,7 +5,7 @@ use std::time::Duration;
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, GroupEntry, Stage, Standing, SystemCollection};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Document, GroupId, GroupIncarnation, Identity, Request};
+use waybill_protocol::{Document, GroupId, GroupIncarnation, Identity, request};
 
 use crate::error::{Cause, unexpected_reply};
 use crate::operation::perform;
@@ -182,7 +182,7 @@ impl Worker {
     }
 
     async fn enrol(&self, id: GroupId) -> Result<(), Cause> {
-        self.call(id, Request::Enrol(self.cluster()?), None).await.reply().map(drop)
+        self.call(id, request::Enrol(self.cluster()?), None).await.map(drop)
     }
 
     /// Ends what rests on a group's predecessor: the moves that it was part of, and the global indexes that it kept
@@ -202,9 +202,9 @@ impl Worker {
                     continue;
                 }
                 // Any index shard that has heard turns away the routers with an older route.
-                let install = || Request::Install(route.entry().install());
+                let install = || route.entry().install();
                 self.call_each(&route.entry().index_shards(), |_| install()).detach();
-                return if is_listed { self.call(id, install(), None).await.reply().map(drop) } else { Ok(()) };
+                return if is_listed { self.call(id, install(), None).await.map(drop) } else { Ok(()) };
             }
             Ok(())
         };

@@ -4,7 +4,7 @@ use bson::{RawArrayBuf, rawdoc};
 use futures::future::try_join_all;
 use waybill_catalog::{CollectionEntry, IndexChoice};
 use waybill_document::{Code, IndexSpec, trusted};
-use waybill_protocol::{Document, IndexId, Request};
+use waybill_protocol::{Document, IndexId, request};
 
 use super::unfinished;
 use crate::error::{Cause, is_outage};
@@ -168,7 +168,7 @@ impl Worker {
         self.install_everywhere(entry).await?;
         let groups = entry.layout.groups();
         let built =
-            |&index| self.call_each(&groups, move |_| Request::AwaitIndex { collection: entry.id, index }).all();
+            |&index| self.call_each(&groups, move |_| request::AwaitIndex { collection: entry.id, index }).all();
         let failure = match try_join_all(build.iter().map(built)).await {
             Err(cause) if is_outage(cause.code) => return Err(cause),
             built => built.err(),

@@ -10,11 +10,11 @@ use bson::RawDocumentBuf;
 use futures::{StreamExt, TryStreamExt, stream};
 use waybill_catalog::{CollectionEntry, Stage};
 use waybill_document::Code;
-use waybill_protocol::{CollectionRef, GroupId, Occupancy, Probe, Reply, Request, Term, Timestamp};
+use waybill_protocol::{CollectionRef, GroupId, Occupancy, Probe, Term, Timestamp};
 
 use super::{in_use, within};
 use crate::Worker;
-use crate::error::{Cause, unexpected_reply};
+use crate::error::Cause;
 use crate::worker::Chore;
 
 const PROBES_AT_ONCE: usize = 32;
@@ -143,9 +143,6 @@ impl Worker {
 
     pub(super) async fn probe_with_term(&self, group: GroupId, probe: Probe) -> Result<(Occupancy, Term), Cause> {
         self.find_groups(&[group]).await?;
-        match self.call(group, Request::Probe(probe), None).await.reply()? {
-            Reply::Occupancy(occupancy, term) => Ok((occupancy, term)),
-            _ => Err(unexpected_reply()),
-        }
+        self.call(group, probe, None).await
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use waybill_catalog::{CollectionEntry, ComingKey, GroupEntry, Layout, RangeChoice, Route};
 use waybill_document::{Code, IndexSpec, trusted};
-use waybill_protocol::{Document, GroupId, MoveId, Request};
+use waybill_protocol::{Document, GroupId, MoveId};
 
 use super::unfinished;
 use crate::error::{Cause, is_outage};
@@ -188,7 +188,7 @@ impl Worker {
                 Some(next) => in_use = self.store_entry(&next).await?,
                 None => {
                     // This only spares the first requests a round trip, so a group that is down does not hold it up.
-                    self.call_each(route.groups(), |_| Request::Install(entry.install())).detach();
+                    self.call_each(route.groups(), |_| entry.install()).detach();
                     return Ok((announced || listed_version.is_some()).then_some(route));
                 }
             }

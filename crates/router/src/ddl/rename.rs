@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::try_join;
 use waybill_catalog::{Arrival, CollectionEntry, Departure, Route, Stage, Standing, check_namespace, database_of};
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Request, Timestamp};
+use waybill_protocol::{GroupId, Timestamp};
 
 use super::tickets::Ticket;
 use super::{IfProvisional, unfinished};
@@ -181,7 +181,7 @@ impl Worker {
     async fn prepare(&self, source: &CollectionEntry, target: &CollectionEntry) -> Result<Option<Timestamp>, Cause> {
         let suspend = async |entry: &CollectionEntry| {
             let install = entry.suspend();
-            self.call_each(&entry.holders(), |_| Request::Install(install.clone())).all().await
+            self.call_each(&entry.holders(), |_| install.clone()).all().await
         };
         let vacate = async {
             if target.stage != Stage::Dropped {

@@ -16,7 +16,7 @@ use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use waybill_catalog::{CollectionEntry, Route, Stage, SystemCollection, View, ViewHolders, database_of};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{CollectionId, Document, GroupId, Instant, Occupancy, Probe, Request, Term, Timestamp};
+use waybill_protocol::{CollectionId, Document, GroupId, Instant, Occupancy, Probe, Term, Timestamp};
 
 use super::IfProvisional;
 use crate::error::Cause;
@@ -262,10 +262,7 @@ impl Worker {
         let is_stored = self.store_entry(next).await?;
         if let Some(view_holders) = next.view_holders.as_ref().filter(|_| is_stored) {
             let install = next.install_token(view_holders);
-            view_holders
-                .groups
-                .iter()
-                .for_each(|&group| self.call(group, Request::Install(install.clone()), None).detach());
+            view_holders.groups.iter().for_each(|&group| self.call(group, install.clone(), None).detach());
         }
         Ok(is_stored)
     }
@@ -275,7 +272,7 @@ impl Worker {
         let (groups, install) =
             (Vec::from_iter(view_holders.groups.iter().copied()), entry.install_token(view_holders));
         self.find_groups(&groups).await?;
-        self.call_each(&groups, |_| Request::Install(install.clone())).all().await.map(drop)
+        self.call_each(&groups, |_| install.clone()).all().await.map(drop)
     }
 
     /// If there is no collection beneath the view yet, any one group will do.

@@ -9,9 +9,7 @@ use bson::raw::CStr;
 use bson::{RawDocumentBuf, cstr, rawdoc};
 use waybill_catalog::{Circumstances, CollectionEntry, GlobalRoute, Phase, Route};
 use waybill_document::{Code, KeyPattern, KeyRange, field, trusted};
-use waybill_protocol::{
-    Document, GlobalIndex, GroupId, IndexId, Lookup, Query, ReadTime, Request, Rule, Timestamp, Yield,
-};
+use waybill_protocol::{Document, GlobalIndex, GroupId, IndexId, Lookup, Query, ReadTime, Rule, Timestamp, Yield};
 
 use crate::Worker;
 use crate::error::{Cause, Fault};
@@ -64,7 +62,7 @@ impl Builder<'_> {
     pub(crate) async fn remove_retiring(&self, entry: &CollectionEntry, next: &CollectionEntry) -> Result<bool, Cause> {
         let (worker, index_shards) = (self.worker, entry.retiring_index_shards());
         if Rule::RetireBeforeRemoval.holds() {
-            worker.call_each(&index_shards, |_| Request::Install(entry.install())).all().await?;
+            worker.call_each(&index_shards, |_| entry.install()).all().await?;
         }
         let is_stored = worker.store_entry(next).await?;
         if is_stored {
@@ -211,7 +209,7 @@ impl Builder<'_> {
 
     /// Routers learn of a change when a group turns their route away.
     fn announce(&self, entry: &CollectionEntry, groups: &[GroupId]) {
-        self.worker.call_each(groups, |_| Request::Install(entry.install())).detach();
+        self.worker.call_each(groups, |_| entry.install()).detach();
     }
 }
 

@@ -10,12 +10,12 @@ use std::time::Duration;
 use bson::rawdoc;
 use waybill_catalog::{Circumstances, CollectionEntry, Phase, Withdrawal};
 use waybill_document::trusted;
-use waybill_protocol::{CollectionId, GroupId, IndexId, IndexTraffic, Reply, Request};
+use waybill_protocol::{CollectionId, GroupId, IndexId, IndexTraffic, request};
 
 use super::Builder;
 use super::account::Account;
 use crate::Worker;
-use crate::error::{Cause, unexpected_reply};
+use crate::error::Cause;
 use crate::worker::Chore;
 
 /// An index is built again at most this often.
@@ -88,9 +88,9 @@ impl IndexManager {
     /// Summed over the groups that answer within a period.
     async fn take_traffic(&self, groups: &[GroupId]) -> BTreeMap<(CollectionId, IndexId), IndexTraffic> {
         let (mut sums, deadline) = (BTreeMap::<_, IndexTraffic>::new(), self.worker.now().instant + self.period);
-        let mut calls = self.worker.call_each(groups, |_| Request::TakeIndexTraffic);
+        let mut calls = self.worker.call_each(groups, |_| request::TakeIndexTraffic);
         while let Some(Some((_, answer))) = self.worker.until(deadline, pin!(calls.next())).await {
-            let Ok(Reply::IndexTraffic(counts)) = answer.result else { continue };
+            let Ok(counts) = answer else { continue };
             for (collection, index, traffic) in counts {
                 let sum = sums.entry((collection, index)).or_default();
                 sum.reads = sum.reads.saturating_add(traffic.reads);
@@ -141,9 +141,9 @@ impl IndexManager {
 
 async fn worn_generations(worker: &Worker, entry: &CollectionEntry) -> Result<Vec<IndexId>, Cause> {
     let (mut documents, mut postings) = (0, BTreeMap::<IndexId, u64>::new());
-    let mut calls = worker.call_each(&entry.holders(), |_| Request::Measure(entry.id));
+    let mut calls = worker.call_each(&entry.holders(), |_| request::Measure(entry.id));
     while let Some((_, answer)) = calls.next().await {
-        let Reply::Footprint(footprint) = answer.reply()? else { return Err(unexpected_reply()) };
+        let footprint = answer?;
         documents = footprint.tally.documents.saturating_add(documents);
         footprint
             .postings

@@ -9,7 +9,7 @@ use futures::future::{Either, select, try_join_all};
 use rustc_hash::FxHashSet;
 use waybill_catalog::{Groups, Route};
 use waybill_document::{WorkMeter, trusted};
-use waybill_protocol::{Change, GroupId, Post, Posting, PostingDigest, Request, Statement};
+use waybill_protocol::{Change, GroupId, Post, Posting, PostingDigest, Statement};
 
 use crate::Operation;
 use crate::error::Fault;
@@ -83,7 +83,7 @@ async fn post_in_turn(
 ) -> Result<(), Fault> {
     let (worker, post) =
         (&operation.worker, Post { collection: route.reference(index_shards[0]), postings: postings.to_vec() });
-    let mut first = pin!(async { operation.ask(route, index_shards[0], Request::Post(post)).await.map(drop) });
+    let mut first = pin!(async { operation.ask(route, index_shards[0], post).await.map(drop) });
     if index_shards.len() == 1 {
         return first.await;
     }

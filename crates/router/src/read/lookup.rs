@@ -14,7 +14,7 @@ use std::time::Duration;
 use bson::RawDocument;
 use waybill_catalog::Route;
 use waybill_document::{Filter, trusted};
-use waybill_protocol::{GroupId, LocationHint, LocationHintKey, Reply, Request};
+use waybill_protocol::{GroupId, LocationHint, LocationHintKey, request};
 
 use super::ScanPlan;
 use crate::operation::Scope;
@@ -39,11 +39,8 @@ impl Worker {
         let (index_shard, now) = (route.index_shard_of(key), self.now().instant);
         // Not merely silent: that would turn one group's brief stall into reads of every group.
         self.0.links.borrow().serving_term(index_shard)?;
-        let asked = pin!(self.call(index_shard, Request::Whereabouts(key), None));
-        match self.until(now + INDEX_SHARD_PATIENCE, asked).await?.result {
-            Ok(Reply::Whereabouts(group)) => group,
-            _ => None,
-        }
+        let asked = pin!(self.call(index_shard, request::Whereabouts(key), None));
+        self.until(now + INDEX_SHARD_PATIENCE, asked).await?.ok()?
     }
 
     pub(super) fn report_location_hint(&self, route: &Route, key: LocationHintKey, group: GroupId) {

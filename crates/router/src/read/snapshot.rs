@@ -14,9 +14,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use waybill_catalog::{CollectionEntry, GroupEntry, Route, Stage, SystemCollection, User, View};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{
-    CollectionRef, Document, Failure, GroupId, Page, Query, Read, ReadTime, Reply, Request, Timestamp, Yield,
-};
+use waybill_protocol::{CollectionRef, Document, Failure, GroupId, Page, Query, Read, ReadTime, Timestamp, Yield};
 
 use crate::access::without_vacancies;
 use crate::ddl::doomed_by;
@@ -247,8 +245,8 @@ impl Worker {
     }
 
     async fn read_stored(&self, group: GroupId, read: Read) -> Result<Page, Cause> {
-        match self.call(group, Request::Read(Read { yields: Yield::Stored, ..read }), None).await.result {
-            Ok(Reply::Page(page)) => Ok(page),
+        match self.call(group, Read { yields: Yield::Stored, ..read }, None).answer().await.result {
+            Ok(page) => Ok(page),
             Err(Failure::Error(cause)) => Err(cause),
             Err(Failure::StaleRouting) => {
                 let message = "the group that held the documents of that time has been removed";

@@ -10,7 +10,7 @@ use bson::{RawArrayBuf, rawdoc};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use waybill_document::trusted;
-use waybill_protocol::{Document, GroupId, Outcomes, Reply, Request, encode};
+use waybill_protocol::{Document, GroupId, Outcomes, encode, request};
 
 use crate::error::{Cause, unexpected_reply};
 use crate::operation::perform;
@@ -108,11 +108,11 @@ impl Worker {
         self.learn_of_restores().await?;
         let batches = self.count_of_restores(GroupId::CATALOG, self.restored_batches()).await?;
         let groups = Vec::from_iter(self.load_groups().await?.iter().map(|group| group.id));
-        self.call_each(&groups, |_| Request::Restores(batches)).all().await
+        self.call_each(&groups, |_| request::Restores(batches)).all().await
     }
 
     async fn count_of_restores(&self, group: GroupId, at_least: u64) -> Result<u64, Cause> {
-        count_in(self.call(group, Request::Restores(at_least), None).await.reply()?)
+        self.call(group, request::Restores(at_least), None).await
     }
 
     /// Zero if there has been none.
@@ -123,10 +123,10 @@ impl Worker {
             groups.sort_by_cached_key(|&group| (directory.is_removed(group) || self.is_silent(group), self.random()));
             groups.truncate(GROUPS_ASKED);
             let first_count = async {
-                let (mut calls, mut failure) = (self.call_each(&groups, |_| Request::Restores(0)), unexpected_reply());
+                let (mut calls, mut failure) = (self.call_each(&groups, |_| request::Restores(0)), unexpected_reply());
                 while let Some((_, answer)) = calls.next().await {
-                    match answer.reply() {
-                        Ok(reply) => return count_in(reply),
+                    match answer {
+                        Ok(count) => return Ok(count),
                         Err(cause) => failure = cause,
                     }
                 }
@@ -137,13 +137,6 @@ impl Worker {
                 return count;
             }
         }
-    }
-}
-
-fn count_in(reply: Reply) -> Result<u64, Cause> {
-    match reply {
-        Reply::Restores(count) => Ok(count),
-        _ => Err(unexpected_reply()),
     }
 }
 

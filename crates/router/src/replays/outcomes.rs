@@ -25,8 +25,7 @@ use serde::{Deserialize, Serialize};
 use waybill_catalog::{SystemCollection, UserName};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{
-    Document, GroupId, Outcomes, ReadTime, Reply, Request, SessionId, Timestamp, TransactionId, Transfer, Transferred,
-    decode, encode,
+    Document, GroupId, Outcomes, ReadTime, SessionId, Timestamp, TransactionId, decode, encode, request,
 };
 
 use crate::access::Signer;
@@ -191,11 +190,7 @@ impl Operation {
             // Whatever it prepares after this read commits at a later time.
             self.read_nothing(group, ReadTime::At(time)).await?;
         }
-        let request = Request::Transfer(Box::new(Transfer::ListOutcomes { with_prepared: time.is_some(), resume }));
-        match self.worker.call(group, request, None).await.reply()? {
-            Reply::Transferred(Transferred::Outcomes { blocks, resume }) => Ok((blocks, resume)),
-            _ => Err(unexpected_reply()),
-        }
+        self.worker.call(group, request::ListOutcomes { with_prepared: time.is_some(), resume }, None).await
     }
 }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use waybill_catalog::{CollectionEntry, ComingKey, Cut, GroupEntry, Move, Shift, Stage, Standing};
 use waybill_document::Code;
-use waybill_protocol::{CollectionId, CollectionRef, GroupId, Instant, KeySpan, MoveId, Occupancy, Request};
+use waybill_protocol::{CollectionId, CollectionRef, GroupId, Instant, KeySpan, MoveId, Occupancy};
 
 use super::census::{Census, lags};
 use super::jobs::{Jobs, Subject};
@@ -82,8 +82,7 @@ struct Leeway {
 impl Worker {
     /// A catalog that was vouched for may lack a collection that nobody dropped. Then it takes a rename's note, or some group's word.
     async fn tell_if_dropped(&self, group: GroupId, held: CollectionRef, others: &[GroupId]) -> Result<(), Cause> {
-        let tell =
-            async || self.call(group, Request::Install(CollectionEntry::gone(held)), None).await.reply().map(drop);
+        let tell = async || self.call(group, CollectionEntry::gone(held), None).await.map(drop);
         if self.is_noted_as_replaced(held.id).await? {
             return tell().await;
         }
@@ -207,7 +206,7 @@ impl Balancer {
                         let listed = entry.clone();
                         self.worker.start_chore(Chore::TellLaggard(group), async move |worker| {
                             let Some(entry) = worker.whole_or_later(&listed).await? else { return Ok(()) };
-                            worker.call(group, Request::Install(entry.install()), None).await.reply().map(drop)
+                            worker.call(group, entry.install(), None).await.map(drop)
                         });
                         continue;
                     }
@@ -222,7 +221,7 @@ impl Balancer {
                 None if awaits_word => CollectionEntry::gone(held.collection),
                 _ => continue,
             };
-            self.worker.call(group, Request::Install(install), None).detach();
+            self.worker.call(group, install, None).detach();
         }
     }
 

@@ -5,10 +5,7 @@ use std::time::Duration;
 
 use waybill_catalog::{CollectionEntry, Move, Route, Turn};
 use waybill_document::Code;
-use waybill_protocol::{
-    Backlog, Instant, MigrationAttempt, Placement, Recipient, Reply, Request, Step, Tally, Timestamp, Transfer,
-    Transferred,
-};
+use waybill_protocol::{Backlog, Instant, MigrationAttempt, Placement, Recipient, Step, Tally, Timestamp, request};
 
 use super::called_off;
 use crate::error::{Cause, unexpected_reply};
@@ -72,17 +69,16 @@ impl Worker {
         let migration_attempt =
             MigrationAttempt { collection: entry.id, of: current.id, number: current.migration_attempt };
         let Move { donor, recipient, ref keys, .. } = *current;
-        self.call_each(&[donor, recipient], |_| Request::Install(entry.install())).all().await?;
+        self.call_each(&[donor, recipient], |_| entry.install()).all().await?;
         let (term, size) = loop {
             let group_incarnation = self.process().group_incarnations.of(recipient).ok_or_else(called_off)?;
             let to = Recipient { group: recipient, group_incarnation };
             let offer =
-                Transfer::Offer { migration_attempt, keys: keys.clone(), mover: self.process().id, recipient: to };
-            let Transferred::Offered(term) = self.transfer(donor, offer).await? else { return Err(unexpected_reply()) };
-            match self.transfer(recipient, Transfer::Receive { migration_attempt, keys: keys.clone() }).await? {
-                Transferred::Receiving(Some(size)) => break (term, size),
-                Transferred::Receiving(None) => self.sleep(RECIPIENT_PAUSE).await,
-                _ => return Err(unexpected_reply()),
+                request::Offer { migration_attempt, keys: keys.clone(), mover: self.process().id, recipient: to };
+            let term = self.transfer(donor, offer).await?;
+            match self.transfer(recipient, request::Receive { migration_attempt, keys: keys.clone() }).await? {
+                Some(size) => break (term, size),
+                None => self.sleep(RECIPIENT_PAUSE).await,
             }
         };
         // It was formed again, and lacks its part of the copy. It stays joining until its moves have been called off.
@@ -193,7 +189,7 @@ impl Carrier<'_> {
                     Arc::new(Route::new(next)?)
                 }
             };
-            worker.call(self.current.donor, Request::Install(route.entry().install()), None).await.reply()?;
+            worker.call(self.current.donor, route.entry().install(), None).await?;
             return Ok(route);
         }
     }
@@ -205,10 +201,10 @@ impl Carrier<'_> {
         }
         let (worker, recipient) = (self.worker, self.current.recipient);
         // Also during the owners' builds, so that its own runs beside them.
-        worker.call(recipient, Request::Install(entry.install()), None).await.reply()?;
+        worker.call(recipient, entry.install(), None).await?;
         Ok(entry.building().is_empty()
             && worker
-                .is_ready(recipient, Transfer::CheckIndexes { migration_attempt: self.step.migration_attempt })
+                .transfer(recipient, request::CheckIndexes { migration_attempt: self.step.migration_attempt })
                 .await?)
     }
 
@@ -222,7 +218,7 @@ impl Carrier<'_> {
     ) -> Result<Tried, Cause> {
         let (worker, donor, mut until) = (self.worker, self.current.donor, self.now() + lease);
         let next = entry.handed_over(self.current, Timestamp::MAX)?.definition();
-        if !worker.is_ready(donor, Transfer::Pause { step: self.step, lease, evict }).await? {
+        if !worker.transfer(donor, request::Pause { step: self.step, lease, evict }).await? {
             return Ok(Tried::HeldUp);
         }
         self.park(HoldPoint::MovePaused).await;
@@ -232,14 +228,14 @@ impl Carrier<'_> {
             let first = *first.get_or_insert(left);
             if left == 0 {
                 let (step, next, floor, size) = (self.step, next.clone().into(), worker.floor(), self.size);
-                let handover = Transfer::HandOver { step, next, floor, size };
-                if let Reply::Placement(placement) = worker.transfer_reply(donor, handover).await? {
+                let handover = request::HandOver { step, next, floor, size };
+                if let Some(placement) = worker.transfer(donor, handover).await? {
                     return Ok(Tried::HandedOver(placement));
                 }
             }
             if persists && left < least {
                 (least, until) = (left, self.now() + lease);
-                worker.transfer(donor, Transfer::Prolong { step: self.step, lease }).await?;
+                worker.transfer(donor, request::Prolong { step: self.step, lease }).await?;
             } else if self.now() >= until {
                 return Ok(Tried::Outrun { first, last: left });
             }
@@ -248,22 +244,15 @@ impl Carrier<'_> {
 
     async fn carry_migration_batch(&mut self) -> Result<Backlog, Cause> {
         let (worker, began) = (self.worker, self.now());
-        let export = Transfer::Export { step: self.step, gentle: self.recipient_is_busy, last_took: self.last_took };
-        let Transferred::MigrationBatch { migration_batch, left, mut rest } =
-            worker.transfer(self.current.donor, export).await?
-        else {
-            return Err(unexpected_reply());
-        };
+        let export = request::Export { step: self.step, gentle: self.recipient_is_busy, last_took: self.last_took };
+        let (migration_batch, left, mut rest) = worker.transfer(self.current.donor, export).await?;
         if !migration_batch.is_empty() {
-            let import = Transfer::Import {
+            let import = request::Import {
                 migration_attempt: self.step.migration_attempt,
                 sequence: self.imported,
                 migration_batch,
             };
-            let Transferred::Imported { rest: wanted, size } = worker.transfer(self.current.recipient, import).await?
-            else {
-                return Err(unexpected_reply());
-            };
+            let (wanted, size) = worker.transfer(self.current.recipient, import).await?;
             (self.imported, self.size, self.recipient_is_busy) = (self.imported + 1, size, wanted.is_some());
             rest = rest.max(wanted);
         }

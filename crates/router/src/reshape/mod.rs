@@ -23,7 +23,7 @@ mod usage;
 use std::time::Duration;
 
 use waybill_document::Code;
-use waybill_protocol::{Failure, GroupId, Instant, Reply, Request, Transfer, Transferred};
+use waybill_protocol::{Ask, Failure, GroupId, Instant};
 
 pub(crate) use self::bookmark::{Bookmark, PAGES_AT_ONCE};
 pub use self::load::Sparing;
@@ -33,7 +33,7 @@ pub use self::settings::BalancerSettings;
 pub(crate) use self::spacing::Spacing;
 pub use self::usage::Share;
 use crate::Worker;
-use crate::error::{Cause, unexpected_reply};
+use crate::error::Cause;
 
 /// How many of the balancer's moves a group takes part in at once, not counting those of small collections.
 pub(crate) const MOVES_PER_GROUP: usize = 4;
@@ -46,25 +46,11 @@ impl Worker {
         self.sleep((REST_FACTOR * (self.now().instant - began)).min(REST_MAX)).await;
     }
 
-    async fn transfer_reply(&self, group: GroupId, transfer: Transfer) -> Result<Reply, Cause> {
-        self.call(group, Request::Transfer(Box::new(transfer)), None).await.result.map_err(|failure| match failure {
+    pub(crate) async fn transfer<Q: Ask>(&self, group: GroupId, step: Q) -> Result<Q::Reply, Cause> {
+        self.call(group, step, None).answer().await.result.map_err(|failure| match failure {
             Failure::Error(cause) => cause,
             _ => called_off(),
         })
-    }
-
-    pub(crate) async fn transfer(&self, group: GroupId, transfer: Transfer) -> Result<Transferred, Cause> {
-        match self.transfer_reply(group, transfer).await? {
-            Reply::Transferred(answer) => Ok(answer),
-            _ => Err(unexpected_reply()),
-        }
-    }
-
-    async fn is_ready(&self, group: GroupId, transfer: Transfer) -> Result<bool, Cause> {
-        match self.transfer(group, transfer).await? {
-            Transferred::Ready(ready) => Ok(ready),
-            _ => Err(unexpected_reply()),
-        }
     }
 }
 

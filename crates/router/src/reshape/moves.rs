@@ -8,8 +8,7 @@ use futures::future::LocalBoxFuture;
 use waybill_catalog::{CollectionEntry, GroupEntry, Move, RangeChoice, Route};
 use waybill_document::Code;
 use waybill_protocol::{
-    CollectionId, GroupId, Holding, Install, MigrationAttempt, MoveId, Placement, Reply, Request, RouterMessage,
-    Timestamp,
+    CollectionId, GroupId, Holding, Install, MigrationAttempt, MoveId, Placement, RouterMessage, Timestamp,
 };
 
 use super::called_off;
@@ -285,7 +284,7 @@ impl Worker {
             self.park(HoldPoint::MoveRecorded, std::slice::from_ref(&entry.namespace)).await;
             // A handover concerns no third group, but a missed turn is an ordinary new version.
             if next.moved_at() == entry.moved_at() {
-                self.call_each(&next.holders(), |_| Request::Install(next.install())).detach();
+                self.call_each(&next.holders(), |_| next.install()).detach();
             }
             Ok(())
         }
@@ -317,7 +316,7 @@ impl Worker {
         if chosen.collection.version != choice.version || chosen.collection.dropped {
             return Ok(None);
         }
-        self.call_each(&[current.donor, current.recipient], |_| Request::Install(choice.install())).detach();
+        self.call_each(&[current.donor, current.recipient], |_| choice.install()).detach();
         Ok(Some(choice))
     }
 
@@ -343,10 +342,7 @@ impl Worker {
     /// The turn is missed, unless the group has its handover already.
     async fn ask_for_choice(&self, entry: &CollectionEntry, group: GroupId) -> Result<Placement, Cause> {
         let missed = Install::of(entry.turn_missed().definition());
-        match self.call(group, Request::Install(missed), None).await.reply()? {
-            Reply::Placement(chosen) => Ok(chosen),
-            _ => Err(unexpected_reply()),
-        }
+        self.call(group, missed, None).await
     }
 
     /// Returns once none of those that `entry` shows is running. The one that has the turn may be handed over instead.
@@ -378,7 +374,7 @@ impl Worker {
     ) -> Result<bool, Cause> {
         let is_stored = self.store_entry(next).await?;
         for ended in entry.moves.running.iter().filter(|running| is_stored && next.moves.get(running.id).is_none()) {
-            self.call_each(&[ended.donor, ended.recipient], |_| Request::Install(next.install())).detach();
+            self.call_each(&[ended.donor, ended.recipient], |_| next.install()).detach();
         }
         Ok(is_stored)
     }

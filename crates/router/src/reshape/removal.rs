@@ -9,12 +9,12 @@ use std::time::Duration;
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, GroupEntry, Stage, Standing, SystemCollection};
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Transfer, Transferred};
+use waybill_protocol::{GroupId, request};
 
 use super::Bookmark;
 use super::census::Census;
 use super::progress::time_to_move;
-use crate::error::{Cause, unexpected_reply};
+use crate::error::Cause;
 use crate::{Operation, Result, Worker};
 
 /// For requests that chose the group before it was drained, and for routers to tell it of their open cursors.
@@ -215,7 +215,7 @@ impl Worker {
     async fn close(&self, group: GroupId) -> Result<(), Cause> {
         let (mut waited, mut bookmark) = (Duration::ZERO, Bookmark::new(self, group, "readers", &()));
         let mut counted_at = self.now().instant;
-        while !self.is_ready(group, Transfer::Close { await_readers: waited < READERS_TIME_MAX }).await? {
+        while !self.transfer(group, request::Close { await_readers: waited < READERS_TIME_MAX }).await? {
             self.sleep(CLOSE_PAUSE).await;
             let now = self.now().instant;
             waited = bookmark.reach(waited + (now - std::mem::replace(&mut counted_at, now))).await;
@@ -227,12 +227,8 @@ impl Worker {
         let (mut next, mut bookmark) =
             (None, Bookmark::new(self, closed, "ledger", &self.process().group_incarnations.of(closed)));
         loop {
-            let Transferred::Ledger { rows, resume } =
-                self.transfer(closed, Transfer::ListLedger { resume: next }).await?
-            else {
-                return Err(unexpected_reply());
-            };
-            self.transfer(GroupId::CATALOG, Transfer::KeepLedger { of: closed, rows }).await?;
+            let (rows, resume) = self.transfer(closed, request::ListLedger { resume: next }).await?;
+            self.transfer(GroupId::CATALOG, request::KeepLedger { of: closed, rows }).await?;
             let Some(resume) = resume else { return Ok(()) };
             next = Some(bookmark.reach(resume).await);
         }

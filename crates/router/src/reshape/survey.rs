@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use waybill_catalog::{CollectionEntry, Run};
-use waybill_protocol::{CollectionId, GroupId, Instant, KeySpan, Sample, Transfer, Transferred};
+use waybill_protocol::{CollectionId, GroupId, Instant, KeySpan, Sample, request};
 
 use crate::Worker;
-use crate::error::{Cause, unexpected_reply};
+use crate::error::Cause;
 
 /// Enough to place a cut within about a fiftieth of what was surveyed.
 const SAMPLES_WANTED: u64 = 4096;
@@ -65,10 +65,8 @@ impl<'a> Survey<'a> {
         let (mut next, mut last_took) = (None, Duration::ZERO);
         loop {
             let began = worker.now().instant;
-            let survey = Transfer::Survey { collection, keys: keys.clone(), bytes_per_sample, last_took, resume: next };
-            let Transferred::Samples { samples, bytes, resume, busy } = worker.transfer(group, survey).await? else {
-                return Err(unexpected_reply());
-            };
+            let survey = request::Survey { collection, keys: keys.clone(), bytes_per_sample, last_took, resume: next };
+            let (samples, bytes, busy, resume) = worker.transfer(group, survey).await?;
             self.samples.extend(samples);
             (self.bytes, last_took) = (self.bytes.saturating_add(bytes), worker.now().instant - began);
             if resume.is_none() || self.bytes > bytes_max || self.deadline.is_some_and(|it| worker.now().instant > it) {
@@ -110,10 +108,8 @@ impl Worker {
         let (collection, group) = (entry.definition().reference(), entry.layout.ranges[0].group);
         let (mut next, mut last_took) = (None, Duration::ZERO);
         loop {
-            let (began, step) = (self.now().instant, Transfer::ListByKey { collection, last_took, resume: next });
-            let Transferred::Listed { resume, busy } = self.transfer(group, step).await? else {
-                return Err(unexpected_reply());
-            };
+            let (began, step) = (self.now().instant, request::ListByKey { collection, last_took, resume: next });
+            let (busy, resume) = self.transfer(group, step).await?;
             last_took = self.now().instant - began;
             if resume.is_none() {
                 return Ok(());

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use waybill_catalog::GroupEntry;
-use waybill_protocol::{CollectionId, GroupId, Holding, Pace, Transfer, Transferred, Usage};
+use waybill_protocol::{CollectionId, GroupId, Holding, Pace, Usage, request};
 
-use crate::error::{Cause, unexpected_reply};
+use crate::error::Cause;
 use crate::operation::perform;
 use crate::{Operation, Result, Worker};
 
@@ -107,10 +107,7 @@ impl Operation {
 
 impl Worker {
     async fn usage(&self, group: GroupId, from: CollectionId, limit: u16) -> Result<Usage, Cause> {
-        match self.transfer(group, Transfer::Usage { from, limit }).await? {
-            Transferred::Usage(usage) => Ok(usage),
-            _ => Err(unexpected_reply()),
-        }
+        self.transfer(group, request::ListUsage { from, limit }).await
     }
 
     /// Whether this is the router that the catalog's primary names for the cluster's background work.

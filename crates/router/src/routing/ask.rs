@@ -5,32 +5,28 @@ use std::sync::Arc;
 use waybill_catalog::{CollectionEntry, Route};
 use waybill_document::Code;
 use waybill_protocol::{
-    Entries, Failure, GroupId, Lookup, Page, Post, Read, ReadTime, Reply, Request, Timestamp, Write, WriteScope,
-    Written,
+    Ask, DefinitionRequest, Entries, Failure, GlobalRequest, GroupId, Lookup, Page, Post, Read, ReadTime, Reply,
+    Request, Timestamp, Write, WriteScope, Written,
 };
 
 use super::overtaken::WayOut;
 use crate::Operation;
 use crate::commit::RECEIPT_MAY_BE_LOST;
 use crate::error::{Cause, Fault, unexpected_reply};
-use crate::runtime::{Answer, Call, replaced_meanwhile};
+use crate::runtime::{Answer, Call, replaced_meanwhile, reply_to};
 
 impl Operation {
     pub(crate) async fn ask_read(&self, route: &Arc<Route>, group: GroupId, read: Read) -> Result<Page, Fault> {
-        match self.ask(route, group, Request::Read(read)).await? {
-            (_, Reply::Page(mut page)) => {
-                if self.worker.may_be_successor_since(group, route.entry().id, page.time) {
-                    Box::pin(self.worker.check_listed_at(group, page.time)).await?;
-                }
-                // A successor has seen none of the changes from before its time, and only the page's own has been checked.
-                if self.worker.may_be_successor_since(group, route.entry().id, page.unchanged_since) {
-                    let listed_by = Timestamp(self.worker.process().group_incarnations.successors_listed_by());
-                    page.unchanged_since = page.time.min(listed_by);
-                }
-                Ok(page)
-            }
-            _ => Err(unexpected_reply().into()),
+        let (_, mut page) = self.ask(route, group, read).await?;
+        if self.worker.may_be_successor_since(group, route.entry().id, page.time) {
+            Box::pin(self.worker.check_listed_at(group, page.time)).await?;
         }
+        // A successor has seen none of the changes from before its time, and only the page's own has been checked.
+        if self.worker.may_be_successor_since(group, route.entry().id, page.unchanged_since) {
+            let listed_by = Timestamp(self.worker.process().group_incarnations.successors_listed_by());
+            page.unchanged_since = page.time.min(listed_by);
+        }
+        Ok(page)
     }
 
     /// The request comes back too, in case some of its statements must be sent again.
@@ -40,15 +36,13 @@ impl Operation {
         group: GroupId,
         write: Write,
     ) -> Result<(Write, Written), Fault> {
-        match self.ask(route, group, Request::Write(write)).await? {
-            (Request::Write(write), Reply::Written(written)) => {
-                if let WriteScope::Transaction { snapshot, .. } = write.scope {
-                    self.check_epoch(written.refreshed_to.unwrap_or(snapshot))?;
-                }
-                Ok((write, written))
-            }
-            _ => Err(unexpected_reply().into()),
+        let (Request::Write(write), written) = self.ask(route, group, write).await? else {
+            unreachable!("a request comes back as the kind that it was sent as")
+        };
+        if let WriteScope::Transaction { snapshot, .. } = write.scope {
+            self.check_epoch(written.refreshed_to.unwrap_or(snapshot))?;
         }
+        Ok((write, written))
     }
 
     /// `None` if the index shard cannot say.
@@ -62,23 +56,21 @@ impl Operation {
         let group_incarnations = &self.worker.process().group_incarnations;
         let (successors, is_joining) =
             (group_incarnations.successors_listed_by(), group_incarnations.is_joining_successor(index_shard));
-        match self.ask(route, index_shard, Request::LookUp(lookup)).await? {
-            (_, Reply::Entries(_)) if is_joining || group_incarnations.successors_listed_by() != successors => Ok(None),
-            (_, Reply::Entries(entries)) => Ok(entries),
-            _ => Err(unexpected_reply().into()),
-        }
+        let (_, entries) = self.ask(route, index_shard, lookup).await?;
+        Ok(entries.filter(|_| !is_joining && group_incarnations.successors_listed_by() == successors))
     }
 
-    pub(crate) async fn ask(
+    pub(crate) async fn ask<Q: Ask>(
         &self,
         route: &Arc<Route>,
         group: GroupId,
-        request: Request,
-    ) -> Result<(Request, Reply), Fault> {
-        match self.call_by(route, group, request).await? {
-            Answer { request, result: Ok(reply), .. } => Ok((request, reply)),
-            answer => Box::pin(self.ask_again(route.clone(), group, answer)).await,
-        }
+        request: Q,
+    ) -> Result<(Request, Q::Reply), Fault> {
+        let (request, reply) = match self.call_by(route, group, request.into()).await? {
+            Answer { request, result: Ok(reply), .. } => (request, reply),
+            answer => Box::pin(self.ask_again(route.clone(), group, answer)).await?,
+        };
+        Ok((request, reply_to::<Q>(reply)?))
     }
 
     async fn ask_again(
@@ -101,7 +93,7 @@ impl Operation {
                 Err(Failure::Error(cause)) => return Err(cause.into()),
                 Err(Failure::Overloaded | Failure::Congested) => return Err(unexpected_reply().into()),
                 Err(Failure::UnknownCollection) => {
-                    self.call(group, Request::Install(route.entry().install())).await.reply()?;
+                    self.call(group, route.entry().install()).await?;
                 }
                 Err(Failure::StaleRouting) => {
                     if self.worker.0.links.borrow().is_gone(group) && !route.groups().contains(&group) {
@@ -112,7 +104,7 @@ impl Operation {
                     route = later.filter(|later| self.may_follow(&request, &route, later)).ok_or(Fault::Moved)?;
                     if let Request::Read(Read { collection, .. })
                     | Request::Write(Write { collection, .. })
-                    | Request::Post(Post { collection, .. }) = &mut request
+                    | Request::Global(GlobalRequest::Post(Post { collection, .. })) = &mut request
                     {
                         *collection = route.reference(group);
                     }
@@ -205,11 +197,11 @@ impl Operation {
     fn may_follow(&self, request: &Request, route: &Route, later: &Route) -> bool {
         let is_same_collection = later.entry().id == route.entry().id;
         match request {
-            Request::Post(_) => is_same_collection,
+            Request::Global(GlobalRequest::Post(_)) => is_same_collection,
             // Its generation may be retiring.
-            Request::LookUp(_) => false,
+            Request::Global(GlobalRequest::Lookup(_)) => false,
             // The other groups' tallies are by the first route.
-            Request::Tally(_) => false,
+            Request::Definition(DefinitionRequest::TallyNow(_)) => false,
             _ if self.needs_same_definition => false,
             // A scan's groups have all answered at its time, so any later move is later than that too.
             Request::Read(Read { resume: Some(_), time: ReadTime::At(time), .. }) => {
@@ -220,7 +212,7 @@ impl Operation {
         }
     }
 
-    fn call(&self, group: GroupId, request: Request) -> Call<'_> {
+    fn call<Q: Ask>(&self, group: GroupId, request: Q) -> Call<'_, Q> {
         let watch = self.transaction().map_or_else(|| self.watch.clone(), |transaction| transaction.watch(group));
         self.worker.call(group, request, watch)
     }

@@ -6,7 +6,7 @@
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_catalog::SystemCollection;
 use waybill_document::{Code, trusted};
-use waybill_protocol::{CollectionId, Document, GroupId, Reply, Request, Term};
+use waybill_protocol::{CollectionId, Document, GroupId, Term, request};
 
 use super::catalog::update;
 use crate::Worker;
@@ -38,9 +38,9 @@ impl Worker {
 
     async fn skip_forgotten_ids(&self, term: Term) -> Result<(), Cause> {
         let groups: Vec<_> = self.load_groups().await?.iter().map(|group| group.id).collect();
-        let (mut calls, mut last) = (self.call_each(&groups, |_| Request::LastCollection), CollectionId::default());
+        let (mut calls, mut last) = (self.call_each(&groups, |_| request::LastCollection), CollectionId::default());
         while let Some((_, answer)) = calls.next().await {
-            let Reply::LastCollection(id) = answer.reply()? else { return Err(unexpected_reply()) };
+            let id = answer?;
             last = last.max(id);
         }
         let used = (u64::from(last.0) + LEAP + self.random() % LEAP).cast_signed();

@@ -14,7 +14,7 @@ use bson::rawdoc;
 use futures::future::{Either, select};
 use waybill_catalog::{CollectionEntry, Route, Stage, SystemCollection};
 use waybill_document::trusted;
-use waybill_protocol::{CollectionRef, Document, GroupId, NameHash, Reply, Request, Term, Timestamp};
+use waybill_protocol::{CollectionRef, Document, GroupId, NameHash, Term, Timestamp, request};
 
 use crate::Worker;
 use crate::error::Cause;
@@ -118,10 +118,10 @@ impl Worker {
             return Some(route);
         }
         let known = stale.map(|stale| CollectionRef { id: stale.id, version: stale.version });
-        let request = Request::FetchCopy { name: NameHash::of(namespace), known };
+        let request = request::FetchCopy { name: NameHash::of(namespace), known };
         let mut calls = self.call_each(&self.process().directory.groups(), |_| request.clone());
         while let Some((group, answer)) = calls.next().await {
-            if let Ok(Reply::Copy(Some(copy))) = answer.result
+            if let Ok(Some(copy)) = answer
                 && let Ok(entry) = CollectionEntry::from_document(trusted(&copy.entry))
                 // A copy keeps its old name until a rename has ended.
                 && entry.namespace == namespace

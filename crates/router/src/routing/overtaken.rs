@@ -10,7 +10,7 @@ use std::time::Duration;
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, Route, Stage, SystemCollection};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Failure, GroupId, Request, Write, WriteScope};
+use waybill_protocol::{Ask, Failure, GroupId, Request, Write, WriteScope};
 
 use crate::Worker;
 use crate::error::Cause;
@@ -64,21 +64,27 @@ impl WayOut {
 
 impl Worker {
     /// For a call to `group` that is made only because `route` leads there.
-    pub(crate) async fn await_unless_overtaken(
+    pub(crate) async fn await_unless_overtaken<Q: Ask>(
         &self,
-        mut call: Call<'_>,
+        mut call: Call<'_, Q>,
         route: &Arc<Route>,
         group: GroupId,
         way_out: WayOut,
-    ) -> Answer {
+    ) -> Answer<Q::Reply> {
         match call.unless_outage().await {
             Some(answer) => answer,
             None => Box::pin(self.await_in_outage(call, route, group, way_out)).await,
         }
     }
 
-    async fn await_in_outage(&self, call: Call<'_>, route: &Arc<Route>, group: GroupId, way_out: WayOut) -> Answer {
-        let (mut call, mut pause, stale) = (pin!(call), FIRST_PAUSE, route.entry());
+    async fn await_in_outage<Q: Ask>(
+        &self,
+        mut call: Call<'_, Q>,
+        route: &Arc<Route>,
+        group: GroupId,
+        way_out: WayOut,
+    ) -> Answer<Q::Reply> {
+        let (mut pause, stale) = (FIRST_PAUSE, route.entry());
         while group != GroupId::CATALOG && self.0.links.borrow().is_troubled(group) {
             let cached = self.process().routes.get_at_any_stage(&stale.namespace);
             let later = cached.as_deref().filter(|it| it.entry().is_after(stale));
@@ -92,12 +98,12 @@ impl Worker {
                 worker.sleep(REFRESH_GAP).await;
                 refreshed
             });
-            if let Some(answer) = self.until(self.now().instant + pause, call.as_mut()).await {
+            if let Some(answer) = self.until(self.now().instant + pause, pin!(call.answer())).await {
                 return answer;
             }
             pause = (2 * pause).min(PAUSE_MAX);
         }
-        call.await
+        call.answer().await
     }
 
     /// Caches it, if there is one. The entry may be large, so it is read only if it has changed.

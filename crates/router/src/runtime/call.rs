@@ -1,35 +1,46 @@
 //! Requests as futures. A request is sent when it is made, not when it is first awaited, and dropping it cancels it.
+//!
+//! A call gives the type of reply that `Ask` pairs with its request. `reply_to` is the one place that checks this.
 
 use std::future::{Future, poll_fn};
+use std::marker::PhantomData;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use smallvec::SmallVec;
-use waybill_protocol::{Failure, GroupId, Reply, Request, RequestId};
+use waybill_protocol::{Ask, ClusterRequest, DefinitionRequest, Failure, GroupId, Reply, Request, RequestId};
 
 use super::{Answer, Watch};
 use crate::Worker;
 use crate::error::{Cause, unexpected_reply};
 
-pub(crate) struct Call<'w> {
+/// Awaiting it suits a request that names no version of a collection, and so cannot be misrouted. Others need `answer`.
+pub(crate) struct Call<'w, Q> {
     worker: &'w Worker,
     /// Absent once it has ended.
     id: Option<RequestId>,
+    kind: PhantomData<fn() -> Q>,
 }
 
 /// Requests to several groups, whose answers are taken as they come.
-#[derive(Default)]
-pub(crate) struct Calls<'w>(SmallVec<[(GroupId, Call<'w>); 5]>);
+pub(crate) struct Calls<'w, Q>(SmallVec<[(GroupId, Call<'w, Q>); 5]>);
 
 impl Worker {
-    pub(crate) fn call(&self, group: GroupId, mut request: Request, watch: Option<Watch>) -> Call<'_> {
+    pub(crate) fn call<Q: Ask>(&self, group: GroupId, request: Q, watch: Option<Watch>) -> Call<'_, Q> {
+        Call { worker: self, id: Some(self.send_request(group, request.into(), watch)), kind: PhantomData }
+    }
+
+    fn send_request(&self, group: GroupId, mut request: Request, watch: Option<Watch>) -> RequestId {
         if !self.0.links.borrow().knows(group) {
             self.dial_new_groups();
         }
-        if matches!(request, Request::Install(_) | Request::WriteOff { .. }) {
+        if matches!(
+            request,
+            Request::Definition(DefinitionRequest::Install(_)) | Request::Cluster(ClusterRequest::WriteOff(_))
+        ) {
             self.0.links.borrow_mut().note_listing(group, self.process().group_incarnations.of(group));
         }
-        if let Request::Install(install) = &mut request {
+        if let Request::Definition(DefinitionRequest::Install(install)) = &mut request {
             install.floor = self.floor();
             if let Some(copy) = &mut install.copy {
                 let is_known = self.process().routes.has(&install.collection.namespace, install.collection.id);
@@ -37,19 +48,35 @@ impl Worker {
                 copy.known_in = self.process().routes.known_in(&install.collection.namespace, install.collection.id);
             }
         }
-        let id = self.0.links.borrow_mut().send(self.now().instant, group, request, watch);
-        Call { worker: self, id: Some(id) }
+        self.0.links.borrow_mut().send(self.now().instant, group, request, watch)
     }
 
-    pub(crate) fn call_each(&self, groups: &[GroupId], request: impl Fn(GroupId) -> Request) -> Calls<'_> {
+    pub(crate) fn call_each<Q: Ask>(&self, groups: &[GroupId], request: impl Fn(GroupId) -> Q) -> Calls<'_, Q> {
         Calls(groups.iter().map(|&group| (group, self.call(group, request(group), None))).collect())
     }
 }
 
-impl Call<'_> {
+pub(crate) fn reply_to<Q: Ask>(reply: Reply) -> Result<Q::Reply, Cause> {
+    Q::reply_in(reply).ok_or_else(unexpected_reply)
+}
+
+impl<Q: Ask> Call<'_, Q> {
+    /// For a caller that tells one `Failure` from another, or needs the request back.
+    pub(crate) fn answer(&mut self) -> impl Future<Output = Answer<Q::Reply>> {
+        poll_fn(|context| self.poll_answer(context))
+    }
+
+    fn poll_answer(&mut self, context: &mut Context<'_>) -> Poll<Answer<Q::Reply>> {
+        let id = self.id.expect("a call is not polled after it has ended");
+        let Answer { request, result, was_sent } =
+            std::task::ready!(self.worker.0.links.borrow_mut().poll(id, context.waker()));
+        self.id = None;
+        Poll::Ready(Answer { request, result: result.and_then(|reply| Ok(reply_to::<Q>(reply)?)), was_sent })
+    }
+
     /// `None` if its group lacks a primary first. It may then be awaited again.
-    pub(crate) async fn unless_outage(&mut self) -> Option<Answer> {
-        poll_fn(|context| match Pin::new(&mut *self).poll(context) {
+    pub(crate) async fn unless_outage(&mut self) -> Option<Answer<Q::Reply>> {
+        poll_fn(|context| match self.poll_answer(context) {
             Poll::Pending if self.id.is_some_and(|id| self.worker.0.links.borrow().has_met_outage(id)) => {
                 Poll::Ready(None)
             }
@@ -73,18 +100,15 @@ impl Call<'_> {
     }
 }
 
-impl Future for Call<'_> {
-    type Output = Answer;
+impl<Q: Ask> Future for Call<'_, Q> {
+    type Output = Result<Q::Reply, Cause>;
 
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Answer> {
-        let id = self.id.expect("a call is not polled after it has ended");
-        let answer = std::task::ready!(self.worker.0.links.borrow_mut().poll(id, context.waker()));
-        self.id = None;
-        Poll::Ready(answer)
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        self.poll_answer(context).map(Answer::reply)
     }
 }
 
-impl Drop for Call<'_> {
+impl<Q> Drop for Call<'_, Q> {
     fn drop(&mut self) {
         if let Some(id) = self.id {
             self.worker.0.links.borrow_mut().cancel(id);
@@ -92,9 +116,9 @@ impl Drop for Call<'_> {
     }
 }
 
-impl Answer {
+impl<R> Answer<R> {
     /// For a request that names no version of a collection, and so cannot be misrouted.
-    pub(crate) fn reply(self) -> Result<Reply, Cause> {
+    pub(crate) fn reply(self) -> Result<R, Cause> {
         self.result.map_err(|failure| match failure {
             Failure::Error(cause) => cause,
             _ => unexpected_reply(),
@@ -102,11 +126,21 @@ impl Answer {
     }
 }
 
-impl<'w> Calls<'w> {
-    pub(crate) async fn next(&mut self) -> Option<(GroupId, Answer)> {
+impl<Q> Default for Calls<'_, Q> {
+    fn default() -> Self {
+        Self(SmallVec::new())
+    }
+}
+
+impl<'w, Q: Ask> Calls<'w, Q> {
+    pub(crate) async fn next(&mut self) -> Option<(GroupId, Result<Q::Reply, Cause>)> {
+        self.next_answer().await.map(|(group, answer)| (group, answer.reply()))
+    }
+
+    pub(crate) async fn next_answer(&mut self) -> Option<(GroupId, Answer<Q::Reply>)> {
         poll_fn(|context| {
             for place in 0..self.0.len() {
-                if let Poll::Ready(answer) = Pin::new(&mut self.0[place].1).poll(context) {
+                if let Poll::Ready(answer) = self.0[place].1.poll_answer(context) {
                     return Poll::Ready(Some((self.0.swap_remove(place).0, answer)));
                 }
             }
@@ -119,12 +153,12 @@ impl<'w> Calls<'w> {
     pub(crate) async fn all(self) -> Result<(), Cause> {
         let mut result = Ok(());
         for (_, call) in self.0 {
-            result = result.and(call.await.reply().map(drop));
+            result = result.and(call.await.map(drop));
         }
         result
     }
 
-    pub(crate) fn push(&mut self, group: GroupId, call: Call<'w>) {
+    pub(crate) fn push(&mut self, group: GroupId, call: Call<'w, Q>) {
         self.0.push((group, call));
     }
 

@@ -6,11 +6,10 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use waybill_protocol::{GroupId, Reply, Request, Timestamp, corrected};
+use waybill_protocol::{GroupId, Timestamp, corrected, request};
 
 use crate::Worker;
 use crate::error::{Cause, unexpected_reply};
-use crate::runtime::Answer;
 
 /// How long one group has to answer before all are asked.
 const FIRST_PATIENCE: Duration = Duration::from_millis(20);
@@ -35,29 +34,24 @@ impl Worker {
         groups.sort_by_key(|&group| self.is_silent(group) || self.0.links.borrow().serving_term(group).is_none());
 
         let agrees = |date| corrected(self.stamp(), date) == self.stamp();
-        let mut calls = self.call_each(&groups[..1], |_| Request::Date);
+        let mut calls = self.call_each(&groups[..1], |_| request::Date);
         let prompt = self.until(self.now().instant + FIRST_PATIENCE, pin!(calls.next())).await;
-        let mut first = prompt.flatten().map_or_else(|| Err(unexpected_reply()), |(_, answer)| date_in(answer));
+        let mut first = prompt.flatten().map_or_else(|| Err(unexpected_reply()), |(_, answer)| answer);
         if !first.as_ref().is_ok_and(|&date| agrees(date)) {
-            groups[1..].iter().for_each(|&group| calls.push(group, self.call(group, Request::Date, None)));
+            groups[1..].iter().for_each(|&group| calls.push(group, self.call(group, request::Date, None)));
         }
         while first.is_err()
             && let Some((_, answer)) = calls.next().await
         {
-            first = date_in(answer);
+            first = answer;
         }
         let first = first?;
         if agrees(first) {
             return Ok(first);
         }
         let second = self.until(self.now().instant + SECOND_PATIENCE, pin!(calls.next())).await;
-        Ok(second.flatten().and_then(|(_, answer)| date_in(answer).ok()).map_or(first, |second| second.min(first)))
+        Ok(second.flatten().and_then(|(_, answer)| answer.ok()).map_or(first, |second| second.min(first)))
     }
-}
-
-fn date_in(answer: Answer) -> Result<Timestamp, Cause> {
-    let Reply::Date(date) = answer.reply()? else { return Err(unexpected_reply()) };
-    Ok(date)
 }
 
 pub(crate) fn to_date(time: Timestamp) -> bson::DateTime {

@@ -15,9 +15,9 @@ use rustc_hash::FxHashMap;
 use waybill_catalog::{GroupEntry, Groups};
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, CollectionId, Failure, GroupId, GroupIncarnation, Identity, Instant, LARGE_MESSAGE_BYTES, LocationHint,
-    MemberId, Reply, Request, RequestId, RouterId, RouterMessage, Stall, Term, Timestamp, Write, WriteScope,
-    check_size, encode, encoded_size,
+    Attempt, ClusterRequest, CollectionId, CommitRequest, DefinitionRequest, Failure, GroupId, GroupIncarnation,
+    Identity, Instant, LARGE_MESSAGE_BYTES, LocationHint, MemberId, Reply, Request, RequestId, RouterId, RouterMessage,
+    Stall, Term, Timestamp, Write, WriteScope, check_size, encode, encoded_size,
 };
 
 use super::flights::Flights;
@@ -81,9 +81,9 @@ pub enum Effect<'a> {
 }
 
 /// The request comes back with its result, so that one which must be changed and sent again was never copied.
-pub(crate) struct Answer {
+pub(crate) struct Answer<R = Reply> {
     pub(crate) request: Request,
-    pub(crate) result: Result<Reply, Failure>,
+    pub(crate) result: Result<R, Failure>,
     /// Some copy has left this router.
     pub(crate) was_sent: bool,
 }
@@ -409,14 +409,18 @@ impl Links {
                 continue;
             };
             let cause = match request {
-                Request::Install(install) if !install.collection.dropped => replaced_meanwhile(),
+                Request::Definition(DefinitionRequest::Install(install)) if !install.collection.dropped => {
+                    replaced_meanwhile()
+                }
                 // Its document may have gone to another group since, under a new shard key and without its receipt.
                 Request::Write(Write { scope: WriteScope::Alone { .. }, .. }) if *was_sent => {
                     Cause::new(Code::OutcomeUnknown, RECEIPT_MAY_BE_LOST)
                 }
-                Request::Write(_) | Request::WriteOff { .. } => replaced_meanwhile(),
+                Request::Write(_) | Request::Cluster(ClusterRequest::WriteOff(_)) => replaced_meanwhile(),
                 // This is no outage, so the group is polled in its place.
-                Request::Prepare(_) => Cause::new(Code::NoSuchTransaction, replaced_meanwhile().message),
+                Request::Commit(CommitRequest::Prepare(_)) => {
+                    Cause::new(Code::NoSuchTransaction, replaced_meanwhile().message)
+                }
                 _ => continue,
             };
             self.answer(id, Err(cause.into()));
@@ -827,8 +831,8 @@ fn large_requests_wait_while_their_relay_says_that_it_is_full() {
     let ids = vec![waybill_protocol::TransactionId { session: waybill_protocol::SessionId([7; 16]), number: 1 }; 5000];
     for is_told_of_room in [true, false] {
         links.handle_relay_fullness(start, backup, true);
-        links.send(start, group, Request::BarExpired(ids.clone()), None);
-        links.send(start, group, Request::FreshnessProbe, None);
+        links.send(start, group, waybill_protocol::request::BarExpired(ids.clone()).into(), None);
+        links.send(start, group, waybill_protocol::request::FreshnessProbe.into(), None);
         assert_eq!([relayed(&mut links, start), relayed(&mut links, start)], [1, 0]);
         links.handle_relay_fullness(start, backup, !is_told_of_room);
         assert_eq!(relayed(&mut links, if is_told_of_room { start } else { start + Duration::from_secs(1) }), 1);

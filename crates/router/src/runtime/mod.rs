@@ -17,7 +17,7 @@ mod timers;
 
 use std::sync::{Mutex, MutexGuard};
 
-pub(crate) use call::{Call, Calls};
+pub(crate) use call::{Call, Calls, reply_to};
 pub(crate) use clock::SharedClock;
 pub(crate) use executor::Executor;
 pub use executor::TaskId;

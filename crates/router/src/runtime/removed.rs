@@ -5,7 +5,8 @@
 
 use waybill_document::Code;
 use waybill_protocol::{
-    Failure, GroupId, Occupancy, Placement, Reply, Request, SessionPage, Term, Timestamp, TransactionId,
+    ClusterRequest, CommitRequest, DefinitionRequest, Failure, GlobalRequest, GroupId, LedgerRequest, Occupancy,
+    Placement, Reply, Request, SessionPage, Term, Timestamp, TransactionId, request,
 };
 
 use crate::error::Cause;
@@ -19,48 +20,62 @@ pub(super) enum StandIn {
 
 pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -> StandIn {
     let poll = |id: TransactionId| {
-        StandIn::Catalog(Request::Poll {
+        StandIn::Catalog(Request::from(request::Poll {
             id: TransactionId { session: id.session.kept_for(group), ..id },
             attempt: None,
-        })
+        }))
     };
     StandIn::Answer(match request {
-        Request::Poll { id, .. } | Request::PollWithout { id, .. } | Request::Precommit { id, .. } => return poll(*id),
-        Request::Prepare(prepare) => return poll(prepare.participation.id),
-        Request::Namesakes(session) => return StandIn::Catalog(Request::Namesakes(session.kept_for(group))),
-        Request::Look(id) => {
-            return StandIn::Catalog(Request::Look(TransactionId { session: id.session.kept_for(group), ..*id }));
+        Request::Commit(CommitRequest::Poll(request::Poll { id, .. }))
+        | Request::Commit(CommitRequest::PollWithout(request::PollWithout { id, .. }))
+        | Request::Commit(CommitRequest::Precommit(request::Precommit { id, .. })) => return poll(*id),
+        Request::Commit(CommitRequest::Prepare(prepare)) => return poll(prepare.participation.id),
+        Request::Ledger(LedgerRequest::Namesakes(request::Namesakes(session))) => {
+            return StandIn::Catalog(Request::from(request::Namesakes(session.kept_for(group))));
         }
-        Request::Restores(count) => return StandIn::Catalog(Request::Restores(*count)),
+        Request::Ledger(LedgerRequest::Look(request::Look(id))) => {
+            return StandIn::Catalog(Request::from(request::Look(TransactionId {
+                session: id.session.kept_for(group),
+                ..*id
+            })));
+        }
+        Request::Cluster(ClusterRequest::Restores(request::Restores(count))) => {
+            return StandIn::Catalog(Request::from(request::Restores(*count)));
+        }
         // It may have closed while a transaction that had only read was open there.
-        Request::Read(_) | Request::FreshnessProbe | Request::Install(_) | Request::Release { .. } if still_running => {
+        Request::Read(_)
+        | Request::Cluster(ClusterRequest::FreshnessProbe(_))
+        | Request::Definition(DefinitionRequest::Install(_))
+        | Request::Commit(CommitRequest::Release(_))
+            if still_running =>
+        {
             return StandIn::Itself;
         }
         Request::Read(_)
         | Request::Write(_)
-        | Request::Recall { .. }
-        | Request::Post(_)
-        | Request::LookUp(_)
-        | Request::Tally(_)
-        | Request::TallyAt { .. } => Err(Failure::StaleRouting),
-        Request::HasVetoed(_) => Ok(Reply::Vetoed(false)),
-        Request::FetchClaims(_) => Ok(Reply::Claims(Vec::new())),
-        Request::WriteOff { .. } => Ok(Reply::ParticipantLists(Vec::new())),
-        Request::Decide { .. }
-        | Request::DecideWithout { .. }
-        | Request::JoinEpoch(_)
-        | Request::Release { .. }
-        | Request::AwaitIndex { .. }
-        | Request::AdoptSessions(_)
-        | Request::BarExpired(_)
-        | Request::NotePublished(_) => Ok(Reply::Done),
-        Request::Install(install) => {
+        | Request::Ledger(LedgerRequest::Recall(_))
+        | Request::Global(GlobalRequest::Post(_))
+        | Request::Global(GlobalRequest::Lookup(_))
+        | Request::Definition(DefinitionRequest::TallyNow(_))
+        | Request::Definition(DefinitionRequest::TallyAt(_)) => Err(Failure::StaleRouting),
+        Request::Ledger(LedgerRequest::HasVetoed(_)) => Ok(Reply::Vetoed(false)),
+        Request::Ledger(LedgerRequest::FetchClaims(_)) => Ok(Reply::Claims(Vec::new())),
+        Request::Cluster(ClusterRequest::WriteOff(_)) => Ok(Reply::ParticipantLists(Vec::new())),
+        Request::Commit(CommitRequest::Decide(_))
+        | Request::Commit(CommitRequest::DecideWithout(_))
+        | Request::Cluster(ClusterRequest::JoinEpoch(_))
+        | Request::Commit(CommitRequest::Release(_))
+        | Request::Definition(DefinitionRequest::AwaitIndex(_))
+        | Request::Ledger(LedgerRequest::AdoptSessions(_))
+        | Request::Ledger(LedgerRequest::BarExpired(_))
+        | Request::Ledger(LedgerRequest::NotePublished(_)) => Ok(Reply::Done),
+        Request::Definition(DefinitionRequest::Install(install)) => {
             let collection = install.collection.clone();
             Ok(Reply::Placement(Placement { collection, sessions_complete_from: Timestamp::ZERO }))
         }
-        Request::Probe(_) => Ok(Reply::Occupancy(Occupancy::Closed, Term::default())),
-        Request::ListReceipts { .. } => Ok(Reply::Receipts { receipts: Vec::new(), refusal: None }),
-        Request::ListSessions { .. } => {
+        Request::Definition(DefinitionRequest::Probe(_)) => Ok(Reply::Occupancy(Occupancy::Closed, Term::default())),
+        Request::Ledger(LedgerRequest::ListReceipts(_)) => Ok(Reply::Receipts { receipts: Vec::new(), refusal: None }),
+        Request::Ledger(LedgerRequest::ListSessions(_)) => {
             Ok(Reply::Sessions(SessionPage { sessions: Vec::new(), next: None, complete_from: Timestamp::ZERO }))
         }
         _ => Err(Cause::new(Code::NoSuchTransaction, "a group that was needed has been removed").into()),

@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use waybill_protocol::{GroupId, Request};
+use waybill_protocol::{GroupId, request};
 
 use crate::Worker;
 use crate::error::{Cause, is_outage};
@@ -56,7 +56,7 @@ impl Worker {
     /// Returns once each has shown that it has a primary, or has been removed.
     pub(crate) async fn await_primaries(&self, groups: &[GroupId]) -> Result<(), Cause> {
         self.find_groups(&groups.iter().copied().filter(|&it| it != GroupId::CATALOG).collect::<Vec<_>>()).await?;
-        let answered = self.call_each(groups, |_| Request::LastCollection).all().await;
+        let answered = self.call_each(groups, |_| request::LastCollection).all().await;
         answered.or_else(|cause| if is_outage(cause.code) { Err(cause) } else { Ok(()) })
     }
 

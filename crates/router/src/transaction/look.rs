@@ -2,11 +2,11 @@
 //!
 //! Invariant: looking stores nothing and stops nothing, and `Committed` and `Aborted` are what settling would say.
 
-use waybill_protocol::{Glimpse, Reply, Request, TransactionId};
+use waybill_protocol::{Glimpse, TransactionId, request};
 
 use super::session::Stage;
 use crate::commit::status::lost_outcome;
-use crate::error::{Cause, unexpected_reply};
+use crate::error::Cause;
 use crate::{Result, Status, Worker};
 
 impl Worker {
@@ -25,12 +25,11 @@ impl Worker {
         let is_fenced = self.was_called_aborted(id).await?;
         self.load_groups().await?;
         let groups = self.process().directory.groups();
-        let (mut calls, mut is_refused, mut missing) = (self.call_each(&groups, |_| Request::Look(id)), true, None);
+        let (mut calls, mut is_refused, mut missing) = (self.call_each(&groups, |_| request::Look(id)), true, None);
         while let Some((_, answer)) = calls.next().await {
-            match answer.reply() {
-                Ok(Reply::Glimpse(Glimpse::Committed)) => return Ok(Status::Committed),
-                Ok(Reply::Glimpse(glimpse)) => is_refused &= glimpse == Glimpse::Refused,
-                Ok(_) => return Err(unexpected_reply()),
+            match answer {
+                Ok(Glimpse::Committed) => return Ok(Status::Committed),
+                Ok(glimpse) => is_refused &= glimpse == Glimpse::Refused,
                 Err(cause) => missing = Some(cause),
             }
         }

@@ -7,15 +7,13 @@
 //! Often no group need be asked, because each has leased those locks up to the new time. A transaction that is next
 //! in line for a busy document is given *notice*, and has the check made while the one before it commits.
 
-use futures::FutureExt;
 use futures::future::{try_join, try_join_all};
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Read, ReadTime, Request, Rule, Timestamp, Yield};
+use waybill_protocol::{GroupId, Read, ReadTime, Rule, Timestamp, Yield, request};
 
 use super::read_set::{Limit, Reading};
 use crate::Operation;
 use crate::error::{Cause, Fault, is_transient};
-use crate::runtime::Answer;
 
 /// The transaction holds its locks meanwhile, so a long scan is not worth checking.
 const PAGES_MAX: usize = 8;
@@ -33,8 +31,8 @@ impl Operation {
             !vouching.contains(&group) && transaction.writes_at(group).is_some() && !is_leased(group)
         };
         let locks = transaction.groups().into_iter().filter(has_locks).map(|group| {
-            let request = Request::Refresh { participation: transaction.participation(group), snapshot: to };
-            self.worker.call(group, request, transaction.watch(group)).map(Answer::reply)
+            let request = request::Refresh { participation: transaction.participation(group), snapshot: to };
+            self.worker.call(group, request, transaction.watch(group))
         });
         let unlocked = readings.iter().filter(|reading| !reading.locked_in().is_some_and(is_leased));
         let reads = unlocked.flat_map(|reading| {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use waybill_catalog::{Groups, Route};
 use waybill_protocol::{
-    Attempt, CollectionId, GroupId, Instant, Participation, Pin, Query, Request, Term, Timestamp, TransactionId,
-    WriteScope, Written,
+    Attempt, CollectionId, GroupId, Instant, Participation, Pin, Query, Term, Timestamp, TransactionId, WriteScope,
+    Written, request,
 };
 
 use super::copies::Copies;
@@ -269,13 +269,13 @@ impl Worker {
     /// Only for an attempt that will never be prepared at these groups.
     pub(crate) fn release(&self, attempt: Attempt, groups: &[GroupId]) {
         let floor = self.floor();
-        self.call_each(groups, |_| Request::Release { attempt, floor }).detach();
+        self.call_each(groups, |_| request::Release { attempt, floor }).detach();
     }
 
     /// For an attempt that the group has asked about. However often it asks, one request is in flight.
     pub(crate) fn release_once(&self, group: GroupId, attempt: Attempt) {
         self.start_chore(Chore::Release(group, attempt), async move |worker| {
-            worker.call(group, Request::Release { attempt, floor: worker.floor() }, None).await.reply().map(drop)
+            worker.call(group, request::Release { attempt, floor: worker.floor() }, None).await.map(drop)
         });
     }
 

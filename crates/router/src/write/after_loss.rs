@@ -10,12 +10,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Reply, Request, StatementResult, TransactionId};
+use waybill_protocol::{GroupId, StatementResult, TransactionId, request};
 
 use super::missing::keep_best;
 use crate::Operation;
 use crate::commit::RECEIPT_MAY_BE_LOST;
-use crate::error::{Cause, unexpected_reply};
+use crate::error::Cause;
 
 impl Operation {
     /// The ID of a retryable write, if it may precede a loss that this router has heard of.
@@ -36,11 +36,11 @@ impl Operation {
         let route = self.worker.load_route(namespace).await?;
         let mut holders = route.map(|route| route.entry().layout.receipt_holders()).unwrap_or_default();
         holders.retain(|&group| group != GroupId::CATALOG);
-        let request = Request::ListReceipts { id, first: numbers.start, end: numbers.end };
+        let request = request::ListReceipts { id, first: numbers.start, end: numbers.end };
         let (mut calls, mut kept) = (self.worker.call_each(&holders, |_| request.clone()), BTreeMap::new());
         let mut refused = None;
         while let Some((_, answer)) = calls.next().await {
-            let Reply::Receipts { receipts, refusal } = answer.reply()? else { return Err(unexpected_reply()) };
+            let (receipts, refusal) = answer?;
             keep_best(&mut kept, receipts);
             refused = refused.or(refusal);
         }

@@ -21,8 +21,8 @@ use bson::{RawArrayBuf, cstr, rawdoc};
 use waybill_catalog::Route;
 use waybill_document::{Code, field, trusted};
 use waybill_protocol::{
-    Document, DocumentIncarnation, GroupId, Query, Reply, Request, Rule, Statement, StatementResult, Timestamp,
-    TransactionId, Yield,
+    Document, DocumentIncarnation, GroupId, Query, Rule, Statement, StatementResult, Timestamp, TransactionId, Yield,
+    request,
 };
 
 use super::batch::is_unsettled;
@@ -195,9 +195,9 @@ impl ManyWrite<'_> {
         let worker = &self.operation.worker;
         let groups = Vec::from_iter(BTreeSet::from_iter(turned_away.values().copied()));
         let end = turned_away.keys().next_back().map_or(0, |last| last + 1);
-        let mut calls = worker.call_each(&groups, |_| Request::ListReceipts { id, first: 0, end });
+        let mut calls = worker.call_each(&groups, |_| request::ListReceipts { id, first: 0, end });
         while let Some((group, answer)) = calls.next().await {
-            let Ok(Reply::Receipts { receipts, refusal: None }) = answer.result else { return None };
+            let Ok((receipts, None)) = answer else { return None };
             if worker.process().directory.is_removed(group) {
                 return None;
             }

@@ -25,13 +25,13 @@ use std::time::Duration;
 
 use waybill_catalog::{CollectionEntry, GroupEntry, Route, Stage, Standing, SystemCollection, check_namespace};
 use waybill_document::Code;
-use waybill_protocol::{Change, GroupId, Reply, Request, Statement, StatementResult, TransactionId};
+use waybill_protocol::{Change, GroupId, Statement, StatementResult, TransactionId, request};
 
 use super::batch::is_unsettled;
 use super::send::Round;
 use super::verdicts::{statements_of, verdict_in};
 use crate::ddl::{IfProvisional, check_not_view};
-use crate::error::{Cause, unexpected_reply};
+use crate::error::Cause;
 use crate::{Operation, Worker};
 
 /// Misses leave an entry unrevised for this long, so that whoever would use the name has time to replace it.
@@ -260,10 +260,10 @@ impl Operation {
         }
         let mut holders = found.entry().layout.receipt_holders();
         holders.retain(|&group| group != GroupId::CATALOG);
-        let request = Request::ListReceipts { id, first: first.number, end: last.number + 1 };
+        let request = request::ListReceipts { id, first: first.number, end: last.number + 1 };
         let mut calls = self.worker.call_each(&holders, |_| request.clone());
         while let Some((_, answer)) = calls.next().await {
-            let Reply::Receipts { receipts, .. } = answer.reply()? else { return Err(unexpected_reply()) };
+            let (receipts, _) = answer?;
             if receipts.iter().any(|(_, receipt)| *receipt == StatementResult::Missed) {
                 return Ok(true);
             }
@@ -287,14 +287,14 @@ impl Operation {
         let mut holders = found.entry().layout.receipt_holders();
         holders.retain(|&group| group != GroupId::CATALOG);
         let groups = open_among(&self.worker.load_groups().await?);
-        let request = Request::ListReceipts { id, first: numbers.start, end: numbers.end };
+        let request = request::ListReceipts { id, first: numbers.start, end: numbers.end };
         let list = async {
             let (mut calls, mut held) = (self.worker.call_each(&groups, |_| request.clone()), BTreeMap::new());
             while let Some((group, answer)) = calls.next().await {
-                let Reply::Receipts { receipts, .. } = answer.reply()? else { return Err(unexpected_reply()) };
+                let (receipts, _) = answer?;
                 held.insert(group, BTreeMap::from_iter(receipts));
             }
-            Ok(held)
+            Ok::<_, Cause>(held)
         };
         let held = self.worker.unless_silent(&groups, list).await.transpose()?.unwrap_or_default();
         let witnesses = if holders.is_empty() { &groups[..] } else { &holders[..] };
@@ -322,11 +322,11 @@ impl Operation {
                 holders.push(self.worker.any_that_answers(&active).await);
             }
         }
-        let request = Request::ListReceipts { id, first: numbers.start, end: numbers.end };
+        let request = request::ListReceipts { id, first: numbers.start, end: numbers.end };
         let mut calls = self.worker.call_each(&holders, |_| request.clone());
         let (mut kept, mut refused) = (BTreeMap::new(), None);
         while let Some((_, answer)) = calls.next().await {
-            let Reply::Receipts { receipts, refusal } = answer.reply()? else { return Err(unexpected_reply()) };
+            let (receipts, refusal) = answer?;
             keep_best(&mut kept, receipts);
             refused = refused.or(refusal);
         }

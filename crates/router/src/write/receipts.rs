@@ -12,9 +12,9 @@ use futures::future::try_join_all;
 use futures::stream::try_unfold;
 use waybill_catalog::Route;
 use waybill_document::Code;
-use waybill_protocol::{GroupId, NameHash, Reply, Request, SessionCursor, SessionPage, Timestamp, TransactionId};
+use waybill_protocol::{GroupId, NameHash, SessionCursor, SessionPage, Timestamp, TransactionId, request};
 
-use crate::error::{Cause, unexpected_reply};
+use crate::error::Cause;
 use crate::reshape::{Bookmark, PAGES_AT_ONCE};
 use crate::runtime::lock;
 use crate::worker::Chore;
@@ -51,17 +51,13 @@ impl Worker {
         }
         let list = async |next: Option<SessionCursor>| {
             let Some(from) = next else { return Ok(None) };
-            match self.call(donor, Request::ListSessions { from, name }, None).await.reply()? {
-                Reply::Sessions(page) => {
-                    let next = page.next;
-                    Ok(Some((page, next)))
-                }
-                _ => Err(unexpected_reply()),
-            }
+            let page = self.call(donor, request::ListSessions { from, name }, None).await?;
+            let next = page.next;
+            Ok::<_, Cause>(Some((page, next)))
         };
         let adopt = async |page: SessionPage| {
             if !page.sessions.is_empty() {
-                self.call_each(&recipients, |_| Request::AdoptSessions(page.sessions.clone())).all().await?;
+                self.call_each(&recipients, |_| request::AdoptSessions(page.sessions.clone())).all().await?;
             }
             Ok((page.next, page.complete_from))
         };
@@ -101,9 +97,9 @@ impl Worker {
         for donor in self.listed_groups().await? {
             let publish = async |ids: Vec<TransactionId>| {
                 let bar =
-                    async |groups: &[GroupId]| self.call_each(groups, |_| Request::BarExpired(ids.clone())).all().await;
+                    async |groups: &[GroupId]| self.call_each(groups, |_| request::BarExpired(ids.clone())).all().await;
                 self.tell_every_group(bar).await?;
-                self.call(donor, Request::NotePublished(ids), None).await.reply().map(drop)
+                self.call(donor, request::NotePublished(ids), None).await.map(drop)
             };
             self.walk_expired(donor, true, publish, None).await?;
         }
@@ -115,7 +111,7 @@ impl Worker {
         let task = (elder, [elder, newcomer].map(|group| self.process().group_incarnations.of(group)));
         let bookmark = |name| Some(Bookmark::new(self, newcomer, name, &task));
         self.pass_on_receipts_of(elder, None, &[newcomer], bookmark("live_sessions")).await?;
-        let bar = async |ids| self.call(newcomer, Request::BarExpired(ids), None).await.reply().map(drop);
+        let bar = async |ids| self.call(newcomer, request::BarExpired(ids), None).await.map(drop);
         self.walk_expired(elder, false, bar, bookmark("idle_sessions")).await
     }
 
@@ -146,8 +142,7 @@ impl Worker {
     ) -> Result<(), Cause> {
         let mut rest = Some(SessionCursor::FIRST.session);
         while let Some(from) = rest {
-            let listing = self.call(group, Request::ListExpired { from, only_unpublished }, None).await.reply()?;
-            let Reply::Expired { ids, next } = listing else { return Err(unexpected_reply()) };
+            let (ids, next) = self.call(group, request::ListExpired { from, only_unpublished }, None).await?;
             if !ids.is_empty() {
                 visit(ids).await?;
             }

@@ -15,8 +15,8 @@ use futures::channel::oneshot;
 use waybill_catalog::Route;
 use waybill_document::{Code, Filter, trusted};
 use waybill_protocol::{
-    AbortReason, Change, Document, Failure, GroupId, Receipt, Reply, Request, Statement, StatementResult, Timestamp,
-    TransactionId, Yield,
+    AbortReason, Change, Document, Failure, GroupId, Receipt, Statement, StatementResult, Timestamp, TransactionId,
+    Yield, request,
 };
 
 use super::losses::{Losses, Seniority};
@@ -369,7 +369,7 @@ impl Operation {
 
     async fn recall(&self, home: Home<'_>) -> Result<Option<StatementResult>, Fault> {
         let Home { group, id, statement, route } = home;
-        let call = self.worker.call(group, Request::Recall { id, statement, collection: route.reference(group) }, None);
+        let call = self.worker.call(group, request::Recall { id, statement, collection: route.reference(group) }, None);
         let answer = self.worker.await_unless_overtaken(call, route, group, WayOut::Write).await;
         // The home refuses a receipt that was planned by an old route.
         if let Err(Failure::StaleRouting) = answer.result {
@@ -377,9 +377,8 @@ impl Operation {
             return Err(Fault::Moved);
         }
         match answer.reply()? {
-            Reply::Receipt(Some(StatementResult::TentativeMiss)) => Box::pin(self.confirm_miss(home)).await.map(Some),
-            Reply::Receipt(result) => Ok(result),
-            _ => Err(unexpected_reply().into()),
+            Some(StatementResult::TentativeMiss) => Box::pin(self.confirm_miss(home)).await.map(Some),
+            result => Ok(result),
         }
     }
 

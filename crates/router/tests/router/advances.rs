@@ -3,7 +3,7 @@
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_catalog::View;
 use waybill_document::Code;
-use waybill_protocol::{Document, GroupId, Image, Request};
+use waybill_protocol::{CommitRequest, Document, GroupId, Image, Request};
 use waybill_router::*;
 
 use crate::client::*;
@@ -466,21 +466,28 @@ fn a_snapshot_covers_a_commit_whose_time_came_from_a_group_that_it_never_hears()
         let mut cluster = Cluster::with_stock();
         cluster.write_in(1, id(2), vec![add(0, 1), add(1, 1)]).unwrap();
         // Only its vote carries the fast clock's time.
-        cluster.lose(|_, request| if matches!(request, Request::Prepare(_)) { Lose::Request } else { Lose::Nothing });
+        cluster.lose(|_, request| {
+            if matches!(request, Request::Commit(CommitRequest::Prepare(_))) { Lose::Request } else { Lose::Nothing }
+        });
         let commit = cluster.start(1, async |client| client.worker.commit_transaction(id(2), None, None).await);
         cluster.pass(10);
         cluster.paused = Some(0);
         cluster.set_clock_ahead(G0, std::time::Duration::from_secs(30));
-        cluster
-            .lose(|_, request| if matches!(request, Request::Decide { .. }) { Lose::Request } else { Lose::Nothing });
+        cluster.lose(|_, request| {
+            if matches!(request, Request::Commit(CommitRequest::Decide(_))) { Lose::Request } else { Lose::Nothing }
+        });
         cluster.finish(commit).unwrap();
         if has_election {
             cluster.elect(G1);
         }
         cluster.paused = None;
-        cluster.lose(
-            |to, it| if to == G0 || matches!(it, Request::Decide { .. }) { Lose::Request } else { Lose::Nothing },
-        );
+        cluster.lose(|to, it| {
+            if to == G0 || matches!(it, Request::Commit(CommitRequest::Decide(_))) {
+                Lose::Request
+            } else {
+                Lose::Nothing
+            }
+        });
         assert_eq!(count_at(&mut cluster, 2), [0]);
         cluster.heal();
         assert_eq!(count_at(&mut cluster, 1), [1]);
@@ -546,13 +553,15 @@ fn a_commit_outlasts_a_failover_or_a_full_disk_between_a_vote_and_its_foretellin
     for is_full in [false, true] {
         let mut cluster = Cluster::with_stock();
         cluster.write_in(1, id(2), vec![add(0, 1), add(1, 1)]).unwrap();
-        cluster.lose(|_, request| if matches!(request, Request::Prepare(_)) { Lose::Request } else { Lose::Nothing });
+        cluster.lose(|_, request| {
+            if matches!(request, Request::Commit(CommitRequest::Prepare(_))) { Lose::Request } else { Lose::Nothing }
+        });
         let commit = cluster.start(1, async |client| client.worker.commit_transaction(id(2), None, None).await);
         cluster.pass(10);
         cluster.set_clock_ahead(G0, std::time::Duration::from_secs(30));
-        cluster.lose(
-            |_, request| if matches!(request, Request::Precommit { .. }) { Lose::Request } else { Lose::Nothing },
-        );
+        cluster.lose(|_, request| {
+            if matches!(request, Request::Commit(CommitRequest::Precommit(_))) { Lose::Request } else { Lose::Nothing }
+        });
         cluster.pass_until(|cluster| cluster.statuses().filter(|status| status.prepared == 1).count() == 2);
         if is_full {
             cluster.set_disk_full(G1, true)

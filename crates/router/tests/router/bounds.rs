@@ -2,7 +2,10 @@
 
 use bson::rawdoc;
 use waybill_document::Code;
-use waybill_protocol::{Attempt, GroupId, MemberId, NodeMessage, Request, RequestId, RouterId, Stall, Term, Timestamp};
+use waybill_protocol::{
+    Attempt, CommitRequest, GroupId, MemberId, NodeMessage, Request, RequestId, RouterId, Stall, Term, Timestamp,
+    request,
+};
 use waybill_router::*;
 use waybill_storage::Table;
 
@@ -193,7 +196,7 @@ fn a_new_group_refuses_just_those_of_a_sessions_numbers_that_were_fenced() {
     cluster.requests.clear();
     cluster.add_group(1);
     let refused = cluster.requests.iter().filter_map(|(_, request)| match request {
-        Request::Poll { id, .. } => Some(*id),
+        Request::Commit(CommitRequest::Poll(request::Poll { id, .. })) => Some(*id),
         _ => None,
     });
     let mut refused: Vec<_> = refused.collect();
@@ -234,7 +237,11 @@ fn a_move_takes_steps_in_proportion_to_its_range_even_by_a_hashed_id() {
             operation.wait_for_orphans(STOCK).await
         })
         .unwrap();
-    let steps = cluster.requests.iter().filter(|(_, request)| matches!(request, Request::Transfer(_))).count();
+    let steps = cluster
+        .requests
+        .iter()
+        .filter(|(_, request)| matches!(request, Request::Transfer(_) | Request::Records(_)))
+        .count();
     assert!((5..60).contains(&steps), "{steps} steps");
     assert_eq!(cluster.counts().len(), 8000);
 }
@@ -253,7 +260,7 @@ fn an_attempt_that_a_group_keeps_asking_about_is_released_by_one_request() {
         worker.handle_message(worker.now(), NODE, NodeMessage::StillOpen(vec![(id(0), stranger(0)); 10]));
     }
     cluster.pass(10);
-    let is_release = |request: &Request| matches!(request, Request::Release { attempt, .. } if *attempt == stranger(0));
+    let is_release = |request: &Request| matches!(request, Request::Commit(CommitRequest::Release(request::Release { attempt, .. })) if *attempt == stranger(0));
     assert_eq!(cluster.requests.iter().filter(|(_, request)| is_release(request)).count(), 1);
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Document, GroupId, Request, Transfer};
+use waybill_protocol::{CommitRequest, DefinitionRequest, Document, GroupId, Request, Transfer};
 use waybill_router::*;
 
 use crate::client::*;
@@ -190,7 +190,7 @@ fn a_rename_does_not_wait_for_ever_for_a_drain_that_is_stuck() {
     put(&mut cluster, 1, A, rawdoc! { "_id": 1 }).unwrap();
     on(&mut cluster, 1, async |it| it.move_range(A, RangeChoice::Everything, "g1").await).unwrap();
     cluster.lose(|_, request| match request {
-        Request::Transfer(it) if matches!(**it, Transfer::Import { .. }) => Lose::Request,
+        Request::Transfer(it) if matches!(**it, Transfer::Import(_)) => Lose::Request,
         _ => Lose::Nothing,
     });
     on(&mut cluster, 1, async |it| it.remove_group("g1").await).unwrap();
@@ -208,7 +208,7 @@ fn a_rename_does_not_wait_for_ever_for_a_drain_that_is_stuck() {
 
 fn drain_with_moves_stuck(cluster: &mut Cluster, group: &'static str) {
     cluster.lose(|_, request| match request {
-        Request::Transfer(it) if matches!(**it, Transfer::Import { .. }) => Lose::Request,
+        Request::Transfer(it) if matches!(**it, Transfer::Import(_)) => Lose::Request,
         _ => Lose::Nothing,
     });
     on(cluster, 1, async move |it| it.remove_group(group).await).unwrap();
@@ -844,8 +844,9 @@ fn an_acknowledged_commit_keeps_its_new_collections_if_its_router_and_their_prim
     for take in TAKERS {
         let mut cluster = Cluster::new(2);
         put_in_transaction(&mut cluster, 1, &[A, B]);
-        cluster
-            .lose(|_, request| if matches!(request, Request::Decide { .. }) { Lose::Request } else { Lose::Nothing });
+        cluster.lose(|_, request| {
+            if matches!(request, Request::Commit(CommitRequest::Decide(_))) { Lose::Request } else { Lose::Nothing }
+        });
         cluster.commit(0, id(1), None).unwrap();
         cluster.kill_router(0);
         cluster.heal();
@@ -1075,7 +1076,13 @@ fn a_paused_router_takes_no_choice_from_a_donor_that_has_been_removed() {
     cluster.pass_until(|_| mover.parked(HoldPoint::MoveHandedOver) > 0);
 
     // The last router asks the donor for its choice, and is paused before it has an answer.
-    cluster.lose(|_, request| if matches!(request, Request::Install(_)) { Lose::Request } else { Lose::Nothing });
+    cluster.lose(|_, request| {
+        if matches!(request, Request::Definition(DefinitionRequest::Install(_))) {
+            Lose::Request
+        } else {
+            Lose::Nothing
+        }
+    });
     let aborting = cluster.start(2, async |it| it.begin().await?.abort_move(A).await);
     cluster.pass(10);
     cluster.paused = Some(2);
@@ -1083,7 +1090,9 @@ fn a_paused_router_takes_no_choice_from_a_donor_that_has_been_removed() {
     mover.lift(HoldPoint::MoveHandedOver);
     cluster.finish(moving).unwrap();
     cluster.lose(|_, request| match request {
-        Request::Install(install) if install.collection.ownership.includes(G0) => Lose::Request,
+        Request::Definition(DefinitionRequest::Install(install)) if install.collection.ownership.includes(G0) => {
+            Lose::Request
+        }
         _ => Lose::Nothing,
     });
     remove(&mut cluster, "g1");
@@ -1201,7 +1210,7 @@ fn a_collection_is_not_seen_to_go_before_a_transaction_whose_write_goes_with_it(
         // It is prepared for `A`, and its vote for `B` is held up.
         [A, B].into_iter().for_each(|namespace| insert_in_transaction(&mut cluster, 1, namespace));
         cluster.lose(|group, request| match request {
-            Request::Prepare(_) if group == G1 => Lose::Request,
+            Request::Commit(CommitRequest::Prepare(_)) if group == G1 => Lose::Request,
             _ => Lose::Nothing,
         });
         let commit = cluster.start(1, async |client| client.worker.commit_transaction(id(1), None, None).await);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Request, TransactionId, Transfer};
+use waybill_protocol::{CommitRequest, GroupId, RecordsRequest, Request, TransactionId};
 use waybill_router::*;
 use waybill_storage::Table;
 
@@ -28,7 +28,11 @@ fn statement(cluster: &mut Cluster, router: usize, id: TransactionId, start: boo
 }
 
 fn lose_claims(cluster: &mut Cluster, lose: Lose) {
-    cluster.lose(move |_, request| if matches!(request, Request::Claim(_)) { lose } else { Lose::Nothing });
+    cluster.lose(
+        move |_, request| {
+            if matches!(request, Request::Commit(CommitRequest::Claim(_))) { lose } else { Lose::Nothing }
+        },
+    );
 }
 
 fn commit_in_each_session(cluster: &mut Cluster, number: u64) {
@@ -183,7 +187,12 @@ fn a_move_of_claim_replicas_outlives_its_router_and_every_primary_at_any_step() 
     for fatal_step in 0..12 {
         let mut cluster = Cluster::new(1);
         commit_in_each_session(&mut cluster, 1);
-        let is_step = |request: &Request| matches!(request, Request::Transfer(it) if matches!(**it, Transfer::YieldClaimReplicas { .. } | Transfer::TakeClaimReplicas { .. }));
+        let is_step = |request: &Request| {
+            matches!(
+                request,
+                Request::Records(RecordsRequest::YieldClaimReplicas(_) | RecordsRequest::TakeClaimReplicas(_))
+            )
+        };
         cluster.requests.clear();
         cluster.start_group(G1);
         cluster.start(0, async |client| client.begin().await?.add_group("g1", vec!["g1".into()]).await);
@@ -240,7 +249,7 @@ fn a_group_that_has_forgotten_giving_claim_replicas_away_stops_claim_result_for_
     let id = id(SESSIONS);
     let lose_claims_unless = |is_g0| {
         move |group, request: &Request| match request {
-            Request::Claim(_) if (group == G0) != is_g0 => Lose::Request,
+            Request::Commit(CommitRequest::Claim(_)) if (group == G0) != is_g0 => Lose::Request,
             _ => Lose::Nothing,
         }
     };
@@ -284,8 +293,7 @@ fn groups_that_are_added_and_removed_at_once_lose_no_claim() {
     }
     cluster.requests.clear();
     cluster.pass_until(|cluster| {
-        let is_step =
-            |it: &Request| matches!(it, Request::Transfer(it) if matches!(**it, Transfer::YieldClaimReplicas { .. }));
+        let is_step = |it: &Request| matches!(it, Request::Records(RecordsRequest::YieldClaimReplicas(_)));
         cluster.requests.iter().any(|(_, request)| is_step(request))
     });
     let added = [1, 2].map(|router| {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bson::rawdoc;
 use waybill_catalog::{RangeChoice, View};
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Request, TransactionId, Transfer};
+use waybill_protocol::{DefinitionRequest, GroupId, Request, TransactionId, Transfer};
 use waybill_router::*;
 
 use crate::client::*;
@@ -129,7 +129,7 @@ fn nor_if_it_loses_its_router_along_with_its_donor() {
 fn the_moved_range_is_served_if_only_its_recipient_has_heard_of_the_handover() {
     let mut cluster = Cluster::with_stock();
     let hands_over =
-        |(_, it): &(_, Request)| matches!(it, Request::Transfer(it) if matches!(**it, Transfer::HandOver { .. }));
+        |(_, it): &(_, Request)| matches!(it, Request::Transfer(it) if matches!(**it, Transfer::HandOver(_)));
     cluster.requests.clear();
     cluster.start(0, async |client| move_first_site(&mut client.begin().await?).await);
     cluster.pass_until(|cluster| cluster.requests.iter().any(hands_over));
@@ -407,7 +407,8 @@ fn a_transaction_takes_no_new_view_holder_for_a_change() {
 #[test]
 fn no_view_holder_speaks_for_a_view_that_has_changed() {
     let hide_all = async |it: Client| define(&mut it.begin().await?, NEAR, "stock", 0, ViewChange::Replace).await;
-    let drops_token = |request: &Request| matches!(request, Request::Probe(probe) if probe.evicts);
+    let drops_token =
+        |request: &Request| matches!(request, Request::Definition(DefinitionRequest::Probe(probe)) if probe.evicts);
     // Either may be the one that renews it, and so learns of the new token.
     for (reader, changer) in [(1, 2), (2, 1)] {
         let mut cluster = with_views();
@@ -530,7 +531,8 @@ fn a_cached_route_does_not_hide_that_a_views_source_has_become_a_view() {
 #[test]
 fn a_view_whose_change_was_cut_short_gets_another_view_holder() {
     let mut cluster = with_views();
-    let drops_token = |(_, it): &(_, Request)| matches!(it, Request::Probe(probe) if probe.evicts);
+    let drops_token =
+        |(_, it): &(_, Request)| matches!(it, Request::Definition(DefinitionRequest::Probe(probe)) if probe.evicts);
     cluster.start(0, async |client| client.begin().await?.drop_collection(NEAR).await);
     cluster.pass_until(|cluster| cluster.requests.iter().any(drops_token));
     cluster.kill_router(0);
@@ -546,7 +548,13 @@ fn a_view_soon_needs_no_catalog_wherever_its_change_lost_its_router() {
         let mut cluster = with_views();
         let changing =
             cluster.start(0, async |it| define(&mut it.begin().await?, NEAR, "stock", 1, ViewChange::Replace).await);
-        cluster.lose(|_, request| if matches!(request, Request::Install(_)) { Lose::Request } else { Lose::Nothing });
+        cluster.lose(|_, request| {
+            if matches!(request, Request::Definition(DefinitionRequest::Install(_))) {
+                Lose::Request
+            } else {
+                Lose::Nothing
+            }
+        });
         cluster.pass(steps);
         let is_last = changing.is_done();
         cluster.kill_router(0);

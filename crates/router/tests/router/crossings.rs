@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bson::rawdoc;
-use waybill_protocol::{GroupId, Request, Transfer};
+use waybill_protocol::{CommitRequest, GroupId, LedgerRequest, Request, Transfer, request};
 use waybill_router::*;
 
 use crate::client::*;
@@ -88,8 +88,8 @@ fn a_move_does_not_take_one_document_that_is_changing_its_shard_key_for_two() {
     for leaves_the_recipient in [true, false] {
         let mut cluster = Cluster::with_stock();
         cluster.lose(move |group, request| match request {
-            Request::Decide { .. } if leaves_the_recipient && group == G2 => Lose::Request,
-            Request::Transfer(it) if !leaves_the_recipient && matches!(**it, Transfer::Import { .. }) => Lose::Request,
+            Request::Commit(CommitRequest::Decide(_)) if leaves_the_recipient && group == G2 => Lose::Request,
+            Request::Transfer(it) if !leaves_the_recipient && matches!(**it, Transfer::Import(_)) => Lose::Request,
             _ => Lose::Nothing,
         });
         if leaves_the_recipient {
@@ -186,7 +186,9 @@ fn upsert_at(site: i32) -> WriteOp {
 #[test]
 fn racing_upserts_by_id_insert_one_document() {
     let mut cluster = Cluster::with_stock();
-    cluster.lose(|_, request| if matches!(request, Request::Prepare(_)) { Lose::Request } else { Lose::Nothing });
+    cluster.lose(|_, request| {
+        if matches!(request, Request::Commit(CommitRequest::Prepare(_))) { Lose::Request } else { Lose::Nothing }
+    });
     let start = |site| cluster.start(site as usize, async move |client| client.write(upsert_at(site)).await);
     let upserts = [0, 1, 2].map(start);
     cluster.pass(100);
@@ -249,7 +251,10 @@ fn a_refusal_that_is_passed_on_while_a_write_is_prepared_does_not_hide_its_commi
         refused: vec![1],
     };
     for group in [G0, G1, G2] {
-        cluster.deliver_again(group, Request::AdoptSessions(vec![refusal.clone()]));
+        cluster.deliver_again(
+            group,
+            Request::Ledger(LedgerRequest::AdoptSessions(request::AdoptSessions(vec![refusal.clone()]))),
+        );
     }
     cluster.worker(0).router().lift(HoldPoint::AfterVotes);
     assert_eq!(cluster.finish(write).unwrap().modified, 1);
@@ -394,7 +399,9 @@ fn a_range_does_not_leave_a_prepared_pin_whose_place_holds_a_document_of_another
         assert_eq!(cluster.statuses().map(|status| status.counters.shared_increments).sum::<u64>(), 1);
 
         cluster.lose(|group, it| match it {
-            Request::Prepare(_) | Request::Poll { .. } if group == G0 => Lose::Request,
+            Request::Commit(CommitRequest::Prepare(_)) | Request::Commit(CommitRequest::Poll(_)) if group == G0 => {
+                Lose::Request
+            }
             _ => Lose::Nothing,
         });
         let commit = cluster.start(0, async |client| client.worker.commit_transaction(id(1), None, None).await);
@@ -428,7 +435,9 @@ fn move_beside_a_prepared_pin(fails_over: bool) {
         cluster.run(0, async move |client| client.in_mode(id(1).session, mode).write_all(writes, true).await).unwrap();
         assert_eq!(cluster.statuses().map(|status| status.counters.shared_increments).sum::<u64>(), 1);
         cluster.lose(|group, it| match it {
-            Request::Prepare(_) | Request::Poll { .. } if group == G0 => Lose::Request,
+            Request::Commit(CommitRequest::Prepare(_)) | Request::Commit(CommitRequest::Poll(_)) if group == G0 => {
+                Lose::Request
+            }
             _ => Lose::Nothing,
         });
         let commit = cluster.start(0, async |client| client.worker.commit_transaction(id(1), None, None).await);
@@ -465,7 +474,9 @@ fn a_range_does_not_leave_a_prepared_transaction_that_has_passed_a_document_thro
         cluster.run(0, async |client| client.begin().await?.split(STOCK, bytes(rawdoc! { "site": 3 })).await).unwrap();
         cluster.write_in(0, id(1), vec![add(0, 1), send_to_site(2, 2, 3), send_to_site(2, 3, 2)]).unwrap();
         cluster.lose(|group, it| match it {
-            Request::Prepare(_) | Request::Poll { .. } if group == G0 => Lose::Request,
+            Request::Commit(CommitRequest::Prepare(_)) | Request::Commit(CommitRequest::Poll(_)) if group == G0 => {
+                Lose::Request
+            }
             _ => Lose::Nothing,
         });
         let commit = cluster.start(0, async |client| client.worker.commit_transaction(id(1), None, None).await);

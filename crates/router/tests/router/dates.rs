@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_document::trusted;
-use waybill_protocol::{GroupId, Request};
+use waybill_protocol::{ClusterRequest, GroupId, Request};
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose};
@@ -31,7 +31,9 @@ fn a_thawed_router_takes_its_dates_from_whichever_group_answers() {
     for only in GROUPS {
         let mut cluster = Cluster::with_stock();
         GROUPS.into_iter().for_each(|group| cluster.set_clock_ahead(group, HOUR));
-        let is_lost = move |group, request: &Request| group != only && matches!(request, Request::Date);
+        let is_lost = move |group, request: &Request| {
+            group != only && matches!(request, Request::Cluster(ClusterRequest::Date(_)))
+        };
         cluster.lose(move |group, request| if is_lost(group, request) { Lose::Request } else { Lose::Nothing });
         assert_eq!(hours_ahead(&mut cluster), 1);
     }

@@ -72,7 +72,7 @@ fn a_group_tells_of_many_collections_a_page_at_a_time() {
     let shares = cluster.run(1, async |client| client.begin().await?.shares().await).unwrap();
     assert_eq!(shares.iter().filter(|share| share.documents == 1).count(), COLLECTIONS);
     let is_page =
-        |request: &Request| matches!(request, Request::Transfer(it) if matches!(**it, Transfer::Usage { .. }));
+        |request: &Request| matches!(request, Request::Transfer(it) if matches!(**it, Transfer::ListUsage(_)));
     assert_eq!(cluster.requests.iter().filter(|(group, request)| *group == G0 && is_page(request)).count(), 2);
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_catalog::{IndexChoice, Modification};
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Request, Transfer};
+use waybill_protocol::{GroupId, Request, Transfer, request};
 use waybill_router::*;
 use waybill_storage::Table;
 
@@ -106,7 +106,7 @@ fn a_session_that_changes_behind_the_pass_is_sent_by_the_next_primary() {
     let mut cluster = with_stock_in_g1(1);
     (1..1000).for_each(|session| count_up(&mut cluster, session));
     cluster.lose(|_, request| match request {
-        Request::Transfer(it) if matches!(**it, Transfer::Import { sequence: 3, .. }) => Lose::Request,
+        Request::Transfer(it) if matches!(**it, Transfer::Import(request::Import { sequence: 3, .. })) => Lose::Request,
         _ => Lose::Nothing,
     });
     let moving = start_move(&mut cluster, "g0");
@@ -143,7 +143,7 @@ fn a_move_outlasts_any_number_of_elections() {
 fn copied_to(cluster: &Cluster, group: GroupId) -> usize {
     let documents = cluster.requests.iter().map(|request| match request {
         (to, Request::Transfer(transfer)) if *to == group => match &**transfer {
-            Transfer::Import { migration_batch, .. } => migration_batch.documents.len(),
+            Transfer::Import(request::Import { migration_batch, .. }) => migration_batch.documents.len(),
             _ => 0,
         },
         _ => 0,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_document::Code;
-use waybill_protocol::{EPOCH_LEAD, GroupId, Request, Timestamp};
+use waybill_protocol::{CommitRequest, EPOCH_LEAD, GroupId, Request, Timestamp};
 use waybill_router::{Advice, Batching, Mode, Status};
 
 use crate::client::*;
@@ -128,7 +128,7 @@ fn a_snapshot_read_needs_the_catalog_only_for_a_time_far_above_its_clock() {
 }
 
 fn keep_claims_from(cluster: &mut Cluster, deaf: GroupId) {
-    hold_up(cluster, move |to, it| to == deaf && matches!(it, Request::Claim(_)));
+    hold_up(cluster, move |to, it| to == deaf && matches!(it, Request::Commit(CommitRequest::Claim(_))));
 }
 
 /// Of the groups that have heard the latest claims only G0 is left, and it hears no more.

@@ -2,7 +2,7 @@
 
 use bson::rawdoc;
 use waybill_document::Code;
-use waybill_protocol::{Change, GroupId, Request, TransactionId};
+use waybill_protocol::{Change, CommitRequest, GroupId, Request, TransactionId};
 use waybill_router::{Applied, RangeChoice, Result, Status};
 
 use crate::client::*;
@@ -20,7 +20,9 @@ fn a_write_that_only_its_router_and_a_lost_group_knew_of_is_not_called_aborted()
         let mut cluster = Cluster::with_stock();
         let others = [G0, G1, GroupId::CATALOG];
         others.into_iter().for_each(|group| cluster.lose_primary(group));
-        cluster.lose(|_, it| if matches!(it, Request::Claim(_)) { Lose::Request } else { Lose::Nothing });
+        cluster.lose(|_, it| {
+            if matches!(it, Request::Commit(CommitRequest::Claim(_))) { Lose::Request } else { Lose::Nothing }
+        });
         send(&mut cluster, router, id(1), 2).unwrap();
         cluster.form_again(G2);
         others.into_iter().for_each(|group| cluster.elect(group));
@@ -41,7 +43,9 @@ fn a_write_that_goes_on_without_its_claim_replicas_after_a_loss_is_not_made_old_
     let mut cluster = Cluster::with_stock();
     cluster.form_again(G2);
     accept_loss_of(&mut cluster, G2);
-    cluster.lose(|_, it| if matches!(it, Request::Claim(_)) { Lose::Request } else { Lose::Nothing });
+    cluster.lose(
+        |_, it| if matches!(it, Request::Commit(CommitRequest::Claim(_))) { Lose::Request } else { Lose::Nothing },
+    );
     send(&mut cluster, 0, TransactionId { number: 2, ..id(1) }, 0).unwrap();
     cluster.heal();
     cluster.pass(2000);

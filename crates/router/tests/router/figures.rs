@@ -1,7 +1,7 @@
 //! The figures of collections and databases are those of one moment.
 
 use bson::rawdoc;
-use waybill_protocol::{Request, Yield};
+use waybill_protocol::{DefinitionRequest, Request, Yield};
 use waybill_router::*;
 
 use crate::client::*;
@@ -26,8 +26,10 @@ fn start_figures(
     figures
 }
 
-const ROUNDS: [fn(&Request) -> bool; 2] =
-    [|request| matches!(request, Request::Tally(_)), |request| matches!(request, Request::TallyAt { .. })];
+const ROUNDS: [fn(&Request) -> bool; 2] = [
+    |request| matches!(request, Request::Definition(DefinitionRequest::TallyNow(_))),
+    |request| matches!(request, Request::Definition(DefinitionRequest::TallyAt(_))),
+];
 
 fn has_read_documents(cluster: &Cluster) -> bool {
     cluster.requests.iter().any(|(_, it)| matches!(it, Request::Read(read) if matches!(read.yields, Yield::Stored)))

@@ -2,7 +2,7 @@
 
 use bson::{RawArrayBuf, RawDocumentBuf, rawdoc};
 use waybill_catalog::Route;
-use waybill_protocol::{ReadTime, Request, Yield};
+use waybill_protocol::{ClusterRequest, DefinitionRequest, GlobalRequest, ReadTime, Request, Yield};
 use waybill_router::*;
 
 use crate::client::*;
@@ -58,7 +58,7 @@ fn a_transaction_looks_for_its_own_entries_only_where_an_index_shard_proves_that
     });
     assert_eq!(numbers(&found.unwrap().documents, "_id"), [9]);
     let is_fresh = cluster.requests.iter().filter_map(|(_, request)| match request {
-        Request::LookUp(lookup) => Some(matches!(lookup.time, ReadTime::Fresh { .. })),
+        Request::Global(GlobalRequest::Lookup(lookup)) => Some(matches!(lookup.time, ReadTime::Fresh { .. })),
         _ => None,
     });
     assert_eq!(is_fresh.collect::<Vec<_>>(), [true; 3]);
@@ -68,7 +68,7 @@ fn a_transaction_looks_for_its_own_entries_only_where_an_index_shard_proves_that
 fn entries_that_were_made_to_collide_in_a_fast_hash_are_both_posted() {
     let mut cluster = with_orders();
     let seed = cluster.requests.iter().find_map(|(_, request)| match request {
-        Request::Post(post) => Some(u64::from(post.collection.id.0)),
+        Request::Global(GlobalRequest::Post(post)) => Some(u64::from(post.collection.id.0)),
         _ => None,
     });
     // Where its input is the same as its published secret plus its seed, xxh3 multiplies the next word by zero.
@@ -111,7 +111,7 @@ fn removing_an_index_shard_copies_only_its_entries_and_reads_no_document() {
         |request: &Request| matches!(request, Request::Read(read) if matches!(read.yields, Yield::Projected(_)));
     assert!(!cluster.requests.iter().any(|(_, request)| is_scan(request)));
     let posted = cluster.requests.iter().flat_map(|(_, request)| match request {
-        Request::Post(post) => &post.postings[..],
+        Request::Global(GlobalRequest::Post(post)) => &post.postings[..],
         _ => &[],
     });
     let posted: std::collections::BTreeSet<_> = posted.collect();
@@ -142,7 +142,10 @@ fn a_query_takes_as_few_requests_at_300_groups_as_at_60() {
         for (query, rows, requests_max) in [(page, 20, 3 + 22), (find(rawdoc! { "customer": 0 }), 3, 3 + 3)] {
             cluster.requests.clear();
             assert_eq!(cluster.run(0, async |client| client.find(query).await).unwrap().len(), rows);
-            let asked = cluster.requests.iter().filter(|(_, it)| matches!(it, Request::Read(_) | Request::LookUp(_)));
+            let asked = cluster
+                .requests
+                .iter()
+                .filter(|(_, it)| matches!(it, Request::Read(_) | Request::Global(GlobalRequest::Lookup(_))));
             let requests = asked.count();
             println!("{groups} groups, {rows} rows: {requests} requests");
             assert!(requests <= requests_max);
@@ -169,7 +172,7 @@ fn create_costly_index(cluster: &mut Cluster) {
 
 fn assert_posted_without_freezing(cluster: &Cluster) {
     let posted = cluster.requests.iter().flat_map(|(_, request)| match request {
-        Request::Post(post) => &post.postings[..],
+        Request::Global(GlobalRequest::Post(post)) => &post.postings[..],
         _ => &[],
     });
     assert_eq!(posted.collect::<std::collections::BTreeSet<_>>().len(), 40);
@@ -204,7 +207,7 @@ fn a_fill_whose_router_died_goes_on_from_where_it_was() {
     cluster.run(0, async |client| client.write_all(orders, false).await).unwrap();
     let posted = |cluster: &Cluster| -> Vec<_> {
         let postings = cluster.requests.iter().flat_map(|(_, request)| match request {
-            Request::Post(post) => &post.postings[..],
+            Request::Global(GlobalRequest::Post(post)) => &post.postings[..],
             _ => &[],
         });
         postings.cloned().collect()
@@ -260,7 +263,12 @@ fn an_index_shard_that_was_formed_again_hides_no_document_of_another_group() {
         }
     };
     find_each(&mut cluster);
-    assert!(cluster.requests.iter().any(|(group, request)| *group == G1 && matches!(request, Request::LookUp(_))));
+    assert!(
+        cluster
+            .requests
+            .iter()
+            .any(|(group, request)| *group == G1 && matches!(request, Request::Global(GlobalRequest::Lookup(_))))
+    );
     cluster.form_again(G1);
     cluster.run(1, async |client| client.begin().await?.add_group_again("g1", vec!["g1".into()]).await).unwrap();
     find_each(&mut cluster);
@@ -278,7 +286,7 @@ fn nor_does_one_that_is_still_joining() {
         create_index(&mut cluster, rawdoc! { "customer": 1 });
         let mut is_told = false;
         cluster.lose(move |to, request| {
-            let tells = to == G1 && matches!(request, Request::Install(_));
+            let tells = to == G1 && matches!(request, Request::Definition(DefinitionRequest::Install(_)));
             is_told |= tells;
             if is_told && (marks_ticket(request) || tells && !is_decided) { Lose::Request } else { Lose::Nothing }
         });
@@ -287,7 +295,9 @@ fn nor_does_one_that_is_still_joining() {
         assert!(!renaming.is_done());
         cluster.kill_router(0);
         cluster.form_again(G1);
-        cluster.lose(|_, it| if matches!(it, Request::Enrol(_)) { Lose::Request } else { Lose::Nothing });
+        cluster.lose(|_, it| {
+            if matches!(it, Request::Cluster(ClusterRequest::Enrol(_))) { Lose::Request } else { Lose::Nothing }
+        });
         cluster.start(1, async |client| client.begin().await?.add_group_again("g1", vec!["g1".into()]).await);
         cluster.pass(3000);
         if !is_decided {

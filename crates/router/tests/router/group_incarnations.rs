@@ -7,7 +7,7 @@ use std::time::Duration;
 use bson::rawdoc;
 use waybill_catalog::{SystemCollection, View};
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Request, Transfer};
+use waybill_protocol::{ClusterRequest, CommitRequest, DefinitionRequest, GroupId, Request, Transfer};
 use waybill_router::{HoldPoint, Mode, RangeChoice, RemovalState, Result, Status, ViewChange, WriteOp};
 use waybill_storage::Table;
 
@@ -99,7 +99,7 @@ fn nor_is_it_given_a_definition_that_a_paused_router_had_for_its_predecessor() {
     let is_sent = Rc::new(Cell::new(false));
     let noting = is_sent.clone();
     cluster.lose(move |group, request| match request {
-        Request::Install(_) if group == G0 && !noting.replace(true) => Lose::Request,
+        Request::Definition(DefinitionRequest::Install(_)) if group == G0 && !noting.replace(true) => Lose::Request,
         _ => Lose::Nothing,
     });
     let writing = cluster.start(1, async |client| client.write(insert(rawdoc! { "_id": 10 })).await);
@@ -228,7 +228,7 @@ fn with_group_left_joining() -> Cluster {
     let mut cluster = Cluster::with_balancer(1, Some(Duration::from_secs(1)));
     fill(&mut cluster);
     cluster.start_group(G1);
-    let is_enrolment = |request: &Request| matches!(request, Request::Enrol(_));
+    let is_enrolment = |request: &Request| matches!(request, Request::Cluster(ClusterRequest::Enrol(_)));
     let mut enrolments = 0;
     cluster.lose(move |_, request| {
         enrolments += usize::from(is_enrolment(request));
@@ -407,7 +407,9 @@ fn a_transaction_that_was_reported_aborted_does_not_commit_in_a_successor_that_i
     cluster.run(0, async |it| it.in_transaction(id(1)).find(find(rawdoc! { "site": 0 })).await).unwrap();
     assert_eq!(cluster.status(1, id(1)), Status::Aborted);
     cluster.form_again(G2);
-    cluster.lose(|to, it| if to == G2 && matches!(it, Request::Poll { .. }) { Lose::Request } else { Lose::Nothing });
+    cluster.lose(|to, it| {
+        if to == G2 && matches!(it, Request::Commit(CommitRequest::Poll(_))) { Lose::Request } else { Lose::Nothing }
+    });
     let adding = cluster.start(2, async |it| it.begin().await?.add_group_again("g2", vec!["g2".into()]).await);
     cluster.pass(3000);
     let committed = [1, 2].map(|session| {
@@ -448,7 +450,9 @@ fn a_stale_definition_that_a_stalled_move_gives_a_successor_misleads_no_router()
 
 /// The successor is listed, and is not told which IDs were reported aborted.
 fn leave_successor_joining(cluster: &mut Cluster) -> Pending<Result<()>> {
-    cluster.lose(|to, it| if to == G2 && matches!(it, Request::Poll { .. }) { Lose::Request } else { Lose::Nothing });
+    cluster.lose(|to, it| {
+        if to == G2 && matches!(it, Request::Commit(CommitRequest::Poll(_))) { Lose::Request } else { Lose::Nothing }
+    });
     let adding = cluster.start(2, async |it| it.begin().await?.add_group_again("g2", vec!["g2".into()]).await);
     cluster.pass(3000);
     adding
@@ -595,8 +599,8 @@ fn nor_on_the_word_of_a_group_that_is_removed_while_it_is_asked() {
     let is_asked = Rc::new(Cell::new(false));
     let noted = is_asked.clone();
     cluster.lose(move |_, it| {
-        noted.set(noted.get() || matches!(it, Request::Probe(_)));
-        if matches!(it, Request::Probe(_)) { Lose::Request } else { Lose::Nothing }
+        noted.set(noted.get() || matches!(it, Request::Definition(DefinitionRequest::Probe(_))));
+        if matches!(it, Request::Definition(DefinitionRequest::Probe(_))) { Lose::Request } else { Lose::Nothing }
     });
     cluster.pass_until(|_| is_asked.get());
     while cluster.run(1, async |it| it.begin().await?.remove_group("g2").await).unwrap().state
@@ -643,7 +647,13 @@ fn but_it_still_tells_a_recipient_of_a_drop() {
     cluster.start(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await);
     cluster.pass_until(|_| mover.parked(HoldPoint::MoveCopying) == 1);
     cluster.kill_router(0);
-    cluster.lose(|to, it| if to == G1 && matches!(it, Request::Install(_)) { Lose::Request } else { Lose::Nothing });
+    cluster.lose(|to, it| {
+        if to == G1 && matches!(it, Request::Definition(DefinitionRequest::Install(_))) {
+            Lose::Request
+        } else {
+            Lose::Nothing
+        }
+    });
     cluster.run(1, async |it| it.begin().await?.drop_collection(STOCK).await).unwrap();
     cluster.kill_router(1);
     cluster.heal();
@@ -729,7 +739,9 @@ fn a_write_that_was_reported_aborted_misses_no_collection_in_a_group_that_is_joi
     let mut cluster = Cluster::new(2);
     assert_eq!(cluster.status(1, id(1)), Status::Aborted);
     cluster.start_group(G2);
-    cluster.lose(|to, it| if to == G2 && matches!(it, Request::Poll { .. }) { Lose::Request } else { Lose::Nothing });
+    cluster.lose(|to, it| {
+        if to == G2 && matches!(it, Request::Commit(CommitRequest::Poll(_))) { Lose::Request } else { Lose::Nothing }
+    });
     let adding = cluster.start(2, async |it| it.begin().await?.add_group("g2", vec!["g2".into()]).await);
     cluster.pass(500);
     cluster.run(0, async |it| it.retryable(id(2)).write(add(0, 1)).await).unwrap();
@@ -760,8 +772,8 @@ fn a_global_index_is_not_copied_from_a_successor_that_is_joining() {
     cluster.run(0, index).unwrap();
     cluster.run(0, move_last("g0")).unwrap();
     cluster.lose(|_, it| match it {
-        Request::Transfer(step) if matches!(**step, Transfer::HandOver { .. }) => Lose::Request,
-        Request::Enrol(_) => Lose::Request,
+        Request::Transfer(step) if matches!(**step, Transfer::HandOver(_)) => Lose::Request,
+        Request::Cluster(ClusterRequest::Enrol(_)) => Lose::Request,
         _ => Lose::Nothing,
     });
     cluster.start(1, move_last("g1"));

@@ -230,7 +230,7 @@ fn a_move_goes_on_if_its_donor_is_removed_before_it_has_answered() {
     let mut cluster = Cluster::with_balancer(3, Some(std::time::Duration::from_secs(1))).split_by_site();
     let first = OnceCell::new();
     cluster.lose(move |group, request| {
-        let is_held = group == G1 && matches!(request, Request::Transfer(_));
+        let is_held = group == G1 && matches!(request, Request::Transfer(_) | Request::Records(_));
         if is_held && first.set(()).is_ok() { Lose::Request } else { Lose::Nothing }
     });
     let range = RangeChoice::Holding(bytes(rawdoc! { "site": 1 }));

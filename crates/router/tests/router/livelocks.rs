@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::Code;
-use waybill_protocol::{Change, GroupId, Image, Request, TransactionId, Transfer, Write};
+use waybill_protocol::{
+    Change, CommitRequest, DefinitionRequest, GroupId, Image, Request, TransactionId, Transfer, Write,
+};
 use waybill_router::*;
 
 use crate::client::*;
@@ -266,9 +268,13 @@ fn nor_while_its_search_waits_for_a_transaction_that_is_prepared_with_an_electin
     for job in 10..13 {
         cluster.pass(1800);
         if job == 12 {
-            cluster.lose(
-                |to, it| if to == G2 && !matches!(it, Request::Claim(_)) { Lose::Request } else { Lose::Nothing },
-            );
+            cluster.lose(|to, it| {
+                if to == G2 && !matches!(it, Request::Commit(CommitRequest::Claim(_))) {
+                    Lose::Request
+                } else {
+                    Lose::Nothing
+                }
+            });
             cluster.start(1, async |client| client.worker.commit_transaction(id(20), None, None).await);
             cluster.pass(50);
         }
@@ -535,7 +541,9 @@ fn two_moves_that_keep_trying_take_each_others_turn_ever_more_seldom() {
     cluster.add_group(3);
     cluster.write_in(1, id(1), vec![add(0, 1), add(1, 1), add(2, 1)]).unwrap();
     cluster.lose(|to, it| match it {
-        Request::Prepare(_) | Request::Poll { .. } if to == G1 => Lose::Request,
+        Request::Commit(CommitRequest::Prepare(_)) | Request::Commit(CommitRequest::Poll(_)) if to == G1 => {
+            Lose::Request
+        }
         _ => Lose::Nothing,
     });
     cluster.start(1, async |client| client.worker.commit_transaction(id(1), None, None).await);
@@ -544,7 +552,7 @@ fn two_moves_that_keep_trying_take_each_others_turn_ever_more_seldom() {
         let asked = cluster.requests.len();
         cluster.pass(milliseconds);
         let versions = cluster.requests[asked..].iter().filter_map(|(_, request)| match request {
-            Request::Install(install) => Some(install.collection.version),
+            Request::Definition(DefinitionRequest::Install(install)) => Some(install.collection.version),
             _ => None,
         });
         BTreeSet::from_iter(versions).len()
@@ -569,9 +577,9 @@ fn a_long_pause_ends_once_it_gains_nothing() {
             return Lose::Nothing;
         };
         match **transfer {
-            Transfer::Pause { .. } => _ = (pauses.update(|it| it + 1), renewals.take()),
-            Transfer::Prolong { .. } => renewals.update(|it| it + 1),
-            Transfer::HandOver { .. } => handovers.update(|it| it + 1),
+            Transfer::Pause(_) => _ = (pauses.update(|it| it + 1), renewals.take()),
+            Transfer::Prolong(_) => renewals.update(|it| it + 1),
+            Transfer::HandOver(_) => handovers.update(|it| it + 1),
             _ => {}
         }
         Lose::Nothing

@@ -8,7 +8,8 @@ use bson::rawdoc;
 use waybill_catalog::SystemCollection;
 use waybill_document::Code;
 use waybill_protocol::{
-    AbortReason, Decision, Document, GroupId, PrecommitRecord, Request, SessionId, TransactionId, WriteScope,
+    AbortReason, CommitRequest, Decision, Document, GroupId, PrecommitRecord, Request, SessionId, TransactionId,
+    WriteScope, request,
 };
 use waybill_router::{Advice, Inquiry, Mode, RangeChoice, RecoveryToken, Sought, Status, WriteOp};
 
@@ -23,7 +24,9 @@ fn with_open_transaction() -> (Cluster, RecoveryToken) {
 }
 
 fn lose_decisions(cluster: &mut Cluster) {
-    cluster.lose(|_, it| if matches!(it, Request::Decide { .. }) { Lose::Request } else { Lose::Nothing });
+    cluster.lose(
+        |_, it| if matches!(it, Request::Commit(CommitRequest::Decide(_))) { Lose::Request } else { Lose::Nothing },
+    );
 }
 
 pub(crate) fn accept_loss_of(cluster: &mut Cluster, group: GroupId) {
@@ -63,7 +66,10 @@ fn a_paused_router_agrees_with_the_others_wherever_its_commit_loses_a_group() {
     for (is_refused, settles_first) in [(false, false), (false, true), (true, false), (true, true)] {
         for steps in 0..8 {
             let (mut cluster, _) = with_open_transaction();
-            is_refused.then(|| cluster.deliver_again(G2, Request::Poll { id: id(1), attempt: None }));
+            is_refused.then(|| {
+                cluster
+                    .deliver_again(G2, Request::Commit(CommitRequest::Poll(request::Poll { id: id(1), attempt: None })))
+            });
             let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
             cluster.pass(steps);
             cluster.paused = Some(0);
@@ -90,24 +96,31 @@ fn a_paused_router_agrees_with_the_others_wherever_its_commit_loses_a_group() {
 fn a_late_decision_does_not_reach_just_one_of_the_groups_that_are_left() {
     for (is_refused, is_late_commit) in [(false, false), (true, false), (true, true)] {
         let (mut cluster, _) = with_open_transaction();
-        is_refused.then(|| cluster.deliver_again(G2, Request::Poll { id: id(1), attempt: None }));
+        is_refused.then(|| {
+            cluster.deliver_again(G2, Request::Commit(CommitRequest::Poll(request::Poll { id: id(1), attempt: None })))
+        });
         lose_decisions(&mut cluster);
         assert_eq!(cluster.commit(0, id(1), None).is_err(), is_refused);
         cluster.kill_router(0);
         cluster.form_again(G2);
-        let is_held_up = |it: &Request| matches!(it, Request::Decide { .. } | Request::DecideWithout { .. });
+        let is_held_up = |it: &Request| {
+            matches!(it, Request::Commit(CommitRequest::Decide(_)) | Request::Commit(CommitRequest::DecideWithout(_)))
+        };
         cluster.lose(move |to, it| if to == G1 && is_held_up(it) { Lose::Request } else { Lose::Nothing });
         accept_loss_of(&mut cluster, G2);
         let decided = |cluster: &Cluster| {
             cluster.requests.iter().find_map(|(_, it)| match it {
-                Request::DecideWithout { attempt, .. } => Some(*attempt),
+                Request::Commit(CommitRequest::DecideWithout(request::DecideWithout { attempt, .. })) => Some(*attempt),
                 _ => None,
             })
         };
         cluster.pass_until(|cluster| decided(cluster).is_some());
         let decision =
             if is_late_commit { Decision::Commit(cluster.worker(1).cluster_time()) } else { Decision::Abort };
-        cluster.deliver_again(G1, Request::Decide { attempt: decided(&cluster).unwrap(), decision });
+        cluster.deliver_again(
+            G1,
+            Request::Commit(CommitRequest::Decide(request::Decide { attempt: decided(&cluster).unwrap(), decision })),
+        );
         cluster.heal();
         assert_eq!(cluster.counts(), [i32::from(!is_refused); 2]);
     }
@@ -178,7 +191,9 @@ fn a_commit_that_is_repeated_with_an_early_token_is_told_the_truth() {
         let mut cluster = Cluster::with_stock();
         let token = cluster.write_in(0, id(1), vec![add(2, 1)]).unwrap();
         cluster.write_in(0, id(1), vec![add(0, 1), add(1, 1)]).unwrap();
-        is_refused.then(|| cluster.deliver_again(G2, Request::Poll { id: id(1), attempt: None }));
+        is_refused.then(|| {
+            cluster.deliver_again(G2, Request::Commit(CommitRequest::Poll(request::Poll { id: id(1), attempt: None })))
+        });
         lose_decisions(&mut cluster);
         let brought = Some(token.clone());
         cluster.start(0, async |it| it.worker.commit_transaction(id(1), brought, None).await);
@@ -224,13 +239,16 @@ fn shared_increments_have_one_fate_and_one_time_wherever_a_group_is_lost() {
         }
         let deaf = draw(4);
         cluster.lose(move |to, it| match it {
-            Request::Decide { .. } if deaf >> to.0.min(2) & 1 == 1 || to == G2 => Lose::Request,
+            Request::Commit(CommitRequest::Decide(_)) if deaf >> to.0.min(2) & 1 == 1 || to == G2 => Lose::Request,
             _ => Lose::Nothing,
         });
         let mut commits = Vec::new();
         for session in sessions.clone() {
             if draw(5) == 0 {
-                cluster.deliver_again([G0, G1, G2][draw(3) as usize], Request::Poll { id: id(session), attempt: None });
+                cluster.deliver_again(
+                    [G0, G1, G2][draw(3) as usize],
+                    Request::Commit(CommitRequest::Poll(request::Poll { id: id(session), attempt: None })),
+                );
             }
             commits.push(cluster.start(0, async move |it| it.worker.commit_transaction(id(session), None, None).await));
             cluster.pass(draw(4));
@@ -339,8 +357,8 @@ fn a_transaction_that_its_lost_group_had_dropped_before_a_move_commits_nowhere()
         let mut cluster = Cluster::with_stock();
         cluster.write_in(0, id(1), vec![add(0, 1), add(2, 1)]).unwrap();
         let is_held_up = |to, it: &Request| match it {
-            Request::Prepare(_) => to == G2,
-            _ => matches!(it, Request::Poll { .. }),
+            Request::Commit(CommitRequest::Prepare(_)) => to == G2,
+            _ => matches!(it, Request::Commit(CommitRequest::Poll(_))),
         };
         cluster.lose(move |to, it| if is_held_up(to, it) { Lose::Request } else { Lose::Nothing });
         moves_first.then(|| move_site(&mut cluster, 2, "g1"));
@@ -362,9 +380,13 @@ fn an_acknowledged_transaction_commits_whenever_its_lost_group_gave_a_range_away
     for moves_at in 0..4 {
         let mut cluster = Cluster::with_stock();
         cluster.run(0, async |it| it.begin().await?.split(STOCK, bytes(rawdoc! { "site": 3 })).await).unwrap();
-        cluster.lose(
-            |to, it| if to == G0 && matches!(it, Request::Decide { .. }) { Lose::Request } else { Lose::Nothing },
-        );
+        cluster.lose(|to, it| {
+            if to == G0 && matches!(it, Request::Commit(CommitRequest::Decide(_))) {
+                Lose::Request
+            } else {
+                Lose::Nothing
+            }
+        });
         (moves_at == 0).then(|| move_site(&mut cluster, 3, "g1"));
         cluster.write_in(0, id(1), vec![add(0, 1), add(2, 1)]).unwrap();
         (moves_at == 1).then(|| move_site(&mut cluster, 3, "g1"));
@@ -394,7 +416,7 @@ fn a_change_of_shard_key_that_its_lost_group_had_refused_commits_nowhere() {
     for (later_site, is_left) in [(1, &[1][..]), (2, &[])] {
         let mut cluster = Cluster::with_stock();
         cluster.write_in(0, id(1), vec![send_to_site(2, 0)]).unwrap();
-        cluster.deliver_again(G2, Request::Poll { id: id(1), attempt: None });
+        cluster.deliver_again(G2, Request::Commit(CommitRequest::Poll(request::Poll { id: id(1), attempt: None })));
         lose_decisions(&mut cluster);
         cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
         cluster.pass(50);
@@ -431,8 +453,14 @@ fn a_change_of_shard_key_is_precommitted_in_all_that_are_left_before_it_commits_
     let mut cluster = Cluster::with_stock();
     cluster.write_in(0, id(1), vec![add(0, 1), send_to_site(2, 1)]).unwrap();
     cluster.lose(|to, it| match it {
-        Request::Precommit { lost, .. } if lost.is_empty() && to != G0 => Lose::Request,
-        Request::DecideWithout { lost, .. } if lost.len() == 1 && to == G1 => Lose::Request,
+        Request::Commit(CommitRequest::Precommit(request::Precommit { lost, .. })) if lost.is_empty() && to != G0 => {
+            Lose::Request
+        }
+        Request::Commit(CommitRequest::DecideWithout(request::DecideWithout { lost, .. }))
+            if lost.len() == 1 && to == G1 =>
+        {
+            Lose::Request
+        }
         _ => Lose::Nothing,
     });
     let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
@@ -441,7 +469,9 @@ fn a_change_of_shard_key_is_precommitted_in_all_that_are_left_before_it_commits_
     cluster.kill_router(0);
     cluster.form_again(G2);
     accept_loss_of(&mut cluster, G2);
-    cluster.pass_until(|it| it.requests.iter().any(|(_, it)| matches!(it, Request::DecideWithout { .. })));
+    cluster.pass_until(|it| {
+        it.requests.iter().any(|(_, it)| matches!(it, Request::Commit(CommitRequest::DecideWithout(_))))
+    });
     cluster.pass(50);
     assert_eq!(cluster.status(2, id(1)), Status::Committed);
     cluster.form_again(G0);
@@ -456,29 +486,35 @@ fn a_late_request_to_precommit_does_not_undo_an_abort() {
     let mut cluster = Cluster::with_stock();
     cluster.write_in(0, id(1), vec![add(2, 1), send_to_site(1, 0)]).unwrap();
     cluster.lose(|to, it| match it {
-        Request::Precommit { .. } => Lose::Request,
-        Request::DecideWithout { lost, .. } if lost.len() == 1 && to == G0 => Lose::Request,
+        Request::Commit(CommitRequest::Precommit(_)) => Lose::Request,
+        Request::Commit(CommitRequest::DecideWithout(request::DecideWithout { lost, .. }))
+            if lost.len() == 1 && to == G0 =>
+        {
+            Lose::Request
+        }
         _ => Lose::Nothing,
     });
     cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
     cluster.pass(50);
     let late = cluster.requests.iter().rev().find_map(|(_, it)| match it {
-        Request::Prepare(prepare) => {
+        Request::Commit(CommitRequest::Prepare(prepare)) => {
             let (attempt, time) = (prepare.participation.attempt, prepare.snapshot.after(Duration::from_millis(50)));
-            Some(Request::Precommit {
+            Some(Request::Commit(CommitRequest::Precommit(request::Precommit {
                 id: id(1),
                 attempt,
                 lost: [].into(),
                 precommit_record: PrecommitRecord::At(time),
                 time,
-            })
+            })))
         }
         _ => None,
     });
     cluster.kill_router(0);
     cluster.form_again(G2);
     accept_loss_of(&mut cluster, G2);
-    cluster.pass_until(|it| it.requests.iter().any(|(_, it)| matches!(it, Request::DecideWithout { .. })));
+    cluster.pass_until(|it| {
+        it.requests.iter().any(|(_, it)| matches!(it, Request::Commit(CommitRequest::DecideWithout(_))))
+    });
     cluster.pass(50);
     assert_eq!(cluster.run(1, async |it| it.write(add(1, 1)).await).unwrap().modified, 1);
     cluster.deliver_again(G0, late.unwrap());
@@ -520,7 +556,8 @@ fn a_change_of_shard_key_has_one_fate_wherever_its_router_and_its_primaries_fail
             cluster.write_in(0, id(1), vec![send_to_site(2, 0)]).unwrap();
             let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
             cluster.pass(steps);
-            let was_prepared = cluster.requests.iter().any(|(_, it)| matches!(it, Request::Precommit { .. }));
+            let was_prepared =
+                cluster.requests.iter().any(|(_, it)| matches!(it, Request::Commit(CommitRequest::Precommit(_))));
             cluster.paused = Some(0);
             dies.then(|| cluster.kill_router(0));
             electing.iter().for_each(|&group| cluster.elect(group));
@@ -529,7 +566,10 @@ fn a_change_of_shard_key_has_one_fate_wherever_its_router_and_its_primaries_fail
             assert!(has_committed || !was_prepared, "after {steps} steps");
             for group in [G0, G2].into_iter().filter(|_| has_committed) {
                 assert!(
-                    cluster.requests.iter().any(|(to, it)| *to == group && matches!(it, Request::Precommit { .. }))
+                    cluster
+                        .requests
+                        .iter()
+                        .any(|(to, it)| *to == group && matches!(it, Request::Commit(CommitRequest::Precommit(_))))
                 );
             }
             cluster.paused = None;
@@ -549,7 +589,9 @@ fn an_acknowledged_change_of_shard_key_outlives_a_precommit_record_that_vouching
     for loses_group in [false, true] {
         let mut cluster = Cluster::with_stock();
         cluster.write_in(0, id(1), vec![add(1, 1), send_to_site(2, 0)]).unwrap();
-        cluster.lose(|_, it| if matches!(it, Request::Precommit { .. }) { Lose::Request } else { Lose::Nothing });
+        cluster.lose(|_, it| {
+            if matches!(it, Request::Commit(CommitRequest::Precommit(_))) { Lose::Request } else { Lose::Nothing }
+        });
         cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
         cluster.pass(50);
         let not_precommitted = cluster.store_of(G0);
@@ -736,7 +778,9 @@ fn nor_is_a_repeat_that_the_lost_group_would_have_refused() {
     let send = async |it: Client| it.retryable(with_home(2, 1)).write(add_without_key()).await;
     cluster.run(0, send).unwrap();
     cluster.pass(50);
-    let is_held_up = |it: &Request| matches!(it, Request::Prepare(_) | Request::Poll { .. });
+    let is_held_up = |it: &Request| {
+        matches!(it, Request::Commit(CommitRequest::Prepare(_)) | Request::Commit(CommitRequest::Poll(_)))
+    };
     cluster.lose(move |to, it| if to == G2 && is_held_up(it) { Lose::Request } else { Lose::Nothing });
     cluster.start(0, send);
     cluster.pass(50);
@@ -780,7 +824,9 @@ fn what_may_have_committed_only_in_a_lost_group_is_not_called_aborted() {
 fn nor_by_the_router_that_was_waiting_for_its_vote() {
     let mut cluster = Cluster::with_stock();
     cluster.write_in(0, id(1), vec![add(2, 1)]).unwrap();
-    cluster.lose(|_, it| if matches!(it, Request::Prepare(_)) { Lose::Reply } else { Lose::Nothing });
+    cluster.lose(
+        |_, it| if matches!(it, Request::Commit(CommitRequest::Prepare(_))) { Lose::Reply } else { Lose::Nothing },
+    );
     let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
     cluster.pass(50);
     cluster.paused = Some(0);
@@ -819,7 +865,9 @@ fn a_write_commits_however_slowly_its_receipts_group_votes() {
 fn a_commit_whose_first_voter_is_electing_loses_its_locks_in_the_other_groups() {
     for is_a_write in [false, true] {
         let mut cluster = Cluster::with_stock();
-        cluster.lose(|_, it| if matches!(it, Request::Prepare(_)) { Lose::Request } else { Lose::Nothing });
+        cluster.lose(|_, it| {
+            if matches!(it, Request::Commit(CommitRequest::Prepare(_))) { Lose::Request } else { Lose::Nothing }
+        });
         let committing = if is_a_write {
             cluster.start(0, async |it| it.retryable(with_home(2, 1)).write(add_without_key()).await.map(drop))
         } else {
@@ -850,7 +898,9 @@ fn another_use_of_its_number_is_not_taken_for_a_transactions_commit() {
             accept_loss_of(&mut cluster, G2);
         }
         cluster.write_in(0, id(1), vec![add(0, 1), insert(rawdoc! { "_id": 3, "site": 2, "count": 7 })]).unwrap();
-        cluster.lose(|_, it| if matches!(it, Request::Claim(_)) { Lose::Request } else { Lose::Nothing });
+        cluster.lose(|_, it| {
+            if matches!(it, Request::Commit(CommitRequest::Claim(_))) { Lose::Request } else { Lose::Nothing }
+        });
         let other = insert(rawdoc! { "_id": 4, "site": 2, "count": 8 });
         cluster.run(1, async |it| it.retryable(id(1)).write(other).await).unwrap();
         cluster.heal();
@@ -871,8 +921,8 @@ fn a_commit_that_only_a_prepare_without_writes_outlives_is_not_called_aborted() 
         cluster.write_in(0, id(2), vec![insert(rawdoc! { "_id": 3, "site": 2, "count": 1 })]).unwrap();
         let (id, token) = if has_early_token { (id(2), early) } else { (id(1), both) };
         cluster.lose(|to, it| match it {
-            Request::Prepare(_) if to == G2 => Lose::Reply,
-            Request::Decide { .. } if to != G2 => Lose::Request,
+            Request::Commit(CommitRequest::Prepare(_)) if to == G2 => Lose::Reply,
+            Request::Commit(CommitRequest::Decide(_)) if to != G2 => Lose::Request,
             _ => Lose::Nothing,
         });
         let brought = Some(token.clone());
@@ -905,7 +955,7 @@ fn a_commit_that_only_a_prepare_without_writes_outlives_is_not_called_aborted() 
 fn but_it_is_if_a_group_that_is_left_refused_it() {
     let mut cluster = Cluster::with_stock();
     cluster.write_in(0, id(1), vec![add(0, 0), add(1, 1), add(2, 1)]).unwrap();
-    cluster.deliver_again(G1, Request::Poll { id: id(1), attempt: None });
+    cluster.deliver_again(G1, Request::Commit(CommitRequest::Poll(request::Poll { id: id(1), attempt: None })));
     lose_decisions(&mut cluster);
     cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
     cluster.pass(50);
@@ -924,7 +974,9 @@ fn a_write_that_went_on_without_its_claim_replicas_is_not_applied_again() {
             let mut cluster = Cluster::with_stock();
             let send = async |it: Client| it.retryable(with_home(2, 1)).write(add_without_key()).await;
             (first_in != "g0").then(|| move_site(&mut cluster, 0, first_in));
-            cluster.lose(|_, it| if matches!(it, Request::Claim(_)) { Lose::Request } else { Lose::Nothing });
+            cluster.lose(|_, it| {
+                if matches!(it, Request::Commit(CommitRequest::Claim(_))) { Lose::Request } else { Lose::Nothing }
+            });
             cluster.run(0, send).unwrap();
             (first_in != then_in).then(|| move_site(&mut cluster, 0, then_in));
             cluster.pass(50);
@@ -952,12 +1004,15 @@ fn nor_is_one_that_was_first_applied_by_a_late_retry() {
         let rekey = update(anywhere, rawdoc! { "$set": { "site": 1 }, "$inc": { "count": 1 } }, false, false);
         it.retryable(with_home(2, 1)).write(rekey).await
     };
-    let unseated = |it: &Request| if matches!(it, Request::Claim(_)) { Lose::Request } else { Lose::Nothing };
-    cluster
-        .lose(move |to, it| if to == G0 && matches!(it, Request::Prepare(_)) { Lose::Request } else { unseated(it) });
+    let unseated = |it: &Request| {
+        if matches!(it, Request::Commit(CommitRequest::Claim(_))) { Lose::Request } else { Lose::Nothing }
+    };
+    cluster.lose(move |to, it| {
+        if to == G0 && matches!(it, Request::Commit(CommitRequest::Prepare(_))) { Lose::Request } else { unseated(it) }
+    });
     cluster.start(0, send);
     cluster.pass(1000);
-    let is_reached = |it: &Request| matches!(it, Request::Prepare(prepare) if prepare.receipt_elsewhere.is_some());
+    let is_reached = |it: &Request| matches!(it, Request::Commit(CommitRequest::Prepare(prepare)) if prepare.receipt_elsewhere.is_some());
     assert!(cluster.requests.iter().any(|(to, it)| *to == G1 && is_reached(it)));
     cluster.restart_router(0);
     cluster.lose(move |_, it| unseated(it));
@@ -986,7 +1041,8 @@ fn numbered(session: u32, number: u64) -> TransactionId {
 fn after_the_loss_of_most_claim_replicas_only_what_is_known_to_be_new_is_called_aborted() {
     for lost in [&[G0][..], &[G2, G1]] {
         let mut cluster = if lost.len() == 1 { Cluster::new(1) } else { Cluster::with_stock() };
-        let is_unheard = move |to, it: &Request| !lost.contains(&to) && matches!(it, Request::Claim(_));
+        let is_unheard =
+            move |to, it: &Request| !lost.contains(&to) && matches!(it, Request::Commit(CommitRequest::Claim(_)));
         cluster.lose(move |to, it| if is_unheard(to, it) { Lose::Request } else { Lose::Nothing });
         let token = begin(&mut cluster, numbered(1, 5));
         cluster.commit(0, numbered(1, 5), None).unwrap();
@@ -1051,7 +1107,9 @@ fn an_abort_with_a_token_does_not_make_a_lost_commit_look_new() {
 fn an_only_groups_successor_does_not_speak_for_the_vote_that_a_router_was_waiting_for() {
     let mut cluster = Cluster::new(1);
     begin(&mut cluster, id(1));
-    cluster.lose(|_, it| if matches!(it, Request::Prepare(_)) { Lose::Reply } else { Lose::Nothing });
+    cluster.lose(
+        |_, it| if matches!(it, Request::Commit(CommitRequest::Prepare(_))) { Lose::Reply } else { Lose::Nothing },
+    );
     let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
     cluster.pass(50);
     assert_eq!(cluster.status(1, id(1)), Status::Committed);
@@ -1062,7 +1120,7 @@ fn an_only_groups_successor_does_not_speak_for_the_vote_that_a_router_was_waitin
     assert_eq!(cluster.commit(0, id(1), None).unwrap_err().cause.code, Code::OutcomeUnknown);
 
     begin(&mut cluster, id(2));
-    cluster.deliver_again(G0, Request::Poll { id: id(2), attempt: None });
+    cluster.deliver_again(G0, Request::Commit(CommitRequest::Poll(request::Poll { id: id(2), attempt: None })));
     assert_eq!(cluster.commit(0, id(2), None).unwrap_err().advice, Advice::RerunTransaction);
     cluster.run(0, async |it| it.retryable(id(3)).write(add_without_key()).await).unwrap();
 }
@@ -1072,7 +1130,9 @@ fn an_only_groups_successor_does_not_speak_for_the_vote_that_a_router_was_waitin
 fn a_search_that_committed_only_in_a_lost_group_is_not_run_again() {
     for steps in 0..60 {
         let mut cluster = Cluster::with_stock();
-        cluster.lose(|_, it| if matches!(it, Request::Prepare(_)) { Lose::Reply } else { Lose::Nothing });
+        cluster.lose(|_, it| {
+            if matches!(it, Request::Commit(CommitRequest::Prepare(_))) { Lose::Reply } else { Lose::Nothing }
+        });
         let write = update(rawdoc! { "_id": 2 }, rawdoc! { "$inc": { "count": 1 } }, false, false);
         let writing = cluster.start(0, async |it| it.write(write).await);
         cluster.pass(50);
@@ -1132,8 +1192,8 @@ fn a_transaction_whose_deferred_write_a_move_has_left_behind_commits_nowhere() {
     cluster.run(1, async |it| it.write(add(2, 10)).await).unwrap();
     assert_eq!(cluster.statuses().map(|it| it.counters.read_locks_lapsed).sum::<u64>(), 1);
     let is_held_up = |to, it: &Request| match it {
-        Request::Prepare(_) => to == G2,
-        _ => matches!(it, Request::Poll { .. }),
+        Request::Commit(CommitRequest::Prepare(_)) => to == G2,
+        _ => matches!(it, Request::Commit(CommitRequest::Poll(_))),
     };
     cluster.lose(move |to, it| if is_held_up(to, it) { Lose::Request } else { Lose::Nothing });
     cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
@@ -1251,7 +1311,8 @@ fn a_commit_is_whole_and_is_told_truly_whatever_happens_during_its_first_vote() 
             cluster.start(0, async |it| it.worker.commit_transaction(id(1), Some(token), None).await)
         };
         cluster.lags.insert(G2, Duration::from_millis(lag));
-        let is_prepared = |(group, it): &(GroupId, Request)| *group == G2 && matches!(it, Request::Prepare(_));
+        let is_prepared =
+            |(group, it): &(GroupId, Request)| *group == G2 && matches!(it, Request::Commit(CommitRequest::Prepare(_)));
         cluster.pass_until(|cluster| cluster.requests.iter().any(is_prepared));
         let rival = cluster.start(1, async |it| it.write(add(0, 10)).await);
         cluster.pass(lag / 2);
@@ -1274,12 +1335,14 @@ fn nor_is_it_because_some_other_group_is_lost_during_the_commit() {
     cluster.form_again(G2);
     accept_loss_of(&mut cluster, G2);
     cluster.write_in(0, id(1), vec![add(0, 1), insert(rawdoc! { "_id": 3, "site": 2, "count": 7 })]).unwrap();
-    cluster.lose(|_, it| if matches!(it, Request::Claim(_)) { Lose::Request } else { Lose::Nothing });
+    cluster.lose(
+        |_, it| if matches!(it, Request::Commit(CommitRequest::Claim(_))) { Lose::Request } else { Lose::Nothing },
+    );
     let other = insert(rawdoc! { "_id": 4, "site": 2, "count": 8 });
     cluster.run(1, async |it| it.retryable(id(1)).write(other).await).unwrap();
     cluster.lose(|group, it| match it {
-        Request::Poll { attempt: Some(_), .. } if group == G0 => Lose::Request,
-        Request::Prepare(_) if group == G2 => Lose::Reply,
+        Request::Commit(CommitRequest::Poll(request::Poll { attempt: Some(_), .. })) if group == G0 => Lose::Request,
+        Request::Commit(CommitRequest::Prepare(_)) if group == G2 => Lose::Reply,
         _ => Lose::Nothing,
     });
     let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
@@ -1302,8 +1365,8 @@ fn a_transaction_that_one_of_two_moves_has_aborted_commits_nowhere() {
         cluster.run(0, async |it| it.write(insert(rawdoc! { "_id": 3, "site": 3, "count": 0 })).await).unwrap();
         cluster.write_in(0, id(1), vec![add(0, 1), add(written, 1)]).unwrap();
         let is_held_up = |to, it: &Request| match it {
-            Request::Prepare(_) => to == G2,
-            _ => matches!(it, Request::Poll { .. }),
+            Request::Commit(CommitRequest::Prepare(_)) => to == G2,
+            _ => matches!(it, Request::Commit(CommitRequest::Poll(_))),
         };
         cluster.lose(move |to, it| if is_held_up(to, it) { Lose::Request } else { Lose::Nothing });
         cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
@@ -1561,7 +1624,9 @@ fn a_plain_write_that_a_lost_group_may_have_applied_is_not_sent_again() {
     for (kind, write) in writes {
         let mut cluster = Cluster::with_stock();
         cluster.lose(move |to, it| match it {
-            Request::Prepare(_) | Request::Poll { .. } if to == G2 => Lose::Reply,
+            Request::Commit(CommitRequest::Prepare(_)) | Request::Commit(CommitRequest::Poll(_)) if to == G2 => {
+                Lose::Reply
+            }
             Request::Write(_) if to == G2 && kind != "search" => Lose::Reply,
             _ => Lose::Nothing,
         });
@@ -1585,7 +1650,9 @@ fn a_plain_write_that_a_lost_group_may_have_applied_is_not_sent_again() {
 fn a_read_that_a_lost_group_has_answered_sees_no_half_of_a_transaction() {
     for mode in [Mode::Plain, Mode::Snapshot { at: None }] {
         let (mut cluster, _) = with_open_transaction();
-        let is_held_up = |it: &Request| matches!(it, Request::Prepare(_) | Request::Poll { .. });
+        let is_held_up = |it: &Request| {
+            matches!(it, Request::Commit(CommitRequest::Prepare(_)) | Request::Commit(CommitRequest::Poll(_)))
+        };
         cluster.lose(move |to, it| if to == G2 && is_held_up(it) { Lose::Request } else { Lose::Nothing });
         cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
         cluster.pass(20);
@@ -1669,7 +1736,9 @@ fn a_plain_write_that_was_turned_away_goes_on_if_no_group_has_been_lost_since() 
 #[test]
 fn a_snapshot_that_is_far_ahead_of_the_groups_that_are_left_sees_no_half_of_a_transaction() {
     let (mut cluster, _) = with_open_transaction();
-    let is_held_up = |it: &Request| matches!(it, Request::Prepare(_) | Request::Poll { .. });
+    let is_held_up = |it: &Request| {
+        matches!(it, Request::Commit(CommitRequest::Prepare(_)) | Request::Commit(CommitRequest::Poll(_)))
+    };
     cluster.lose(move |to, it| if to == G2 && is_held_up(it) { Lose::Request } else { Lose::Nothing });
     cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
     cluster.pass(20);
@@ -1725,7 +1794,7 @@ fn a_delete_and_an_insert_that_a_lost_group_had_refused_commit_nowhere() {
         assert_eq!(outcomes.unwrap().remove(0).result.unwrap().matched, 1);
     };
     take_to(&mut cluster, 0, id(1), 0);
-    cluster.deliver_again(G2, Request::Poll { id: id(1), attempt: None });
+    cluster.deliver_again(G2, Request::Commit(CommitRequest::Poll(request::Poll { id: id(1), attempt: None })));
     lose_decisions(&mut cluster);
     cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
     cluster.pass(50);

@@ -2,7 +2,7 @@
 
 use bson::rawdoc;
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Request, Transfer};
+use waybill_protocol::{GroupId, Request, Transfer, request};
 use waybill_router::*;
 
 use crate::client::*;
@@ -71,7 +71,7 @@ fn moves_that_run_together_copy_other_collections_sessions_once() {
     moving.into_iter().for_each(|moving| cluster.finish(moving).unwrap());
     let sessions = requests_to(&cluster, G1).into_iter().map(|request| match request {
         Request::Transfer(transfer) => match &**transfer {
-            Transfer::Import { migration_batch, .. } => migration_batch.sessions.len() as u32,
+            Transfer::Import(request::Import { migration_batch, .. }) => migration_batch.sessions.len() as u32,
             _ => 0,
         },
         _ => 0,

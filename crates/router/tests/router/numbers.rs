@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Document, GroupId, Request, TransactionId};
+use waybill_protocol::{CommitRequest, Document, GroupId, Request, TransactionId};
 use waybill_router::{Advice, Inquiry, RecoveryToken, RemovalState, Sought, Status, WriteOp};
 
 use crate::client::*;
@@ -22,7 +22,9 @@ fn open_at(cluster: &mut Cluster, sites: &[i32]) -> RecoveryToken {
 }
 
 fn lose_claims(cluster: &mut Cluster) {
-    cluster.lose(|_, it| if matches!(it, Request::Claim(_)) { Lose::Request } else { Lose::Nothing });
+    cluster.lose(
+        |_, it| if matches!(it, Request::Commit(CommitRequest::Claim(_))) { Lose::Request } else { Lose::Nothing },
+    );
 }
 
 fn first_statement(site: i32) -> WriteOp {
@@ -85,7 +87,13 @@ fn a_commit_on_another_router_does_not_take_the_write_for_its_transaction() {
 fn nor_does_the_second_copy_of_a_prepare() {
     for sites in [&[2][..], &[0, 2]] {
         let (mut cluster, _) = with_number_taken(sites);
-        cluster.lose(|to, it| if to == G2 && matches!(it, Request::Prepare(_)) { Lose::Reply } else { Lose::Nothing });
+        cluster.lose(|to, it| {
+            if to == G2 && matches!(it, Request::Commit(CommitRequest::Prepare(_))) {
+                Lose::Reply
+            } else {
+                Lose::Nothing
+            }
+        });
         let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
         cluster.pass(50);
         assert!(!committing.is_done());
@@ -100,8 +108,8 @@ fn nor_does_a_commit_during_which_one_of_its_groups_is_lost() {
     for lost in [G1, G2] {
         let (mut cluster, _) = with_number_taken(&[0, 1, 2]);
         cluster.lose(|to, it| match it {
-            Request::Poll { .. } if to == G0 => Lose::Request,
-            Request::Prepare(_) if to == G2 => Lose::Reply,
+            Request::Commit(CommitRequest::Poll(_)) if to == G0 => Lose::Request,
+            Request::Commit(CommitRequest::Prepare(_)) if to == G2 => Lose::Reply,
             _ => Lose::Nothing,
         });
         let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
@@ -151,7 +159,7 @@ fn a_removed_groups_ledger_tells_them_apart() {
 fn a_write_never_hides_a_transaction_that_has_committed() {
     for is_prepared in [false, true] {
         let (mut cluster, token) = with_number_taken(&[0, 1]);
-        let is_held_up = move |it: &Request| is_prepared && matches!(it, Request::Decide { .. });
+        let is_held_up = move |it: &Request| is_prepared && matches!(it, Request::Commit(CommitRequest::Decide(_)));
         cluster.lose(move |_, it| if is_held_up(it) { Lose::Request } else { Lose::Nothing });
         commit(&mut cluster, 0, None).unwrap();
         cluster.pass(100);
@@ -364,8 +372,8 @@ fn a_write_does_not_turn_an_abstention_into_a_refusal() {
     let token = cluster.write_in(0, id(1), vec![add(2, 1), unchanged]).unwrap();
     write_without_claim_replicas(&mut cluster, 1);
     cluster.lose(|to, it| match it {
-        Request::Prepare(_) if to == G2 => Lose::Reply,
-        Request::Decide { .. } if to != G2 => Lose::Request,
+        Request::Commit(CommitRequest::Prepare(_)) if to == G2 => Lose::Reply,
+        Request::Commit(CommitRequest::Decide(_)) if to != G2 => Lose::Request,
         _ => Lose::Nothing,
     });
     let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);

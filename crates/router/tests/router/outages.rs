@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Request, SessionId, TransactionId};
+use waybill_protocol::{CommitRequest, GroupId, Request, SessionId, TransactionId};
 use waybill_router::{Batching, RangeChoice, Status, WriteOp};
 
 use crate::client::*;
@@ -57,13 +57,13 @@ fn a_group_wrongly_taken_for_silent_costs_a_commit_nothing() {
     let mut cluster = Cluster::with_stock();
     cluster.write_in(0, id(1), vec![add(0, -1), add(1, 1)]).unwrap();
     cluster.lose(|group, request| match request {
-        Request::Write(_) | Request::Claim(_) if group == G1 => Lose::Request,
+        Request::Write(_) | Request::Commit(CommitRequest::Claim(_)) if group == G1 => Lose::Request,
         _ => Lose::Nothing,
     });
     cluster.start(0, async |client| client.write(add(1, 0)).await);
     cluster.pass(30);
     cluster.commit(0, id(1), None).unwrap();
-    assert!(cluster.requests.iter().any(|(_, request)| matches!(request, Request::Refresh { .. })));
+    assert!(cluster.requests.iter().any(|(_, request)| matches!(request, Request::Commit(CommitRequest::Refresh(_)))));
     assert_eq!(cluster.counts(), [-1, 1, 0]);
 }
 
@@ -310,7 +310,9 @@ fn a_join_waits_only_for_the_prepared_writes_that_it_reads_and_then_sees_them() 
             .unwrap();
         cluster.paused = Some(0);
         cluster.write_in(1, id(1), vec![set(-1), set(2)]).unwrap();
-        cluster.lose(|_, request| if let Request::Decide { .. } = request { Lose::Request } else { Lose::Nothing });
+        cluster.lose(|_, request| {
+            if let Request::Commit(CommitRequest::Decide(_)) = request { Lose::Request } else { Lose::Nothing }
+        });
         cluster.set_clock_ahead(G2, Duration::from_secs(20));
         cluster.commit(1, id(1), None).unwrap();
         cluster.kill_router(1);
@@ -337,7 +339,9 @@ fn and_so_does_a_join_whose_results_cannot_be_held_back() {
         cluster.write_in(1, id(1), vec![set(-1), set(2)]).unwrap();
         let (withheld, decisions) = std::sync::mpsc::channel();
         cluster.lose(move |_, request| match request {
-            Request::Decide { .. } => withheld.send(request.clone()).map_or(Lose::Nothing, |()| Lose::Request),
+            Request::Commit(CommitRequest::Decide(_)) => {
+                withheld.send(request.clone()).map_or(Lose::Nothing, |()| Lose::Request)
+            }
             _ => Lose::Nothing,
         });
         cluster.set_clock_ahead(G2, Duration::from_secs(20));
@@ -368,7 +372,9 @@ fn a_join_sees_a_commit_whose_time_was_foretold_to_an_earlier_primary() {
         cluster.write_in(1, id(1), vec![add(1, 7), add(2, 7)]).unwrap();
         let (withheld, decisions) = std::sync::mpsc::channel();
         cluster.lose(move |_, request| match request {
-            Request::Decide { .. } => withheld.send(request.clone()).map_or(Lose::Nothing, |()| Lose::Request),
+            Request::Commit(CommitRequest::Decide(_)) => {
+                withheld.send(request.clone()).map_or(Lose::Nothing, |()| Lose::Request)
+            }
             _ => Lose::Nothing,
         });
         cluster.set_clock_ahead(G2, Duration::from_secs(20));
@@ -464,7 +470,9 @@ fn a_commit_that_has_gone_round_an_increment_is_whole_whatever_happens_next() {
         cluster.run(0, async |client| client.write(add(0, 5)).await).unwrap();
         cluster.write_in(0, id(2), vec![add(0, 1)]).unwrap();
         cluster.lose(|to, it| {
-            if to == G1 && matches!(it, Request::Prepare(_) | Request::Poll { .. }) {
+            if to == G1
+                && matches!(it, Request::Commit(CommitRequest::Prepare(_)) | Request::Commit(CommitRequest::Poll(_)))
+            {
                 Lose::Request
             } else {
                 Lose::Nothing
@@ -518,11 +526,13 @@ fn a_transaction_that_was_reported_aborted_finds_no_witness_in_a_joining_group()
         cluster.run(0, async move |client| client.in_transaction(id).find(find(rawdoc! {})).await).unwrap();
         assert_eq!(cluster.status(1, id), Status::Aborted);
     }
-    cluster.lose(
-        |to, it| {
-            if to == GroupId(3) && matches!(it, Request::Poll { .. }) { Lose::Request } else { Lose::Nothing }
-        },
-    );
+    cluster.lose(|to, it| {
+        if to == GroupId(3) && matches!(it, Request::Commit(CommitRequest::Poll(_))) {
+            Lose::Request
+        } else {
+            Lose::Nothing
+        }
+    });
     cluster.start_group(GroupId(3));
     let adding = cluster.start(2, async |client| client.begin().await?.add_group("g3", vec!["g3".into()]).await);
     cluster.pass(500);

@@ -4,7 +4,9 @@ use std::panic::catch_unwind;
 use std::time::Duration;
 
 use bson::rawdoc;
-use waybill_protocol::{Attempt, GroupId, Request, Rule, Term, Timestamp, TransactionId, decode, encode};
+use waybill_protocol::{
+    Attempt, CommitRequest, GroupId, Request, Rule, Term, Timestamp, TransactionId, decode, encode, request,
+};
 use waybill_router::{Advice, Mode, Status};
 use waybill_storage::{Batch, Mutation, Scan, Store, Table};
 
@@ -49,7 +51,7 @@ pub(crate) fn hold_up(cluster: &mut Cluster, is_held_up: impl Fn(GroupId, &Reque
 }
 
 fn is_decision(_: GroupId, request: &Request) -> bool {
-    matches!(request, Request::Decide { .. })
+    matches!(request, Request::Commit(CommitRequest::Decide(_)))
 }
 
 /// Router 0 dies with them.
@@ -78,7 +80,7 @@ fn an_acknowledged_commit_outlives_any_of_its_groups() {
 fn a_refusal_that_was_reported_outlives_its_group() {
     let mut cluster = Cluster::with_stock();
     let token = cluster.write_in(0, id(1), (0..3).map(|site| add(site, 1)).collect()).unwrap();
-    cluster.deliver_again(G2, Request::Poll { id: id(1), attempt: None });
+    cluster.deliver_again(G2, Request::Commit(CommitRequest::Poll(request::Poll { id: id(1), attempt: None })));
     hold_up(&mut cluster, is_decision);
     let told = [cluster.commit(0, id(1), None), cluster.commit(2, id(1), Some(token.clone()))];
     assert_eq!(told.map(|it| it.unwrap_err().advice), [Advice::RerunTransaction; 2]);
@@ -95,7 +97,7 @@ fn so_does_an_abort_that_an_early_token_has_found() {
         let mut cluster = Cluster::with_stock();
         let token = cluster.write_in(0, id(1), vec![add(2, 1)]).unwrap();
         cluster.write_in(0, id(1), vec![add(0, 1), add(1, 1)]).unwrap();
-        cluster.deliver_again(G1, Request::Poll { id: id(1), attempt: None });
+        cluster.deliver_again(G1, Request::Commit(CommitRequest::Poll(request::Poll { id: id(1), attempt: None })));
         hold_up(&mut cluster, |to, it| to == G0 && is_decision(to, it));
         let brought = Some(token.clone());
         cluster.start(0, async |it| it.worker.commit_transaction(id(1), brought, None).await);
@@ -111,7 +113,10 @@ fn so_does_an_abort_that_an_early_token_has_found() {
 fn a_read_that_a_lost_group_has_answered_misses_all_of_a_later_commit() {
     for (is_named, lead) in [(false, 0), (false, 60), (true, 0), (true, 60)] {
         let mut cluster = with_open_transaction();
-        hold_up(&mut cluster, |to, it| to == G2 && matches!(it, Request::Prepare(_) | Request::Poll { .. }));
+        hold_up(&mut cluster, |to, it| {
+            to == G2
+                && matches!(it, Request::Commit(CommitRequest::Prepare(_)) | Request::Commit(CommitRequest::Poll(_)))
+        });
         let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
         cluster.pass(20);
         cluster.set_clock_ahead(G2, Duration::from_secs(lead));
@@ -119,7 +124,7 @@ fn a_read_that_a_lost_group_has_answered_misses_all_of_a_later_commit() {
         let mode = if is_named { Mode::Snapshot { at: Some(cluster.worker(2).cluster_time()) } } else { Mode::Plain };
         let reading = cluster.start(2, async move |it| it.in_mode(id(2).session, mode).find(find(rawdoc! {})).await);
         cluster.pass(20);
-        hold_up(&mut cluster, |to, it| is_decision(to, it) || matches!(it, Request::Poll { .. }));
+        hold_up(&mut cluster, |to, it| is_decision(to, it) || matches!(it, Request::Commit(CommitRequest::Poll(_))));
         cluster.finish(committing).unwrap();
         assert!(!reading.is_done());
         let acknowledged = Mode::Snapshot { at: Some(cluster.worker(0).cluster_time()) };
@@ -137,7 +142,7 @@ fn a_read_that_a_lost_group_has_answered_misses_all_of_a_later_commit() {
 #[test]
 fn a_successors_refusal_is_not_reported_for_a_commit() {
     let mut cluster = with_open_transaction();
-    hold_up(&mut cluster, |to, it| to == G2 && matches!(it, Request::Precommit { .. }));
+    hold_up(&mut cluster, |to, it| to == G2 && matches!(it, Request::Commit(CommitRequest::Precommit(_))));
     let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
     cluster.pass(50);
     cluster.form_again(G2);
@@ -176,9 +181,12 @@ fn put_in_format_29(cluster: &mut Cluster, group: GroupId, needs_precommitting: 
 /// These groups have prepared it, and no router has settled it.
 fn with_prepares_of_format_29(prepared: &[GroupId], needs_precommitting: bool, precommitted: &[GroupId]) -> Cluster {
     let mut cluster = with_open_transaction();
-    (!prepared.contains(&G2)).then(|| cluster.deliver_again(G2, Request::Poll { id: id(1), attempt: None }));
+    (!prepared.contains(&G2)).then(|| {
+        cluster.deliver_again(G2, Request::Commit(CommitRequest::Poll(request::Poll { id: id(1), attempt: None })))
+    });
     hold_up(&mut cluster, |to, it| {
-        is_decision(to, it) || matches!(it, Request::Precommit { lost, .. } if lost.is_empty())
+        is_decision(to, it)
+            || matches!(it, Request::Commit(CommitRequest::Precommit(request::Precommit { lost, .. })) if lost.is_empty())
     });
     cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
     cluster.pass(50);

@@ -6,7 +6,10 @@ use std::time::Duration;
 
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::{Code, Error as Cause, UpdateContext, Variables};
-use waybill_protocol::{Change, CollectionId, GroupId, Request, Timestamp, TransactionId, Transfer, Write, WriteScope};
+use waybill_protocol::{
+    Change, CollectionId, CommitRequest, GroupId, LedgerRequest, Request, Timestamp, TransactionId, Transfer, Write,
+    WriteScope, request,
+};
 use waybill_router::*;
 
 use crate::client::*;
@@ -61,7 +64,7 @@ fn sessions_carried(cluster: &mut Cluster, site: i32, to: &'static str) -> usize
     empty_and_move(cluster, site, to);
     let sessions = |(_, request): &(_, Request)| match request {
         Request::Transfer(transfer) => match &**transfer {
-            Transfer::Import { migration_batch, .. } => migration_batch.sessions.len(),
+            Transfer::Import(request::Import { migration_batch, .. }) => migration_batch.sessions.len(),
             _ => 0,
         },
         _ => 0,
@@ -390,7 +393,11 @@ fn a_change_to_a_collection_passes_on_only_the_sessions_that_wrote_to_it() {
             })
             .unwrap();
         let adopted = |(_, request): &(_, Request)| {
-            if let Request::AdoptSessions(sessions) = request { sessions.len() } else { 0 }
+            if let Request::Ledger(LedgerRequest::AdoptSessions(request::AdoptSessions(sessions))) = request {
+                sessions.len()
+            } else {
+                0
+            }
         };
         cluster.requests.iter().map(adopted).sum::<usize>()
     };
@@ -560,9 +567,13 @@ fn a_move_carries_no_session_that_expired_long_ago_and_its_recipient_still_refus
 fn a_move_carries_the_expired_sessions_that_some_group_has_not_been_told_of() {
     let mut cluster = Cluster::with_sites();
     (1..500).for_each(|n| drop(send_afresh(&mut cluster, n).unwrap()));
-    cluster.lose(
-        |to, request| if to == G2 && matches!(request, Request::BarExpired(_)) { Lose::Request } else { Lose::Nothing },
-    );
+    cluster.lose(|to, request| {
+        if to == G2 && matches!(request, Request::Ledger(LedgerRequest::BarExpired(_))) {
+            Lose::Request
+        } else {
+            Lose::Nothing
+        }
+    });
     timeouts(&mut cluster, 4);
     cluster.elect(G1);
     empty_and_move(&mut cluster, 1, "g2");
@@ -730,12 +741,14 @@ fn a_write_that_only_an_aborted_one_has_overtaken_is_refused_wherever_it_would_n
     let mut cluster = Cluster::with_stock();
     let [first, later] = [1, 2].map(|number| with_home(2, number));
     Sent::new(&cluster, first, add(0, 1)).deliver(&mut cluster).unwrap();
-    cluster.lose(|to, it| if to == G1 && matches!(it, Request::Prepare(_)) { Lose::Request } else { Lose::Nothing });
+    cluster.lose(|to, it| {
+        if to == G1 && matches!(it, Request::Commit(CommitRequest::Prepare(_))) { Lose::Request } else { Lose::Nothing }
+    });
     let anywhere = rawdoc! { "site": { "$in": [0, 1, 2] }, "_id": 0 };
     let rekey = update(anywhere, rawdoc! { "$set": { "site": 1 } }, false, false);
     cluster.start(2, async move |it| it.retryable(later).write(rekey).await);
     cluster.pass(50);
-    let is_reached = |it: &Request| matches!(it, Request::Prepare(prepare) if prepare.receipt_elsewhere.is_some());
+    let is_reached = |it: &Request| matches!(it, Request::Commit(CommitRequest::Prepare(prepare)) if prepare.receipt_elsewhere.is_some());
     assert!(cluster.requests.iter().any(|(to, it)| *to == G0 && is_reached(it)));
     cluster.restart_router(2);
     cluster.heal();
@@ -938,7 +951,7 @@ fn a_number_that_was_only_reached_stops_no_later_write_and_is_published_once() {
         timeouts(&mut cluster, 8);
         cluster.requests.clear();
         timeouts(&mut cluster, 4);
-        assert!(!cluster.requests.iter().any(|(_, it)| matches!(it, Request::BarExpired(_))));
+        assert!(!cluster.requests.iter().any(|(_, it)| matches!(it, Request::Ledger(LedgerRequest::BarExpired(_)))));
         cluster.add_group(3);
         for to in ["g1", "g3"] {
             move_to(&mut cluster, to);
@@ -1131,7 +1144,7 @@ fn verdicts_fall_idle_and_are_published_to_no_group() {
     assert!(live(&cluster) < sent.len());
     let is_clients = |id: &TransactionId| sent.iter().any(|sent| sent.id == *id);
     let barred = cluster.requests.iter().filter_map(|(_, request)| match request {
-        Request::BarExpired(ids) => Some(ids),
+        Request::Ledger(LedgerRequest::BarExpired(request::BarExpired(ids))) => Some(ids),
         _ => None,
     });
     let barred: Vec<_> = barred.flatten().collect();
@@ -1669,7 +1682,7 @@ fn a_miss_that_is_no_commit_does_not_go_round_a_group_that_refuses_it() {
     let mut cluster = Cluster::new(3);
     create_in(&mut cluster, G0);
     drop_stock(&mut cluster);
-    cluster.deliver_again(G1, Request::Poll { id: id(1), attempt: None });
+    cluster.deliver_again(G1, Request::Commit(CommitRequest::Poll(request::Poll { id: id(1), attempt: None })));
     let sent = Sent::new(&cluster, id(1), add(1, 1));
     for _ in 0..2 {
         assert_eq!(sent.deliver(&mut cluster).unwrap_err().cause.code, Code::TransactionTooOld);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bson::rawdoc;
-use waybill_protocol::{GroupId, Request};
+use waybill_protocol::{CommitRequest, DefinitionRequest, GroupId, Request};
 use waybill_router::*;
 use waybill_storage::Table;
 
@@ -69,7 +69,7 @@ fn served_by<T: 'static>(router: usize, cluster: &mut Cluster, work: impl AsyncF
 
 fn lose_drops(_: GroupId, request: &Request) -> Lose {
     match request {
-        Request::Install(install) if install.collection.dropped => Lose::Request,
+        Request::Definition(DefinitionRequest::Install(install)) if install.collection.dropped => Lose::Request,
         _ => Lose::Nothing,
     }
 }
@@ -189,7 +189,9 @@ fn a_transaction_that_is_stranded_in_the_target_holds_up_only_the_rename() {
         }
         operation.succeed();
     });
-    cluster.lose(|to, it| if to == G2 && matches!(it, Request::Prepare(_)) { Lose::Reply } else { Lose::Nothing });
+    cluster.lose(|to, it| {
+        if to == G2 && matches!(it, Request::Commit(CommitRequest::Prepare(_))) { Lose::Reply } else { Lose::Nothing }
+    });
     let commit = cluster.start(2, async |client| client.worker.commit_transaction(id(1), None, None).await);
     cluster.pass_until(|cluster| cluster.statuses().filter(|status| status.prepared > 0).count() == 2);
     cluster.lose_primary(G2);
@@ -282,7 +284,11 @@ fn a_note_drops_no_collection_that_is_made_after_a_vouching() {
         cluster.kill_router(1);
         let noted = cluster.store_of(GroupId::CATALOG);
         cluster.lose(|_, request| match request {
-            Request::Install(install) if install.collection.namespace.starts_with("freight.later") => Lose::Request,
+            Request::Definition(DefinitionRequest::Install(install))
+                if install.collection.namespace.starts_with("freight.later") =>
+            {
+                Lose::Request
+            }
             _ => Lose::Nothing,
         });
         for (from, to) in [("freight.new_c", "freight.later_c"), ("freight.new_d", "freight.later_d")] {
@@ -293,7 +299,7 @@ fn a_note_drops_no_collection_that_is_made_after_a_vouching() {
         cluster.pass(1000);
         let installed = || {
             cluster.requests.iter().filter_map(|(_, request)| match request {
-                Request::Install(install) => Some(&install.collection),
+                Request::Definition(DefinitionRequest::Install(install)) => Some(&install.collection),
                 _ => None,
             })
         };
@@ -314,7 +320,11 @@ fn the_balancer_never_takes_a_suspended_collection_for_dropped() {
             .unwrap();
     }
     cluster.lose(|_, request| match request {
-        Request::Install(install) if !install.collection.is_suspended() && !install.collection.dropped => Lose::Request,
+        Request::Definition(DefinitionRequest::Install(install))
+            if !install.collection.is_suspended() && !install.collection.dropped =>
+        {
+            Lose::Request
+        }
         _ => Lose::Nothing,
     });
     let mut names = (A, LAST);

@@ -2,7 +2,7 @@
 
 use bson::rawdoc;
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Request, TransactionId, Transfer};
+use waybill_protocol::{GroupId, Request, TransactionId, Transfer, request};
 use waybill_router::*;
 
 use crate::client::*;
@@ -29,7 +29,7 @@ fn stall_sessions_to(cluster: &mut Cluster, group: GroupId) {
     cluster.lose(move |to, request| match request {
         Request::Transfer(it)
             if to == group
-                && matches!(&**it, Transfer::Import { migration_batch, .. } if !migration_batch.sessions.is_empty()) =>
+                && matches!(&**it, Transfer::Import(request::Import { migration_batch, .. }) if !migration_batch.sessions.is_empty()) =>
         {
             Lose::Request
         }
@@ -80,7 +80,7 @@ fn a_move_brings_what_its_collection_needs_though_the_move_beside_it_never_ends(
     let mut first = None;
     cluster.lose(move |_, request| match request {
         Request::Transfer(it) => match &**it {
-            Transfer::Import { migration_attempt, .. }
+            Transfer::Import(request::Import { migration_attempt, .. })
                 if *first.get_or_insert(migration_attempt.collection) == migration_attempt.collection =>
             {
                 Lose::Request

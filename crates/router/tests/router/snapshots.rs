@@ -5,7 +5,7 @@ use std::time::Duration;
 use bson::rawdoc;
 use waybill_catalog::View;
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Request, Timestamp};
+use waybill_protocol::{DefinitionRequest, GroupId, Request, Timestamp};
 use waybill_router::*;
 
 use crate::client::*;
@@ -144,7 +144,9 @@ fn a_transaction_reads_no_view_as_it_was_before_a_change_that_had_been_acknowled
     const ON_RATES: &str = "freight.on_rates";
     // Nobody waits for it, and it would spread the catalog's time.
     let is_for_view_holder = |request: &Request| match request {
-        Request::Install(install) => install.collection.placed_at == Timestamp::ZERO && install.copy.is_some(),
+        Request::Definition(DefinitionRequest::Install(install)) => {
+            install.collection.placed_at == Timestamp::ZERO && install.copy.is_some()
+        }
         _ => false,
     };
     for ((before, after, drops), name) in REDEFINITIONS.into_iter().flat_map(|it| [(it, RATES), (it, ON_RATES)]) {
@@ -180,7 +182,7 @@ fn a_transaction_reads_no_view_as_it_was_before_a_change_that_had_been_acknowled
 fn a_backup_lacks_no_collection_that_was_still_in_use_after_its_time() {
     let mut cluster = Cluster::with_stock();
     cluster.lose(|_, request| match request {
-        Request::Install(install) if install.collection.dropped => Lose::Request,
+        Request::Definition(DefinitionRequest::Install(install)) if install.collection.dropped => Lose::Request,
         _ => Lose::Nothing,
     });
     let dropping = cluster.start(1, async |client| client.begin().await?.drop_collection(STOCK).await);
@@ -238,7 +240,7 @@ fn a_backup_needs_no_room_in_the_catalog_for_a_drop_or_a_new_collection() {
             operation.succeed()
         });
         cluster.lose(|_, request| match request {
-            Request::Install(install) if install.collection.dropped => Lose::Request,
+            Request::Definition(DefinitionRequest::Install(install)) if install.collection.dropped => Lose::Request,
             _ => Lose::Nothing,
         });
         cluster.start(1, async move |client| match is_replaced {

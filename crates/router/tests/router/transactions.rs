@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_document::Code;
-use waybill_protocol::{Document, GroupId, Request, TransactionId};
+use waybill_protocol::{CommitRequest, Document, GroupId, Request, TransactionId};
 use waybill_router::*;
 
 use crate::client::*;
@@ -30,7 +30,12 @@ fn a_commit_is_answered_after_its_claim_and_two_rounds_and_may_be_repeated_anywh
     let token = cluster.write_in(0, id(1), transfer()).unwrap();
     assert_eq!(read_in(&mut cluster, id(1), 1), [1]);
     cluster.lose(|_, request| {
-        if matches!(request, Request::Claim(_) | Request::Prepare(_) | Request::Precommit { .. }) {
+        if matches!(
+            request,
+            Request::Commit(CommitRequest::Claim(_))
+                | Request::Commit(CommitRequest::Prepare(_))
+                | Request::Commit(CommitRequest::Precommit(_))
+        ) {
             Lose::Nothing
         } else {
             Lose::Request
@@ -114,7 +119,7 @@ fn no_group_is_prepared_once_another_has_changed_primary() {
     cluster.write_in(0, id(1), transfer()).unwrap();
     cluster.elect(G1);
     assert_rerun(cluster.commit(0, id(1), None), Code::NoSuchTransaction);
-    assert!(!cluster.requests.iter().any(|(_, request)| matches!(request, Request::Prepare(_))));
+    assert!(!cluster.requests.iter().any(|(_, request)| matches!(request, Request::Commit(CommitRequest::Prepare(_)))));
     cluster.pass(2);
     assert!(cluster.is_quiet());
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_catalog::{RangeChoice, View};
-use waybill_protocol::{GroupId, Request};
+use waybill_protocol::{DefinitionRequest, GroupId, Request};
 use waybill_router::*;
 
 use crate::client::*;
@@ -145,7 +145,8 @@ fn run(seed: u64) {
             20 if down.is_empty() => cluster.pass(dice.span(&[30_000]).as_millis() as u64),
             // A change loses its router when all the view holders but one have dropped the token.
             21 => {
-                let drops_token = |it: &Request| matches!(it, Request::Probe(probe) if probe.evicts);
+                let drops_token =
+                    |it: &Request| matches!(it, Request::Definition(DefinitionRequest::Probe(probe)) if probe.evicts);
                 cluster.lose(move |to, it| if to == group && drops_token(it) { Lose::Request } else { Lose::Nothing });
                 change(&mut cluster, router, Some("stock"), ViewChange::Replace);
                 cluster.pass(100);

@@ -1,6 +1,6 @@
 use bson::rawdoc;
 use waybill_document::Code;
-use waybill_protocol::{Image, Request};
+use waybill_protocol::{CommitRequest, Image, Request};
 use waybill_router::*;
 
 use crate::client::*;
@@ -88,7 +88,7 @@ fn a_search_too_long_for_its_group_is_done_in_pages_and_applies_once() {
         let matched: Vec<_> = outcomes.unwrap().into_iter().map(|outcome| outcome.result.unwrap().matched).collect();
         assert_eq!(matched, [1, 0, 1]);
     }
-    assert!(cluster.requests.iter().any(|(_, request)| matches!(request, Request::Prepare(_))));
+    assert!(cluster.requests.iter().any(|(_, request)| matches!(request, Request::Commit(CommitRequest::Prepare(_)))));
     cluster.write_in(0, id(2), vec![bump(199), bump(500), bump(501)]).unwrap();
     cluster.commit(0, id(2), None).unwrap();
     let counts = cluster.counts();

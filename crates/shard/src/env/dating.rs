@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use waybill_protocol::{Instant, PeerClocks, Request};
+use waybill_protocol::{ClusterRequest, Instant, PeerClocks, Request};
 
 use crate::log::outbox::{Outbox, Round};
 use crate::schedule::waiting::Wait;
@@ -59,6 +59,6 @@ impl DateCheck {
 fn needs_date(request: &Request) -> bool {
     match request {
         Request::Write(write) => write.statements.iter().any(|statement| statement.change.stores_current_date()),
-        request => matches!(request, Request::Date),
+        request => matches!(request, Request::Cluster(ClusterRequest::Date(_))),
     }
 }

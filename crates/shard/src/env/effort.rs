@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use waybill_document::WorkMeter;
-use waybill_protocol::{Expiry, Instant, ReadTime, Request, WriteScope};
+use waybill_protocol::{DefinitionRequest, Expiry, Instant, ReadTime, Request, WriteScope};
 use waybill_storage::{Store, StoreError};
 
 use crate::schedule::waiting::Wait;
@@ -69,9 +69,9 @@ impl Shard {
         let waits = match task.request {
             Request::Read(_)
             | Request::Write(_)
-            | Request::Measure(_)
-            | Request::Tally(_)
-            | Request::TallyAt { .. } => self.break_is_due() || self.waiting.has_backlog(),
+            | Request::Definition(DefinitionRequest::Measure(_))
+            | Request::Definition(DefinitionRequest::TallyNow(_))
+            | Request::Definition(DefinitionRequest::TallyAt(_)) => self.break_is_due() || self.waiting.has_backlog(),
             _ => self.break_is_overdue(),
         };
         if waits {
@@ -122,7 +122,9 @@ impl Shard {
                 write.statements.len() <= SHORT_BATCH && matches!(write.scope, WriteScope::Transaction { .. })
             }
             Request::Read(read) => read.resume.is_none() && matches!(read.time, ReadTime::At(_)),
-            Request::Measure(_) | Request::Tally(_) | Request::TallyAt { .. } => false,
+            Request::Definition(DefinitionRequest::Measure(_))
+            | Request::Definition(DefinitionRequest::TallyNow(_))
+            | Request::Definition(DefinitionRequest::TallyAt(_)) => false,
             _ => true,
         };
         if in_transaction { self.now.instant } else { self.now.instant + HEAD_START }

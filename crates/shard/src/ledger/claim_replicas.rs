@@ -10,8 +10,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{
-    CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimReplica, ClaimResult, ClaimRow, ClaimRows, GroupId, Rule, SessionId,
-    Transferred,
+    CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimReplica, ClaimResult, ClaimRow, ClaimRows, GroupId, Records, Rule, SessionId,
 };
 use waybill_storage::{Scan, Store, StoreError, Table};
 
@@ -131,7 +130,7 @@ pub(crate) fn list_claims(
     claim_replicas: &[ClaimReplica],
     resume: Option<(ClaimReplica, SessionId)>,
     rows_max: usize,
-) -> Result<Transferred, StoreError> {
+) -> Result<Records, StoreError> {
     let mut rows = ClaimRows::new();
     for &claim_replica in
         claim_replicas.iter().skip_while(|&&claim_replica| resume.is_some_and(|(first, _)| claim_replica != first))
@@ -145,10 +144,10 @@ pub(crate) fn list_claims(
         while scan.advance()? {
             let session = claimant(scan.key())?;
             if rows.len() == rows_max {
-                return Ok(Transferred::Claims { rows, resume: Some((claim_replica, session)) });
+                return Ok(Records::Claims { rows, resume: Some((claim_replica, session)) });
             }
             rows.push((claim_replica, session, decode_row(scan.value())?));
         }
     }
-    Ok(Transferred::Claims { rows, resume: None })
+    Ok(Records::Claims { rows, resume: None })
 }

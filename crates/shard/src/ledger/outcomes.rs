@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use waybill_document::Code;
-use waybill_protocol::{Glimpse, Outcomes, TransactionId, Transferred};
+use waybill_protocol::{Glimpse, Outcomes, Records, TransactionId};
 use waybill_storage::{Scan, Store, StoreError, Table};
 
 use crate::env::halt::{Result, fail};
@@ -36,21 +36,21 @@ impl Shard {
         store: &dyn Store,
         with_prepared: bool,
         resume: Option<&[u8]>,
-    ) -> Result<Transferred> {
+    ) -> Result<Records> {
         let prepared = self.prepared.iter().filter(|_| with_prepared && resume.is_none());
         let mut blocks: Vec<_> = prepared.map(|prepared| Outcomes::only(prepared.participant_list.id)).collect();
         let resume = self.walk_ledger(store, &KINDS, resume, |key, row| {
             blocks.extend(Some(committed_in_row(key, row)?).filter(|block| !block.bits.is_empty()));
             Ok(())
         })?;
-        Ok(Transferred::Outcomes { blocks, resume })
+        Ok(Records::Outcomes { blocks, resume })
     }
 
-    pub(crate) fn list_highest(&mut self, store: &dyn Store, resume: Option<&[u8]>) -> Result<Transferred> {
+    pub(crate) fn list_highest(&mut self, store: &dyn Store, resume: Option<&[u8]>) -> Result<Records> {
         let mut numbers = Vec::new();
         let note = |key: &[u8], row: &[u8]| highest_in_row(key, row).map(|highest| numbers.push(highest));
         let resume = self.walk_ledger(store, &SESSION_KINDS, resume, note)?;
-        Ok(Transferred::Highest { numbers, resume })
+        Ok(Records::Highest { numbers, resume })
     }
 
     /// Visits one page of the rows of these kinds, and returns where the next begins.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use waybill_document::Code;
-use waybill_protocol::{Failure, GroupId, Rule, SessionId, Transferred};
+use waybill_protocol::{Failure, GroupId, Records, Rule, SessionId};
 use waybill_storage::{Scan, Store, Table};
 
 use crate::env::halt::{Result, fail};
@@ -51,7 +51,7 @@ impl Shard {
         self.prepared.iter().next().is_none()
     }
 
-    pub(super) fn list_ledger(&mut self, store: &dyn Store, resume: Option<&[u8]>) -> Result<Transferred> {
+    pub(super) fn list_ledger(&mut self, store: &dyn Store, resume: Option<&[u8]>) -> Result<Records> {
         let resume = resume.unwrap_or(&LEDGER_KINDS[..1]);
         let place = LEDGER_KINDS.iter().position(|kind| resume.first() == Some(kind)).filter(|_| self.moves.closed);
         let place = place.ok_or_else(|| fail(Code::IllegalOperation, "only a closed group's ledger can be listed"))?;
@@ -73,11 +73,11 @@ impl Shard {
             effort += self.sessions.take_effort();
         }
         self.effort += effort + rows.len();
-        Ok(Transferred::Ledger { rows, resume })
+        Ok(Records::Ledger { rows, resume })
     }
 
     /// A late repeat can undo nothing but a refusal, which would be given again.
-    pub(super) fn keep_ledger(&mut self, of: GroupId, rows: &[(Bytes, Bytes)]) -> Result<Transferred> {
+    pub(super) fn keep_ledger(&mut self, of: GroupId, rows: &[(Bytes, Bytes)]) -> Result<Records> {
         for (key, value) in rows.iter().filter(|_| Rule::KeepLedger.holds()) {
             let Some(([kind @ (b'l' | b'x'), session @ ..], rest)) = key.split_first_chunk::<17>() else {
                 return Err(fail(Code::BadValue, "that is not a row of a ledger"));
@@ -85,6 +85,6 @@ impl Shard {
             let key = [&[*kind][..], &SessionId(*session).kept_for(of).0, rest].concat();
             self.overlay.put(Table::Records, key.into(), value.clone(), Secrecy::UntilCommitted);
         }
-        Ok(Transferred::Ready(true))
+        Ok(Records::Stored)
     }
 }

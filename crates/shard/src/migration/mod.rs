@@ -1,4 +1,4 @@
-//! A group's part in moving ranges, and in leaving the cluster. The steps are in `waybill_protocol::Transfer`.
+//! A group's part in moving ranges, and in leaving the cluster. The steps are `Transfer` and `RecordsRequest`.
 //!
 //! To the store a move is ordinary writes: the recipient inserts copies, and afterwards the donor deletes its own. So
 //! indexes, history and the removal of old versions need no special case. In between, `orphan_ranges` hides the spare copy.
@@ -26,8 +26,8 @@ use std::time::Duration;
 
 use waybill_document::Code;
 use waybill_protocol::{
-    ClaimReplica, CollectionId, Holding, Instant, MigrationAttempt, MigrationBatch, MoveId, Reply, SessionId, Tally,
-    Timestamp, Transfer, Transferred, Usage,
+    ClaimReplica, CollectionId, Holding, Instant, MigrationAttempt, MigrationBatch, MoveId, Records, RecordsRequest,
+    Reply, SessionId, Tally, Timestamp, Transfer, Transferred, Usage, request,
 };
 use waybill_storage::{Store, StoreError, Table};
 
@@ -120,76 +120,86 @@ impl Shard {
         progress: &mut Progress,
     ) -> Result<(Reply, Gate)> {
         let answer = match transfer {
-            Transfer::Offer { migration_attempt, keys, mover, recipient } => {
+            Transfer::Offer(request::Offer { migration_attempt, keys, mover, recipient }) => {
                 self.offer_range(*migration_attempt, keys, *mover, *recipient)?
             }
-            Transfer::Receive { migration_attempt, keys } => {
+            Transfer::Receive(request::Receive { migration_attempt, keys }) => {
                 Transferred::Receiving(self.receive(*migration_attempt, keys)?)
             }
-            Transfer::CheckIndexes { migration_attempt } => {
+            Transfer::CheckIndexes(request::CheckIndexes { migration_attempt }) => {
                 Transferred::Ready(self.moving(*migration_attempt)?.has_built_indexes()?)
             }
-            Transfer::Export { step, gentle, last_took } => {
+            Transfer::Export(request::Export { step, gentle, last_took }) => {
                 self.export(store, *step, self.rows_per_step(*gentle, *last_took))?
             }
-            Transfer::Import { migration_attempt, sequence, migration_batch } => {
+            Transfer::Import(request::Import { migration_attempt, sequence, migration_batch }) => {
                 self.import(store, *migration_attempt, *sequence, migration_batch, progress)?
             }
-            Transfer::Pause { step, lease, evict } => {
+            Transfer::Pause(request::Pause { step, lease, evict }) => {
                 let drained = self.pause(store, *step, *lease, *evict)?;
                 return Ok((Reply::Transferred(Transferred::Ready(drained)), Gate::default()));
             }
-            Transfer::Prolong { step, lease } => {
+            Transfer::Prolong(request::Prolong { step, lease }) => {
                 self.prolong_pause(*step, *lease)?;
                 return Ok((Reply::Transferred(Transferred::Ready(true)), Gate::default()));
             }
-            Transfer::HandOver { step, next, floor, size } => {
+            Transfer::HandOver(request::HandOver { step, next, floor, size }) => {
                 match self.hand_over(store, *step, next, *floor, *size)? {
                     Some(placement) => return Ok((Reply::Placement(placement), self.gate_on_all())),
                     None => Transferred::Ready(false),
                 }
             }
-            Transfer::Survey { collection, keys, bytes_per_sample, last_took, resume } => {
+            Transfer::Survey(request::Survey { collection, keys, bytes_per_sample, last_took, resume }) => {
                 let rows = self.rows_per_step(false, *last_took);
                 let samples = self.survey(store, *collection, keys, *bytes_per_sample, rows, resume.as_ref())?;
                 return Ok((Reply::Transferred(samples), self.gate_on_seen()));
             }
-            Transfer::ListByKey { collection, last_took, resume } => {
+            Transfer::ListByKey(request::ListByKey { collection, last_took, resume }) => {
                 let (rows, arrived) = (
                     self.rows_per_step(false, *last_took),
                     *progress.arrival_time.get_or_insert(self.timeline.clock()),
                 );
                 self.list_by_key(store, *collection, rows, resume.as_ref(), arrived)?
             }
-            Transfer::Usage { from, limit } => Transferred::Usage(self.usage(*from, *limit)),
-            Transfer::Close { await_readers } => Transferred::Ready(self.close(*await_readers)),
-            Transfer::ListLedger { resume } => self.list_ledger(store, resume.as_deref())?,
-            Transfer::ListOutcomes { with_prepared, resume } => {
+            Transfer::ListUsage(request::ListUsage { from, limit }) => Transferred::Usage(self.usage(*from, *limit)),
+        };
+        Ok((Reply::Transferred(answer), self.gate_on_all()))
+    }
+
+    pub(crate) fn serve_records(&mut self, store: &dyn Store, request: &RecordsRequest) -> Result<(Reply, Gate)> {
+        let answer = match request {
+            RecordsRequest::Close(request::Close { await_readers }) => Records::Closed(self.close(*await_readers)),
+            RecordsRequest::ListLedger(request::ListLedger { resume }) => self.list_ledger(store, resume.as_deref())?,
+            RecordsRequest::ListOutcomes(request::ListOutcomes { with_prepared, resume }) => {
                 self.list_outcomes(store, *with_prepared, resume.as_deref())?
             }
-            Transfer::KeepLedger { .. } if !self.has_room() => return Err(disk_full()),
-            Transfer::TakeClaimReplicas { rows, .. } if !rows.is_empty() && !self.has_room() => return Err(disk_full()),
-            Transfer::KeepLedger { of, rows } => self.keep_ledger(*of, rows)?,
-            Transfer::YieldClaimReplicas { version, claim_replicas, resume } => {
+            RecordsRequest::KeepLedger(_) if !self.has_room() => return Err(disk_full()),
+            RecordsRequest::TakeClaimReplicas(request::TakeClaimReplicas { rows, .. })
+                if !rows.is_empty() && !self.has_room() =>
+            {
+                return Err(disk_full());
+            }
+            RecordsRequest::KeepLedger(request::KeepLedger { of, rows }) => self.keep_ledger(*of, rows)?,
+            RecordsRequest::YieldClaimReplicas(request::YieldClaimReplicas { version, claim_replicas, resume }) => {
                 self.claim_replicas.close(&mut self.overlay, *version, claim_replicas);
                 self.claims_page(store, claim_replicas, *resume)?
             }
-            Transfer::ListClaims { resume } => {
+            RecordsRequest::ListClaims(request::ListClaims { resume }) => {
                 let page = self.claims_page(store, &ClaimReplica::all().collect::<Vec<_>>(), *resume)?;
-                return Ok((Reply::Transferred(page), self.confirmed_if(true, self.gate_on_all())));
+                return Ok((Reply::Records(page), self.confirmed_if(true, self.gate_on_all())));
             }
-            Transfer::ListHighest { resume } => {
+            RecordsRequest::ListHighest(request::ListHighest { resume }) => {
                 let page = self.list_highest(store, resume.as_deref())?;
-                return Ok((Reply::Transferred(page), self.confirmed_if(true, self.gate_on_all())));
+                return Ok((Reply::Records(page), self.confirmed_if(true, self.gate_on_all())));
             }
-            Transfer::TakeClaimReplicas { version, rows, open } => {
+            RecordsRequest::TakeClaimReplicas(request::TakeClaimReplicas { version, rows, open }) => {
                 self.claim_replicas.import(&mut self.overlay, *version, rows);
                 self.claim_replicas.open(&mut self.overlay, *version, open);
                 self.effort += rows.len() / CLAIMS_PER_ROW;
-                Transferred::Ready(true)
+                Records::Stored
             }
         };
-        Ok((Reply::Transferred(answer), self.gate_on_all()))
+        Ok((Reply::Records(answer), self.gate_on_all()))
     }
 
     fn claims_page(
@@ -197,7 +207,7 @@ impl Shard {
         store: &dyn Store,
         claim_replicas: &[ClaimReplica],
         resume: Option<(ClaimReplica, SessionId)>,
-    ) -> Result<Transferred, StoreError> {
+    ) -> Result<Records, StoreError> {
         let rows = self.config.rows_per_turn as usize;
         self.effort += rows;
         list_claims(self.overlay.view(store), claim_replicas, resume, CLAIMS_PER_ROW * rows)

@@ -13,7 +13,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 
-use waybill_protocol::{Instant, Request, Term};
+use waybill_protocol::{CommitRequest, Instant, Request, Term};
 use waybill_storage::{Miss, Rows, Scan, Store, StoreError, Table};
 
 use crate::schedule::waiting::Ticket;
@@ -135,7 +135,7 @@ impl Parks {
     /// Whether the next run may end in another. A repeat rules that out for one run, so a batch's later ones still can.
     fn allow_another(&mut self, request: &Request) -> bool {
         let statements = match request {
-            Request::Read(_) | Request::Claim(_) => 1,
+            Request::Read(_) | Request::Commit(CommitRequest::Claim(_)) => 1,
             Request::Write(write) => write.statements.len(),
             _ => 0,
         };

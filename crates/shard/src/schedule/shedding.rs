@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use waybill_protocol::{Failure, Request, Write, WriteScope};
+use waybill_protocol::{Failure, GlobalRequest, Request, Write, WriteScope};
 
 use crate::shard::Shard;
 
@@ -28,7 +28,7 @@ impl Shard {
                 WriteScope::Alone { .. } => (true, true),
                 WriteScope::Transaction { participation, .. } => (participation.sequence == 0, true),
             },
-            Request::Post(_) => (false, true),
+            Request::Global(GlobalRequest::Post(_)) => (false, true),
             _ => return None,
         };
         let overlay_bytes_max = match request {

@@ -12,7 +12,8 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use waybill_document::Code;
 use waybill_protocol::{
-    AbortReason, Attempt, Instant, LinkId, NodeMessage, Request, RequestId, Stall, Timestamp, Write, WriteScope,
+    AbortReason, Attempt, CommitRequest, Instant, LinkId, NodeMessage, Request, RequestId, Stall, Timestamp, Write,
+    WriteScope, request,
 };
 use waybill_storage::{Miss, Store, StoreError};
 
@@ -314,8 +315,9 @@ impl Shard {
         };
         // A vote gives up on a write that it follows, if that is overdue, and a decision goes round an increment.
         let goes_on = match task.request {
-            Request::Prepare(_) => self.is_stuck(key),
-            Request::Decide { attempt, .. } | Request::DecideWithout { attempt, .. } => {
+            Request::Commit(CommitRequest::Prepare(_)) => self.is_stuck(key),
+            Request::Commit(CommitRequest::Decide(request::Decide { attempt, .. }))
+            | Request::Commit(CommitRequest::DecideWithout(request::DecideWithout { attempt, .. })) => {
                 task.progress.first_blocked.is_some_and(|since| self.has_waited_long(attempt, since))
             }
             _ => false,

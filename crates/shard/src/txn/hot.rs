@@ -9,7 +9,7 @@ use bson::Uuid;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use waybill_document::{field, show, trusted};
-use waybill_protocol::{Attempt, Instant, Request, Timestamp, TransactionId, Write, WriteScope};
+use waybill_protocol::{Attempt, CommitRequest, Instant, Request, Timestamp, TransactionId, Write, WriteScope};
 use waybill_storage::Store;
 
 use crate::log::keys::DocumentKey;
@@ -123,7 +123,7 @@ impl Shard {
             Request::Write(Write { scope: WriteScope::Transaction { participation, .. }, .. }) => {
                 ("transaction", Some(participation.id))
             }
-            Request::Prepare(prepare) => ("commit", Some(prepare.participation.id)),
+            Request::Commit(CommitRequest::Prepare(prepare)) => ("commit", Some(prepare.participation.id)),
             _ => ("read", None),
         };
         Party::new(kind, id, task.arrived, now)

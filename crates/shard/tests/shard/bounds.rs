@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_document::Code;
-use waybill_protocol::AbortReason;
 use waybill_protocol::*;
+use waybill_protocol::{AbortReason, request};
 use waybill_shard::{Definitions, ShardConfig};
 use waybill_storage::{Scan, Store, Table};
 
@@ -80,7 +80,7 @@ fn retirement_keeps_up_with_sessions_that_are_used_once_and_leaves_their_status(
     };
     let (early, late) = (live_after(4000), live_after(16_000));
     assert!(late < early * 2, "{early} sessions were live, and later {late}");
-    assert_eq!(vote(primary.call(Request::Poll { id: first, attempt: None })), Vote::Written);
+    assert_eq!(vote(primary.call(request::Poll { id: first, attempt: None })), Vote::Written);
 }
 
 #[test]
@@ -89,7 +89,7 @@ fn a_new_primary_reads_large_definitions_one_to_a_turn() {
     let options = bytes(rawdoc! { "validator": { "kind": "x".repeat(300_000) } });
     for id in 1000..1010 {
         let collection = Collection { id: CollectionId(id), options: options.clone(), ..primary.collection.clone() };
-        primary.call(Request::Install(Install::of(collection))).unwrap();
+        primary.call(Install::of(collection)).unwrap();
     }
     let (mut definitions, mut turns) = (Definitions::default(), 0);
     while !definitions.are_complete() {
@@ -201,7 +201,7 @@ fn a_large_read_that_meets_a_prepared_write_at_each_of_its_turns_is_answered() {
         primary.shard.set_unsent([].into_iter());
         primary.pass(1);
         primary.shard.set_unsent([(LINK, 20 << 20)].into_iter());
-        primary.call(Request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(time) }).unwrap();
+        primary.call(request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(time) }).unwrap();
         primary.pass(20);
         primary.answer(read).is_some()
     });
@@ -214,10 +214,10 @@ fn a_status_goes_through_only_so_many_users_of_one_session() {
     let mut add_users = |tags: std::ops::Range<u64>| {
         for tag in tags {
             let id = TransactionId { session: session.with_tag(tag), number: 1 };
-            primary.send(Request::Poll { id, attempt: None });
+            primary.send(request::Poll { id, attempt: None });
         }
         primary.pass(20);
-        primary.call(Request::Namesakes(session))
+        primary.call(request::Namesakes(session))
     };
     assert!(matches!(add_users(0..1000), Ok(Reply::Namesakes(_))));
     assert!(matches!(add_users(1000..1001), Err(Failure::Error(error)) if error.code == Code::Unauthorized));
@@ -234,7 +234,13 @@ fn prepare_across_groups(primary: &mut Primary, id: i32) -> Participation {
 const PRECOMMIT_RECORD: PrecommitRecord = PrecommitRecord::At(Timestamp(7));
 
 fn precommit(id: TransactionId, attempt: Attempt) -> Request {
-    Request::Precommit { id, attempt, lost: [].into(), precommit_record: PRECOMMIT_RECORD, time: Timestamp(7) }
+    Request::from(request::Precommit {
+        id,
+        attempt,
+        lost: [].into(),
+        precommit_record: PRECOMMIT_RECORD,
+        time: Timestamp(7),
+    })
 }
 
 #[test]
@@ -259,12 +265,12 @@ fn a_precommit_record_outlasts_its_primary_and_goes_with_the_decision() {
         let Participation { id, attempt, .. } = prepare_across_groups(&mut primary, 1);
         is_precommitted.then(|| primary.call(precommit(id, attempt)).unwrap());
         primary.fail_over();
-        let polled = vote(primary.call(Request::PollWithout { id, attempt, lost: [GroupId(1)].into() }));
+        let polled = vote(primary.call(request::PollWithout { id, attempt, lost: [GroupId(1)].into() }));
         let Vote::InDoubtAfterLoss(in_doubt_after_loss) = polled else { panic!("{polled:?}") };
         let expected = if is_precommitted { (PRECOMMIT_RECORD, 1) } else { (PrecommitRecord::Absent, 0) };
         assert_eq!((in_doubt_after_loss.precommit_record, records(&primary, b'q')), expected);
         let decision = Some(if commits { Decision::Commit(in_doubt_after_loss.time) } else { Decision::Abort });
-        primary.call(Request::DecideWithout { attempt, decision, lost: in_doubt_after_loss.lost }).unwrap();
+        primary.call(request::DecideWithout { attempt, decision, lost: in_doubt_after_loss.lost }).unwrap();
         assert_eq!(records(&primary, b'q'), 0);
     }
 }
@@ -284,10 +290,11 @@ fn a_precommit_record_is_answered_once_replicated_and_leaves_no_row_however_it_e
         assert_eq!(records(&primary, b'q'), 1);
         fails_over.then(|| primary.fail_over());
         let decision = [Decision::Commit(time), Decision::Abort, Decision::Superseded].get(ending).copied();
-        let request = decision.map(|decision| Request::Decide { attempt, decision }).unwrap_or_else(|| {
-            primary.call(Request::PollWithout { id, attempt, lost: [GroupId(1)].into() }).unwrap();
-            Request::DecideWithout { attempt, decision: None, lost: [GroupId(1)].into() }
-        });
+        let request =
+            decision.map(|decision| Request::from(request::Decide { attempt, decision })).unwrap_or_else(|| {
+                primary.call(request::PollWithout { id, attempt, lost: [GroupId(1)].into() }).unwrap();
+                Request::from(request::DecideWithout { attempt, decision: None, lost: [GroupId(1)].into() })
+            });
         primary.call(request).unwrap();
         primary.call(precommit()).unwrap();
         assert_eq!(records(&primary, b'q'), 0, "after {decision:?}");

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_document::trusted;
+use waybill_protocol::request;
 use waybill_protocol::*;
 use waybill_shard::ShardConfig;
 
@@ -22,7 +23,7 @@ fn send(primary: &mut Primary, kind: u32) -> RequestId {
             let mut transaction = primary.begin();
             return primary.send_in(&mut transaction, renewal, false);
         }
-        _ => Request::Date,
+        _ => Request::from(request::Date),
     };
     primary.send(request)
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_document::Code;
+use waybill_protocol::request;
 use waybill_protocol::*;
 use waybill_shard::ShardConfig;
 use waybill_storage::{Scan, Store, Table};
@@ -84,7 +85,7 @@ fn a_transaction_prepared_before_a_drop_is_whole_in_a_backup() {
         }
         let read = read_stored(&mut primary, time);
         primary.pass(10);
-        primary.call(Request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(time) }).unwrap();
+        primary.call(request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(time) }).unwrap();
         assert_eq!(page(primary.await_answer(read)).documents.len(), 2);
     }
 }
@@ -111,7 +112,7 @@ fn a_successor_writes_nothing_beneath_a_snapshot_that_found_no_such_collection()
     let floor = primary.now.wall.after(Duration::from_secs(60));
     primary.collection.id.0 += 1;
     let install = Install { collection: primary.collection.clone(), unless_empty: None, copy: None, floor };
-    primary.call(Request::Install(install)).unwrap();
+    primary.call(install).unwrap();
     primary.fail_over();
     primary.write(Change::Insert(bytes(rawdoc! { "_id": 1 })));
     let read = primary.read_request(query(rawdoc! {}), ReadTime::At(floor), None);

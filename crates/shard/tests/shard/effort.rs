@@ -6,6 +6,7 @@ use std::time::Duration;
 use bson::{RawArrayBuf, rawdoc};
 use waybill_document::Code;
 use waybill_protocol::*;
+use waybill_protocol::{Records, request};
 use waybill_shard::ShardConfig;
 use waybill_storage::{Scan, Store, Table};
 
@@ -286,8 +287,11 @@ fn later(id: &TransactionId) -> LiveSession {
 fn such_sessions_are_not_all_barred_or_replaced_in_one_turn() {
     for adopts in [false, true] {
         let (mut primary, ids) = after_long_batches(ShardConfig::default());
-        let request =
-            if adopts { Request::AdoptSessions(ids.iter().map(later).collect()) } else { Request::BarExpired(ids) };
+        let request = if adopts {
+            Request::from(request::AdoptSessions(ids.iter().map(later).collect()))
+        } else {
+            Request::from(request::BarExpired(ids))
+        };
         let request = primary.send(request);
         primary.replicate();
         assert!(primary.answer(request).is_none());
@@ -301,12 +305,12 @@ fn a_list_that_is_half_done_is_finished_by_its_repeats_and_answered_only_when_du
     for (adopts, fails_over) in [(false, false), (false, true), (true, false), (true, true)] {
         let (mut primary, ids) = after_long_batches(ShardConfig::default());
         let request = match adopts {
-            true => Request::AdoptSessions(ids.iter().map(later).collect()),
-            false => Request::BarExpired(ids.clone()),
+            true => Request::from(request::AdoptSessions(ids.iter().map(later).collect())),
+            false => Request::from(request::BarExpired(ids.clone())),
         };
         primary.send(request.clone());
         // Its answer waits for the log, so what has been done so far is stored.
-        primary.send(Request::HasVetoed(ids[0]));
+        primary.send(request::HasVetoed(ids[0]));
         primary.replicate();
         assert!((1..LONG_BATCHES).contains(&sessions_with_receipts(&primary)));
         if fails_over {
@@ -352,7 +356,7 @@ fn sessions_that_hold_large_documents_are_passed_over_a_few_to_a_page() {
     }
     let (mut next, mut pages, name) = (Some(SessionCursor::FIRST), 0, Some(NameHash::of("another.name")));
     while let Some(from) = next {
-        let Ok(Reply::Sessions(page)) = primary.call(Request::ListSessions { from, name }) else { panic!("no page") };
+        let Ok(Reply::Sessions(page)) = primary.call(request::ListSessions { from, name }) else { panic!("no page") };
         assert!(page.sessions.is_empty());
         (next, pages) = (page.next, pages + 1);
     }
@@ -367,13 +371,12 @@ fn a_migration_batch_that_replaces_long_batches_receipts_takes_several_turns() {
     primary.collection.ownership = Ownership { starts: vec![(Default::default(), GroupId(9))], ..Ownership::default() };
     primary.install();
     let migration_attempt = MigrationAttempt { collection: primary.collection.id, of: MoveId(1), number: 0 };
-    primary.call(Request::Transfer(Transfer::Receive { migration_attempt, keys: KeySpan::default() }.into())).unwrap();
+    primary.call(request::Receive { migration_attempt, keys: KeySpan::default() }).unwrap();
     let documents = vec![bytes(rawdoc! { "_id": 0, "site": 0 })];
     let migration_batch =
         MigrationBatch { documents, sessions: ids.iter().map(later).collect(), ..MigrationBatch::default() };
-    let import = |sequence, migration_batch| {
-        Request::Transfer(Transfer::Import { migration_attempt, sequence, migration_batch }.into())
-    };
+    let import =
+        |sequence, migration_batch| Request::from(request::Import { migration_attempt, sequence, migration_batch });
     let importing = primary.send(import(0, migration_batch));
     primary.replicate();
     assert!(primary.answer(importing).is_none());
@@ -387,13 +390,13 @@ fn a_migration_batch_that_replaces_long_batches_receipts_takes_several_turns() {
 fn a_closed_groups_ledger_has_one_such_session_to_a_page() {
     let (mut primary, _) = after_long_batches(ShardConfig::default());
     let dropped = Collection { version: 9, dropped: true, ..primary.collection.clone() };
-    primary.call(Request::Install(Install::of(dropped))).unwrap();
+    primary.call(Install::of(dropped)).unwrap();
     primary.pass(1000);
-    primary.call(Request::Transfer(Transfer::Close { await_readers: false }.into())).unwrap();
+    primary.call(request::Close { await_readers: false }).unwrap();
     let (mut resume, mut pages) = (None, Vec::new());
     loop {
-        let page = primary.call(Request::Transfer(Transfer::ListLedger { resume }.into()));
-        let Ok(Reply::Transferred(Transferred::Ledger { rows, resume: next })) = page else { panic!("{page:?}") };
+        let page = primary.call(request::ListLedger { resume });
+        let Ok(Reply::Records(Records::Ledger { rows, resume: next })) = page else { panic!("{page:?}") };
         pages.extend(Some(rows.len()).filter(|&rows| rows > 0));
         resume = next;
         if resume.is_none() {
@@ -413,11 +416,10 @@ fn a_migration_batch_that_is_half_adopted_is_counted_once_and_never_stored_over_
             Ownership { starts: vec![(Default::default(), GroupId(9))], ..Ownership::default() };
         primary.install();
         let mut migration_attempt = MigrationAttempt { collection: primary.collection.id, of: MoveId(1), number: 0 };
-        let receive = |migration_attempt| {
-            Request::Transfer(Transfer::Receive { migration_attempt, keys: KeySpan::default() }.into())
-        };
+        let receive =
+            |migration_attempt| Request::from(request::Receive { migration_attempt, keys: KeySpan::default() });
         let import = |migration_attempt, sequence, migration_batch| {
-            Request::Transfer(Transfer::Import { migration_attempt, sequence, migration_batch }.into())
+            Request::from(request::Import { migration_attempt, sequence, migration_batch })
         };
         let migration_batch = |text: &str, ids: &[TransactionId]| MigrationBatch {
             documents: vec![bytes(rawdoc! { "_id": 0, "site": 0, "text": text })],
@@ -432,7 +434,7 @@ fn a_migration_batch_that_is_half_adopted_is_counted_once_and_never_stored_over_
         let first = primary.send(import(migration_attempt, 0, migration_batch("old", &ids)));
         // The batch is not counted yet.
         let early = primary.send(import(migration_attempt, 1, migration_batch("early", &[])));
-        primary.send(Request::HasVetoed(ids[0]));
+        primary.send(request::HasVetoed(ids[0]));
         primary.replicate();
         assert!(primary.answer(early).expect("it is refused at once").is_err());
         assert!((1..LONG_BATCHES).contains(&sessions_with_receipts(&primary)));
@@ -474,7 +476,7 @@ fn short_pages_of_sessions_leave_none_out() {
     }
     let (mut next, mut listed) = (Some(SessionCursor::FIRST), BTreeSet::new());
     while let Some(from) = next {
-        let Ok(Reply::Sessions(page)) = primary.call(Request::ListSessions { from, name: None }) else { panic!() };
+        let Ok(Reply::Sessions(page)) = primary.call(request::ListSessions { from, name: None }) else { panic!() };
         listed.extend(page.sessions.iter().map(|session| session.id));
         next = page.next;
     }
@@ -485,7 +487,7 @@ fn short_pages_of_sessions_leave_none_out() {
 #[test]
 fn a_listing_of_receipts_goes_through_those_that_there_are_however_wide_its_range() {
     let (mut primary, ids) = after_long_batches(ShardConfig::default());
-    let mut list = |id, first, end| match primary.call(Request::ListReceipts { id, first, end }) {
+    let mut list = |id, first, end| match primary.call(request::ListReceipts { id, first, end }) {
         Ok(Reply::Receipts { receipts, .. }) => Vec::from_iter(receipts.into_iter().map(|(number, _)| number)),
         other => panic!("{other:?}"),
     };

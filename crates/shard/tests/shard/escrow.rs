@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_document::{Code, trusted};
+use waybill_protocol::request;
 use waybill_protocol::*;
 use waybill_shard::ShardConfig;
 
@@ -57,7 +58,7 @@ fn increments_decided_out_of_order_are_exact_at_every_time_even_across_a_failove
         [(first, late), (second, early), (third, late)].map(|((attempt, _), time)| (attempt, Decision::Commit(time)));
     let decisions = decisions.into_iter().chain([(fourth.0, Decision::Abort)]);
     let sent: Vec<_> =
-        decisions.map(|(attempt, decision)| primary.send(Request::Decide { attempt, decision })).collect();
+        decisions.map(|(attempt, decision)| primary.send(request::Decide { attempt, decision })).collect();
     sent.into_iter().for_each(|id| drop(primary.await_answer(id).unwrap()));
     primary.fail_over();
     assert_eq!([fourth.1, early, late].map(|time| count_at(&mut primary, time)), [10, 8, 3]);
@@ -71,7 +72,7 @@ fn a_guard_that_depends_on_the_others_waits_for_them() {
     primary.pass(50);
     assert!(primary.answer(write).is_none());
     let (attempt, time) = prepare(&mut primary, &first);
-    primary.send(Request::Decide { attempt, decision: Decision::Commit(time) });
+    primary.send(request::Decide { attempt, decision: Decision::Commit(time) });
     assert!(matches!(result(primary.await_answer(write)), StatementResult::Done { matched: false, .. }));
 }
 
@@ -84,7 +85,7 @@ fn a_writer_that_needs_the_document_to_itself_is_not_overtaken_by_a_younger_one(
     primary.pass(1);
     let mut second = Transaction { may_share: true, ..primary.begin() };
     let write = primary.send_in(&mut second, take(1), true);
-    primary.send(Request::Release { attempt: first.participation.attempt, floor: first.snapshot });
+    primary.send(request::Release { attempt: first.participation.attempt, floor: first.snapshot });
     primary.await_answer(recount).unwrap();
     assert!(matches!(result(primary.await_answer(write)), StatementResult::Done { matched: false, .. }));
 }
@@ -95,7 +96,7 @@ fn with_a_busy_document() -> Primary {
     for mut transaction in transactions {
         share(&mut primary, &mut transaction, take(1));
         primary
-            .call(Request::Release { attempt: transaction.participation.attempt, floor: transaction.snapshot })
+            .call(request::Release { attempt: transaction.participation.attempt, floor: transaction.snapshot })
             .unwrap();
     }
     primary.pass(1);
@@ -125,7 +126,7 @@ fn a_lone_write_to_a_busy_document_is_overtaken_only_for_a_while() {
     let mut late = Transaction { may_share: true, ..primary.begin() };
     let write = primary.send_in(&mut late, take(1), true);
     for sharer in [first, soon] {
-        primary.send(Request::Release { attempt: sharer.participation.attempt, floor: sharer.snapshot });
+        primary.send(request::Release { attempt: sharer.participation.attempt, floor: sharer.snapshot });
     }
     primary.await_answer(recount).unwrap();
     assert!(matches!(result(primary.await_answer(write)), StatementResult::Done { matched: false, .. }));
@@ -141,7 +142,7 @@ fn a_transaction_that_holds_up_a_queue_elsewhere_goes_first_unless_it_is_far_you
         primary.pass(younger_by_ms);
         let mut younger = Transaction { contended: true, ..primary.begin() };
         let writes = [primary.send_in(&mut older, recount(2), true), primary.send_in(&mut younger, recount(3), true)];
-        primary.call(Request::Release { attempt: holder.participation.attempt, floor: holder.snapshot }).unwrap();
+        primary.call(request::Release { attempt: holder.participation.attempt, floor: holder.snapshot }).unwrap();
         primary.pass(1);
         assert_eq!(writes.map(|write| primary.answer(write).is_some()), [!goes_first, goes_first]);
     }
@@ -166,7 +167,7 @@ fn the_next_writer_is_given_notice_once_all_holders_are_prepared_and_keeps_its_p
     (next.snapshot, next.wants_notice) = (primary.begin().snapshot, false);
     let write = primary.send_in(&mut next, recount(), true);
     for (attempt, time) in votes {
-        primary.call(Request::Decide { attempt, decision: Decision::Commit(time) }).unwrap();
+        primary.call(request::Decide { attempt, decision: Decision::Commit(time) }).unwrap();
     }
     assert!(matches!(primary.await_answer(write), Ok(Reply::Written(Written { refreshed_to: None, .. }))));
     assert!(primary.answer(increment).is_none());
@@ -211,7 +212,7 @@ fn sharing_a_counter_does_not_let_write_skew_through() {
         pins,
         deferred: Vec::new(),
     };
-    assert!(matches!(vote(primary.call(Request::Prepare(prepare))), Vote::Refused { .. }));
+    assert!(matches!(vote(primary.call(prepare)), Vote::Refused { .. }));
 }
 
 #[test]
@@ -235,9 +236,9 @@ fn nobody_joins_while_an_increment_is_overdue() {
     primary.pass(50);
     assert!(primary.answer(write).is_none());
 
-    primary.send(Request::Decide { attempt, decision: Decision::Abort });
+    primary.send(request::Decide { attempt, decision: Decision::Abort });
     primary.await_answer(write).unwrap();
-    primary.send(Request::Release { attempt: late.participation.attempt, floor: late.snapshot });
+    primary.send(request::Release { attempt: late.participation.attempt, floor: late.snapshot });
     primary.pass(200);
     share(&mut primary, &mut later, take(1));
 }
@@ -255,11 +256,11 @@ fn an_increment_follows_a_prepared_write_only_if_it_holds_either_way_and_votes_a
     assert!(primary.answer(too_much).is_none() && primary.answer(vote).is_none());
 
     let committed_at = time.after(Duration::from_secs(1));
-    primary.send(Request::Decide { attempt, decision: Decision::Commit(committed_at) });
+    primary.send(request::Decide { attempt, decision: Decision::Commit(committed_at) });
     let Ok(Reply::Vote(Vote::Prepared { participant_list, time })) = primary.await_answer(vote) else {
         panic!("refused")
     };
-    primary.send(Request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(time) });
+    primary.send(request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(time) });
     assert_eq!([committed_at, time].map(|time| count_at(&mut primary, time)), [3, 1]);
 }
 
@@ -283,7 +284,7 @@ fn a_lone_write_passes_open_increments_only_if_their_guards_survive_it() {
     primary.pass(200);
     assert!(primary.answer(too_much).is_none());
     let (attempt, time) = prepare(&mut primary, &sharer);
-    primary.send(Request::Decide { attempt, decision: Decision::Commit(time) });
+    primary.send(request::Decide { attempt, decision: Decision::Commit(time) });
     assert_eq!(result(primary.await_answer(too_much)), StatementResult::NO_MATCH);
 }
 
@@ -294,7 +295,7 @@ fn a_statement_gives_up_on_one_holder_but_not_on_a_queue_that_moves() {
     let writes = transactions.each_mut().map(|transaction| primary.send_in(transaction, recount(), true));
     for holder in &transactions[..2] {
         primary.pass(1500);
-        primary.call(Request::Release { attempt: holder.participation.attempt, floor: holder.snapshot }).unwrap();
+        primary.call(request::Release { attempt: holder.participation.attempt, floor: holder.snapshot }).unwrap();
     }
     primary.await_answer(writes[2]).unwrap();
     assert!(primary.answer(writes[3]).is_none());
@@ -311,7 +312,7 @@ fn increments_that_have_queued_pass_together() {
         let [first, _, second] = [(&mut first, take(1)), (&mut writer, recount()), (&mut second, take(1))]
             .map(|(transaction, change)| primary.send_in(transaction, change, true));
         primary.pass(wait_ms);
-        primary.send(Request::Release { attempt: holder.participation.attempt, floor: holder.snapshot });
+        primary.send(request::Release { attempt: holder.participation.attempt, floor: holder.snapshot });
         primary.await_answer(first).unwrap();
         primary.pass(10);
         assert!(primary.answer(second).is_some());

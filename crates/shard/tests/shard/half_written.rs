@@ -3,6 +3,7 @@
 use bson::rawdoc;
 use waybill_document::{Code, trusted};
 use waybill_protocol::*;
+use waybill_protocol::{CommitRequest, request};
 use waybill_shard::Salvage;
 use waybill_storage::StoreError;
 
@@ -102,9 +103,10 @@ fn a_tally_counts_the_whole_of_a_commit_that_its_client_may_have_been_told_of() 
         let Vote::Prepared { participant_list, time } = primary.prepare(&transaction, &[GROUP]) else {
             panic!("not prepared")
         };
-        let decision = Request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(time) };
+        let decision =
+            Request::from(request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(time) });
         assert!(turns == 0 || cut_short(&mut primary, &decision, turns));
-        let measure = primary.send(Request::Tally(primary.collection.reference()));
+        let measure = primary.send(request::TallyNow(primary.collection.reference()));
         primary.pass(20);
         primary.call(decision).unwrap();
         let Ok(Reply::Footprint(footprint)) = primary.await_answer(measure) else { panic!("no footprint") };
@@ -117,7 +119,7 @@ fn a_tally_counts_no_part_of_a_later_commit() {
     let mut primary = with_stock(0);
     let (first, second) = (inserting(&mut primary, 0..1), inserting(&mut primary, 1..1001));
     let first = prepare(&mut primary, &first);
-    let measure = primary.send(Request::Tally(primary.collection.reference()));
+    let measure = primary.send(request::TallyNow(primary.collection.reference()));
     let second = prepare(&mut primary, &second);
     assert!(cut_short(&mut primary, &second, 1));
     primary.call(first).unwrap();
@@ -134,13 +136,13 @@ fn increments_that_share_its_documents_are_each_applied_once_across_many_failove
     let decisions: Vec<_> = sharers(&mut primary, 3, 60).iter().map(|it| prepare(&mut primary, it)).collect();
     let mut failovers = 0;
     for (place, decision) in decisions.iter().enumerate() {
-        let Request::Decide { attempt, .. } = *decision else { unreachable!() };
+        let Request::Commit(CommitRequest::Decide(request::Decide { attempt, .. })) = *decision else { unreachable!() };
         let mut decision = decision.clone();
         while cut_short(&mut primary, &decision, 1) {
             primary.fail_over();
             failovers += 1;
             decisions[place + 1..].iter().for_each(|later| assert!(cut_short(&mut primary, later, 1)));
-            decision = Request::Decide { attempt, decision: Decision::Abort };
+            decision = Request::from(request::Decide { attempt, decision: Decision::Abort });
         }
     }
     let all = primary.read_request(query(rawdoc! {}), FRESH, None);
@@ -173,7 +175,7 @@ fn a_drop_waits_for_the_rest_of_the_commit() {
     let decision = prepare(&mut primary, &transaction);
     assert!(cut_short(&mut primary, &decision, 1));
     let collection = Collection { dropped: true, version: 2, ..primary.collection.clone() };
-    let dropping = primary.send(Request::Install(Install::of(collection)));
+    let dropping = primary.send(Install::of(collection));
     primary.pass(20);
     assert!(primary.answer(dropping).is_none());
     primary.call(decision).unwrap();
@@ -195,20 +197,17 @@ fn a_range_is_handed_over_only_with_all_of_the_commit() {
     primary.fail_over();
 
     let migration_attempt = MigrationAttempt { collection: primary.collection.id, of: MoveId(1), number: 0 };
-    let offer = Transfer::Offer {
+    let offer = request::Offer {
         migration_attempt,
         keys: KeySpan::default(),
         mover: ROUTER,
         recipient: Recipient { group: GroupId(1), group_incarnation: Default::default() },
     };
-    let Ok(Reply::Transferred(Transferred::Offered(term))) = primary.call(Request::Transfer(offer.into())) else {
-        panic!("no offer")
-    };
+    let Ok(Reply::Transferred(Transferred::Offered(term))) = primary.call(offer) else { panic!("no offer") };
     let (mut step, mut sent, mut sessions) = (Step { migration_attempt, term, sequence: 0 }, Vec::new(), Vec::new());
     let mut is_handed_over = |primary: &mut Primary| loop {
-        let export = Transfer::Export { step, gentle: false, last_took: Default::default() };
-        let Ok(Reply::Transferred(Transferred::MigrationBatch { migration_batch, left, .. })) =
-            primary.call(Request::Transfer(export.into()))
+        let export = request::Export { step, gentle: false, last_took: Default::default() };
+        let Ok(Reply::Transferred(Transferred::MigrationBatch { migration_batch, left, .. })) = primary.call(export)
         else {
             panic!("no parcel")
         };
@@ -217,8 +216,8 @@ fn a_range_is_handed_over_only_with_all_of_the_commit() {
         sessions.extend(migration_batch.sessions.iter().map(|it| it.id));
         if left == Backlog::Changes(0) {
             let next = Collection { version: 2, ..primary.collection.clone() }.into();
-            let handover = Transfer::HandOver { step, next, floor: Timestamp::ZERO, size: Tally::default() };
-            break matches!(primary.call(Request::Transfer(handover.into())), Ok(Reply::Placement(_)));
+            let handover = request::HandOver { step, next, floor: Timestamp::ZERO, size: Tally::default() };
+            break matches!(primary.call(handover), Ok(Reply::Placement(_)));
         }
     };
     assert!(!is_handed_over(&mut primary));

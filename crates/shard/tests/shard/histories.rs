@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::{Filter, trusted};
+use waybill_protocol::request;
 use waybill_protocol::*;
 use waybill_shard::ShardConfig;
 
@@ -81,7 +82,7 @@ impl History {
             self.primary.pass(1);
             let Some(Ok(Reply::Written(written))) = self.primary.answer(asked) else {
                 let attempt = transaction.participation.attempt;
-                self.primary.send(Request::Release { attempt, floor: Timestamp::ZERO });
+                self.primary.send(request::Release { attempt, floor: Timestamp::ZERO });
                 return;
             };
             transaction.snapshot = written.refreshed_to.unwrap_or(transaction.snapshot);
@@ -104,7 +105,7 @@ impl History {
         if let Decision::Commit(time) = decision {
             self.commits.push(((time, attempt), steps));
         }
-        self.decisions.push((Request::Decide { attempt, decision }, None));
+        self.decisions.push((Request::from(request::Decide { attempt, decision }), None));
     }
 
     fn decide(&mut self, place: usize) {

@@ -3,6 +3,7 @@
 use bson::rawdoc;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use waybill_protocol::request;
 use waybill_protocol::*;
 use waybill_shard::ShardConfig;
 
@@ -68,7 +69,7 @@ fn a_kept_page_waits_for_a_prepared_write_and_for_the_lead_to_be_confirmed() {
     let read = primary.send(read);
     primary.pass(50);
     assert!(primary.answer(read).is_none());
-    primary.send(Request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(time) });
+    primary.send(request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(time) });
     assert_eq!(ids(primary.await_answer(read)), [9, 0]);
 }
 
@@ -121,7 +122,7 @@ fn the_earliest_fresh_time_waits_only_for_a_vote_that_has_been_given() {
     primary.pass(50);
     assert!(primary.answer(late).is_none());
     let far_ahead = time.after(std::time::Duration::from_secs(60));
-    primary.send(Request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(far_ahead) });
+    primary.send(request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(far_ahead) });
     assert_eq!(ids(primary.await_answer(late)), [9, 0]);
 }
 
@@ -167,7 +168,7 @@ fn a_kept_page_outlives_the_steps_of_a_move() {
     primary.collection.version += 1;
     primary.install();
     let migration_attempt = MigrationAttempt { collection: primary.collection.id, of: MoveId(1), number: 0 };
-    primary.call(Request::Transfer(Transfer::Receive { migration_attempt, keys }.into())).unwrap();
+    primary.call(request::Receive { migration_attempt, keys }).unwrap();
     let query = Query { sort: Some(bytes(rawdoc! { "rank": 1 })), ..query(rawdoc! {}) };
     let read = Request::Read(Read { limit: Some(2), ..primary.read_request(query, FRESH, None) });
     (0..2).for_each(|_| drop(primary.call(read.clone())));
@@ -178,9 +179,7 @@ fn a_kept_page_outlives_the_steps_of_a_move() {
             documents: vec![bytes(rawdoc! { "_id": 200 + rank, "rank": rank })],
             ..MigrationBatch::default()
         };
-        primary
-            .call(Request::Transfer(Transfer::Import { migration_attempt, sequence, migration_batch }.into()))
-            .unwrap();
+        primary.call(request::Import { migration_attempt, sequence, migration_batch }).unwrap();
         assert_eq!(ids(primary.call(read.clone())), [0, 1]);
         assert_eq!(served(&primary), before + u64::from(is_kept));
     }
@@ -199,7 +198,7 @@ fn a_kept_page_follows_a_document_that_was_committed_beneath_it_and_matches_only
     // The prepared document does not match, so these do not wait for it.
     (0..3).for_each(|_| assert_eq!(ids(primary.call(read.clone())), [0, 1]));
 
-    primary.call(Request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(time) }).unwrap();
+    primary.call(request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(time) }).unwrap();
     primary.write(update(rawdoc! { "_id": 10 }, rawdoc! { "$set": { "held": false } }));
     assert_eq!(ids(primary.call(read)), [10, 0]);
 }

@@ -3,6 +3,7 @@
 use bson::rawdoc;
 use waybill_document::{Code, KeyPattern, encode_id};
 use waybill_protocol::*;
+use waybill_protocol::{Records, request};
 use waybill_shard::ShardConfig;
 
 use crate::prepared::{prepare, write_all};
@@ -39,10 +40,8 @@ fn a_survey_counts_the_long_shard_keys_that_it_passes_over() {
         primary.write(Change::Insert(bytes(rawdoc! { "_id": id, "site": "x".repeat(MIB) })));
     }
     let (collection, keys, last_took) = (primary.collection.id, KeySpan::default(), Default::default());
-    let survey = Transfer::Survey { collection, keys, bytes_per_sample: 1 << 50, last_took, resume: None };
-    let Ok(Reply::Transferred(Transferred::Samples { bytes, resume, .. })) =
-        primary.call(Request::Transfer(survey.into()))
-    else {
+    let survey = request::Survey { collection, keys, bytes_per_sample: 1 << 50, last_took, resume: None };
+    let Ok(Reply::Transferred(Transferred::Samples { bytes, resume, .. })) = primary.call(survey) else {
         panic!("no samples")
     };
     assert!(resume.is_some() && bytes < 3 * MIB as u64, "{bytes} bytes of keys in one step");
@@ -52,10 +51,9 @@ fn a_survey_counts_the_long_shard_keys_that_it_passes_over() {
 fn a_migration_batch_that_deletes_large_documents_takes_several_turns() {
     let mut primary = sharded(GroupId(9));
     let migration_attempt = MigrationAttempt { collection: primary.collection.id, of: MoveId(1), number: 0 };
-    let import = |sequence, migration_batch| {
-        Request::Transfer(Transfer::Import { migration_attempt, sequence, migration_batch }.into())
-    };
-    primary.call(Request::Transfer(Transfer::Receive { migration_attempt, keys: KeySpan::default() }.into())).unwrap();
+    let import =
+        |sequence, migration_batch| Request::from(request::Import { migration_attempt, sequence, migration_batch });
+    primary.call(request::Receive { migration_attempt, keys: KeySpan::default() }).unwrap();
     for id in 0..20_i32 {
         let documents = vec![bytes(rawdoc! { "_id": id, "site": 0, "text": "x".repeat(MIB) })];
         primary.call(import(id as u64, MigrationBatch { documents, ..MigrationBatch::default() })).unwrap();
@@ -75,7 +73,7 @@ fn a_migration_batch_that_deletes_large_documents_takes_several_turns() {
 }
 
 fn tally(primary: &mut Primary) -> u64 {
-    let Ok(Reply::Footprint(footprint)) = primary.call(Request::Measure(primary.collection.id)) else { panic!() };
+    let Ok(Reply::Footprint(footprint)) = primary.call(request::Measure(primary.collection.id)) else { panic!() };
     footprint.tally.documents
 }
 
@@ -83,14 +81,14 @@ fn tally(primary: &mut Primary) -> u64 {
 fn a_tally_counts_an_arriving_range_only_once_it_is_owned() {
     let mut primary = sharded(GroupId(9));
     let migration_attempt = MigrationAttempt { collection: primary.collection.id, of: MoveId(1), number: 0 };
-    primary.call(Request::Transfer(Transfer::Receive { migration_attempt, keys: KeySpan::default() }.into())).unwrap();
+    primary.call(request::Receive { migration_attempt, keys: KeySpan::default() }).unwrap();
     let documents = (0..20).map(|id| bytes(rawdoc! { "_id": id, "site": 0 })).collect();
-    let import = Transfer::Import {
+    let import = request::Import {
         migration_attempt,
         sequence: 0,
         migration_batch: MigrationBatch { documents, ..MigrationBatch::default() },
     };
-    primary.call(Request::Transfer(import.into())).unwrap();
+    primary.call(import).unwrap();
     primary.fail_over();
     assert_eq!(tally(&mut primary), 0);
 
@@ -106,8 +104,8 @@ fn pallet(id: i32, site: i32) -> Document {
     bytes(rawdoc! { "_id": id, "site": site })
 }
 
-fn transfer(primary: &mut Primary, transfer: Transfer) -> Reply {
-    primary.call(Request::Transfer(transfer.into())).unwrap()
+fn transfer(primary: &mut Primary, transfer: impl Into<Request>) -> Reply {
+    primary.call(transfer).unwrap()
 }
 
 /// Sends every document from site 1 on. Gives the step that is next.
@@ -115,7 +113,7 @@ fn send_range(primary: &mut Primary) -> (Step, KeySpan) {
     let start = KeyPattern::parse(&rawdoc! { "site": 1 }).unwrap().shard_key(&rawdoc! { "site": 1 }).unwrap();
     let keys = KeySpan { start: start.into(), end: None };
     let migration_attempt = MigrationAttempt { collection: primary.collection.id, of: MoveId(1), number: 0 };
-    let offer = Transfer::Offer {
+    let offer = request::Offer {
         migration_attempt,
         keys: keys.clone(),
         mover: ROUTER,
@@ -124,8 +122,7 @@ fn send_range(primary: &mut Primary) -> (Step, KeySpan) {
     let Reply::Transferred(Transferred::Offered(term)) = transfer(primary, offer) else { panic!("no offer") };
     let mut step = Step { migration_attempt, term, sequence: 0 };
     loop {
-        let migration_batch =
-            transfer(primary, Transfer::Export { step, gentle: false, last_took: Default::default() });
+        let migration_batch = transfer(primary, request::Export { step, gentle: false, last_took: Default::default() });
         step.sequence += 1;
         if matches!(migration_batch, Reply::Transferred(Transferred::MigrationBatch { left: Backlog::Changes(0), .. }))
         {
@@ -149,7 +146,7 @@ fn a_commit_in_turns_holds_up_the_handover_of_no_other_collection() {
         let decision = prepare(&mut primary, &transaction);
         primary.call(decision).unwrap();
         next.version += 1;
-        let handover = Transfer::HandOver { step, next: next.into(), floor: Timestamp::ZERO, size: Tally::default() };
+        let handover = request::HandOver { step, next: next.into(), floor: Timestamp::ZERO, size: Tally::default() };
         assert_eq!(matches!(transfer(&mut primary, handover), Reply::Placement(_)), !is_the_same);
     }
 }
@@ -163,7 +160,7 @@ fn with_orphans() -> Primary {
     primary.collection.ownership.starts.push((keys.start.clone(), GroupId(1)));
     let size = Tally { documents: 399, bytes: 399 * pallet(0, 0).len() as u64 };
     let next = primary.collection.clone().into();
-    let handed = transfer(&mut primary, Transfer::HandOver { step, next, floor: Timestamp::ZERO, size });
+    let handed = transfer(&mut primary, request::HandOver { step, next, floor: Timestamp::ZERO, size });
     assert!(matches!(handed, Reply::Placement(_)), "{handed:?}");
     primary
 }
@@ -179,7 +176,7 @@ fn a_tally_counts_no_orphan_as_they_are_deleted_and_written_over() {
         primary.fail_over();
     }
     let Reply::Transferred(Transferred::Usage(usage)) =
-        transfer(&mut primary, Transfer::Usage { from: CollectionId(0), limit: u16::MAX })
+        transfer(&mut primary, request::ListUsage { from: CollectionId(0), limit: u16::MAX })
     else {
         panic!()
     };
@@ -217,14 +214,14 @@ fn a_group_whose_build_of_an_index_has_failed_takes_no_range() {
     primary.collection.indexes.push(Index { id: index, spec });
     primary.collection.version += 1;
     primary.install();
-    let build = primary.send(Request::AwaitIndex { collection, index });
+    let build = primary.send(request::AwaitIndex { collection, index });
     assert!(primary.await_answer(build).is_err());
 
-    let receive = Transfer::Receive {
+    let receive = request::Receive {
         migration_attempt: MigrationAttempt { collection, of: MoveId(1), number: 0 },
         keys: KeySpan::default(),
     };
-    let answer = primary.call(Request::Transfer(receive.into()));
+    let answer = primary.call(receive);
     assert!(matches!(&answer, Err(Failure::Error(error)) if error.code == Code::IndexBuildAborted), "{answer:?}");
 }
 
@@ -266,9 +263,9 @@ fn a_migration_batch_is_stored_under_steady_load() {
     primary.pass(1000);
     let migration_attempt = MigrationAttempt { collection: primary.collection.id, of: MoveId(2), number: 0 };
     let keys = KeySpan { start: primary.collection.ownership.starts[1].0.clone(), end: None };
-    transfer(&mut primary, Transfer::Receive { migration_attempt, keys });
+    transfer(&mut primary, request::Receive { migration_attempt, keys });
     let migration_batch = MigrationBatch { documents: vec![pallet(1, 1)], ..MigrationBatch::default() };
-    let import = Request::Transfer(Transfer::Import { migration_attempt, sequence: 0, migration_batch }.into());
+    let import = Request::from(request::Import { migration_attempt, sequence: 0, migration_batch });
     load_steadily(&mut primary, |primary| {
         let id = *awaited.get_or_insert_with(|| {
             let write =
@@ -286,7 +283,7 @@ fn a_closed_group_refuses_to_hand_over() {
     // It has not heard that the catalog gives it these keys.
     let mut primary = sharded(GroupId(9));
     let migration_attempt = MigrationAttempt { collection: primary.collection.id, of: MoveId(1), number: 0 };
-    let offer = Transfer::Offer {
+    let offer = request::Offer {
         migration_attempt,
         keys: KeySpan::default(),
         mover: ROUTER,
@@ -296,7 +293,7 @@ fn a_closed_group_refuses_to_hand_over() {
     let mut step = Step { migration_attempt, term, sequence: 0 };
     loop {
         let migration_batch =
-            transfer(&mut primary, Transfer::Export { step, gentle: false, last_took: Default::default() });
+            transfer(&mut primary, request::Export { step, gentle: false, last_took: Default::default() });
         step.sequence += 1;
         if matches!(migration_batch, Reply::Transferred(Transferred::MigrationBatch { left: Backlog::Changes(0), .. }))
         {
@@ -304,13 +301,13 @@ fn a_closed_group_refuses_to_hand_over() {
         }
     }
     let unsharded = Collection { id: CollectionId(7), version: 9, dropped: true, ..primary.collection.clone() };
-    primary.call(Request::Install(Install::of(unsharded))).unwrap();
+    primary.call(Install::of(unsharded)).unwrap();
     primary.pass(600);
-    let closed = transfer(&mut primary, Transfer::Close { await_readers: false });
-    assert!(matches!(closed, Reply::Transferred(Transferred::Ready(true))), "{closed:?}");
+    let closed = transfer(&mut primary, request::Close { await_readers: false });
+    assert!(matches!(closed, Reply::Records(Records::Closed(true))), "{closed:?}");
 
     let next = Collection { version: primary.collection.version + 1, ..primary.collection.clone() }.into();
-    let hand_over = Transfer::HandOver { step, next, floor: Timestamp::ZERO, size: Tally::default() };
-    let answer = primary.call(Request::Transfer(hand_over.into()));
+    let hand_over = request::HandOver { step, next, floor: Timestamp::ZERO, size: Tally::default() };
+    let answer = primary.call(hand_over);
     assert!(matches!(&answer, Err(Failure::Error(cause)) if *cause == Failure::closed()), "{answer:?}");
 }

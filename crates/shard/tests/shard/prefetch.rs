@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
 use bson::rawdoc;
+use waybill_protocol::request;
 use waybill_protocol::*;
 use waybill_shard::{Prefetch, ShardConfig, Successor};
 use waybill_storage::{MemoryStore, Rows, Scan, Store, StoreError, Table};
@@ -144,8 +145,8 @@ fn an_index_is_built_without_waiting_for_the_disk() {
     let spec = bytes(rawdoc! { "key": { "depot": 1 }, "name": "depot" });
     primary.collection.indexes.push(Index { id: IndexId(99), spec });
     let collection = primary.collection.clone();
-    primary.send(Request::Install(Install::of(collection)));
-    let built = primary.send(Request::AwaitIndex { collection: primary.collection.id, index: IndexId(99) });
+    primary.send(Install::of(collection));
+    let built = primary.send(request::AwaitIndex { collection: primary.collection.id, index: IndexId(99) });
     for _ in 0..100 {
         primary.now.instant = primary.now.instant + std::time::Duration::from_millis(3);
         primary.shard.handle_timeout(&store, primary.now).unwrap();

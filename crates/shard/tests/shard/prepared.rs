@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::{Code, DOCUMENT_BYTES_MAX, trusted};
+use waybill_protocol::request;
 use waybill_protocol::*;
 use waybill_shard::{ShardConfig, Successor};
 use waybill_storage::{Scan, Store, Table};
@@ -30,7 +31,7 @@ pub(crate) fn prepare(primary: &mut Primary, transaction: &Transaction) -> Reque
     let Vote::Prepared { participant_list, time } = primary.prepare(transaction, &TWO_GROUPS) else {
         panic!("refused")
     };
-    Request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(time) }
+    Request::from(request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(time) })
 }
 
 /// Open transactions that each share the documents below `documents`, and add one to each.
@@ -158,7 +159,7 @@ fn versions(primary: &Primary) -> usize {
 
 /// Stores all that has been staged, without giving the primary another turn.
 pub(crate) fn store_staged(primary: &mut Primary) {
-    primary.send(Request::Poll { id: TransactionId { session: SessionId([0xFF; 16]), number: 1 }, attempt: None });
+    primary.send(request::Poll { id: TransactionId { session: SessionId([0xFF; 16]), number: 1 }, attempt: None });
     primary.replicate();
 }
 
@@ -253,7 +254,7 @@ fn a_commit_that_is_cut_short_by_a_failover_is_finished_exactly_once() {
 
         let counts: Vec<_> = primary.read(all).0.iter().map(count_of).collect();
         assert_eq!(counts, [1; 240], "after {turns} turns");
-        let Ok(Reply::Footprint(footprint)) = primary.call(Request::Measure(primary.collection.id)) else { panic!() };
+        let Ok(Reply::Footprint(footprint)) = primary.call(request::Measure(primary.collection.id)) else { panic!() };
         assert_eq!((footprint.tally.documents, versions(&primary) - versions_before), (240, 340));
         assert_eq!((primary.shard.status().locks, rows(&primary, Table::Records, b"q", b"r")), (0, 0));
     }
@@ -453,7 +454,7 @@ fn announce_key(primary: &mut Primary, key: RawDocumentBuf) -> Request {
     primary.collection.version += 1;
     primary.install();
     let (collection, last_took) = (primary.collection.reference(), Duration::ZERO);
-    Request::Transfer(Transfer::ListByKey { collection, last_took, resume: None }.into())
+    Request::from(request::ListByKey { collection, last_took, resume: None })
 }
 
 #[test]
@@ -486,7 +487,7 @@ fn a_shared_increment_is_refused_the_same_depth_as_any_other_write() {
         let fields = (0..depth).fold(rawdoc! {}, |inner, _| rawdoc! { "a": inner });
         let mut primary = with_stock(1);
         let (sharer, written) = send_assigning(&mut primary, fields.clone());
-        primary.call(Request::Release { attempt: sharer.participation.attempt, floor: Timestamp::ZERO }).unwrap();
+        primary.call(request::Release { attempt: sharer.participation.attempt, floor: Timestamp::ZERO }).unwrap();
         let alone = primary.write(update(rawdoc! { "_id": 0 }, rawdoc! { "$set": fields }));
         assert_eq!(written.results, [alone], "at depth {depth}");
     }

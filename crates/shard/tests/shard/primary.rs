@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bson::RawDocumentBuf;
+use waybill_protocol::request;
 use waybill_protocol::*;
 use waybill_shard::{Shard, ShardConfig};
 use waybill_storage::MemoryStore;
@@ -90,12 +91,12 @@ impl Primary {
     }
 
     pub(crate) fn install(&mut self) {
-        self.call(Request::Install(Install {
+        self.call(Install {
             collection: self.collection.clone(),
             unless_empty: None,
             copy: None,
             floor: Default::default(),
-        }))
+        })
         .unwrap();
     }
 
@@ -105,7 +106,7 @@ impl Primary {
         let index = IndexId(self.collection.version as u32);
         self.collection.indexes.push(Index { id: index, spec: bytes(spec) });
         self.install();
-        Request::AwaitIndex { collection: self.collection.id, index }
+        Request::from(request::AwaitIndex { collection: self.collection.id, index })
     }
 
     /// Loses all that was not replicated.
@@ -126,7 +127,8 @@ impl Primary {
         self.shard.handle_message(&self.store, self.now, LINK, message).unwrap();
     }
 
-    pub(crate) fn send(&mut self, request: Request) -> RequestId {
+    pub(crate) fn send(&mut self, request: impl Into<Request>) -> RequestId {
+        let request = request.into();
         self.serial += 1;
         self.tell(RouterMessage::Request { id: RequestId(self.serial), request });
         RequestId(self.serial)
@@ -173,7 +175,7 @@ impl Primary {
         (0..5000).find_map(|_| (self.pass(1), self.answer(id)).1).expect("no answer in five seconds")
     }
 
-    pub(crate) fn call(&mut self, request: Request) -> Answer {
+    pub(crate) fn call(&mut self, request: impl Into<Request>) -> Answer {
         let id = self.send(request);
         self.await_answer(id)
     }
@@ -278,7 +280,7 @@ impl Primary {
         deferred: Vec<DeferredWrite>,
     ) -> Request {
         let Transaction { participation, snapshot, .. } = *transaction;
-        Request::Prepare(Prepare {
+        Request::from(Prepare {
             receipt_elsewhere: None,
             contended: false,
             participation,

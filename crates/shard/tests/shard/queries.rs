@@ -9,6 +9,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use waybill_document::{Filter, Sort, trusted};
 use waybill_protocol::*;
+use waybill_protocol::{Footprint, request};
 use waybill_shard::ShardConfig;
 use waybill_storage::{Scan, Store, Table};
 
@@ -106,7 +107,7 @@ fn run(seed: u64) {
             10..13 => transact(&mut primary, rng, &mut model),
             _ => assert!(matches!(primary.write(change(rng, &mut model)), StatementResult::Done { matched: true, .. })),
         }
-        let Ok(Reply::Footprint(Footprint { tally, .. })) = primary.call(Request::Measure(primary.collection.id))
+        let Ok(Reply::Footprint(Footprint { tally, .. })) = primary.call(request::Measure(primary.collection.id))
         else {
             panic!("no footprint")
         };
@@ -139,7 +140,7 @@ fn transact(primary: &mut Primary, rng: &mut SmallRng, model: &mut Model) {
         primary.fail_over();
     }
     let decision = if rng.random_ratio(3, 4) { Decision::Commit(time) } else { Decision::Abort };
-    primary.call(Request::Decide { attempt: participant_list.attempt, decision }).unwrap();
+    primary.call(request::Decide { attempt: participant_list.attempt, decision }).unwrap();
     primary.tell(RouterMessage::Forget { attempt: participant_list.attempt });
     if decision != Decision::Abort {
         *model = draft;

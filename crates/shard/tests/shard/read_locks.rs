@@ -2,6 +2,7 @@
 
 use bson::rawdoc;
 use waybill_document::Code;
+use waybill_protocol::request;
 use waybill_protocol::*;
 use waybill_shard::ShardConfig;
 
@@ -119,7 +120,7 @@ fn a_busy_document_stays_contended_only_while_its_readers_go_on_to_write_it() {
             if writes {
                 assert!(is_done(primary.write_in(&mut transaction, recount(0))));
             }
-            primary.send(Request::Release { attempt: transaction.participation.attempt, floor: transaction.snapshot });
+            primary.send(request::Release { attempt: transaction.participation.attempt, floor: transaction.snapshot });
         }
         let reader = primary.begin();
         assert_eq!(read(&mut primary, &reader).contended, writes);
@@ -209,7 +210,7 @@ fn a_read_of_two_documents_keeps_the_first_while_it_waits_for_the_second() {
             primary.tell(RouterMessage::Cancel { id: read });
             primary.write_in(&mut { before_read }, Change::Insert(bytes(rawdoc! { "_id": 3 })));
         } else {
-            primary.call(Request::Release { attempt: holder.participation.attempt, floor: holder.snapshot }).unwrap();
+            primary.call(request::Release { attempt: holder.participation.attempt, floor: holder.snapshot }).unwrap();
             assert!(matches!(result(primary.await_answer(read)), StatementResult::Locked(_)));
         }
         assert_eq!(primary.answer(write).is_some(), is_cancelled);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_document::{Code, trusted};
+use waybill_protocol::request;
 use waybill_protocol::*;
 use waybill_shard::{ShardConfig, count_prepared};
 
@@ -74,7 +75,7 @@ fn a_successor_holds_the_lock_and_only_that_document_waits() {
     primary.pass(5000);
     assert!(primary.answer(write).is_none());
     assert_eq!(count(&mut primary, 2), 0);
-    primary.call(Request::Decide { attempt, decision: Decision::Commit(time) }).unwrap();
+    primary.call(request::Decide { attempt, decision: Decision::Commit(time) }).unwrap();
     assert_eq!(count(&mut primary, 1), 6);
 }
 
@@ -83,7 +84,7 @@ fn a_fresh_read_rises_to_a_commit_far_above_the_clock() {
     let mut primary = with_stock();
     let (attempt, time) = prepare(&mut primary, set(1, 5));
     let read = send_read(&mut primary, 1);
-    primary.send(Request::Decide { attempt, decision: Decision::Commit(time.after(Duration::from_secs(500))) });
+    primary.send(request::Decide { attempt, decision: Decision::Commit(time.after(Duration::from_secs(500))) });
     assert_eq!(count_in(primary.await_answer(read)), 5);
 }
 
@@ -92,7 +93,7 @@ fn a_poll_fences_an_open_transaction_for_good() {
     let mut primary = with_stock();
     let mut transaction = primary.begin();
     primary.write_in(&mut transaction, set(1, 5));
-    let poll = Request::Poll { id: transaction.participation.id, attempt: None };
+    let poll = Request::from(request::Poll { id: transaction.participation.id, attempt: None });
     assert!(matches!(vote(primary.call(poll)), Vote::Refused { .. }));
     primary.fail_over();
     (transaction.participation.sequence, transaction.participation.term) = (0, None);
@@ -122,14 +123,14 @@ fn status_outlives_the_outcome_and_thousands_of_later_numbers() {
             panic!("refused")
         };
         let decision = if number % 2 == 0 { Decision::Commit(time) } else { Decision::Abort };
-        primary.call(Request::Decide { attempt: participant_list.attempt, decision }).unwrap();
+        primary.call(request::Decide { attempt: participant_list.attempt, decision }).unwrap();
         primary.tell(RouterMessage::Forget { attempt: participant_list.attempt });
     }
     primary.pass(20);
     primary.fail_over();
     assert_eq!(primary.shard.status().outcomes, 0);
     for number in (0..4000).rev() {
-        let status = vote(primary.call(Request::Poll { id: TransactionId { session, number }, attempt: None }));
+        let status = vote(primary.call(request::Poll { id: TransactionId { session, number }, attempt: None }));
         assert_eq!(matches!(status, Vote::Committed { .. }), number < 3000 && number % 14 == 0, "{number}");
     }
 }
@@ -210,7 +211,7 @@ fn an_index_build_waits_for_an_earlier_prepare_and_finds_its_duplicate() {
     let built = primary.add_index(rawdoc! { "key": { "count": 1 }, "name": "count", "unique": true });
     let built = primary.send(built);
     primary.pass(100);
-    primary.send(Request::Decide { attempt, decision: Decision::Commit(time) });
+    primary.send(request::Decide { attempt, decision: Decision::Commit(time) });
     assert!(matches!(primary.await_answer(built), Err(Failure::Error(error)) if error.code == Code::DuplicateKey));
 }
 
@@ -257,7 +258,7 @@ fn a_unique_key_is_found_on_whichever_document_had_it_then() {
     let waiting = ask(&mut primary, FRESH, None);
     primary.pass(100);
     assert!(primary.answer(waiting).is_none());
-    primary.send(Request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(time) });
+    primary.send(request::Decide { attempt: participant_list.attempt, decision: Decision::Commit(time) });
     assert_eq!(ids(primary.await_answer(waiting)), [1]);
     assert_eq!(holders(&mut primary, before, None), [2]);
 

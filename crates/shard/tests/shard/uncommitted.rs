@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_document::Code;
+use waybill_protocol::request;
 use waybill_protocol::*;
 use waybill_shard::ShardConfig;
 
@@ -44,7 +45,7 @@ fn with_an_index_just_built() -> (Primary, Read) {
     let spec = bytes(rawdoc! { "key": { "status": 1 }, "name": "status" });
     primary.collection.indexes.push(Index { id: IndexId(2), spec });
     let collection = primary.collection.clone();
-    primary.send(Request::Install(Install::of(collection)));
+    primary.send(Install::of(collection));
     primary.replicate();
     primary.now.instant = primary.now.instant + Duration::from_millis(10);
     primary.shard.handle_timeout(&primary.store, primary.now).unwrap();
@@ -78,7 +79,7 @@ fn nor_on_one_that_its_hint_named_and_that_has_been_dropped() {
     let resume = page(primary.call(Request::Read(read.clone()))).resume;
     primary.collection.version += 1;
     primary.collection.indexes.pop();
-    primary.call(Request::Install(Install::of(primary.collection.clone()))).unwrap();
+    primary.call(Install::of(primary.collection.clone())).unwrap();
     let answer = primary.call(Request::Read(Read { resume, ..primary.read_request(read.query, read.time, None) }));
     assert!(matches!(&answer, Err(Failure::Error(error)) if error.code == Code::QueryPlanKilled), "{answer:?}");
 }
@@ -97,7 +98,7 @@ fn a_page_that_is_planned_for_twins_waits_for_the_note_of_them() {
 fn a_tally_waits_for_the_writes_that_it_counts() {
     let mut primary = with_pallets(1);
     stage(&mut primary, Change::Insert(bytes(rawdoc! { "_id": 1, "site": 0 })));
-    let measure = Request::Measure(primary.collection.id);
+    let measure = Request::from(request::Measure(primary.collection.id));
     let Reply::Footprint(footprint) = held_until_replicated(&mut primary, measure) else { panic!("no footprint") };
     assert_eq!(footprint.tally.documents, 2);
 }
@@ -105,7 +106,7 @@ fn a_tally_waits_for_the_writes_that_it_counts() {
 #[test]
 fn a_tally_waits_for_a_check_of_the_lead() {
     let mut primary = with_pallets(1);
-    let measure = primary.send(Request::Measure(primary.collection.id));
+    let measure = primary.send(request::Measure(primary.collection.id));
     assert!(primary.answer(measure).is_none());
     primary.await_answer(measure).unwrap();
 }
@@ -113,10 +114,10 @@ fn a_tally_waits_for_a_check_of_the_lead() {
 #[test]
 fn usage_and_samples_wait_for_the_writes_that_they_show() {
     let (collection, keys, last_took) = (CollectionId(8), KeySpan::default(), Duration::from_secs(1));
-    let survey = Transfer::Survey { collection, keys, bytes_per_sample: 1, last_took, resume: None };
-    for transfer in [Transfer::Usage { from: CollectionId(0), limit: u16::MAX }, survey] {
+    let survey = request::Survey { collection, keys, bytes_per_sample: 1, last_took, resume: None };
+    for transfer in [request::ListUsage { from: CollectionId(0), limit: u16::MAX }.into(), survey.into()] {
         let mut primary = with_pallets(1);
         stage(&mut primary, Change::Insert(bytes(rawdoc! { "_id": 1, "site": 1 })));
-        held_until_replicated(&mut primary, Request::Transfer(transfer.into()));
+        held_until_replicated(&mut primary, transfer);
     }
 }

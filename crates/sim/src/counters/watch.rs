@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bson::RawDocument;
 use waybill_protocol::{
-    AbortReason, Change, NodeMessage, Reply, Request, RouterMessage, StatementResult, Timestamp, Vote,
+    AbortReason, Change, CommitRequest, NodeMessage, Reply, Request, RouterMessage, StatementResult, Timestamp, Vote,
 };
 use waybill_storage::{Batch, Mutation, Table, split_version};
 
@@ -24,10 +24,14 @@ pub(super) fn commit_times(world: &World) -> BTreeMap<usize, Timestamp> {
 pub(crate) fn path_of_request(message: &RouterMessage) -> Option<Path> {
     let RouterMessage::Request { request, .. } = message else { return None };
     match request {
-        Request::Prepare(prepare) if !prepare.deferred.is_empty() => Some(Path::DeferredToPrepare),
-        Request::Prepare(prepare) if prepare.pins.is_empty() => None,
-        Request::Prepare(prepare) if prepare.participation.sequence == 0 => Some(Path::PinnedWithoutWriting),
-        Request::Prepare(_) => Some(Path::Pinned),
+        Request::Commit(CommitRequest::Prepare(prepare)) if !prepare.deferred.is_empty() => {
+            Some(Path::DeferredToPrepare)
+        }
+        Request::Commit(CommitRequest::Prepare(prepare)) if prepare.pins.is_empty() => None,
+        Request::Commit(CommitRequest::Prepare(prepare)) if prepare.participation.sequence == 0 => {
+            Some(Path::PinnedWithoutWriting)
+        }
+        Request::Commit(CommitRequest::Prepare(_)) => Some(Path::Pinned),
         Request::Write(write) if write.statements.iter().any(|it| matches!(it.change, Change::Lock { .. })) => {
             Some(Path::LockedWhenRead)
         }

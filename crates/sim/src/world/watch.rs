@@ -7,8 +7,9 @@ use bytes::Bytes;
 use waybill_document::{Code, field, trusted};
 use waybill_node::ShardStatus;
 use waybill_protocol::{
-    Backlog, Failure, GlobalIndex, GroupId, LogIndex, MemberId, NodeMessage, Reply, Request, RouterMessage, Stall,
-    StatementResult, Term, Transfer, Transferred, Vote,
+    Backlog, CommitRequest, DefinitionRequest, Failure, GlobalIndex, GlobalRequest, GroupId, LogIndex, MemberId,
+    NodeMessage, Records, RecordsRequest, Reply, Request, RouterMessage, Stall, StatementResult, Term, Transfer,
+    Transferred, Vote, request,
 };
 use waybill_storage::{LogPosition, MemoryStore, ReplicaStore};
 
@@ -83,29 +84,46 @@ impl World {
                 (Some(Stage::Read), read.resume.as_ref().map(|_| Path::PageResumed).or(trimmed))
             }
             RouterMessage::Request { request: Request::Write(_), .. } => (Some(Stage::Write), None),
-            RouterMessage::Request { request: Request::Prepare(_), .. } => (Some(Stage::Prepare), None),
-            RouterMessage::Request { request: Request::Poll { .. }, .. } => (Some(Stage::Poll), None),
-            RouterMessage::Request { request: Request::Decide { .. }, .. } => (Some(Stage::Decide), None),
-            RouterMessage::Request { request: Request::Post(_), .. } => (Some(Stage::Post), Some(Path::Posted)),
-            RouterMessage::Request { request: Request::LookUp(_), .. } => (Some(Stage::LookUp), Some(Path::LookedUp)),
-            RouterMessage::Request { request: Request::Install(_), .. } => (Some(Stage::Install), None),
-            RouterMessage::Request { request: Request::Claim(_), .. } => (Some(Stage::Claim), None),
+            RouterMessage::Request { request: Request::Commit(CommitRequest::Prepare(_)), .. } => {
+                (Some(Stage::Prepare), None)
+            }
+            RouterMessage::Request { request: Request::Commit(CommitRequest::Poll(_)), .. } => {
+                (Some(Stage::Poll), None)
+            }
+            RouterMessage::Request { request: Request::Commit(CommitRequest::Decide(_)), .. } => {
+                (Some(Stage::Decide), None)
+            }
+            RouterMessage::Request { request: Request::Global(GlobalRequest::Post(_)), .. } => {
+                (Some(Stage::Post), Some(Path::Posted))
+            }
+            RouterMessage::Request { request: Request::Global(GlobalRequest::Lookup(_)), .. } => {
+                (Some(Stage::LookUp), Some(Path::LookedUp))
+            }
+            RouterMessage::Request { request: Request::Definition(DefinitionRequest::Install(_)), .. } => {
+                (Some(Stage::Install), None)
+            }
+            RouterMessage::Request { request: Request::Commit(CommitRequest::Claim(_)), .. } => {
+                (Some(Stage::Claim), None)
+            }
             RouterMessage::HandOver { .. } => (None, Some(Path::Spread)),
             RouterMessage::Request { request: Request::Transfer(transfer), .. } => match **transfer {
-                Transfer::Import { .. } => (Some(Stage::Import), None),
-                Transfer::Offer { migration_attempt, .. } => {
+                Transfer::Import(_) => (Some(Stage::Import), None),
+                Transfer::Offer(request::Offer { migration_attempt, .. }) => {
                     self.watch.move_steps += 1;
                     (None, (migration_attempt.number > 0).then_some(Path::MoveResumed))
                 }
-                Transfer::Pause { .. } => (Some(Stage::Pause), None),
-                Transfer::HandOver { ref next, .. } => {
+                Transfer::Pause(_) => (Some(Stage::Pause), None),
+                Transfer::HandOver(request::HandOver { ref next, .. }) => {
                     (Some(Stage::HandOver), next.ownership.begun.running.first().map(|_| Path::MovesAtOnce))
                 }
-                Transfer::YieldClaimReplicas { resume, .. } => {
+                _ => (None, None),
+            },
+            RouterMessage::Request { request: Request::Records(request), .. } => match request {
+                RecordsRequest::YieldClaimReplicas(request::YieldClaimReplicas { resume, .. }) => {
                     (Some(Stage::YieldClaimReplicas), resume.map(|_| Path::ClaimReplicasMovedInPages))
                 }
-                Transfer::TakeClaimReplicas { .. } => (Some(Stage::TakeClaimReplicas), None),
-                Transfer::Close { .. } => (Some(Stage::Close), None),
+                RecordsRequest::TakeClaimReplicas(_) => (Some(Stage::TakeClaimReplicas), None),
+                RecordsRequest::Close(_) => (Some(Stage::Close), None),
                 _ => (None, None),
             },
             RouterMessage::Relay { .. } => (None, Some(Path::Relayed)),
@@ -147,7 +165,9 @@ impl World {
                     (Some(Stage::Written), written.refreshed_to.map(|_| Path::SnapshotAdvanced))
                 }
                 Ok(Reply::Receipt(Some(_))) => (None, Some(Path::ReceiptRecalled)),
-                Ok(Reply::Transferred(Transferred::Ready(false))) => (None, Some(Path::MoveStepPutOff)),
+                Ok(Reply::Transferred(Transferred::Ready(false)) | Reply::Records(Records::Closed(false))) => {
+                    (None, Some(Path::MoveStepPutOff))
+                }
                 Ok(Reply::Transferred(Transferred::MigrationBatch {
                     migration_batch,
                     left: Backlog::Changes(_),
@@ -409,13 +429,13 @@ impl World {
 
 fn global_path_of(request: &Request, to: GroupId) -> Option<Path> {
     match request {
-        Request::Post(post) => {
+        Request::Global(GlobalRequest::Post(post)) => {
             let place =
                 post.postings.first()?.index_shards.groups().iter().position(|&index_shard| index_shard == to)?;
             [None, Some(Path::PostedToSecondIndexShard), Some(Path::PostedToThirdIndexShard)][place]
         }
         Request::Read(read) => field(trusted(read.query.hint.as_ref()?), "until").map(|_| Path::PageCutOff),
-        Request::Install(install) => {
+        Request::Definition(DefinitionRequest::Install(install)) => {
             let (newest, others) = install.collection.global_indexes.split_last()?;
             let is_alike =
                 |other: &GlobalIndex| (other.index, &other.index_shards) == (newest.index, &newest.index_shards);

@@ -1,0 +1,70 @@
+//! Requests about a group's place in the cluster: its clocks, its epochs, and the losses and restores that it has heard
+//! of.
+
+use serde::{Deserialize, Serialize};
+
+use super::pairs;
+use crate::{GroupId, GroupIncarnation, ParticipantList, Reply, Request, Timestamp};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ClusterRequest {
+    Enrol(Enrol),
+    FreshnessProbe(FreshnessProbe),
+    ReadWallClock(ReadWallClock),
+    Date(Date),
+    ChooseEpoch(ChooseEpoch),
+    JoinEpoch(JoinEpoch),
+    WriteOff(WriteOff),
+    Restores(Restores),
+}
+
+pairs! {
+    ClusterRequest in Request::Cluster;
+    Enrol -> () { Reply::Done => () }
+    FreshnessProbe -> Timestamp { Reply::Acknowledged(it) => it }
+    ReadWallClock -> Timestamp { Reply::WallClock(it) => it }
+    Date -> Timestamp { Reply::Date(it) => it }
+    ChooseEpoch -> () { Reply::Done => () }
+    JoinEpoch -> () { Reply::Done => () }
+    WriteOff -> Vec<ParticipantList> { Reply::ParticipantLists(it) => it }
+    Restores -> u64 { Reply::Restores(it) => it }
+}
+
+/// Makes the group part of the cluster whose catalog has this incarnation, for good. It fails if the group is part of
+/// another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Enrol(pub GroupIncarnation);
+
+/// Answered by a primary that has confirmed that it still leads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FreshnessProbe;
+
+/// A time that two of the group's members have reached.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadWallClock;
+
+/// Answered by a primary that has since checked its clock against a backup's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Date;
+
+/// For the catalog, as a loss is accepted: begins an epoch, `EPOCH_LEAD` above its clock and `floor`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChooseEpoch {
+    pub floor: Timestamp,
+}
+
+/// The catalog has begun an epoch at this time, and the group is to write nothing more beneath it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JoinEpoch(pub Timestamp);
+
+/// That incarnation of another group has been lost. Every open transaction aborts, and each prepared one that names the
+/// group is `InDoubtAfterLoss` from now on. Answered with their `ParticipantLists`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WriteOff {
+    pub lost: GroupId,
+    pub group_incarnation: GroupIncarnation,
+}
+
+/// Raises the group's count of restores to this. Answered by a primary that has made sure of its lead.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Restores(pub u64);

@@ -1,0 +1,122 @@
+//! Closing a group, and copying its records of sessions a page at a time: for a removal, a loss, a backup or a move of
+//! claims.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::pairs;
+use crate::{ClaimReplica, ClaimRows, GroupId, Outcomes, Reply, Request, SessionId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RecordsRequest {
+    Close(Close),
+    ListLedger(ListLedger),
+    KeepLedger(KeepLedger),
+    ListOutcomes(ListOutcomes),
+    YieldClaimReplicas(YieldClaimReplicas),
+    TakeClaimReplicas(TakeClaimReplicas),
+    ListClaims(ListClaims),
+    ListHighest(ListHighest),
+}
+
+pairs! {
+    RecordsRequest in Request::Records;
+    Close -> bool { Reply::Records(Records::Closed(it)) => it }
+    ListLedger -> (Vec<(Bytes, Bytes)>, Option<Bytes>) {
+        Reply::Records(Records::Ledger { rows, resume }) => (rows, resume),
+    }
+    KeepLedger -> () { Reply::Records(Records::Stored) => () }
+    ListOutcomes -> (Vec<Outcomes>, Option<Bytes>) {
+        Reply::Records(Records::Outcomes { blocks, resume }) => (blocks, resume),
+    }
+    YieldClaimReplicas -> (ClaimRows, Option<(ClaimReplica, SessionId)>) {
+        Reply::Records(Records::Claims { rows, resume }) => (rows, resume),
+    }
+    TakeClaimReplicas -> () { Reply::Records(Records::Stored) => () }
+    ListClaims -> (ClaimRows, Option<(ClaimReplica, SessionId)>) {
+        Reply::Records(Records::Claims { rows, resume }) => (rows, resume),
+    }
+    ListHighest -> (Vec<(SessionId, u64)>, Option<Bytes>) {
+        Reply::Records(Records::Highest { numbers, resume }) => (numbers, resume),
+    }
+}
+
+/// A group that owns nothing stops taking data and casting votes, for good. The answer is true once nobody needs its
+/// outcomes or, with `await_readers`, its old versions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Close {
+    pub await_readers: bool,
+}
+
+/// One page of a closed group's record of transactions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListLedger {
+    pub resume: Option<Bytes>,
+}
+
+/// Has the catalog's group keep that record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeepLedger {
+    pub of: GroupId,
+    pub rows: Vec<(Bytes, Bytes)>,
+}
+
+/// One page of what has committed in any group, for a backup.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListOutcomes {
+    pub with_prepared: bool,
+    pub resume: Option<Bytes>,
+}
+
+/// Closes these claim replicas for the move with this version, and gives one page of their rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct YieldClaimReplicas {
+    pub version: u64,
+    pub claim_replicas: Vec<ClaimReplica>,
+    pub resume: Option<(ClaimReplica, SessionId)>,
+}
+
+/// Stores such a page, and then opens the claim replicas that have no more to come.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TakeClaimReplicas {
+    pub version: u64,
+    pub rows: ClaimRows,
+    pub open: Vec<ClaimReplica>,
+}
+
+/// One page of the rows of every claim replica that has ever been here. Answered by a primary that has made sure of its
+/// lead.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListClaims {
+    pub resume: Option<(ClaimReplica, SessionId)>,
+}
+
+/// One page of the highest number that each session has reached in this group. Answered as surely as `ListClaims`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListHighest {
+    pub resume: Option<Bytes>,
+}
+
+/// The reply to a `RecordsRequest`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Records {
+    /// If false, ask again later.
+    Closed(bool),
+    Stored,
+    Ledger {
+        rows: Vec<(Bytes, Bytes)>,
+        resume: Option<Bytes>,
+    },
+    Outcomes {
+        blocks: Vec<Outcomes>,
+        resume: Option<Bytes>,
+    },
+    Claims {
+        rows: ClaimRows,
+        resume: Option<(ClaimReplica, SessionId)>,
+    },
+    Highest {
+        numbers: Vec<(SessionId, u64)>,
+        resume: Option<Bytes>,
+    },
+}
