@@ -214,7 +214,7 @@ def test_a_reader_leaves_records_slowly(strict, admin, command):
         began = time.monotonic()
         for number in map(Int64, range(1, 102)):
             if command == "transactionStatus":
-                reader.admin.command(command, sessionId=session.session_id, transactionNumber=number)
+                reader.admin.command(command, sessionId=session.session_id, transactionNumber=number, user={"user": command, "db": "db"})
             else:
                 with fails(251, TRANSIENT):
                     reader.admin.command(command, txnNumber=number, autocommit=False, session=session)

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pymongo
 import pytest
-from harness import TRANSIENT, Cluster, eventually, fails, ids_by_group, shard, status, transaction_id
+from harness import TRANSIENT, Cluster, eventually, fails, ids_by_group, locate, shard, status, transaction_id
 from pymongo import MongoClient, UpdateOne
 from pymongo.errors import PyMongoError
 
@@ -40,14 +40,14 @@ def keys(sharded):
 @pytest.fixture
 def begin(client, sharded, keys):
     """Starts transactions whose snapshots are fixed, and which have read nothing that will change."""
-    sessions = []
+    sessions, candidates = [], [{"_id": f"nothing {number}"} for number in range(200)]
+    # Until the first counter's group has been read at a snapshot, a write there can land beneath it, or move it.
+    absent = candidates[locate(sharded, candidates).index("g0")]
 
     def start():
         sessions.append(session := client.start_session())
         session.start_transaction()
-        sharded.find_one({"_id": "nothing"}, session=session)
-        # A group that has not been read at the snapshot may still write beneath it, for a router whose clock is behind.
-        sharded.database.command("find", sharded.name, readConcern={"afterClusterTime": session.operation_time})
+        sharded.find_one(absent, session=session)
         return session
 
     yield start
