@@ -25,7 +25,7 @@ and a fast clock within milliseconds, so the lost group is almost never the only
 
 ## Runs
 
-Every run that was made, each once and one at a time, with `cache_mib=128`, on 32 shared cores at a load of 40 to 90. Builds but f7cc7526's are `make quick`. "Clocks" is `--faketime` with jumps of up to 40 days.
+Every run that was made, each once and one at a time, with `cache_mib=128`, on 32 shared cores at a load of 20 to 135. Builds but f7cc7526's are `make quick`. "Clocks" is `--faketime` with jumps of up to 40 days.
 80001 to 80005 were made before the two staged faults existed, and their readers chose a way to read by their number, not at random.
 
 | Seed | Build | Groups, routers; workloads | Kinds of fault | Faults | Acknowledged | Result |
@@ -39,3 +39,21 @@ Every run that was made, each once and one at a time, with `cache_mib=128`, on 3
 | 80007 | f7cc7526 | the same; 35 s | -ahead | 3 | 24,590 | **fails**, as it should: `half` |
 | 80008 | b0a17a51 | the same; 180 s | -refusing, -ahead | 13 | 66,061 | holds |
 | 80009 | fe1dea2a | 3, 2; survive, availability; 180 s | all four | 14 | 63,746 | holds |
+| 80010 | fe1dea2a | 3, 2; all, batches, escrow, lookup, unique, many, order, advance, move; clocks | both storms, late-router, kill-router-and-primary, pause-primary, nasty-empty, kill-all | 7 | 158,701 | holds |
+| 80011 | fab0b70b | 2, 2; survive; clocks; 170 s | lose-group, -rough | 17 | 92,836 | holds |
+| 80012 | fab0b70b | 5, 3; survive; 200 s | -rough, -refusing, -ahead, storm, late-router | 11 | 84,856 | holds |
+| 80013 | fab0b70b | 3, 3; all, batches, twins, cursors, rerun, split, names, births, move; `--ranged` | swap-group-kills, storm, cut-router, empty-disk, reboot-all, kill-group, replace-dead | 7 | 157,539 | inconclusive: 49 renames of the 50 wanted, at a load of 127; no violation |
+| 80014 | 06b7e679 | 4, 3; survive, availability; 170 s | all four | 13 | 59,148 | holds |
+| 80015 | 06b7e679 | 4, 3; all, batches, move; clocks | storm, late-router, kill-router-and-primary, cut-peers | 4 | 48,684 | holds |
+
+The new builds lost a group 89 times, and gave no wrong answer. No limit on time was broken, so the load left no such verdict in doubt. The drill limits a loss's repair only by `--recovery-limit`.
+
+## Seen, and no violation
+
+- In `lose-group-ahead`, snapshots 10 and 55 minutes ahead were served and stayed whole (80012). Those 65 minutes or more ahead waited for the catalog, which they could not reach (80009), as [the guarantees](../../docs/guarantees.md) say.
+  So the rule that ends such a snapshot at a new epoch was not shown to be needed here.
+- Once, in 80008, `addShard` with `acceptDataLoss` said that the new nodes "were not formed as one group", though all three were ready. Its repeat succeeded. The router may still have had a lost member's identity; that was not traced.
+- A `moveChunk` that meets a loss can fail with "the cluster has no group", of a group that it has.
+- 80008 and 80014 took 35 and about 60 s from the start of their last fault to the end of their first final read, where others took 10 to 20. A pass deletes its record, so the cause is unknown. The last round of statuses is the likely one.
+
+**Not tried:** two groups lost at once, a cluster's only group, a loss during a drain or beside a backup, `restore --lost-group` under load, and a retryable write that is served while its claim replicas are down.
