@@ -6,7 +6,7 @@ and does nothing that depends on the order.
 
 from random import choice, randint, sample
 
-from . import pipelines, queries
+from . import pipelines, queries, reports
 from .pipelines import field, named
 from .values import NAMES, chance, document, fields, path, pick, scalar, small, some, value
 
@@ -208,6 +208,10 @@ def top_k(main):
     return aggregate([*stages, {"$limit": randint(1, 5)}])
 
 
+def report(main):
+    return aggregate(reports.stages())
+
+
 def loose_join():
     joined = lambda: choice([path(), choice(NAMES), "k", "_id"])
     walk = named(
@@ -299,6 +303,7 @@ WEIGHTS = {
     expression: 6,
     ordered_pipeline: 5,
     top_k: 1,
+    report: 5,
     loose_pipeline: 8,
     output: 1,
     malformed: 1,

@@ -20,6 +20,7 @@ from bson.errors import InvalidBSON
 from . import loops
 from . import pipelines
 from . import queries
+from . import reports
 from .values import chance, document, fields, path, value
 
 
@@ -92,11 +93,15 @@ def aggregations(documents):
     return {"pipeline": pipelines.stages()}
 
 
+def report_stages(documents):
+    return {"pipeline": reports.stages()}
+
+
 # Each kind of case, with how many to record and how many documents to ask about.
 KINDS = [
     (finds, 800, 24), (schemas, 150, 24), (sorts, 60, 12), (projections, 300, 24), (updates, 700, 24),
     (upserts, 120, 8), (indexes, 80, 24), (expressions, 1200, 8), (aggregations, 200, 6), (positions, 400, 8),
-    (nested_loops, 400, 4),
+    (nested_loops, 400, 4), (report_stages, 400, 8),
 ]
 
 

@@ -4,6 +4,7 @@ use std::{cmp::Ordering, collections::BTreeMap};
 
 use crate::{
     Result, key,
+    percentile::{Fractions, Sketch, observation},
     value::{ArrayWriter, Decimal, Kind, Number, Sum, Value, ValueBuf, Writer},
     work,
 };
@@ -26,6 +27,7 @@ pub(crate) enum Accumulator {
     Push(ArrayWriter),
     Set(BTreeMap<Vec<u8>, ValueBuf>),
     Merge(Merged),
+    Percentiles(Fractions, Sketch),
 }
 
 /// What an entry in a map or a list costs beyond its bytes, roughly.
@@ -67,6 +69,7 @@ impl Accumulator {
                 *mean += distance / *count;
                 *squares += distance * (number.to_double() - *mean);
             }
+            (Self::Percentiles(_, sketch), _) if let Some(number) = observation(value) => return Ok(sketch.add(number)),
             (Self::Extreme(order, best), _)
                 if !value.is_nullish() && best.as_ref().is_none_or(|best| value.compare(best.view()) == *order) =>
             {
@@ -106,6 +109,7 @@ impl Accumulator {
             Self::Sum(sum) => sum.save(),
             Self::Average(sum, count) => list(&[sum.save(), count.into()]),
             Self::Deviation { count, mean, squares, .. } => list(&[count.into(), mean.into(), squares.into()]),
+            Self::Percentiles(_, sketch) => sketch.save(),
             other => other.finish(),
         }
     }
@@ -131,6 +135,7 @@ impl Accumulator {
                 }
             }
             Self::Push(_) | Self::Set(_) => return saved.items().map(|item| self.add(item)).sum(),
+            Self::Percentiles(_, sketch) => return Ok(sketch.merge(saved)),
             _ => return self.add(saved),
         }
         Ok(0)
@@ -151,6 +156,7 @@ impl Accumulator {
             Self::Push(items) => items.finish(),
             Self::Set(items) => ValueBuf::array(items.values().map(ValueBuf::view)),
             Self::Merge(merged) => merged.finish(),
+            Self::Percentiles(fractions, sketch) => sketch.finish(&fractions),
         }
     }
 }

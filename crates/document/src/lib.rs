@@ -17,6 +17,7 @@ mod item_order;
 pub mod key;
 mod memory;
 mod path;
+mod percentile;
 mod pipeline;
 mod projection;
 mod regex;
@@ -32,6 +33,7 @@ mod work;
 
 pub use digest::Digest;
 pub use error::{Code, Error, Result};
+pub use expression::may_be_random;
 pub use faults::{arm_fail_point, is_panic_survivable, survive_panics};
 pub use filter::{Filter, FilterCache, KeptFilter};
 pub use index::{Candidate, IndexKeys, IndexSpec, KeyPattern, KeyRange, Plan, Union, plan, stored_key};

@@ -1,18 +1,21 @@
-//! Variables that are given from outside an expression: a command's `let`, a `$lookup`'s, and the time.
+//! Variables that are given from outside an expression: a command's `let`, a `$lookup`'s, the time, and the seeds of `$rand`.
 //!
 //! Each is a constant by the time that anything uses it, so its value is written in place of its name. Groups then
 //! never hear of variables, and a comparison with one can use an index or a shard key like any other.
 //!
-//! Invariant: two copies of a command are bound alike but for what comes from the time, and that is marked in both.
+//! Invariant: two copies of a command are bound alike but for what comes from the time, and that is marked in both. A
+//! seed counts as coming from the time.
 
 use std::borrow::Cow;
 use std::cell::Cell;
 
 use bson::{RawArray, RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, rawdoc};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Result, UpdateContext,
-    expression::{Expression, Scope, check_variable_name, follow},
+    expression::{Expression, Random, Scope, after_dollars, check_variable_name, follow, names_random},
+    filter::is_rate,
     path,
     validate::check_computed_depth,
     value::{Kind, Value, ValueBuf, Writer},
@@ -25,6 +28,8 @@ pub struct Variables {
     values: Vec<Variable>,
     time: Option<UpdateContext>,
     has_used_time: Cell<bool>,
+    /// The last that was written. Without one, `$rand` is left as it is.
+    seed: Cell<Option<u64>>,
     written: Cell<usize>,
     /// A batch binds all of its statements with no pause, so they share one budget.
     spent: Cell<usize>,
@@ -65,23 +70,41 @@ enum Role {
 impl Variables {
     /// `definitions` is a command's `let`. Each may use those before it.
     pub fn new(definitions: Option<&RawDocument>, time: UpdateContext) -> Result<Self> {
-        Self::defined(definitions, time, true)
+        Self::defined(definitions, time, None, true)
+    }
+
+    /// As `new`, for a command that may use `$rand`. `Pipeline::parse` sees to a pipeline's own stages.
+    pub fn seeded(definitions: Option<&RawDocument>, time: UpdateContext, seed: Option<u64>) -> Result<Self> {
+        Self::defined(definitions, time, seed, true)
+    }
+
+    pub(crate) fn only_seed(seed: u64) -> Self {
+        Self { seed: Some(seed).into(), ..Self::default() }
     }
 
     /// As `new`, but those that may come from the time are missing. What this binds must not run. It has the `timeless_clauses` of
     /// every copy of the command, and if it cannot be bound then none of them can.
     pub fn timeless(definitions: Option<&RawDocument>, time: UpdateContext) -> Result<Self> {
-        Self::defined(definitions, time, false)
+        Self::defined(definitions, time, Some(0), false)
     }
 
-    fn defined(definitions: Option<&RawDocument>, time: UpdateContext, evaluates_timed: bool) -> Result<Self> {
+    fn defined(
+        definitions: Option<&RawDocument>,
+        time: UpdateContext,
+        seed: Option<u64>,
+        evaluates_timed: bool,
+    ) -> Result<Self> {
         work::bounded(|| {
-            let mut variables = Self { time: Some(time), ..Self::default() };
+            let mut variables = Self { time: Some(time), seed: seed.into(), ..Self::default() };
             for (name, definition) in definitions.into_iter().flat_map(|definitions| Value::from(definitions).fields())
             {
                 let bound = variables.bind_expression(definition)?;
                 let is_timed = is_timed(bound.as_bytes());
-                let value = if is_timed && !evaluates_timed { Some(Value::MISSING.into()) } else { constant(&bound)? };
+                let value = if is_timed && !evaluates_timed {
+                    Some(Value::MISSING.into())
+                } else {
+                    parsed(&bound)?.evaluate_alone()?
+                };
                 let value = value.ok_or_else(|| {
                     error!(4890500, "Command let Expression tried to access a field, but this is not allowed")
                 })?;
@@ -120,7 +143,7 @@ impl Variables {
 
     /// An expression's value, if it needs no document.
     pub(crate) fn evaluate(&self, expression: Value) -> Result<Option<ValueBuf>> {
-        work::bounded(|| constant(&self.bind_expression(expression)?))
+        work::bounded(|| parsed(&self.bind_expression(expression)?)?.constant())
     }
 
     /// The result is a document of one field, whose name is empty.
@@ -141,7 +164,7 @@ impl Variables {
     }
 
     fn bind_if_named(&self, document: &RawDocument, role: Role) -> Result<Option<RawDocumentBuf>> {
-        let names_any = document.as_bytes().windows(2).any(|pair| pair == b"$$");
+        let names_any = after_dollars(document.as_bytes()).any(|name| name.starts_with(b"$") || names_random(name));
         if !names_any {
             return Ok(None);
         }
@@ -171,6 +194,9 @@ impl Variables {
         out: &mut Writer,
     ) -> Result<()> {
         for (name, value) in container.fields() {
+            if self.write_seeded(role, name, value, out) {
+                continue;
+            }
             let outer = hidden.len();
             hidden.extend(declared(owner, container, name));
             ensure!(hidden.len() <= VARIABLES_MAX, BadValue, "at most {VARIABLES_MAX} variables may be defined");
@@ -186,6 +212,27 @@ impl Variables {
             hidden.truncate(outer);
         }
         Ok(())
+    }
+
+    /// Returns false, and writes nothing, unless this field draws numbers and there is a seed. Each use gets another.
+    fn write_seeded(&self, role: Role, name: &str, operand: Value, out: &mut Writer) -> bool {
+        let draws = match (role, name) {
+            (Role::Expression, "$rand") => Random::takes_seed(operand),
+            (Role::Filter, "$sampleRate") => is_rate(operand),
+            _ => false,
+        };
+        let Some(last) = self.seed.get().filter(|_| draws) else { return false };
+        let seed = xxh3_64(&last.to_le_bytes());
+        self.seed.set(Some(seed));
+        self.has_used_time.set(true);
+        let seeded = ValueBuf::document([(TIMED, ValueBuf::from(seed.cast_signed()).view())]);
+        if name == "$rand" {
+            out.field(name, seeded.view());
+        } else {
+            let operands = ValueBuf::array([ValueBuf::document([("$rand", seeded.view())]).view(), operand]);
+            out.field("$expr", ValueBuf::document([("$lt", operands.view())]).view());
+        }
+        true
     }
 
     fn write_reference(&self, name: &str, text: &str, value: Value, hidden: &[&str], out: &mut Writer) -> Result<()> {
@@ -278,8 +325,8 @@ fn bytes_of(value: RawBsonRef<'_>) -> &[u8] {
     }
 }
 
-fn constant(bound: &RawDocumentBuf) -> Result<Option<ValueBuf>> {
-    Expression::parse(Value::from(bound).get(""))?.constant()
+fn parsed(bound: &RawDocumentBuf) -> Result<Expression> {
+    Expression::parse(Value::from(bound).get(""))
 }
 
 impl Role {

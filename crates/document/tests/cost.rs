@@ -278,6 +278,37 @@ fn joining_and_gathering_arrays_is_not_quadratic() {
 }
 
 #[test]
+fn a_window_costs_little_more_for_being_wide() {
+    let input: Vec<_> = (0..6000).map(|n| raw(&doc! { "t": n, "v": n * 7919 % 6000 })).collect();
+    let work = |function: &Document, window: Document| {
+        let mut output = function.clone();
+        output.insert("window", window);
+        let stages = raw(&doc! { "": [{ "$setWindowFields": { "sortBy": { "t": 1 }, "output": { "o": output } } }] });
+        let meter = WorkMeter::start();
+        assert_eq!(memory_host::aggregate(stages.get_array("").unwrap(), &input, 64 << 10).unwrap().len(), input.len());
+        meter.read()
+    };
+    let functions = [
+        doc! { "$avg": "$v" },
+        doc! { "$stdDevPop": "$v" },
+        doc! { "$max": "$v" },
+        doc! { "$last": "$v" },
+        doc! { "$addToSet": { "$mod": ["$v", 2] } },
+        doc! { "$integral": { "input": "$v" } },
+        doc! { "$bottomN": { "output": "$t", "sortBy": { "v": 1 }, "n": 2 } },
+        doc! { "$median": { "input": "$v", "method": "approximate" } },
+    ];
+    for function in &functions {
+        let narrow = work(function, doc! { "documents": [-1, 1] });
+        for window in
+            [doc! { "documents": [-2000, 2000] }, doc! { "range": [-2000, 0] }, doc! { "documents": [0, "unbounded"] }]
+        {
+            assert!(work(function, window.clone()) < 2 * narrow, "{function} over {window}");
+        }
+    }
+}
+
+#[test]
 fn costly_updates_and_stages_are_refused() {
     let filters: Vec<_> = names(50_000).into_iter().map(|name| doc! { name: 1 }).collect();
     assert_eq!(updated(doc! { "u": { "$set": { "b": 1 } }, "arrayFilters": filters }, 1).err(), Some(BUDGET));

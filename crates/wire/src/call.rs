@@ -12,7 +12,7 @@ use waybill_router::{Grounds, Worker};
 use crate::access::Rights;
 use crate::arguments::{Argument, Arguments};
 use crate::connection::Connection;
-use crate::frame::Sequence;
+use crate::frame::{Message, Sequence};
 use crate::options::Options;
 use crate::writer::Writer;
 
@@ -24,6 +24,7 @@ const NAMESPACE_BYTES_MAX: usize = 255;
 
 pub(crate) struct Call<'a> {
     pub(crate) connection: &'a Connection,
+    pub(crate) message: &'a Message,
     pub(crate) name: &'a str,
     pub(crate) subject: Subject<'a>,
     pub(crate) database: &'a str,
@@ -71,6 +72,11 @@ impl<'a> Subject<'a> {
 impl<'a> Call<'a> {
     pub(crate) fn worker(&self) -> &'a Worker {
         &self.connection.host.worker
+    }
+
+    /// For `$rand`, if the command may use it.
+    pub(crate) fn seed(&self) -> Option<u64> {
+        self.message.may_be_random().then(|| self.worker().random())
     }
 
     pub(crate) fn wall_clock(&self) -> bson::DateTime {

@@ -134,8 +134,20 @@ async fn run(
     };
     let (subject, sequences) = (Subject::new(subject), message.sequences.iter().collect());
     let (streams, grounds) = Default::default();
-    let mut call =
-        Call { connection, name, subject, database, options, arguments, sequences, reply, is_repeat, streams, grounds };
+    let mut call = Call {
+        connection,
+        message,
+        name,
+        subject,
+        database,
+        options,
+        arguments,
+        sequences,
+        reply,
+        is_repeat,
+        streams,
+        grounds,
+    };
     stable_api::check(&call)?;
 
     if connection.enforces_access() {

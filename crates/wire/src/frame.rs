@@ -82,6 +82,13 @@ pub(crate) struct Sequence {
     documents: Bytes,
 }
 
+impl Message {
+    pub(crate) fn may_be_random(&self) -> bool {
+        let mut parts = std::iter::once(&self.body).chain(self.sequences.iter().map(|sequence| &sequence.documents));
+        parts.any(|part| waybill_document::may_be_random(part))
+    }
+}
+
 impl Sequence {
     pub(crate) fn name(&self) -> &str {
         str::from_utf8(&self.name).unwrap_or("(a name that is not UTF-8)")

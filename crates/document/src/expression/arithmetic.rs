@@ -61,7 +61,7 @@ fn add(call: &Call) -> Result<ValueBuf> {
         has_long |= matches!(number, Number::Long(_));
         match date {
             Some(millis) => date = Some(later(millis, number)?),
-            None => sum = sum.checked_add(number).unwrap_or(Number::Double(sum.to_double() + number.to_double())),
+            None => sum = sum.plus(number),
         }
     }
     Ok(match (date, sum) {
@@ -93,12 +93,7 @@ fn subtract(call: &Call) -> Result<ValueBuf> {
         (Some(date), .., Some(millis)) => {
             ValueBuf::date(whole_millis(millis).and_then(|millis| date.checked_sub(millis)).ok_or_else(overflow)?)
         }
-        (.., Some(a), Some(b)) => match a.widen(b) {
-            Pair::Ints(a, b) => ValueBuf::integer(a - b),
-            Pair::Longs(a, b) => a.checked_sub(b).map_or_else(|| (a as f64 - b as f64).into(), ValueBuf::from),
-            Pair::Doubles(a, b) => (a - b).into(),
-            Pair::Decimals(a, b) => a.binary(b, |context, a, b| context.sub(a, b)).into(),
-        },
+        (.., Some(a), Some(b)) => a.minus(b).into(),
         _ => bail!(TypeMismatch, "can't $subtract {} from {}", b.kind, a.kind),
     })
 }
@@ -107,8 +102,7 @@ fn multiply(call: &Call) -> Result<ValueBuf> {
     let mut product = Number::Int(1);
     for index in 0..call.arguments.len() {
         let factor = or_null!(call.number(index, Code::TypeMismatch.0)?);
-        product =
-            product.checked_mul(factor).unwrap_or_else(|| Number::Double(product.to_double() * factor.to_double()));
+        product = product.times(factor);
     }
     Ok(product.into())
 }
@@ -116,10 +110,7 @@ fn multiply(call: &Call) -> Result<ValueBuf> {
 fn divide(call: &Call) -> Result<ValueBuf> {
     let (a, b) = or_null!(call.two_numbers([Code::TypeMismatch.0; 2])?);
     ensure!(!b.is_zero(), BadValue, "can't $divide by zero");
-    Ok(match a.widen(b) {
-        Pair::Decimals(a, b) => a.divide(b).into(),
-        _ => (a.to_double() / b.to_double()).into(),
-    })
+    Ok(a.over(b).into())
 }
 
 fn remainder(call: &Call) -> Result<ValueBuf> {

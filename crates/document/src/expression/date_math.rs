@@ -45,7 +45,7 @@ const TRUNCATE: Names = Names::new(
 );
 
 #[derive(Clone, Copy, PartialEq)]
-enum Unit {
+pub(crate) enum Unit {
     Millis(i64),
     Days(i64),
     Months(i64),
@@ -57,7 +57,14 @@ const REFERENCE: Date = date(2000, 1, 1);
 
 impl Unit {
     fn parse(call: &Call, name: &ValueBuf) -> Result<Self> {
-        Ok(match call.str(name, 5439013)? {
+        let name = call.str(name, 5439013)?;
+        Self::named(name).ok_or_else(|| {
+            error!(FailedToParse, "{} parameter 'unit' value cannot be recognized as a time unit: {name}", call.name)
+        })
+    }
+
+    pub(crate) fn named(name: &str) -> Option<Self> {
+        Some(match name {
             "millisecond" => Self::Millis(1),
             "second" => Self::Millis(1000),
             "minute" => Self::Millis(60_000),
@@ -67,12 +74,28 @@ impl Unit {
             "month" => Self::Months(1),
             "quarter" => Self::Months(3),
             "year" => Self::Months(12),
-            other => bail!(
-                FailedToParse,
-                "{} parameter 'unit' value cannot be recognized as a time unit: {other}",
-                call.name
-            ),
+            _ => return None,
         })
+    }
+
+    /// Its length in UTC, if that is fixed.
+    pub(crate) fn millis(self) -> Option<i64> {
+        match self {
+            Self::Millis(millis) => Some(millis),
+            Self::Days(days) => Some(days * 86_400_000),
+            Self::Months(_) => None,
+        }
+    }
+
+    /// As `$dateAdd`, in UTC.
+    pub(crate) fn add(self, date: i64, count: i64) -> Result<i64> {
+        if let Some(millis) = self.millis() {
+            let later = count.checked_mul(millis).and_then(|added| added.checked_add(date));
+            return later.ok_or_else(|| error!(5166406, "adding to a date overflowed"));
+        }
+        let start = calendar::zoned(date, TimeZone::UTC)?.local;
+        let day = self.after(start.date(), count).map_err(out_of_range)?;
+        Ok(calendar::millis(day.to_datetime(start.time()), &TimeZone::UTC))
     }
 
     /// The date that is this many units after another.

@@ -16,7 +16,7 @@ impl Expression {
     fn fold(&self) -> Result<Folded> {
         let whole = match self {
             Self::Constant(_) | Self::Pattern(..) => return Ok(Some(self.clone())),
-            Self::Path(..) => None,
+            Self::Path(..) | Self::Random(_) => None,
             Self::Array(items) => all(fold_each(items)?).map(Self::Array),
             Self::Document(fields) => all(fold_each(fields.iter().map(|(_, field)| field))?)
                 .map(|values| Self::Document(fields.iter().map(|(name, _)| name.clone()).zip(values).collect())),

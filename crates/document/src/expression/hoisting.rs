@@ -33,9 +33,9 @@ impl<'a> Run<'a> {
 }
 
 impl Expression {
-    /// For a whole expression.
-    pub(super) fn hoist(&mut self) {
-        Hoister::default().visit(self);
+    /// For a whole expression, around which so many variables are bound.
+    pub(super) fn hoist(&mut self, variables: usize) {
+        Hoister { variables: vec![0; variables], depth: 0 }.visit(self);
     }
 
     /// Its value, if it has been hoisted.
@@ -46,11 +46,12 @@ impl Expression {
         }
     }
 
-    /// Whether it may read the variable that is bound at this distance.
+    /// Whether it may read the variable that is bound at this distance. A random number may as well, since it differs each time.
     pub(super) fn reads(&self, distance: usize) -> bool {
         work::charge(work::STEP_WORK / 4);
         match self {
             Self::Path(Variable::Bound(read), _) => *read == distance,
+            Self::Random(_) => true,
             Self::Constant(_) | Self::Pattern(..) | Self::Path(..) => false,
             Self::Array(items) => items.iter().any(|item| item.reads(distance)),
             Self::Document(fields) => fields.iter().any(|(_, field)| field.reads(distance)),
@@ -95,7 +96,6 @@ fn loop_variables(operator: &Operator, place: usize) -> usize {
 /// The loops whose items a value depends on. Bit `n` stands for the one that is inside `n` others.
 type Loops = u128;
 
-#[derive(Default)]
 struct Hoister {
     /// For each variable in scope, outermost first.
     variables: Vec<Loops>,
@@ -112,6 +112,7 @@ impl Hoister {
             }
             Expression::Constant(_) | Expression::Pattern(..) | Expression::Path(..) => return 0,
             _ if self.depth == Loops::BITS => return Loops::MAX,
+            Expression::Random(_) => return (1 << self.depth) - 1,
             Expression::Array(items) => (None, items.iter_mut().collect()),
             Expression::Document(fields) => (None, fields.iter_mut().map(|(_, field)| field).collect()),
             Expression::Call(operator, arguments) => (Some(*operator), arguments.iter_mut().collect()),

@@ -74,7 +74,7 @@ impl Expression {
     pub(crate) fn may_leave_holes(&self) -> bool {
         work::charge(work::STEP_WORK / 4);
         match self {
-            Self::Constant(_) | Self::Pattern(..) | Self::Path(..) => false,
+            Self::Constant(_) | Self::Pattern(..) | Self::Path(..) | Self::Random(_) => false,
             Self::Document(_) => true,
             Self::Call(operator, _) if matches!(operator.name, "$setField" | "$unsetField") => true,
             Self::Array(parts) | Self::Call(_, parts) => parts.iter().any(Self::may_leave_holes),
@@ -85,7 +85,7 @@ impl Expression {
     pub(crate) fn may_fill_holes(&self) -> bool {
         work::charge(work::STEP_WORK / 4);
         match self {
-            Self::Constant(_) | Self::Pattern(..) | Self::Path(..) => false,
+            Self::Constant(_) | Self::Pattern(..) | Self::Path(..) | Self::Random(_) => false,
             Self::Document(fields) => fields.iter().any(|(_, field)| field.may_fill_holes()),
             Self::Call(operator, _) if operator.name == "$setField" => true,
             Self::Array(parts) | Self::Call(_, parts) => parts.iter().any(Self::may_fill_holes),
@@ -95,7 +95,7 @@ impl Expression {
     /// For a whole expression. Only carriers bind variables, so none is bound where holes begin to be kept.
     pub(super) fn keep_holes_for_filling(&mut self) {
         match self {
-            Self::Constant(_) | Self::Pattern(..) | Self::Path(..) => {}
+            Self::Constant(_) | Self::Pattern(..) | Self::Path(..) | Self::Random(_) => {}
             Self::Document(fields) => fields.iter_mut().for_each(|(_, field)| field.keep_holes_for_filling()),
             Self::Call(operator, _) if operator.is_carrier() => {
                 if self.may_fill_holes() {

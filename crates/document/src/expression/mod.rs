@@ -34,6 +34,7 @@ mod operand;
 mod parse;
 mod pattern;
 mod probe;
+mod random;
 mod reduce;
 mod set;
 mod string;
@@ -42,6 +43,7 @@ mod table;
 mod text;
 mod traversal;
 
+pub use self::random::may_be_random;
 use self::{
     call::{Call, Form, Operator},
     hoisting::Run,
@@ -49,7 +51,9 @@ use self::{
 };
 pub(crate) use self::{
     call::{Names, OPTIONAL, check_distinct_names},
+    date_math::Unit,
     parse::check_variable_name,
+    random::{Draws, Random, after_dollars, names_random},
     summary::positive_count,
 };
 use crate::{
@@ -89,6 +93,7 @@ pub(crate) enum Expression {
     Array(Vec<Expression>),
     Document(Vec<(Box<str>, Expression)>),
     Call(&'static Operator, Vec<Expression>),
+    Random(Random),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -108,11 +113,12 @@ pub(crate) struct Scope<'a> {
     holes: Holes<'a>,
     /// Of the innermost loop.
     run: Option<&'a Run<'a>>,
+    draws: Option<&'a Draws<'a>>,
 }
 
 impl<'a> Scope<'a> {
     pub(crate) fn new(root: Value<'a>, now: Option<bson::DateTime>) -> Self {
-        Self { root, now, innermost: None, holes: Holes::Beside(root), run: None }
+        Self { root, now, innermost: None, holes: Holes::Beside(root), run: None, draws: None }
     }
 
     /// For the body of a loop.
@@ -133,10 +139,23 @@ impl<'a> Scope<'a> {
 
 impl Expression {
     pub(crate) fn parse(expression: Value) -> Result<Self> {
-        let mut expression = parse::Parser::default().expression(expression)?;
-        expression.keep_holes_for_filling();
-        expression.hoist();
-        Ok(expression)
+        Ok(parse::Parser::default().expression(expression)?.prepared(0))
+    }
+
+    /// For `$redact`, to which `$$CURRENT` is each document within the root in turn.
+    pub(crate) fn parse_redaction(expression: Value) -> Result<Self> {
+        Ok(parse::Parser::for_redaction().binding(&["CURRENT"], expression)?.prepared(1))
+    }
+
+    pub(crate) fn evaluate_redaction(&self, scope: &Scope, current: Value) -> Result<ValueBuf> {
+        self.evaluate(&scope.bind(&[current]))
+    }
+
+    /// So many variables are bound around it.
+    fn prepared(mut self, variables: usize) -> Self {
+        self.keep_holes_for_filling();
+        self.hoist(variables);
+        self
     }
 
     pub(crate) fn evaluate(&self, scope: &Scope) -> Result<ValueBuf> {
@@ -147,6 +166,7 @@ impl Expression {
     fn compute(&self, scope: &Scope) -> Result<ValueBuf> {
         let result = match self {
             Self::Constant(value) | Self::Pattern(value, _) => return Ok(value.clone()),
+            Self::Random(random) => return Ok(random.draw(scope)),
             Self::Path(variable, path) => {
                 return Ok(match variable {
                     Variable::Root => follow(scope.root, path.as_deref()),
@@ -190,6 +210,21 @@ impl Expression {
         self.evaluate(&Scope::new(Value::EMPTY_DOCUMENT, None)).map(Some)
     }
 
+    /// The value, if it needs no document. Unlike a `constant`, it may be random.
+    pub(crate) fn evaluate_alone(&self) -> Result<Option<ValueBuf>> {
+        (!self.reads_root()).then(|| self.evaluate(&Scope::new(Value::EMPTY_DOCUMENT, None))).transpose()
+    }
+
+    fn reads_root(&self) -> bool {
+        work::charge(work::STEP_WORK);
+        match self {
+            Self::Path(variable, _) => matches!(variable, Variable::Root),
+            Self::Constant(_) | Self::Pattern(..) | Self::Random(_) => false,
+            Self::Array(parts) | Self::Call(_, parts) => parts.iter().any(Self::reads_root),
+            Self::Document(fields) => fields.iter().any(|(_, field)| field.reads_root()),
+        }
+    }
+
     /// Values such that the expression is true only if the document has one of them at that path, outside any array.
     pub(crate) fn required_values(&self, path: &str) -> Option<Vec<ValueBuf>> {
         let Self::Call(operator, arguments) = self else { return None };
@@ -215,6 +250,7 @@ impl Expression {
         crate::work::charge(crate::work::STEP_WORK);
         match self {
             Self::Path(Variable::Root, path) => path.as_deref().map(visit).is_some(),
+            Self::Random(_) => false,
             Self::Constant(_) | Self::Pattern(..) | Self::Path(..) => true,
             Self::Array(parts) | Self::Call(_, parts) => parts.iter().all(|part| part.paths(visit)),
             Self::Document(fields) => fields.iter().all(|(_, field)| field.paths(visit)),
@@ -241,7 +277,7 @@ pub(crate) fn follow(value: Value, path: Option<&str>) -> ValueBuf {
 }
 
 /// An array of results, given up as soon as it is too large.
-fn collect(items: impl IntoIterator<Item = Result<ValueBuf>>) -> Result<ValueBuf> {
+pub(crate) fn collect(items: impl IntoIterator<Item = Result<ValueBuf>>) -> Result<ValueBuf> {
     let mut array = ArrayWriter::new();
     for item in items {
         array.push(item?.view());

@@ -1,6 +1,6 @@
 //! From BSON to expressions.
 
-use super::{Expression, FAMILIES, Form, Operator, Variable, pattern};
+use super::{Expression, FAMILIES, Form, Operator, Random, Variable, pattern};
 use crate::{
     Error, Result, path,
     value::{Kind, Value, ValueBuf},
@@ -11,13 +11,20 @@ use crate::{
 pub(super) struct Parser {
     /// The variables in scope, outermost first.
     variables: Vec<String>,
+    is_for_redaction: bool,
 }
 
 /// MongoDB's operators that Waybill lacks, so that they are not called misspellings.
-const UNSUPPORTED: &[&str] =
-    &["$function", "$accumulator", "$meta", "$rand", "$toHashedIndexKey", "$median", "$percentile"];
+const UNSUPPORTED: &str = "$accumulator $bottom $bottomN $createObjectId $createUUID $currentDate $deserializeEJSON \
+    $encStrContains $encStrEndsWith $encStrNormalizedEq $encStrStartsWith $function $hash $hexHash $meta $serializeEJSON \
+    $sigmoid $similarityCosine $similarityDotProduct $similarityEuclidean $subtype $toArray $toHashedIndexKey $toObject \
+    $top $topN";
 
 impl Parser {
+    pub(super) fn for_redaction() -> Self {
+        Self { is_for_redaction: true, ..Self::default() }
+    }
+
     pub(super) fn expression(&mut self, value: Value) -> Result<Expression> {
         work::charge(work::ENTRY_WORK);
         match value.kind {
@@ -57,9 +64,12 @@ impl Parser {
             (None, "NOW") => Variable::Now,
             // A missing constant would read as an argument left out.
             (None, "REMOVE") => return Ok(Expression::Call(&REMOVE, Vec::new())),
+            (None, "KEEP" | "PRUNE" | "DESCEND") if self.is_for_redaction && path.is_none() => {
+                return Ok(Expression::Constant(name.to_ascii_lowercase().into()));
+            }
             // Elsewhere `Variables` has put its value in its place.
             (None, "CLUSTER_TIME") => return Err(Error::unsupported("$$CLUSTER_TIME in a validator")),
-            (None, "USER_ROLES" | "SEARCH_META") => {
+            (None, "USER_ROLES" | "SEARCH_META" | "IDX") => {
                 return Err(Error::unsupported(format_args!("$${name}")));
             }
             (None, _) => bail!(17276, "Use of undefined variable: {name}"),
@@ -88,8 +98,11 @@ impl Parser {
         if matches!(name, "$literal" | "$const") {
             return Ok(Expression::Constant(operand.into()));
         }
+        if name == "$rand" {
+            return Random::parse(operand).map(Expression::Random);
+        }
         let Some(operator) = FAMILIES.iter().copied().flatten().find(|operator| operator.name == name) else {
-            if UNSUPPORTED.contains(&name) {
+            if UNSUPPORTED.split(' ').any(|known| known == name) {
                 return Err(Error::unsupported(format_args!("the {name} expression")));
             }
             bail!(InvalidPipelineOperator, "Unrecognized expression '{name}'")

@@ -1,13 +1,15 @@
 //! `$group`'s accumulators, applied to their arguments or to the items of an array.
 
 use super::{
-    Call,
-    Form::{Any, Named},
+    Call, Expression,
+    Form::{Any, Custom, Named},
     Names, Operator,
+    parse::Parser,
 };
 use crate::{
     Result,
     accumulator::Accumulator,
+    percentile::{Fractions, observation},
     value::{Value, ValueBuf},
 };
 
@@ -19,6 +21,16 @@ pub(super) const OPERATORS: &[Operator] = &[
     Operator::new("$stdDevPop", Any, summarize),
     Operator::new("$stdDevSamp", Any, summarize),
     Operator::new("$mergeObjects", Any, summarize),
+    Operator::new(
+        "$median",
+        Custom(|parser, operand| parse_percentiles(parser, "$median", operand, 7436201)),
+        percentiles,
+    ),
+    Operator::new(
+        "$percentile",
+        Custom(|parser, it| parse_percentiles(parser, "$percentile", it, 7436200)),
+        percentiles,
+    ),
     Operator::new("$firstN", Named(Names::new(SOME, 5787801, 5787901)), |call| take(call, |_| {})),
     Operator::new("$lastN", Named(Names::new(SOME, 5787801, 5787901)), |call| {
         let (count, array) = count_and_array(call)?;
@@ -43,6 +55,20 @@ fn summarize(call: &Call) -> Result<ValueBuf> {
         several => several.iter().try_for_each(|value| accumulator.add(value.view()).map(drop))?,
     }
     Ok(accumulator.finish())
+}
+
+/// The input, and the fractions unless it is the median.
+fn parse_percentiles(parser: &mut Parser, name: &str, operand: Value, not_document: i32) -> Result<Vec<Expression>> {
+    let (fractions, input) = Fractions::parse(name, operand, not_document)?;
+    Ok([parser.expression(input)?].into_iter().chain(fractions.to_list().map(Expression::Constant)).collect())
+}
+
+fn percentiles(call: &Call) -> Result<ValueBuf> {
+    let fractions = call.optional(1)?.map_or(Ok(Fractions::Median), |list| Fractions::of(list.view()))?;
+    let input = call.operand(0)?;
+    // As in MongoDB, NaN by itself is its own percentile.
+    let items = || input.view().items_or_self().filter_map(observation).collect();
+    Ok(fractions.answer_exactly(input.view().number().map_or_else(items, |only| vec![only.to_double()])))
 }
 
 /// The `n` of `$firstN` and its kin.

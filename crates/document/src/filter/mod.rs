@@ -18,12 +18,12 @@ use bson::{RawBsonRef, RawDocument};
 pub use self::kept::{FilterCache, KeptFilter};
 use self::test::Tally;
 pub(crate) use self::{
-    parse::Parser,
+    parse::{Parser, is_rate},
     test::{Comparison, Test},
 };
 use crate::{
     Result,
-    expression::{Expression, Scope},
+    expression::{Draws, Expression, Scope},
     value::{Value, ValueBuf},
     work,
 };
@@ -55,7 +55,8 @@ impl Filter {
     }
 
     pub fn matches(&self, document: &RawDocument) -> Result<bool> {
-        work::bounded(|| self.root.matches(document.into()))
+        let draws = Draws::of(document.into());
+        work::bounded(|| self.root.holds(&Scope::new(document.into(), None).drawing(&draws)))
     }
 
     /// False only if the document would not match whatever it had at the paths that are `unknown`.
@@ -97,7 +98,7 @@ impl Filter {
 
     /// The index of the array item that made the document match, which is what `$` stands for in a path.
     pub(crate) fn position(&self, document: Value) -> Result<Option<usize>> {
-        position::find(&self.root, &Scope::new(document, None))
+        position::find(&self.root, &Scope::new(document, None).drawing(&Draws::of(document)))
     }
 }
 
@@ -133,7 +134,10 @@ impl Condition {
             Self::Path(path, Test::All(values)) => walk::document(scope.root, path, &Tally::new(values), &mut None),
             Self::Path(path, test) => walk::document(scope.root, path, test, position),
             Self::Schema(schema) => schema.accepts(scope.root),
-            Self::Expression(expression) => Ok(expression.evaluate(scope)?.view().is_true()),
+            Self::Expression(expression) => {
+                scope.draw_afresh();
+                Ok(expression.evaluate(scope)?.view().is_true())
+            }
         }
     }
 

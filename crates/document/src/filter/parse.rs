@@ -36,7 +36,13 @@ impl Parser {
                 }
                 "$comment" => continue,
                 "$ref" | "$id" | "$db" => operators::compare(name, Comparison::Eq, operand)?,
-                "$where" | "$text" | "$sampleRate" => return Err(Error::unsupported(name)),
+                // `Variables` has made an `$expr` of any that is legal.
+                "$sampleRate" => {
+                    self.need_whole_document(name)?;
+                    ensure!(is_rate(operand), BadValue, "$sampleRate must be a number from 0 to 1, not {operand}");
+                    bail!(QueryFeatureNotAllowed, "$sampleRate can be used only in a query or a pipeline")
+                }
+                "$where" | "$text" => return Err(Error::unsupported(name)),
                 _ if name.starts_with('$') => bail!(BadValue, "unknown top level operator: {name}"),
                 path if operators::are_operators(operand) => {
                     for condition in operators::each(path, operand) {
@@ -95,6 +101,11 @@ impl Parser {
             Err(Error::new(code, format!("{name} can only be applied to the top-level document")))
         })
     }
+}
+
+/// Whether `$sampleRate` takes it.
+pub(crate) fn is_rate(operand: Value) -> bool {
+    operand.number().is_some_and(|rate| (0.0..=1.0).contains(&rate.to_double()))
 }
 
 impl Condition {

@@ -3,7 +3,7 @@
 //! A group can be saved as a *partial*, an array of its `_id` and its outputs' states, and merged with another. That
 //! is how groups come from the nodes that hold the documents, and how they go to the disk and back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map::Entry};
 
 use bson::RawDocumentBuf;
 
@@ -99,6 +99,15 @@ impl Group {
         Ok(Self::new(Expression::parse(given[0])?, Some(buckets), outputs, context))
     }
 
+    /// For a stage that works out each document's `_id` itself, and calls `add`.
+    pub(super) fn of_given_ids(outputs: Vec<Output>, context: &Context) -> Self {
+        Self::new(Expression::Constant(ValueBuf::null()), None, outputs, context)
+    }
+
+    pub(super) fn add(&mut self, id: Value, scope: &Scope) -> Result<()> {
+        self.update(id, |output, state| output.add(state, scope))
+    }
+
     fn new(id: Expression, buckets: Option<Buckets>, outputs: Vec<Output>, context: &Context) -> Self {
         let (memory, spilled) = (context.reserve(), Sorter::new(None, &context.environment.resources));
         Self {
@@ -115,12 +124,15 @@ impl Group {
 
     /// `add` changes one output's state, and says by how many bytes it grew.
     fn update(&mut self, id: Value, mut add: impl FnMut(&Output, &mut State) -> Result<isize>) -> Result<()> {
-        let mut growth = 0;
-        let group = self.groups.entry(key::of(id)).or_insert_with(|| {
-            growth = 2 * (id.bytes.len() + ENTRY_BYTES) + self.outputs.len() * size_of::<State>();
-            Gathered { id: id.into(), states: self.outputs.iter().map(Output::start).collect(), bytes: growth }
-        });
-        self.memory.grow(growth as isize)?;
+        let group = match self.groups.entry(key::of(id)) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => {
+                let bytes = 2 * (id.bytes.len() + ENTRY_BYTES) + self.outputs.len() * size_of::<State>();
+                self.memory.grow(bytes as isize)?;
+                let states = self.outputs.iter().map(|output| output.start(id)).collect::<Result<_>>()?;
+                new.insert(Gathered { id: id.into(), states, bytes })
+            }
+        };
         for (output, state) in self.outputs.iter().zip(&mut group.states) {
             let growth = add(output, state)?;
             group.bytes = group.bytes.saturating_add_signed(growth);
@@ -172,7 +184,7 @@ impl Gathered {
     }
 }
 
-fn is_computed(value: Value) -> bool {
+pub(super) fn is_computed(value: Value) -> bool {
     value.is_operator() || value.str().is_some_and(|text| text.starts_with('$'))
 }
 
@@ -231,7 +243,7 @@ impl Stage for Group {
         };
         let id = self.buckets.as_ref().map_or(Ok(id.view().or_null()), |buckets| buckets.of(id.view()))?;
         let id = ValueBuf::from(id);
-        self.update(id.view(), |output, state| output.add(state, &scope)).map(|()| None)
+        self.add(id.view(), &scope).map(|()| None)
     }
 
     fn pull(&mut self, ended: bool) -> Result<Step> {

@@ -127,6 +127,7 @@ impl Lookup {
 
     async fn matches(&mut self, waiting: &Waiting, host: &mut dyn Host) -> Result<ValueBuf> {
         let bound = waiting.variables.bind_pipeline(self.pipeline.view())?;
+        let bound = self.context.seeded(bound.view())?.unwrap_or(bound);
         let mut specs = stages::split(bound.view())?;
         if let (Some(candidates), Some(values)) = (&self.candidates, &waiting.values) {
             let documents = candidates.documents.clone();

@@ -4,9 +4,14 @@
 //! document, so the host is asked often whether to pause. Between two results a pipeline is plain data, which any
 //! thread can carry on with.
 
+mod arguments;
+mod bucket_auto;
 mod chain;
+mod densify;
 mod destination;
 mod facet;
+mod fill;
+mod granularity;
 mod graph;
 mod group;
 mod holes;
@@ -15,18 +20,23 @@ mod lookup;
 mod namespaces;
 mod output;
 mod partial;
+mod redact;
 mod reshape;
 mod sort;
 mod source;
 mod stages;
 mod union;
 mod unwind;
+mod window;
 
 use std::{
     any::Any,
     collections::BTreeMap,
     pin::Pin,
-    sync::{Arc, atomic::AtomicU64},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use bson::{RawArray, RawDocumentBuf};
@@ -43,7 +53,11 @@ pub use self::{
     source::Source,
 };
 use crate::{
-    DOCUMENT_BYTES_MAX, PatternMeter, Reservation, Resources, Result, accumulator::ENTRY_BYTES, faults, value::Value,
+    DOCUMENT_BYTES_MAX, PatternMeter, Reservation, Resources, Result, Variables,
+    accumulator::ENTRY_BYTES,
+    expression::may_be_random,
+    faults,
+    value::{Value, ValueBuf},
     work,
 };
 
@@ -61,7 +75,7 @@ pub struct Environment {
     /// Where the collections that stages name are.
     pub database: String,
     pub resources: Resources,
-    /// For `$sample`.
+    /// For `$sample` and `$rand`.
     pub seed: AtomicU64,
     /// Collections that the caller has made in memory, by namespace. The host is never asked for these.
     pub given: BTreeMap<String, Arc<Vec<RawDocumentBuf>>>,
@@ -125,7 +139,8 @@ impl Pipeline {
     pub fn parse(namespace: Option<&str>, stages: &RawArray, environment: Environment) -> Result<Self> {
         work::bounded(|| {
             let context = Context { environment: Arc::new(environment), depth: 0 };
-            let mut specs = stages::split(stages.into())?;
+            let seeded = context.seeded(stages.into())?;
+            let mut specs = stages::split(seeded.as_ref().map_or(stages.into(), ValueBuf::view))?;
             let last = specs.pop_if(|(name, _)| matches!(*name, "$out" | "$merge"));
             let pipeline = Self::on_collection(namespace, &specs, &context)?;
             let destination = last.map(|last| Destination::parse(last, &context.environment.database)).transpose()?;
@@ -259,6 +274,15 @@ impl Context {
             "Maximum number of nested sub-pipelines exceeded. Limit is {NESTING_MAX}."
         );
         Ok(Self { environment: self.environment.clone(), depth: self.depth + 1 })
+    }
+
+    fn next_seed(&self) -> u64 {
+        self.environment.seed.fetch_add(1, Relaxed)
+    }
+
+    /// These stages with a new seed in each `$rand`, if they have any.
+    fn seeded(&self, stages: Value) -> Result<Option<ValueBuf>> {
+        may_be_random(stages.bytes).then(|| Variables::only_seed(self.next_seed()).bind_pipeline(stages)).transpose()
     }
 
     fn reserve(&self) -> Reservation {

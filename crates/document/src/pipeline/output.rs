@@ -5,8 +5,9 @@ use std::collections::VecDeque;
 use crate::{
     Error, Result, Sort,
     accumulator::{Accumulator, ENTRY_BYTES},
-    expression::{Expression, Names, Scope},
+    expression::{Expression, Names, Scope, positive_count},
     key,
+    percentile::{Fractions, Sketch},
     value::{ArrayWriter, Value, ValueBuf},
 };
 
@@ -15,7 +16,16 @@ pub(super) struct Output {
     input: Expression,
     /// The order of a `Ranking`.
     order: Order,
+    /// The `n` of a `Ranking`, if that depends on the group's `_id`.
+    count: Option<Expression>,
     start: State,
+}
+
+/// The arguments of `$firstN`, `$top` and their kin.
+pub(super) struct Selection {
+    pub input: Expression,
+    pub sort: Option<Sort>,
+    pub count: Option<Expression>,
 }
 
 enum Order {
@@ -56,7 +66,16 @@ impl Output {
             "$firstN" | "$lastN" | "$minN" | "$maxN" | "$top" | "$bottom" | "$topN" | "$bottomN" => {
                 Self::ranking(name, operator, operand)
             }
-            "$accumulator" | "$median" | "$percentile" => {
+            "$median" | "$percentile" => {
+                let not_document = if operator == "$median" { 7436100 } else { 7429703 };
+                let (fractions, input) = Fractions::parse(operator, operand, not_document)?;
+                Ok(Self::summary(
+                    name,
+                    Expression::parse(input)?,
+                    Accumulator::Percentiles(fractions, Sketch::default()),
+                ))
+            }
+            "$accumulator" | "$concatArrays" | "$setUnion" => {
                 Err(Error::unsupported(format_args!("the {operator} accumulator")))
             }
             _ => {
@@ -72,43 +91,32 @@ impl Output {
     }
 
     fn summary(name: &str, input: Expression, start: Accumulator) -> Self {
-        Self { name: name.to_owned(), input, order: Order::Arrival, start: State::Summary(start) }
+        Self { name: name.to_owned(), input, order: Order::Arrival, count: None, start: State::Summary(start) }
     }
 
     fn ranking(name: &str, operator: &str, operand: Value) -> Result<Self> {
-        const SORTED: Names = Names::new(&[("output", 5788004), ("sortBy", 5788005)], 5788001, 5788002);
-        const SORTED_N: Names =
-            Names::new(&[("output", 5788004), ("sortBy", 5788005), ("n", 5788003)], 5788001, 5788002);
-        const BY_ARRIVAL: Names = Names::new(&[("input", 5787907), ("n", 5787906)], 5787801, 5787901);
-        const BY_VALUE: Names = Names::new(&[("input", 5787907), ("n", 5787906)], 5787900, 5787901);
-        let (names, order) = match operator {
-            "$firstN" | "$lastN" => (BY_ARRIVAL, Some(Order::Arrival)),
-            "$minN" => (BY_VALUE, Some(Order::Ascending)),
-            "$maxN" => (BY_VALUE, Some(Order::Descending)),
-            "$top" | "$bottom" => (SORTED, None),
-            _ => (SORTED_N, None),
+        let Selection { input, sort, count } = Selection::parse(operator, operand)?;
+        let order = match (sort, operator) {
+            (Some(sort), _) => Order::By(sort),
+            (None, "$minN") => Order::Ascending,
+            (None, "$maxN") => Order::Descending,
+            (None, _) => Order::Arrival,
         };
-        let input = Expression::parse(names.read(operator, operand)?[0])?;
-        let sort =
-            || Sort::parse(operand.get("sortBy").document().ok_or_else(|| error!(10065, "sortBy must be an object"))?);
-        ensure!(operand.get("sortBy") != Value::EMPTY_DOCUMENT, 9657900, "{operator} needs a field in its 'sortBy'");
-        let order = order.map_or_else(|| sort().map(Order::By), Ok)?;
-        let count = |count: Value| match Expression::parse(count)?.constant()? {
-            Some(count) => crate::expression::positive_count(count.view()),
-            None => Err(Error::unsupported(format_args!("{operator} with an n that is not constant"))),
-        };
-        let count = operand.get("n").present().map(count).transpose()?;
+        let constant = count.as_ref().map(Expression::constant).transpose()?.flatten();
+        let constant = constant.map(|count| positive_count(count.view())).transpose()?;
         let keeps_last = matches!(operator, "$lastN" | "$bottom" | "$bottomN");
-        Ok(Self {
-            name: name.to_owned(),
-            input,
-            order,
-            start: State::Ranking(Ranking { count, keeps_last, entries: VecDeque::new() }),
-        })
+        let start = State::Ranking(Ranking { count: constant, keeps_last, entries: VecDeque::new() });
+        Ok(Self { name: name.to_owned(), input, order, count: count.filter(|_| constant.is_none()), start })
     }
 
-    pub(super) fn start(&self) -> State {
-        self.start.clone()
+    /// For the group with this `_id`, whose fields are all that an `n` can read.
+    pub(super) fn start(&self, id: Value) -> Result<State> {
+        let mut state = self.start.clone();
+        if let (State::Ranking(ranking), Some(count)) = (&mut state, &self.count) {
+            let fields = if id.is_document() { id } else { Value::EMPTY_DOCUMENT };
+            ranking.count = Some(positive_count(count.evaluate(&Scope::new(fields, None))?.view())?);
+        }
+        Ok(state)
     }
 
     /// Returns by how many bytes the state grew.
@@ -139,6 +147,27 @@ impl Output {
             sort.paths().for_each(&mut *visit);
         }
         self.input.paths(visit)
+    }
+}
+
+impl Selection {
+    pub(super) fn parse(operator: &str, operand: Value) -> Result<Self> {
+        const SORTED: Names = Names::new(&[("output", 5788004), ("sortBy", 5788005)], 5788001, 5788002);
+        const SORTED_N: Names =
+            Names::new(&[("output", 5788004), ("sortBy", 5788005), ("n", 5788003)], 5788001, 5788002);
+        const BY_ARRIVAL: Names = Names::new(&[("input", 5787907), ("n", 5787906)], 5787801, 5787901);
+        const BY_VALUE: Names = Names::new(&[("input", 5787907), ("n", 5787906)], 5787900, 5787901);
+        let names = match operator {
+            "$firstN" | "$lastN" => BY_ARRIVAL,
+            "$minN" | "$maxN" => BY_VALUE,
+            "$top" | "$bottom" => SORTED,
+            _ => SORTED_N,
+        };
+        let input = Expression::parse(names.read(operator, operand)?[0])?;
+        ensure!(operand.get("sortBy") != Value::EMPTY_DOCUMENT, 9657900, "{operator} needs a field in its 'sortBy'");
+        let sort = |sort: Value| Sort::parse(sort.document().ok_or_else(|| error!(10065, "sortBy must be an object"))?);
+        let sort = operand.get("sortBy").present().map(sort).transpose()?;
+        Ok(Self { input, sort, count: operand.get("n").present().map(Expression::parse).transpose()? })
     }
 }
 

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     Filter, Projection, Result,
-    expression::{Expression, Scope},
+    expression::{Draws, Expression, Scope},
     path,
     projection::Dialect,
     value::{Value, ValueBuf},
@@ -93,8 +93,9 @@ impl Reshape {
     /// An update's stages. As in MongoDB, a field that one removes and a later one sets may return to its old place.
     pub(crate) fn apply_all(stages: &[Self], document: Value, now: bson::DateTime) -> Result<RawDocumentBuf> {
         let (mut current, mut with_holes) = (crate::trusted(document.bytes).to_owned(), None);
+        let draws = Draws::of(document);
         for stage in stages {
-            let scope = Scope::new((&current).into(), Some(now));
+            let scope = Scope::new((&current).into(), Some(now)).drawing(&draws);
             (current, with_holes) = if stages.len() > 1 {
                 let next = stage.apply_with_holes(with_holes.as_ref().unwrap_or(&current).into(), &scope)?;
                 (Value::from(&next).without_holes(), Some(next))

@@ -1,7 +1,5 @@
 //! `$sort`, and `$sample`, which is a sort by a hash with a limit.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use bson::RawDocumentBuf;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -44,7 +42,7 @@ impl Sorting {
             operand.item(0).number().ok_or_else(|| error!(28746, "size argument to $sample must be a number"))?;
         let size =
             size.saturated().try_into().map_err(|_| error!(28747, "size argument to $sample must not be negative"))?;
-        let seed = context.environment.seed.fetch_add(1, Relaxed);
+        let seed = context.next_seed();
         Ok(Self::new(Order::Random { seed, seen: 0 }, Some(size), context))
     }
 

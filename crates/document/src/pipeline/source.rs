@@ -10,7 +10,9 @@ use super::{
     stages::{self, Spec},
 };
 use crate::{
-    Result, path, projection,
+    Result,
+    expression::may_be_random,
+    path, projection,
     value::{Value, ValueBuf, Writer},
 };
 
@@ -83,6 +85,8 @@ impl Source {
         let mut sent = 0;
         for (count, stage) in (1..).zip(stages) {
             match stage.locality() {
+                // Each page would begin the same series of numbers.
+                _ if may_be_random(specs[count - 1].1.bytes) => break,
                 Locality::Anywhere => {}
                 Locality::Filtering => (self.partial_stages, sent) = (count, count),
                 Locality::Mergeable => {

@@ -4,16 +4,21 @@ use bson::{RawDocumentBuf, rawdoc};
 
 use super::{
     Context, Reshape, STAGES_MAX,
+    bucket_auto::BucketAuto,
     chain::{Locality, Reads, Stage, Step},
+    densify::Densify,
     facet::Facet,
+    fill,
     graph::GraphLookup,
     group::Group,
     holes::{self, Past, Touched, visible},
     lookup::Lookup,
+    redact::Redact,
     reshape::Reshaping,
     sort::Sorting,
     union::Union,
     unwind::Unwind,
+    window::Windows,
 };
 use crate::{
     Error, Result,
@@ -37,7 +42,8 @@ fn spec(stage: Value<'_>) -> Result<Spec<'_>> {
     let (name, operand) =
         only.ok_or_else(|| error!(40323, "A pipeline stage specification object must contain exactly one field."))?;
     // A filter heeds every repeat, and projections and expressions have errors of their own.
-    let takes_names = !matches!(name, "$match" | "$project" | "$addFields" | "$set" | "$replaceWith" | "$sortByCount");
+    let takes_names =
+        !matches!(name, "$match" | "$project" | "$addFields" | "$set" | "$replaceWith" | "$sortByCount" | "$redact");
     if takes_names && operand.is_document() {
         let ids = operand.fields().filter(|(field, _)| name == "$group" && *field == "_id");
         ensure!(ids.count() <= 1, 15948, "a group's _id may only be specified once");
@@ -49,7 +55,7 @@ fn spec(stage: Value<'_>) -> Result<Spec<'_>> {
     Ok((name, operand))
 }
 
-/// Up to the first that groups, each gives one `Stage`, which a `Source` relies on.
+/// Up to the first that groups or sorts, each gives one `Stage`, which a `Source` relies on.
 pub(super) fn parse(specs: &[Spec], context: &Context) -> Result<Vec<Box<dyn Stage>>> {
     work::bounded(|| parse_each(specs, context, Past::default()).map(holes::keep))
 }
@@ -80,6 +86,18 @@ pub(super) fn parse_each(specs: &[Spec], context: &Context, mut past: Past) -> R
                     stages.push(Box::new(Group::parse_count_by(operand, context)?));
                     Box::new(Sorting::parse((&rawdoc! { "count": -1 }).into(), wanted(), context)?)
                 }
+                "$bucketAuto" => Box::new(BucketAuto::parse(operand, context)?),
+                "$setWindowFields" => Box::new(Windows::parse(operand, context)?),
+                "$densify" => Box::new(Densify::parse(operand, context)?),
+                "$redact" => Box::new(Redact::parse(operand)?),
+                "$fill" => {
+                    let (windows, values) = fill::rewrite(operand)?;
+                    if let Some(windows) = windows {
+                        stages.push(Box::new(Windows::parse(windows.view(), context)?));
+                    }
+                    let set = [("$set", values.as_ref().map_or(Value::EMPTY_DOCUMENT, ValueBuf::view))];
+                    parse_each(&set, context, past)?.remove(0)
+                }
                 "$facet" => Box::new(Facet::parse(operand, context, Past { is_whole: true, ..past })?),
                 "$lookup" => Box::new(Lookup::parse(operand, context)?),
                 "$graphLookup" => Box::new(GraphLookup::parse(operand, context)?),
@@ -97,7 +115,8 @@ pub(super) fn parse_each(specs: &[Spec], context: &Context, mut past: Past) -> R
                 }
             };
             past.is_rewritten |=
-                matches!(name, "$unwind" | "$group" | "$bucket" | "$facet" | "$lookup" | "$graphLookup");
+                matches!(name, "$unwind" | "$group" | "$bucket" | "$facet" | "$lookup" | "$graphLookup")
+                    || matches!(name, "$bucketAuto" | "$setWindowFields" | "$fill" | "$redact");
             stages.push(stage);
         }
         Ok(stages)
@@ -120,8 +139,9 @@ pub(super) fn documents(operand: Value) -> Result<Vec<RawDocumentBuf>> {
 }
 
 fn unknown(name: &str) -> Error {
-    const UNSUPPORTED: &str = "$bucketAuto $changeStream $densify $fill $geoNear $listSearchIndexes $listSessions \
-        $planCacheStats $redact $search $searchMeta $setWindowFields $vectorSearch";
+    const UNSUPPORTED: &str = "$changeStream $changeStreamSplitLargeEvent $geoNear $listCatalog $listClusterCatalog \
+        $listSampledQueries $listSearchIndexes $listSessions $planCacheStats $querySettings $queryStats $rankFusion $score \
+        $scoreFusion $search $searchMeta $vectorSearch";
     // A router makes these stages' documents itself, if they begin a command's own pipeline.
     if matches!(name, "$collStats" | "$currentOp" | "$indexStats" | "$listLocalSessions" | "$shardedDataDistribution") {
         return error!(40602, "{name} is only valid as the first stage of the outermost pipeline");

@@ -12,7 +12,7 @@ use bson::{RawDocument, RawDocumentBuf};
 pub(crate) use self::parse::Dialect;
 use crate::{
     Filter, Result, Sort,
-    expression::{Expression, Scope, check_size},
+    expression::{Draws, Expression, Scope, check_size},
     path,
     validate::check_computed_depth,
     value::{IndexName, Kind, Value, ValueBuf, Writer},
@@ -81,7 +81,8 @@ impl Projection {
 
     /// The filter is the query's, which a positional projection consults.
     pub fn apply(&self, document: &RawDocument, filter: &Filter) -> Result<RawDocumentBuf> {
-        work::bounded(|| self.apply_in(&Scope::new(document.into(), None), filter))
+        let draws = Draws::of(document.into());
+        work::bounded(|| self.apply_in(&Scope::new(document.into(), None).drawing(&draws), filter))
     }
 
     pub(crate) fn apply_in(&self, scope: &Scope, filter: &Filter) -> Result<RawDocumentBuf> {

@@ -140,6 +140,31 @@ impl Number {
         })
     }
 
+    /// This and its kin widen to a double rather than overflow, as expressions do.
+    pub(crate) fn plus(self, other: Self) -> Self {
+        self.checked_add(other).unwrap_or_else(|| Self::Double(self.to_double() + other.to_double()))
+    }
+
+    pub(crate) fn minus(self, other: Self) -> Self {
+        match self.widen(other) {
+            Pair::Ints(a, b) => Self::narrowest(a - b),
+            Pair::Longs(a, b) => a.checked_sub(b).map_or(Self::Double(a as f64 - b as f64), Self::Long),
+            Pair::Doubles(a, b) => Self::Double(a - b),
+            Pair::Decimals(a, b) => Self::Decimal(a.binary(b, |context, a, b| context.sub(a, b))),
+        }
+    }
+
+    pub(crate) fn times(self, other: Self) -> Self {
+        self.checked_mul(other).unwrap_or_else(|| Self::Double(self.to_double() * other.to_double()))
+    }
+
+    pub(crate) fn over(self, divisor: Self) -> Self {
+        match self.widen(divisor) {
+            Pair::Decimals(a, b) => Self::Decimal(a.divide(b)),
+            _ => Self::Double(self.to_double() / divisor.to_double()),
+        }
+    }
+
     /// Exact whatever the types. NaN equals itself and precedes every other number.
     #[inline]
     pub(crate) fn compare(self, other: Self) -> Ordering {
@@ -180,6 +205,21 @@ pub(crate) struct Sum {
 }
 
 impl Sum {
+    pub(crate) fn of(number: Number) -> Self {
+        let mut sum = Self::default();
+        sum.add(number);
+        sum
+    }
+
+    pub(crate) fn plus(mut self, other: Self) -> Self {
+        (self.integers, self.has_long) = (self.integers + other.integers, self.has_long || other.has_long);
+        if let Some((sum, error)) = other.doubles {
+            self.doubles = Some(compensated(compensated(self.doubles.unwrap_or_default(), sum), error));
+        }
+        other.decimals.into_iter().for_each(|decimals| self.add(Number::Decimal(decimals)));
+        self
+    }
+
     pub(crate) fn add(&mut self, number: Number) {
         match number {
             Number::Int(int) => self.integers += i128::from(int),

@@ -1,4 +1,4 @@
-//! A command's `let` and its time, written into its filters, projections and pipelines before they are sent anywhere.
+//! A command's `let`, its time and its random seed, written into its filters, projections and pipelines before they are sent anywhere.
 
 use bson::{RawArray, RawBsonRef, RawDocument, RawDocumentBuf};
 use waybill_document::{Result, Variables, field, trusted};
@@ -8,7 +8,7 @@ use waybill_router::{Find, Operation, WriteOp};
 use crate::call::Call;
 
 pub(super) fn take(call: &mut Call, operation: &Operation) -> Result<Variables> {
-    Variables::new(call.arguments.optional::<&RawDocument>("let")?, operation.time())
+    Variables::seeded(call.arguments.optional::<&RawDocument>("let")?, operation.time(), call.seed())
 }
 
 /// Gives a write command's variables to `bind`. `updates_name_now` is whether `names_now` is true of any of its updates.
@@ -27,7 +27,7 @@ pub(super) async fn bind_to_store<T>(
         operation.check_clock().await?;
     }
     let (definitions, time) = (call.arguments.optional::<&RawDocument>("let")?, operation.time());
-    let bound = Variables::new(definitions, time).and_then(|variables| {
+    let bound = Variables::seeded(definitions, time, call.seed()).and_then(|variables| {
         let bound = bind(&variables, Binding::Whole)?;
         operation.is_timed = variables.has_used_time();
         Ok(bound)
