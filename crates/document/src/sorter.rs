@@ -2,7 +2,12 @@
 //!
 //! No call does more than a little work, so the caller can give way to others between calls.
 
-use std::{cmp::Reverse, collections::BinaryHeap, io, ops::Range};
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, VecDeque},
+    io,
+    ops::Range,
+};
 
 use crate::{Error, Reservation, Resources, Result, ScratchFile, accumulator::ENTRY_BYTES, work};
 
@@ -13,8 +18,10 @@ pub struct Sorter {
     seen: u64,
     /// The greatest is on top, for dropping it.
     gathered: BinaryHeap<Entry>,
+    /// Beside those, if all are wanted: each that was greater than the last to be put here. A heap would only slow them.
+    in_order: VecDeque<Entry>,
     /// Those that are on their way to the disk, or at the end to the caller.
-    leaving: BinaryHeap<Reverse<Entry>>,
+    leaving: Leaving,
     is_popping: bool,
     file: Option<Box<dyn ScratchFile>>,
     unwritten: Vec<u8>,
@@ -22,6 +29,12 @@ pub struct Sorter {
     writing: Range<u64>,
     runs: Vec<Run>,
     memory: Reservation,
+}
+
+#[derive(Default)]
+struct Leaving {
+    in_order: VecDeque<Entry>,
+    others: BinaryHeap<Reverse<Entry>>,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -48,7 +61,8 @@ impl Sorter {
             wanted,
             seen: 0,
             gathered: BinaryHeap::new(),
-            leaving: BinaryHeap::new(),
+            in_order: VecDeque::new(),
+            leaving: Leaving::default(),
             is_popping: false,
             file: None,
             unwritten: Vec::new(),
@@ -69,16 +83,20 @@ impl Sorter {
         self.seen += 1;
         let entry = Entry { key, arrival: self.seen, value: value.to_vec(), run: None };
         self.memory.grow(entry.size())?;
-        self.gathered.push(entry);
+        if self.wanted.is_none() && self.in_order.back().is_none_or(|last| *last < entry) {
+            self.in_order.push_back(entry);
+        } else {
+            self.gathered.push(entry);
+        }
         Ok(())
     }
 
     /// Moves an entry to the disk if memory is short, and says whether it did.
     pub fn spill(&mut self) -> Result<bool> {
         if self.leaving.is_empty() && self.memory.must_spill() {
-            self.leaving = std::mem::take(&mut self.gathered).into_iter().map(Reverse).collect();
+            self.start_leaving();
         }
-        let Some(Reverse(entry)) = self.leaving.pop() else { return Ok(false) };
+        let Some(entry) = self.leaving.pop() else { return Ok(false) };
         self.memory.grow(-entry.size())?;
         self.write(&entry.key, entry.arrival, &entry.value)?;
         if self.leaving.is_empty() {
@@ -90,11 +108,11 @@ impl Sorter {
     /// The next key and its value.
     pub fn pop(&mut self) -> Result<Option<(Vec<u8>, Vec<u8>)>> {
         if !std::mem::replace(&mut self.is_popping, true) {
-            self.leaving = std::mem::take(&mut self.gathered).into_iter().map(Reverse).collect();
+            self.start_leaving();
             self.memory.grow((self.runs.len() * READ_BYTES) as isize)?;
             (0..self.runs.len()).try_for_each(|run| self.read_next(run))?;
         }
-        let Some(Reverse(entry)) = self.leaving.pop().filter(|_| self.wanted != Some(0)) else { return Ok(None) };
+        let Some(entry) = self.leaving.pop().filter(|_| self.wanted != Some(0)) else { return Ok(None) };
         self.wanted = self.wanted.map(|wanted| wanted - 1);
         work::charge(entry.size() as usize);
         self.memory.grow(-entry.size())?;
@@ -115,7 +133,7 @@ impl Sorter {
     pub(crate) fn end_run(&mut self) -> Result<()> {
         self.flush()?;
         self.runs.push(Run { unread: self.writing.clone(), buffer: Vec::new(), taken: 0 });
-        (self.writing.start, self.unwritten, self.leaving) = (self.writing.end, Vec::new(), BinaryHeap::new());
+        (self.writing.start, self.unwritten, self.leaving) = (self.writing.end, Vec::new(), Leaving::default());
         Ok(())
     }
 
@@ -123,10 +141,15 @@ impl Sorter {
         self.file.is_some()
     }
 
-    /// What is in memory, in order.
+    /// What is in memory, in order, if only so many are wanted.
     pub(crate) fn take_values(&mut self) -> Result<impl Iterator<Item = Vec<u8>>> {
         self.memory.resize(0)?;
         Ok(std::mem::take(&mut self.gathered).into_sorted_vec().into_iter().map(|entry| entry.value))
+    }
+
+    fn start_leaving(&mut self) {
+        let others = std::mem::take(&mut self.gathered).into_iter().map(Reverse).collect();
+        self.leaving = Leaving { in_order: std::mem::take(&mut self.in_order), others };
     }
 
     fn write(&mut self, key: &[u8], arrival: u64, value: &[u8]) -> Result<()> {
@@ -159,8 +182,19 @@ impl Sorter {
         self.memory.grow((key_bytes as u32 as usize + value_bytes as u32 as usize + ENTRY_BYTES) as isize)?;
         let (mut key, mut value) = (vec![0; key_bytes as u32 as usize], vec![0; value_bytes as u32 as usize]);
         run.read(file, &mut key).and_then(|()| run.read(file, &mut value)).map_err(disk_error)?;
-        self.leaving.push(Reverse(Entry { key, arrival, value, run: Some(place) }));
+        self.leaving.others.push(Reverse(Entry { key, arrival, value, run: Some(place) }));
         Ok(())
+    }
+}
+
+impl Leaving {
+    fn is_empty(&self) -> bool {
+        self.in_order.is_empty() && self.others.is_empty()
+    }
+
+    fn pop(&mut self) -> Option<Entry> {
+        let least = self.in_order.pop_front_if(|first| self.others.peek().is_none_or(|other| *first < other.0));
+        least.or_else(|| self.others.pop().map(|other| other.0))
     }
 }
 
