@@ -50,7 +50,10 @@ pub use ids::{
     SessionId, Term, TransactionId,
 };
 pub use membership::{Membership, Replacement};
-pub use message::{EPOCH_LEAD, Failure, Identity, NodeMessage, RELAY_NEWS_LIFETIME, Reply, RightOfWay, RouterMessage};
+pub use message::{
+    EPOCH_LEAD, Failure, Identity, NodeMessage, RELAY_NEWS_LIFETIME, Reply, RightOfWay, RouterMessage,
+    replaced_meanwhile,
+};
 pub use ownership::{Handovers, KeySpan, MovesBegun, Ownership, PastMove};
 pub use place::{Lead, Place};
 pub use read::{Expiry, LocationHint, LocationHintKey, Page, Pin, Query, Read, ReadTime, Yield};

@@ -215,13 +215,26 @@ pub enum Failure {
     /// For the client. Inside a transaction it ends the transaction; `WriteConflict`, `NoSuchTransaction`,
     /// `SnapshotTooOld` and `SnapshotUnavailable` mean that running it again may succeed.
     Error(Error),
+    /// The group has closed in order to leave the cluster, and the request needs it to own keys.
+    Closed,
+    /// A router's own answer: the group that the request was meant for has been lost, and it must not go to the successor.
+    Replaced,
 }
 
 impl Failure {
-    /// The answer of a group that has closed in order to leave the cluster, to a request that needs it to own keys.
-    pub fn closed() -> Error {
-        Error::new(Code::HostUnreachable, "the group is being removed from the cluster")
+    /// What to tell the client. `None` for a failure that a router must deal with itself.
+    pub fn into_error(self) -> Option<Error> {
+        match self {
+            Self::Error(error) => Some(error),
+            Self::Closed => Some(Error::new(Code::HostUnreachable, "the group is being removed from the cluster")),
+            Self::Replaced => Some(replaced_meanwhile()),
+            Self::StaleRouting | Self::UnknownCollection | Self::Overloaded | Self::Congested => None,
+        }
     }
+}
+
+pub fn replaced_meanwhile() -> Error {
+    Error::new(Code::HostUnreachable, "a group was lost and replaced meanwhile")
 }
 
 impl From<Error> for Failure {

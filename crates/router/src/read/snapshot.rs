@@ -247,12 +247,11 @@ impl Worker {
     async fn read_stored(&self, group: GroupId, read: Read) -> Result<Page, Cause> {
         match self.call(group, Read { yields: Yield::Stored, ..read }, None).answer().await.result {
             Ok(page) => Ok(page),
-            Err(Failure::Error(cause)) => Err(cause),
             Err(Failure::StaleRouting) => {
                 let message = "the group that held the documents of that time has been removed";
                 Err(Cause::new(Code::SnapshotUnavailable, message))
             }
-            _ => Err(unexpected_reply()),
+            Err(failure) => Err(failure.into_error().unwrap_or_else(unexpected_reply)),
         }
     }
 }

@@ -23,7 +23,7 @@ mod usage;
 use std::time::Duration;
 
 use waybill_document::Code;
-use waybill_protocol::{Ask, Failure, GroupId, Instant};
+use waybill_protocol::{Ask, GroupId, Instant};
 
 pub(crate) use self::bookmark::{Bookmark, PAGES_AT_ONCE};
 pub use self::load::Sparing;
@@ -47,10 +47,11 @@ impl Worker {
     }
 
     pub(crate) async fn transfer<Q: Ask>(&self, group: GroupId, step: Q) -> Result<Q::Reply, Cause> {
-        self.call(group, step, None).answer().await.result.map_err(|failure| match failure {
-            Failure::Error(cause) => cause,
-            _ => called_off(),
-        })
+        self.call(group, step, None)
+            .answer()
+            .await
+            .result
+            .map_err(|failure| failure.into_error().unwrap_or_else(called_off))
     }
 }
 

@@ -6,14 +6,14 @@ use waybill_catalog::{CollectionEntry, Route};
 use waybill_document::Code;
 use waybill_protocol::{
     Ask, DefinitionRequest, Entries, Failure, GlobalRequest, GroupId, Lookup, Page, Post, Read, ReadTime, Reply,
-    Request, Timestamp, Write, WriteScope, Written,
+    Request, Timestamp, Write, WriteScope, Written, replaced_meanwhile,
 };
 
 use super::overtaken::WayOut;
 use crate::Operation;
 use crate::commit::RECEIPT_MAY_BE_LOST;
 use crate::error::{Cause, Fault, unexpected_reply};
-use crate::runtime::{Answer, Call, replaced_meanwhile, reply_to};
+use crate::runtime::{Answer, Call, reply_to};
 
 impl Operation {
     pub(crate) async fn ask_read(&self, route: &Arc<Route>, group: GroupId, read: Read) -> Result<Page, Fault> {
@@ -90,8 +90,7 @@ impl Operation {
             }
             match result {
                 Ok(reply) => return Ok((request, reply)),
-                Err(Failure::Error(cause)) => return Err(cause.into()),
-                Err(Failure::Overloaded | Failure::Congested) => return Err(unexpected_reply().into()),
+
                 Err(Failure::UnknownCollection) => {
                     self.call(group, route.entry().install()).await?;
                 }
@@ -109,6 +108,7 @@ impl Operation {
                         *collection = route.reference(group);
                     }
                 }
+                Err(failure) => return Err(failure.into_error().unwrap_or_else(unexpected_reply).into()),
             }
             answer = self.call_by(&route, group, request).await?;
         }
@@ -117,7 +117,7 @@ impl Operation {
     /// Whether the request failed because the group has closed, or has been removed.
     fn has_left(&self, group: GroupId, request: &Request, result: &Result<Reply, Failure>) -> bool {
         match result {
-            Err(Failure::Error(cause)) => matches!(request, Request::Read(_)) && *cause == Failure::closed(),
+            Err(Failure::Closed) => matches!(request, Request::Read(_)),
             Err(Failure::StaleRouting) => self.worker.process().directory.is_removed(group),
             _ => false,
         }
@@ -148,7 +148,7 @@ impl Operation {
                 self.turned_away_under.update(|first| first.or(Some(sent_under)));
             }
             match &answer.result {
-                Err(Failure::Error(cause)) if *cause == replaced_meanwhile() => request = answer.request,
+                Err(Failure::Replaced) => request = answer.request,
                 _ => break answer,
             }
         };

@@ -119,10 +119,7 @@ impl<Q> Drop for Call<'_, Q> {
 impl<R> Answer<R> {
     /// For a request that names no version of a collection, and so cannot be misrouted.
     pub(crate) fn reply(self) -> Result<R, Cause> {
-        self.result.map_err(|failure| match failure {
-            Failure::Error(cause) => cause,
-            _ => unexpected_reply(),
-        })
+        self.result.map_err(|failure| failure.into_error().unwrap_or_else(unexpected_reply))
     }
 }
 

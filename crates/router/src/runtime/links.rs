@@ -17,7 +17,7 @@ use waybill_document::Code;
 use waybill_protocol::{
     Attempt, ClusterRequest, CollectionId, CommitRequest, DefinitionRequest, Failure, GroupId, GroupIncarnation,
     Identity, Instant, LARGE_MESSAGE_BYTES, LocationHint, MemberId, Reply, Request, RequestId, RouterId, RouterMessage,
-    Stall, Term, Timestamp, Write, WriteScope, check_size, encode, encoded_size,
+    Stall, Term, Timestamp, Write, WriteScope, check_size, encode, encoded_size, replaced_meanwhile,
 };
 
 use super::flights::Flights;
@@ -408,22 +408,22 @@ impl Links {
             else {
                 continue;
             };
-            let cause = match request {
+            let failure = match request {
                 Request::Definition(DefinitionRequest::Install(install)) if !install.collection.dropped => {
-                    replaced_meanwhile()
+                    Failure::Replaced
                 }
                 // Its document may have gone to another group since, under a new shard key and without its receipt.
                 Request::Write(Write { scope: WriteScope::Alone { .. }, .. }) if *was_sent => {
-                    Cause::new(Code::OutcomeUnknown, RECEIPT_MAY_BE_LOST)
+                    Cause::new(Code::OutcomeUnknown, RECEIPT_MAY_BE_LOST).into()
                 }
-                Request::Write(_) | Request::Cluster(ClusterRequest::WriteOff(_)) => replaced_meanwhile(),
+                Request::Write(_) | Request::Cluster(ClusterRequest::WriteOff(_)) => Failure::Replaced,
                 // This is no outage, so the group is polled in its place.
                 Request::Commit(CommitRequest::Prepare(_)) => {
-                    Cause::new(Code::NoSuchTransaction, replaced_meanwhile().message)
+                    Cause::new(Code::NoSuchTransaction, replaced_meanwhile().message).into()
                 }
                 _ => continue,
             };
-            self.answer(id, Err(cause.into()));
+            self.answer(id, Err(failure));
         }
     }
 
@@ -741,10 +741,6 @@ impl Links {
 
 fn relay(to: MemberId, message: &RouterMessage) -> RouterMessage {
     RouterMessage::Relay { to, message: encode(message).into() }
-}
-
-pub(crate) fn replaced_meanwhile() -> Cause {
-    Cause::new(Code::HostUnreachable, "a group was lost and replaced meanwhile")
 }
 
 pub(crate) fn usurped(group: GroupId) -> String {

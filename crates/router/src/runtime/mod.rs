@@ -22,7 +22,7 @@ pub(crate) use clock::SharedClock;
 pub(crate) use executor::Executor;
 pub use executor::TaskId;
 pub(crate) use group::Introduction;
-pub(crate) use links::{Answer, Links, Watch, cut_off, replaced_meanwhile, usurped};
+pub(crate) use links::{Answer, Links, Watch, cut_off, usurped};
 pub use links::{Effect, NodeId};
 pub(crate) use pacer::Pace;
 pub use pacer::Pacer;

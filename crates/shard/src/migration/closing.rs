@@ -25,7 +25,7 @@ const ROUTERS_HEARD_WITHIN: Duration = Duration::from_millis(500);
 impl Shard {
     pub(crate) fn check_not_closed(&self) -> Result<()> {
         if self.moves.closed {
-            return Err(Failure::closed().into());
+            return Err(Failure::Closed.into());
         }
         Ok(())
     }

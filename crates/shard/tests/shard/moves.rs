@@ -309,5 +309,5 @@ fn a_closed_group_refuses_to_hand_over() {
     let next = Collection { version: primary.collection.version + 1, ..primary.collection.clone() }.into();
     let hand_over = request::HandOver { step, next, floor: Timestamp::ZERO, size: Tally::default() };
     let answer = primary.call(hand_over);
-    assert!(matches!(&answer, Err(Failure::Error(cause)) if *cause == Failure::closed()), "{answer:?}");
+    assert!(matches!(&answer, Err(Failure::Closed)), "{answer:?}");
 }
