@@ -68,6 +68,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Speaking to drivers](wire-protocol.md) | 2027-01-04 | current |
 | [The catalog is ordinary documents](catalog.md) | 2027-01-04 | current |
 | [The router is async code on an executor of its own](router-core.md) | 2027-01-04 | current |
+| [Requests that name their replies](typed-requests.md) | 2027-01-08 | current |
 | [Reserved names, and the shard key's index](reserved-names.md) | 2027-01-08 | current |
 | [What keeps a cursor alive, and what ends it](cursor-lifetimes.md) | 2027-01-08 | current |
 
