@@ -112,7 +112,7 @@ impl Worker {
         }
     }
 
-    /// The new collection's entry, unless the name's has changed since it was `dropped`.
+    /// The new collection's entry, unless the name's has changed since it was `dropped`, or its group has begun to leave.
     pub(crate) async fn create_over(
         &self,
         dropped: &CollectionEntry,
@@ -135,6 +135,11 @@ impl Worker {
         }
         entry.retries_after =
             entry.retries_after.max(self.pass_on_receipts(Some(namespace), &holders, &[group]).await?);
+        // A group that closes gives its heir only the receipts that it has by then.
+        let has_passed_on = holders.iter().any(|&holder| holder != group && holder != GroupId::CATALOG);
+        if has_passed_on && !self.active_groups().await?.contains(&group) {
+            return Ok(None);
+        }
         let entry = self.with_losses(entry);
         let _admitted = self.admit_growth(dropped, &entry).await?;
         Ok(self.store_entry(&entry).await?.then_some(entry))

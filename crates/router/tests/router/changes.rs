@@ -740,6 +740,33 @@ fn a_collection_that_was_made_in_a_removed_group_is_read_through_the_router_that
     }
 }
 
+/// The group's heir is given its receipts once, as it closes.
+#[test]
+fn a_collection_that_is_made_again_in_a_closing_group_does_not_repeat_a_write_to_the_old_one() {
+    let retry = |cluster: &mut Cluster| {
+        for site in 0..3 {
+            let write = insert(rawdoc! { "_id": site, "site": site, "count": 0 });
+            cluster.run(1, async move |client| client.retryable(id(site as u32)).write(write).await).unwrap();
+        }
+    };
+    for steps in 0..16 {
+        let mut cluster = Cluster::with_balancer(4, Some(BALANCER_PERIOD)).split_by_site();
+        retry(&mut cluster);
+        on(&mut cluster, 1, async |it| it.drop_collection(STOCK).await).unwrap();
+        // So that it is the turn of g3, which has had no part in it.
+        [A, B].into_iter().for_each(|other| put(&mut cluster, 1, other, rawdoc! { "_id": 1 }).unwrap());
+        let creating = cluster.start(2, async |client| client.begin().await?.create_collection(STOCK).await);
+        cluster.pass(steps);
+        cluster.paused = Some(2);
+        remove(&mut cluster, "g3");
+        cluster.paused = None;
+        cluster.finish(creating).unwrap();
+        cluster.pass(8 * BALANCER_PERIOD.as_millis() as u64);
+        retry(&mut cluster);
+        assert!(cluster.counts().is_empty(), "paused after {steps} steps");
+    }
+}
+
 // Collections that transactions make.
 
 /// Leaves the transaction open, with the document `number` in each collection.
