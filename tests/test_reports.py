@@ -74,7 +74,8 @@ def test_each_document_item_and_use_draws_another_number(things):
         assert len(set(numbers)) == len(numbers) == COUNT and 0 <= min(numbers) and max(numbers) < 1
         assert is_about(sum(number < 0.3 for number in numbers), 0.3)
 
-    drawn = lambda *stages: [it["r"] for it in things.aggregate([*stages, {"$unwind": "$r"}])]
+    def drawn(*stages):
+        return [it["r"] for it in things.aggregate([*stages, {"$unwind": "$r"}])]
     check([it["r"] for it in things.find({}, {"r": RAND})])
     alike = {"$replaceWith": {"a": 1}}
     check(drawn(alike, {"$group": {"_id": None, "r": {"$push": RAND}}}))
@@ -94,7 +95,8 @@ def test_each_document_item_and_use_draws_another_number(things):
 
 
 def test_a_random_variable_is_drawn_once_for_a_command(things):
-    draw = lambda: {it["r"] for it in things.aggregate([{"$set": {"r": "$$r"}}], let={"r": RAND})}
+    def draw():
+        return {it["r"] for it in things.aggregate([{"$set": {"r": "$$r"}}], let={"r": RAND})}
     assert len(draw()) == 1 and draw() != draw()
 
 

@@ -8,14 +8,17 @@ COMPARISONS = ["$eq", "$eq", "$eq", "$ne", "$lt", "$lte", "$gt", "$gte"]
 
 
 def document(id):
-    key = lambda: choice([randint(0, 9)] * 8 + [float(randint(0, 9)), scalar(), [randint(0, 2)]])
-    line = lambda: {name: key() for name in "kn" if chance(0.95)} if chance(0.97) else key()
+    def key():
+        return choice([randint(0, 9)] * 8 + [float(randint(0, 9)), scalar(), [randint(0, 2)]])
+    def line():
+        return {name: key() for name in "kn" if chance(0.95)} if chance(0.97) else key()
     return {"_id": id, "a": some(line, 16, 22), "b": some(line, 16, 22), "c": some(key, 24, 30)}
 
 
 def steady(variables):
     """A value that depends on one of the variables, or on none."""
-    read = lambda: "$$" + choice(variables) + choice([".k", ".k", ".n", ""])
+    def read():
+        return "$$" + choice(variables) + choice([".k", ".k", ".n", ""])
     return pick(
         8, read,
         1, lambda: randint(0, 9),
@@ -28,8 +31,10 @@ def steady(variables):
 
 def search(variables):
     array, item = choice([("$b", "$$this.k"), ("$b", "$$this.k"), ("$c", "$$this"), ("$b.k", "$$this")])
-    operands = lambda: [choice([item] * 4 + ["$$this.n"]), steady(variables)][:: choice([1, -1])]
-    test = lambda: {choice(COMPARISONS): operands()} if chance(0.9) else {"$in": [item, "$c"]}
+    def operands():
+        return [choice([item] * 4 + ["$$this.n"]), steady(variables)][:: choice([1, -1])]
+    def test():
+        return {choice(COMPARISONS): operands()} if chance(0.9) else {"$in": [item, "$c"]}
     condition = choice([test(), {"$and": some(test, 1, 3)}, {"$and": some(test, 1, 3)}, {"$or": some(test, 1, 2)}])
     found = {"$filter": {"input": array, "cond": condition, "limit": choice([None, None, 2])}}
     return pick(
@@ -48,7 +53,8 @@ def join():
 
 def accumulation():
     item = choice(["$$this", "$$this.k"])
-    list_of = lambda: choice([[item]] * 8 + [[item, "$$this.n"], [], "$$this.k", [{"$size": "$$value"}]])
+    def list_of():
+        return choice([[item]] * 8 + [[item, "$$this.n"], [], "$$this.k", [{"$size": "$$value"}]])
     operators, start, operand = choice([
         *[(["$concatArrays"], [], list_of), (["$setUnion"], [1.0, 1], list_of), (["$concatArrays", "$setUnion"], [], list_of)] * 2,
         (["$concat"], "", lambda: choice([{"$type": item}] * 5 + [",", "$$this.k"])),
@@ -60,7 +66,8 @@ def accumulation():
         operands.insert(randint(0, len(operands)), "$$value")
         seen = {"$in": [item, "$$value"]} if start in ([], [1.0, 1]) else {"$eq": [item, "$$value"]}
         test = choice([seen, seen, {"$not": [seen]}, {"$gt": [item, 4]}])
-        choose = lambda: {"$cond": [test, step(depth - 1), step(depth - 1)]}
+        def choose():
+            return {"$cond": [test, step(depth - 1), step(depth - 1)]}
         return pick(3, lambda: {choice(operators): operands}, 3 * depth, choose, 2 * (depth < 2), lambda: "$$value")
 
     return {"$reduce": {"input": choice(["$a", "$c"]), "initialValue": start if chance(0.95) else None, "in": step(2)}}

@@ -42,7 +42,8 @@ def percentiles(input):
 def window(order):
     def bounds(distance):
         lower, upper = sorted([distance(), distance()])
-        named = lambda bound: "unbounded" if chance(0.25) else "current" if bound == 0 and chance(0.5) else bound
+        def named(bound):
+            return "unbounded" if chance(0.25) else "current" if bound == 0 and chance(0.5) else bound
         return [named(lower), named(upper)]
 
     if list(order.values()) != [1] or chance(0.5):
@@ -90,7 +91,8 @@ def windows():
         stages.append({"$project": {"o": {"$sortArray": {"input": path, "sortBy": 1}}}})
     elif any(name.startswith(("$stdDev", "$cov", "$expM", "$deriv", "$integ")) for name in function):
         # MongoDB's last digits depend on what has left the window, and its zeros are of either type.
-        rounded = lambda it: {"$add": [{"$round": [{"$add": [it, 1e-7]}, 4]}, 0.0]}
+        def rounded(it):
+            return {"$add": [{"$round": [{"$add": [it, 1e-7]}, 4]}, 0.0]}
         each = {"$map": {"input": path, "in": {"$cond": [{"$isNumber": "$$this"}, rounded("$$this"), None]}}}
         stages.append({"$project": {"o": {"$cond": [{"$isArray": path}, each, rounded(path)]}}})
     return stages
@@ -137,8 +139,10 @@ def filled():
 
 
 def redacted():
-    verdict = lambda: choice(["$$DESCEND"] * 3 + ["$$KEEP", "$$PRUNE"])
-    test = lambda: {"$gt": [choice([field(), "$a", "$$ROOT.b", "$_id"]), choice([small(), None])]}
+    def verdict():
+        return choice(["$$DESCEND"] * 3 + ["$$KEEP", "$$PRUNE"])
+    def test():
+        return {"$gt": [choice([field(), "$a", "$$ROOT.b", "$_id"]), choice([small(), None])]}
     return [{"$redact": {"$cond": [test(), verdict(), {"$cond": [test(), verdict(), verdict()]}]}}]
 
 
