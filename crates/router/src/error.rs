@@ -3,6 +3,7 @@
 use std::fmt;
 
 use waybill_document::Code;
+
 pub(crate) use waybill_document::Error as Cause;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;

@@ -9,10 +9,10 @@
 mod access;
 mod admin;
 mod commit;
+mod config;
 mod ddl;
 mod error;
-mod global;
-mod memory;
+mod handle;
 mod operation;
 mod read;
 mod replays;
@@ -20,26 +20,31 @@ mod reshape;
 mod router;
 mod routing;
 mod runtime;
+mod state;
+mod stats;
 mod transaction;
 mod worker;
 mod write;
 
-pub use access::{AccessConfig, Account, Asker, Grounds, OPERATOR, Owner, Right, Signature};
-pub use admin::figures::{Extent, Measured};
-pub use admin::inspect::{GroupPlan, GroupSize, Validation};
-pub use admin::survey::{GroupSurvey, MemberSurvey, Reach};
-pub use commit::{HoldPoint, RecoveryToken, Sought, Status};
-pub use ddl::{CollectionInfo, Contents, GroupInfo, IndexesCreated, Loss, RangeInfo, ViewChange};
+pub use access::{Access, Account, Asker};
+pub use admin::{
+    Admin, Extent, GroupPlan, GroupSize, GroupSurvey, Measured, MemberSurvey, SnapshotListing, SnapshotPage, Validation,
+};
+pub use commit::{Coordinator, HoldPoint, RecoveryToken, Sought, Status};
+pub use config::{AccessConfig, Config, Sparing};
+pub use ddl::{
+    BalancerSettings, CollectionInfo, Contents, Ddl, GroupInfo, IndexesCreated, Loss, RangeInfo, ViewChange,
+};
 pub use error::{Advice, Error, Result};
-pub use memory::{ReplyMemory, Tenant};
-pub use operation::{Context, Mode, Operation};
-pub use read::{Batch, Batching, CursorId, Find, Listing, NO_COLLECTION, SnapshotListing, SnapshotPage};
-pub use replays::outcomes::Inquiry;
-pub use reshape::{BalancerSettings, BalancerStatus, MoveProgress, Removal, RemovalState, Share, Sparing};
-pub use router::{Config, Router, Stats};
-pub use routing::Permit;
-pub use runtime::{DatabaseTurn, Effect, NodeId, Pacer, TaskId};
-pub use transaction::OpenTransaction;
-pub use waybill_catalog::{IndexChoice, Modification, RangeChoice, View};
+pub use operation::{Context, Mode, Operation, Operations, ReplyMemory};
+pub use read::{Batch, Batching, Find, Listing, NO_COLLECTION, Reads};
+pub use replays::{Inquiry, Replays};
+pub use reshape::{Balancer, BalancerStatus, MoveProgress, Removal, RemovalState, Share};
+pub use router::Router;
+pub use routing::{Owner, Permit, Routing, Signature};
+pub use runtime::{DatabaseTurn, Effect, NodeId, Pacer, Reach, Runtime, TaskId, Tenant};
+pub use stats::Stats;
+pub use transaction::{CursorId, Grounds, OpenTransaction, Right, Transactions};
+pub use waybill_catalog::{IndexChoice, Modification, OPERATOR, RangeChoice, View};
 pub use worker::Worker;
-pub use write::{Applied, WriteOp, WriteOutcome};
+pub use write::{Applied, WriteOp, WriteOutcome, Writes};

@@ -4,24 +4,25 @@
 //! answer stands, so that its elections and outages stop nobody. `stale` limits that, if it is serving other routers.
 
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use bson::{RawArrayBuf, rawdoc};
 use rustc_hash::FxHashMap;
-use waybill_catalog::{ADMIN_DATABASE, Role, User, UserName};
+use waybill_catalog::{ADMIN_DATABASE, OPERATOR, Role, User, UserName};
 use waybill_protocol::{Instant, SessionId};
 use waybill_scram::Verifier;
 
 use super::grounds::LOST_A_RIGHT;
 use super::stale::Staleness;
-use super::{Grounds, OPERATOR, Owner};
-use crate::error::Cause;
-use crate::router::Counter;
+use super::{Access, Chore};
+use crate::error::{Cause, Result};
+use crate::routing::Owner;
 use crate::runtime::{DatabaseQueues, lock};
-use crate::worker::Chore;
-use crate::{Result, Worker};
+use crate::stats::Counter;
+use crate::transaction::Grounds;
 
 pub(super) const REFRESH_EVERY: Duration = Duration::from_millis(250);
 /// So that no number of users makes a query that the catalog would refuse.
@@ -59,7 +60,7 @@ impl Account {
     }
 }
 
-impl Worker {
+impl Access {
     /// For a login. A user that this router knows already is found without the catalog.
     pub async fn find_account(&self, name: &UserName, limit: Option<Duration>) -> Result<Option<Arc<Account>>> {
         Ok(self.time_limit(limit).apply(pin!(self.load_account(name))).await?)
@@ -82,7 +83,7 @@ impl Worker {
         let account =
             |read, user| Arc::new(Account { name: name.clone(), owner, user: Mutex::new((read, Some(user))) });
         if name.user == OPERATOR && name.database == ADMIN_DATABASE {
-            if let (None, Some(password)) = (accounts.operator.get(), &self.process().config.access.operator_password) {
+            if let (None, Some(password)) = (accounts.operator.get(), &self.config().access.operator_password) {
                 let user = self.new_root(name, password)?;
                 accounts.operator.get_or_init(|| account(0, user));
             }
@@ -100,7 +101,7 @@ impl Worker {
     pub(crate) fn keep_accounts_current(&self) {
         let (accounts, now) = (&self.process().accounts, self.now().instant);
         let mut due = lock(&accounts.refresh_due);
-        if now >= *due && (self.process().config.access.is_enforced || !lock(&accounts.known).is_empty()) {
+        if now >= *due && (self.config().access.is_enforced || !lock(&accounts.known).is_empty()) {
             *due = now + REFRESH_EVERY;
             self.start_chore(Chore::RefreshAccounts, async |worker| {
                 worker.create_first_user().await?;
@@ -145,7 +146,7 @@ impl Worker {
     }
 
     async fn create_first_user(&self) -> Result<(), Cause> {
-        let (accounts, config) = (&self.process().accounts, &self.process().config.access);
+        let (accounts, config) = (&self.process().accounts, &self.config().access);
         if !config.is_enforced || accounts.has_seen_users.load(Relaxed) {
             return Ok(());
         }

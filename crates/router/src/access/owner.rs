@@ -9,19 +9,15 @@
 use std::collections::BTreeSet;
 
 use bson::rawdoc;
-use waybill_catalog::{SystemCollection, UserName};
+use waybill_catalog::SystemCollection;
 use waybill_document::Code;
 use waybill_protocol::{SessionId, TransactionId, request};
 
-use super::key::{ClusterKey, Signer};
-use crate::error::Cause;
-use crate::{Inquiry, RecoveryToken, Result, Status, Worker};
-
-#[derive(Clone, Copy)]
-pub struct Owner {
-    tag: u64,
-    stems: Signer,
-}
+use super::Access;
+use crate::commit::{RecoveryToken, Status};
+use crate::error::{Cause, Result};
+use crate::replays::Inquiry;
+use crate::routing::Owner;
 
 /// Who asks for the status of an ID, and how.
 #[derive(Clone, Copy)]
@@ -34,33 +30,7 @@ pub struct Asker {
     pub settles: bool,
 }
 
-impl Owner {
-    pub(super) fn new(key: &ClusterKey, name: &UserName) -> Self {
-        let secret = key.derive("sessions", &name.key());
-        let tag = u64::from_be_bytes(*secret.last_chunk().expect("a key is longer than a tag")) & SessionId::TAG_MAX;
-        Self { tag, stems: key.stems }
-    }
-
-    /// The session that this user means by `given`.
-    pub fn session(&self, given: SessionId) -> SessionId {
-        SessionId(self.stems.sign(&given.0)).with_tag(self.tag)
-    }
-
-    pub fn owns(&self, session: SessionId) -> bool {
-        session.tag() == self.tag
-    }
-
-    /// Tells users apart.
-    pub(crate) fn number(&self) -> u64 {
-        self.tag
-    }
-}
-
-impl Worker {
-    pub async fn owner(&self, name: &UserName) -> Result<Owner> {
-        Ok(Owner::new(self.load_key().await?, name))
-    }
-
+impl Access {
     /// The status of an ID as its client gave it. That is the asker's own, unless the session turns out to be another's.
     pub async fn status_for(&self, asker: Asker, inquiry: &Inquiry, token: Option<RecoveryToken>) -> Result<Status> {
         let given = inquiry.given;
@@ -120,7 +90,7 @@ impl Worker {
     /// The catalog's group need not be asked: of three claim replicas that have answered a claim, two are in data groups.
     async fn used_as(&self, given: SessionId) -> Result<Vec<SessionId>, Cause> {
         let stem = SessionId(self.load_key().await?.stems.sign(&given.0));
-        let groups = self.process().directory.groups();
+        let groups = self.directory().groups();
         let mut used = BTreeSet::new();
         for asked in [stem, given] {
             let mut answers = self.call_each(&groups, |_| request::Namesakes(asked));

@@ -10,10 +10,10 @@ use waybill_catalog::{SystemCollection, UserName};
 use waybill_document::{Code, trusted};
 use waybill_protocol::Document;
 
-use crate::error::Cause;
-use crate::operation::perform;
+use super::Access;
+use crate::error::{Cause, Result};
+use crate::operation::{Operation, perform};
 use crate::runtime::DatabaseTurn;
-use crate::{Operation, Result, Worker};
 
 /// As they are stored: about 8,000 ordinary users.
 const DATABASE_BYTES_MAX: usize = 4 << 20;
@@ -21,11 +21,11 @@ const DATABASE_BYTES_MAX: usize = 4 << 20;
 impl Operation {
     /// Fails unless the user's database has room for `bytes` besides its other users. Keep the turn until the user is stored.
     pub async fn reserve_user_room(&mut self, name: &UserName, bytes: usize) -> Result<DatabaseTurn> {
-        perform!(self, self.worker.reserve_user_room(name, bytes))
+        perform!(self, Access::of(&self.worker).reserve_user_room(name, bytes))
     }
 }
 
-impl Worker {
+impl Access {
     async fn reserve_user_room(&self, name: &UserName, mut bytes: usize) -> Result<DatabaseTurn, Cause> {
         let (database, key) = (&name.database, name.key());
         let turn = self.process().accounts.growing.turn(self, database).await;

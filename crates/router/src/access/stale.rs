@@ -6,17 +6,18 @@
 //! To reach the catalog is to read users from it. One that answers a router's pings may still fail its reads.
 
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use waybill_document::Code;
 use waybill_protocol::Instant;
 
-use super::Account;
-use super::accounts::REFRESH_EVERY;
-use crate::error::Cause;
+use super::Access;
+use super::accounts::{Account, REFRESH_EVERY};
+use crate::error::{Advice, Cause, Error, Result};
+use crate::operation::Mode;
 use crate::runtime::lock;
-use crate::{Advice, Error, Mode, Result, Worker};
 
 /// Time for a refresh, in case the catalog has just come within reach.
 const STALE_WAIT: Duration = Duration::from_secs(2);
@@ -53,16 +54,15 @@ impl Staleness {
     }
 }
 
-impl Worker {
+impl Access {
     /// Whether its last refresh is recent, if it makes any.
     pub(crate) fn reads_users(&self) -> bool {
         let refreshed_at = *lock(&self.process().accounts.staleness.refreshed_at);
-        !self.process().config.access.is_enforced
-            || refreshed_at.is_some_and(|at| self.now().instant < at + REACH_LIFETIME)
+        !self.config().access.is_enforced || refreshed_at.is_some_and(|at| self.now().instant < at + REACH_LIFETIME)
     }
 
     pub(crate) fn handle_catalog_serves(&self) {
-        if let Some(limit) = self.process().config.access.stale_roles_max {
+        if let Some(limit) = self.config().access.stale_roles_max {
             self.process().accounts.staleness.note_report(self.now().instant, limit);
         }
     }

@@ -8,10 +8,10 @@ use waybill_catalog::{SystemCollection, User, UserName};
 use waybill_document::{Code, WorkMeter, trusted};
 use waybill_scram::Verifier;
 
+use super::Access;
 use super::accounts::REFRESH_EVERY;
-use crate::error::Cause;
-use crate::operation::perform;
-use crate::{Operation, Result, Worker};
+use crate::error::{Cause, Result};
+use crate::operation::{Operation, perform};
 
 const USERS: SystemCollection = SystemCollection::Users;
 const USER_EXISTS: Code = Code(51003);
@@ -21,18 +21,18 @@ const HASHING_WORK: usize = 4 << 20;
 impl Operation {
     /// Of one database, or of all.
     pub async fn list_users(&mut self, database: Option<&str>) -> Result<Vec<User>> {
-        perform!(self, self.worker.read_users(database.map_or(rawdoc! {}, |name| rawdoc! { "db": name })))
+        perform!(self, Access::of(&self.worker).read_users(database.map_or(rawdoc! {}, |name| rawdoc! { "db": name })))
     }
 
     pub async fn find_user(&mut self, name: &UserName) -> Result<Option<User>> {
-        perform!(self, self.worker.read_user(name))
+        perform!(self, Access::of(&self.worker).read_user(name))
     }
 
     pub async fn create_user(&mut self, user: User) -> Result<()> {
         self.read_only = false;
         perform!(self, async {
             let exists = || Cause::new(USER_EXISTS, format!("User \"{}\" already exists", user.name));
-            self.worker.insert_user(&user).await?.then_some(()).ok_or_else(exists)
+            Access::of(&self.worker).insert_user(&user).await?.then_some(()).ok_or_else(exists)
         })
     }
 
@@ -45,13 +45,13 @@ impl Operation {
         self.read_only = false;
         perform!(self, async {
             loop {
-                let mut user = self.worker.read_user(name).await?.ok_or_else(|| not_found(name))?;
+                let mut user = Access::of(&self.worker).read_user(name).await?.ok_or_else(|| not_found(name))?;
                 let mut unchanged = rawdoc! { "_id": name.key(), "revision": user.revision as i64 };
                 unchanged.append(cstr!("userId"), bson::Binary::from_uuid(bson::Uuid::from_bytes(user.id)));
                 change(&mut user)?;
                 user.revision += 1;
                 if self.worker.replace_in_catalog(USERS, unchanged, user.to_document()).await? {
-                    return self.worker.let_routers_learn().await;
+                    return Access::of(&self.worker).let_routers_learn().await;
                 }
             }
         })
@@ -67,14 +67,14 @@ impl Operation {
                 dropped += u64::from(self.worker.delete_from_catalog(USERS, filter).await?);
             }
             if dropped > 0 {
-                self.worker.let_routers_learn().await?;
+                Access::of(&self.worker).let_routers_learn().await?;
             }
             Ok(dropped)
         })
     }
 }
 
-impl Worker {
+impl Access {
     /// With no roles, and not yet stored.
     pub fn new_user(&self, name: UserName, verifier: Verifier) -> User {
         let id = *self.secret_bytes().first_chunk().expect("a key has 32 bytes");

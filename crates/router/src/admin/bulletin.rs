@@ -12,18 +12,18 @@ use waybill_catalog::SystemCollection::Bulletins;
 use waybill_document::trusted;
 use waybill_protocol::{Change, Document, Query, RouterId, Target};
 
-use crate::error::{Cause, is_transient};
-use crate::{Result, Worker};
+use super::Admin;
+use crate::error::{Cause, Result, is_transient};
 
 /// A bulletin that has not been renewed for this long is a dead router's.
 const SECONDS_VALID: u32 = 5;
 /// Operators ask what is running when things are stuck, so the answer cannot wait for an election.
 const CATALOG_PATIENCE: Duration = Duration::from_secs(1);
 
-impl Worker {
+impl Admin {
     /// Replaces this router's bulletin. Gives the `opid`s that others have asked it to kill since the last.
     pub async fn post_operations(&self, operations: RawArrayBuf) -> Result<Vec<String>> {
-        let own = rawdoc! { "_id": self.router().id().0 as i64 };
+        let own = rawdoc! { "_id": self.router_id().0 as i64 };
         if operations.is_empty() {
             self.delete_from_catalog(Bulletins, own).await?;
             let abandoned = rawdoc! { "at": { "$lt": i64::from(self.tick().seconds().saturating_sub(SECONDS_VALID)) } };
@@ -51,7 +51,7 @@ impl Worker {
     /// What other routers have posted; `None` if the catalog does not answer soon.
     pub async fn others_operations(&self) -> Option<Vec<RawDocumentBuf>> {
         let since = i64::from(self.tick().seconds().saturating_sub(SECONDS_VALID));
-        let filter = rawdoc! { "_id": { "$ne": self.router().id().0 as i64 }, "at": { "$gte": since } };
+        let filter = rawdoc! { "_id": { "$ne": self.router_id().0 as i64 }, "at": { "$gte": since } };
         let reading = pin!(self.read_catalog(Bulletins, filter));
         let bulletins: Vec<Document> = self.until(self.now().instant + CATALOG_PATIENCE, reading).await?.ok()?;
         let operations = bulletins.iter().filter_map(|it| trusted(it).get_array("operations").ok()).flatten().flatten();

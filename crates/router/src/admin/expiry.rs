@@ -22,20 +22,16 @@ use waybill_catalog::{CollectionEntry, Route, database_of};
 use waybill_document::{Code, IndexSpec};
 use waybill_protocol::{
     Change, CollectionId, Document, Expiry, GroupId, Instant, Query, Rule, Statement, StatementResult, Target,
-    Timestamp, Yield, request,
+    Timestamp, Yield,
 };
 
-use crate::Worker;
+use super::{Admin, Chore};
 use crate::error::{Cause, Fault, is_transient};
 use crate::operation::Scope;
 use crate::read::{Scan, ScanPlan, shared};
 use crate::runtime::lock;
-use crate::worker::Chore;
 
-pub(crate) const EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
-
-/// A machine with a slow clock stamps dates by the last that it heard from others, which is a heartbeat or two old.
-const STAMP_LAG: Duration = Duration::from_secs(1);
+pub(super) const EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Each is a request of its own, so that a locked document holds up no other.
 const DELETES_AT_ONCE: usize = 64;
@@ -83,10 +79,18 @@ impl StoppedExpiry {
     }
 }
 
-impl Worker {
+impl Admin {
+    pub(crate) fn start_expiry_if_due(&self) {
+        let (mut due, now) = (lock(&self.process().expiry_due), self.now().instant);
+        if now >= *due {
+            *due = now + EXPIRY_INTERVAL;
+            self.start_chore(Chore::StartExpiry, async |worker| worker.start_expiry().await);
+        }
+    }
+
     /// Starts a pass over each collection that has a TTL index. Those whose definitions are large or costly take turns
     /// within their database, since each pass holds the definition.
-    pub(crate) async fn start_expiry(&self) -> Result<(), Cause> {
+    pub(super) async fn start_expiry(&self) -> Result<(), Cause> {
         let with_lifetime = rawdoc! { "indexes.spec.expireAfterSeconds": { "$exists": true } };
         let entries = self.read_entries(None, with_lifetime).await?;
         if entries.is_empty() {
@@ -134,13 +138,6 @@ impl Worker {
     async fn make_pass(&self, entry: &CollectionEntry, now: Timestamp) -> Result<(), Cause> {
         let stopped = &self.process().stopped_expiry;
         self.expire(entry, now).await.inspect_err(|cause| stopped.note_failure(entry, cause, self.now().instant))
-    }
-
-    /// A time that this router's wall clock has passed, and those of two of the catalog's members. Those are on
-    /// different machines, so no one machine's fast clock deletes anything early.
-    pub(crate) async fn agreed_time(&self) -> Result<Timestamp, Cause> {
-        let theirs = self.call(GroupId::CATALOG, request::ReadWallClock, None).await?;
-        Ok(theirs.min(self.now().wall).before(STAMP_LAG))
     }
 
     async fn expire(&self, entry: &CollectionEntry, now: Timestamp) -> Result<(), Cause> {

@@ -17,10 +17,10 @@ use waybill_catalog::{CollectionEntry, GroupEntry, Route};
 use waybill_document::Code;
 use waybill_protocol::{CollectionId, Failure, GroupId, Tally, Timestamp, request};
 
-use crate::ddl::{doomed_by, in_use, within};
-use crate::error::Cause;
-use crate::operation::{Scope, perform};
-use crate::{CollectionInfo, GroupSize, Operation, Result};
+use super::inspect::GroupSize;
+use crate::ddl::{CollectionInfo, Ddl, doomed_by, in_use, within};
+use crate::error::{Cause, Result};
+use crate::operation::{Operation, Scope, perform};
 
 const COLLECTIONS_AT_ONCE: usize = 32;
 /// These first tries start again sooner than read more than `CHEAP_READ` of a collection in one group.
@@ -70,19 +70,21 @@ impl Operation {
 
     async fn try_figures(&mut self, extent: Extent<'_>, reading: Reading) -> Result<Option<Measured>, Cause> {
         let mut tallied = BTreeSet::<CollectionId>::new();
-        for entry in self.worker.list_settled(extent.filter()).await?.iter().filter(|entry| extent.measures(entry)) {
+        for entry in
+            Ddl::of(&self.worker).list_settled(extent.filter()).await?.iter().filter(|entry| extent.measures(entry))
+        {
             tallied.extend(self.tally_by_name(&CollectionInfo::of(entry)?).await?.map(|(id, _)| id));
         }
         // The first way needs no group but those that were just asked, and covers only what they were asked about.
         let time =
             if reading == Reading::Never { self.worker.tick() } else { self.settled_time(extent.filter()).await? };
-        let _pin = self.worker.process().pins.pin(time);
+        let _pin = self.worker.pins().pin(time);
         if reading == Reading::Never
             && self.entries_at(time, extent.filter()).await?.iter().any(|it| doomed_by(it).is_some())
         {
             return Ok(None);
         }
-        let mut entries = self.worker.list_existing_at(extent.filter(), time).await?;
+        let mut entries = Ddl::of(&self.worker).list_existing_at(extent.filter(), time).await?;
         let views = entries.iter().filter(|entry| entry.view_source().is_some()).count();
         entries.retain(|entry| extent.measures(entry));
         if reading == Reading::Never && entries.iter().any(|entry| !tallied.contains(&entry.id)) {
@@ -99,7 +101,7 @@ impl Operation {
         time: Timestamp,
         reading: Reading,
     ) -> Result<Option<(CollectionInfo, Vec<GroupSize>)>, Cause> {
-        self.worker.tell_rules(&entry).await?;
+        Ddl::of(&self.worker).tell_rules(&entry).await?;
         let collection = CollectionInfo::of(&entry)?;
         let route = Route::new(if entry.is_abridged { self.entry_at(time, &entry.namespace).await? } else { entry })?;
         self.worker.find_groups(route.groups()).await?;
@@ -145,7 +147,7 @@ impl Operation {
             }
         }
         match self.measure_in(collection, group).await {
-            Err(_) if self.worker.process().directory.is_removed(group) => Ok(None),
+            Err(_) if self.worker.directory().is_removed(group) => Ok(None),
             estimates => Ok(Some(GroupSize { tally, ..estimates? })),
         }
     }

@@ -10,10 +10,10 @@ use waybill_protocol::{
     CollectionId, Document, Footprint, GroupId, IndexId, Query, Read, ReadTime, Tally, Timestamp, Yield, request,
 };
 
-use crate::error::{Cause, Fault, unexpected_reply};
-use crate::operation::{Scope, perform};
+use crate::ddl::{CollectionInfo, Ddl};
+use crate::error::{Cause, Fault, Result, unexpected_reply};
+use crate::operation::{Operation, Scope, perform};
 use crate::read::{Scan, ScanPlan};
-use crate::{CollectionInfo, Operation, Result};
 
 /// How one group ran a query.
 #[derive(Clone, Debug, Default)]
@@ -87,7 +87,7 @@ impl Operation {
     }
 
     /// Of whichever collection has that one's name now.
-    pub(crate) async fn tally_by_name(
+    pub(super) async fn tally_by_name(
         &mut self,
         collection: &CollectionInfo,
     ) -> Result<Option<(CollectionId, Vec<GroupSize>)>, Cause> {
@@ -108,7 +108,7 @@ impl Operation {
     /// no such collection.
     pub async fn validate(&mut self, namespace: &str, tries_validator: bool) -> Result<Option<Validation>> {
         perform!(self, async {
-            while let Some(route) = self.worker.load_ready(namespace).await? {
+            while let Some(route) = Ddl::of(&self.worker).load_ready(namespace).await? {
                 let found = self.worker.operation(Scope::Plain).check_all(route, tries_validator).await;
                 if let Some(found) = Fault::unless_moved(found)? {
                     return Ok(Some(found));
@@ -121,7 +121,7 @@ impl Operation {
     /// Of every document, at one snapshot. `None` if there is no such collection.
     pub async fn digest(&mut self, namespace: &str) -> Result<Option<Digest>> {
         perform!(self, async {
-            while let Some(route) = self.worker.load_ready(namespace).await? {
+            while let Some(route) = Ddl::of(&self.worker).load_ready(namespace).await? {
                 if let Some(found) = Fault::unless_moved(self.worker.operation(Scope::Plain).digest_all(route).await)? {
                     return Ok(Some(found));
                 }
@@ -133,7 +133,7 @@ impl Operation {
     async fn digest_all(&mut self, route: Arc<Route>) -> Result<Digest, Fault> {
         let everything = Query { filter: rawdoc! {}.into_bytes().into(), sort: None, hint: None };
         let mut scan = Scan::open(self, route, ScanPlan::whole(everything, Yield::Documents)).await?;
-        let _pin = self.worker.process().pins.pin(self.read_time);
+        let _pin = self.worker.pins().pin(self.read_time);
         let (mut digest, mut pacer) = (Digest::default(), self.worker.pacer());
         while let Some((_, document)) = scan.next(self).await? {
             digest.add(trusted(&document));
@@ -196,13 +196,13 @@ impl Operation {
             if page.resume.is_none() || !to_the_end {
                 return Ok(plan);
             }
-            pin.get_or_insert_with(|| self.worker.process().pins.pin(page.time));
+            pin.get_or_insert_with(|| self.worker.pins().pin(page.time));
             let limit = read.limit.map(|limit| limit.saturating_sub(if page.ordered { page.matched } else { 0 }));
             read = Read { time: ReadTime::At(page.time), limit, resume: page.resume, ..read };
         }
     }
 
-    pub(crate) async fn measure_in(&self, collection: &CollectionInfo, group: GroupId) -> Result<GroupSize, Cause> {
+    pub(super) async fn measure_in(&self, collection: &CollectionInfo, group: GroupId) -> Result<GroupSize, Cause> {
         self.worker.find_groups(&[group]).await?;
         Ok(GroupSize::of(collection, group, self.worker.call(group, request::Measure(collection.id), None).await?))
     }
@@ -223,7 +223,7 @@ impl Operation {
         let validator = Validator::stored(&route.entry().options, &FilterCache::default())?.filter(|_| tries_validator);
         let everything = Query { filter: rawdoc! {}.into_bytes().into(), sort: None, hint: None };
         let mut scan = Scan::open(self, route.clone(), ScanPlan::whole(everything.clone(), Yield::Documents)).await?;
-        let _pin = self.worker.process().pins.pin(self.read_time);
+        let _pin = self.worker.pins().pin(self.read_time);
 
         let validator = validator.as_ref().map(|validator| validator.at(self.time())).transpose()?;
         let mut found = Validation::default();

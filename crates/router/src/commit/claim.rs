@@ -20,14 +20,12 @@ use waybill_protocol::{
     TransactionId,
 };
 
+use super::Coordinator;
 use super::abort::{Abort, SPLIT};
-use crate::Worker;
 use crate::error::Cause;
 use crate::runtime::{Calls, cut_off};
-use crate::transaction::Transaction;
-use crate::transaction::session::aborted;
 
-pub(crate) const MAJORITY: usize = CLAIM_REPLICAS_PER_BUCKET / 2 + 1;
+pub(super) const MAJORITY: usize = CLAIM_REPLICAS_PER_BUCKET / 2 + 1;
 /// Before groups that have answered without a claim replica's claim result are asked again.
 const PAUSES: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::from_millis(100);
 /// A claim replica that has been missing for this long is sought in every group, whatever the catalog says.
@@ -38,7 +36,7 @@ const WRITE_PATIENCE: Duration = Duration::from_millis(500);
 
 /// One claim on its way round the claim replicas. Dropping it drops its requests, so a silent group builds up no backlog.
 struct Canvass<'w> {
-    worker: &'w Worker,
+    worker: &'w Coordinator,
     claim: Claim,
     bucket: Bucket,
     claim_results: [Option<ClaimResult>; CLAIM_REPLICAS_PER_BUCKET],
@@ -48,7 +46,7 @@ struct Canvass<'w> {
     declined: Groups,
 }
 
-impl Worker {
+impl Coordinator {
     /// Before an attempt's first statement, or for a rival that will never run one. An error promises nothing.
     pub(crate) async fn claim(&self, id: TransactionId, attempt: Attempt) -> Result<ClaimResult, Cause> {
         let claim = Claim { id, attempt, is_committing: false, is_contended: false, insists: false };
@@ -78,10 +76,15 @@ impl Worker {
         ))
     }
 
-    pub(crate) async fn claim_to_commit(&self, transaction: &Transaction) -> Result<(), Abort> {
-        let (id, attempt, is_contended) = (transaction.id, transaction.attempt, transaction.is_contended());
+    pub(crate) async fn claim_to_commit(
+        &self,
+        id: TransactionId,
+        attempt: Attempt,
+        is_contended: bool,
+        locked: &[GroupId],
+    ) -> Result<(), Abort> {
         let claim = Claim { id, attempt, is_committing: true, is_contended, insists: false };
-        match Canvass::new(self, claim).run(&transaction.groups()).await {
+        match Canvass::new(self, claim).run(locked).await {
             Ok(ClaimResult::Granted) => Ok(()),
             Ok(ClaimResult::Passed) => Err(Abort::Superseded),
             Ok(ClaimResult::Refused | ClaimResult::Committing) => Err(Abort::Split),
@@ -106,7 +109,7 @@ pub(crate) fn defeat(id: TransactionId, claim_result: ClaimResult, reason: Optio
 }
 
 impl<'w> Canvass<'w> {
-    fn new(worker: &'w Worker, claim: Claim) -> Self {
+    fn new(worker: &'w Coordinator, claim: Claim) -> Self {
         let (bucket, claim_results) = (ClaimReplica::bucket_of(claim.id.session), [None; CLAIM_REPLICAS_PER_BUCKET]);
         Self {
             worker,
@@ -124,7 +127,7 @@ impl<'w> Canvass<'w> {
     async fn run(mut self, locked: &[GroupId]) -> Result<ClaimResult, Cause> {
         let (worker, began, attempt) = (self.worker, self.worker.now().instant, self.claim.attempt);
         let report = |stall| {
-            for &group in locked.iter().filter(|&&group| !is_silent(worker, group)) {
+            for &group in locked.iter().filter(|&&group| !worker.is_silent(group)) {
                 worker.tell(group, RouterMessage::Stalled { attempt, stall });
             }
         };
@@ -141,8 +144,8 @@ impl<'w> Canvass<'w> {
             if self.claim.insists && self.awaited.is_empty() {
                 worker.sleep(pause).await;
             }
-            let patience = worker.process().config.election_wait;
-            if worker.0.links.borrow().is_cut_off() {
+            let patience = worker.config().election_wait;
+            if worker.is_cut_off() {
                 return Err(cut_off());
             } else if worker.now().instant - began >= patience {
                 let message = format!("too few of the groups that rule on its ID have answered in {patience:?}");
@@ -162,7 +165,7 @@ impl<'w> Canvass<'w> {
         let give_up_at = worker.now().instant + WRITE_PATIENCE;
         loop {
             let (claim_placement, now) = (worker.process().claim_placement.get(), worker.now().instant);
-            let is_down = |group| worker.0.links.borrow().troubled_for(now, group) >= WRITE_PATIENCE;
+            let is_down = |group| worker.troubled_for(group) >= WRITE_PATIENCE;
             let may_rule = |group| !self.declined.contains(&group) && !is_down(group);
             if now >= give_up_at
                 || !self.is_majority_without(|claim_replica| !claim_placement.places_of(claim_replica).any(may_rule))
@@ -185,8 +188,8 @@ impl<'w> Canvass<'w> {
         let mut groups: Groups =
             self.unruled().flat_map(|claim_replica| claim_placement.places_of(claim_replica)).collect();
         let is_missing = self.claim.insists && groups.iter().any(|group| !self.awaited.contains(group));
-        if is_missing && (is_overdue || is_silent(worker, GroupId::CATALOG)) {
-            groups.extend(worker.process().directory.groups().into_iter().chain([GroupId::CATALOG]));
+        if is_missing && (is_overdue || worker.is_silent(GroupId::CATALOG)) {
+            groups.extend(worker.directory().groups().into_iter().chain([GroupId::CATALOG]));
         }
         for group in groups {
             if !self.awaited.contains(&group) {
@@ -226,13 +229,13 @@ impl<'w> Canvass<'w> {
     }
 
     fn expects_majority(&self, claim_placement: &ClaimPlacement) -> bool {
-        let will_answer = |group| self.awaited.contains(&group) && !is_silent(self.worker, group);
+        let will_answer = |group| self.awaited.contains(&group) && !self.worker.is_silent(group);
         self.is_majority_without(|claim_replica| !claim_placement.places_of(claim_replica).any(will_answer))
     }
 
     fn is_stranded(&self, claim_placement: &ClaimPlacement) -> bool {
         !self.is_majority_without(|claim_replica| {
-            claim_placement.places_of(claim_replica).any(|group| is_silent(self.worker, group))
+            claim_placement.places_of(claim_replica).any(|group| self.worker.is_silent(group))
         })
     }
 
@@ -249,6 +252,6 @@ impl<'w> Canvass<'w> {
     }
 }
 
-fn is_silent(worker: &Worker, group: GroupId) -> bool {
-    worker.0.links.borrow().is_silent(worker.now().instant, group)
+pub(crate) fn aborted(id: TransactionId, reason: &str) -> Cause {
+    Cause::new(Code::NoSuchTransaction, format!("transaction {} has been aborted: {reason}", id.number))
 }

@@ -3,7 +3,8 @@
 //! Invariant: a recipient is told to open claim replicas only by a router that has stored there every page of their rows after
 //! a bookmark, or has read that their move ended. So any number of routers may carry one move, and any of them may die.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -13,11 +14,10 @@ use waybill_catalog::{ClaimPlacement, GroupEntry, SystemCollection};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{ClaimReplica, GroupId, Instant, request};
 
-use crate::Worker;
+use super::{Chore, Coordinator};
 use crate::error::Cause;
-use crate::reshape::Bookmark;
+use crate::routing::Bookmark;
 use crate::runtime::lock;
-use crate::worker::Chore;
 
 /// A claim placement that is not at rest, and has not changed for this long, may have lost its router.
 const ABANDONED_AFTER: Duration = Duration::from_secs(2);
@@ -47,7 +47,7 @@ impl KnownClaimPlacement {
     }
 }
 
-impl Worker {
+impl Coordinator {
     /// Gives a new group its share. Any that a silent group must give up follow once it is back.
     pub(crate) async fn give_claim_replicas_to(&self, group: GroupId) -> Result<(), Cause> {
         self.place_claim_replicas(|claim_placement| claim_placement.with_member(group), ClaimPlacement::is_spread)
@@ -68,7 +68,7 @@ impl Worker {
     }
 
     /// For a claim that did not find a claim replica where it was meant to be, or found one where it was not.
-    pub(crate) fn note_missed_claim_replica(&self) {
+    pub(super) fn note_missed_claim_replica(&self) {
         self.process().claim_placement.has_missed_a_claim_replica.store(true, Relaxed);
         self.start_chore(Chore::LoadClaimPlacement, async |worker| worker.load_claim_placement().await.map(drop));
     }
@@ -135,15 +135,14 @@ impl Worker {
 
     fn begin_claim_replica_move(&self, claim_placement: &ClaimPlacement) -> Option<ClaimPlacement> {
         self.dial_new_groups();
-        claim_placement.with_move_begun(|group| self.0.links.borrow().serving_term(group).is_some())
+        claim_placement.with_move_begun(|group| self.serving_term(group).is_some())
     }
 
     /// Claim replicas that arrive serve at once, even if others are stuck.
     async fn carry_claim_replicas(&self, claim_placement: &ClaimPlacement) -> Result<(), Cause> {
         let version = claim_placement.version;
         let carry = async |((donor, recipient), claim_replicas): ((GroupId, GroupId), Vec<ClaimReplica>)| {
-            let task =
-                (version, &claim_replicas, [donor, recipient].map(|group| self.process().group_incarnations.of(group)));
+            let task = (version, &claim_replicas, [donor, recipient].map(|group| self.group_incarnations().of(group)));
             // The catalog's group has no entry.
             let (index_shard, name) = match recipient {
                 GroupId::CATALOG => (donor, "seats_out".to_owned()),
@@ -174,7 +173,7 @@ impl Worker {
         self.transfer(group, request::YieldClaimReplicas { version, claim_replicas, resume: None }).await.map(drop)
     }
 
-    pub(crate) async fn load_claim_placement(&self) -> Result<Arc<ClaimPlacement>, Cause> {
+    pub(super) async fn load_claim_placement(&self) -> Result<Arc<ClaimPlacement>, Cause> {
         let known = self.process().claim_placement.get();
         let found = self.read_catalog(SystemCollection::ClaimPlacement, rawdoc! { "_id": ClaimPlacement::ID }).await?;
         let claim_placement =

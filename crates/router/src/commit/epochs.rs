@@ -9,14 +9,14 @@
 //! catalog has answered for is *safe*, since any later epoch begins above it. Nearly all are. Any other ends when its router
 //! hears of an epoch. But a time that a client names may have been read at through any router, so it is made safe before it is served.
 
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 
-use waybill_document::Code;
-use waybill_protocol::{EPOCH_LEAD, GroupId, ReadTime, Rule, Timestamp, request};
+use waybill_protocol::{EPOCH_LEAD, GroupId, Rule, Timestamp, request};
 
+use super::Coordinator;
 use crate::error::Cause;
-use crate::operation::Scope;
-use crate::{Operation, Worker};
+use crate::routing::CatalogAccess;
 
 /// What a router's threads have heard.
 #[derive(Default)]
@@ -59,14 +59,14 @@ impl Epochs {
 }
 
 impl Epoch {
-    fn is_safe(self, time: Timestamp) -> bool {
+    pub(crate) fn is_safe(self, time: Timestamp) -> bool {
         time <= self.catalog_time.after(EPOCH_LEAD)
     }
 }
 
-impl Worker {
+impl Coordinator {
     /// `left` must all answer, so that an acceptance which keeps failing does not raise the clocks each time.
-    pub(crate) async fn begin_epoch(&self, left: &[GroupId]) -> Result<(), Cause> {
+    pub(super) async fn begin_epoch(&self, left: &[GroupId]) -> Result<(), Cause> {
         self.call_each(left, |_| request::FreshnessProbe).all().await?;
         self.call(GroupId::CATALOG, request::ChooseEpoch { floor: self.floor() }, None).await?;
         let began = self.process().epochs.current().began;
@@ -77,38 +77,9 @@ impl Worker {
     pub(crate) async fn make_safe(&self, time: Timestamp) -> Result<(), Cause> {
         let epochs = &self.process().epochs;
         if !epochs.current().is_safe(time) && Rule::BoundNamedTimes.holds() {
-            Box::pin(self.operation(Scope::Plain).read_nothing(GroupId::CATALOG, ReadTime::At(time))).await?;
+            Box::pin(self.raise_catalog_clock(time)).await?;
             epochs.note_catalog_time(time);
         }
         Ok(())
-    }
-}
-
-impl Operation {
-    /// Comes after the replies for that time, and before anything in them is used.
-    pub(crate) fn check_epoch(&self, time: Timestamp) -> Result<(), Cause> {
-        let epoch = self.transaction().map_or(self.epoch, |transaction| transaction.epoch);
-        if self.worker.process().epochs.has_ended(epoch) && !epoch.is_safe(time) && Rule::EndOldSnapshots.holds() {
-            let message = "the loss of a group has been accepted since this snapshot was taken";
-            return Err(Cause::new(Code::SnapshotUnavailable, message));
-        }
-        Ok(())
-    }
-
-    /// For a read that takes a snapshot of its own, or starts again.
-    pub(crate) fn renew_epoch(&mut self) {
-        self.epoch = self.worker.process().epochs.current();
-    }
-
-    /// A snapshot session will name the time of its first read from then on.
-    pub(crate) async fn make_read_time_safe(&mut self) -> Result<(), Cause> {
-        if !matches!(self.scope, Scope::Snapshot(None)) {
-            return Ok(());
-        }
-        let outcome = self.worker.make_safe(self.read_time).await.and_then(|()| self.check_epoch(self.read_time));
-        if let Some(cursor) = self.opened_cursor.take_if(|_| outcome.is_err()) {
-            self.worker.kill_cursor(cursor);
-        }
-        outcome
     }
 }

@@ -3,11 +3,8 @@
 use std::sync::Mutex;
 use std::time::Duration;
 
-use waybill_document::Code;
-
-use crate::error::Cause;
+use super::{Coordinator, Shared};
 use crate::runtime::lock;
-use crate::{Result, Router, Worker};
 
 const PARKED_PAUSE: Duration = Duration::from_millis(50);
 /// Or this long for each that is parked, so that tens of thousands do not take their thread just by looking.
@@ -78,31 +75,9 @@ impl HoldPoint {
     }
 }
 
-impl Router {
-    /// Parks the commits that reach `point`, until `lift`: all of them, or those that wrote to `namespace`.
-    /// Fails unless `Config::test_commands` is set.
-    pub fn hold(&self, point: HoldPoint, namespace: Option<String>) -> Result<()> {
-        if !self.config().test_commands {
-            return Err(Cause::new(Code::IllegalOperation, "hold points need the setting test_commands=true").into());
-        }
-        let hold = &mut lock(&self.0.holds.0)[point as usize];
-        (hold.set, hold.namespace) = (true, namespace.filter(|_| point != HoldPoint::BeforeSettle));
-        Ok(())
-    }
-
-    pub fn lift(&self, point: HoldPoint) {
-        lock(&self.0.holds.0)[point as usize].set = false;
-    }
-
-    /// How many commits are parked at `point` now.
-    pub fn parked(&self, point: HoldPoint) -> u64 {
-        lock(&self.0.holds.0)[point as usize].parked
-    }
-}
-
-impl Worker {
+impl Coordinator {
     pub(crate) fn is_held(&self, point: HoldPoint, written: &[String]) -> bool {
-        self.process().config.test_commands && {
+        self.config().test_commands && {
             let hold = &lock(&self.process().holds.0)[point as usize];
             hold.set && hold.namespace.as_ref().is_none_or(|namespace| written.contains(namespace))
         }
@@ -112,9 +87,24 @@ impl Worker {
         if self.is_held(point, written) {
             lock(&self.process().holds.0)[point as usize].parked += 1;
             while self.is_held(point, written) {
-                self.sleep(PARKED_PAUSE.max(PAUSE_FOR_EACH * self.router().parked(point) as u32)).await;
+                self.sleep(PARKED_PAUSE.max(PAUSE_FOR_EACH * self.process().parked(point) as u32)).await;
             }
             lock(&self.process().holds.0)[point as usize].parked -= 1;
         }
+    }
+}
+
+impl Shared {
+    pub(crate) fn hold(&self, point: HoldPoint, namespace: Option<String>) {
+        let hold = &mut lock(&self.holds.0)[point as usize];
+        (hold.set, hold.namespace) = (true, namespace.filter(|_| point != HoldPoint::BeforeSettle));
+    }
+
+    pub(crate) fn lift(&self, point: HoldPoint) {
+        lock(&self.holds.0)[point as usize].set = false;
+    }
+
+    pub(crate) fn parked(&self, point: HoldPoint) -> u64 {
+        lock(&self.holds.0)[point as usize].parked
     }
 }

@@ -17,21 +17,21 @@ use waybill_protocol::{
     Ask, Decision, GroupId, InDoubtAfterLoss, ParticipantList, PrecommitRecord, Rule, Timestamp, Vote, request,
 };
 
-use crate::Worker;
+use super::Coordinator;
 use crate::error::{Cause, unexpected_reply};
 use crate::runtime::Calls;
 
 const PARTICIPANT_LISTS_IN_FLIGHT_MAX: usize = 32;
 
-impl Worker {
+impl Coordinator {
     /// Comes before a successor is listed, which would refuse every transaction that its predecessor had voted for.
     /// It needs every other group, but for those that have been formed again too.
     pub(crate) async fn write_off_votes_of(&self, lost: &GroupEntry) -> Result<(), Cause> {
         let listed = self.load_groups().await?;
-        if self.process().group_incarnations.of(lost.id) != Some(lost.group_incarnation) {
+        if self.group_incarnations().of(lost.id) != Some(lost.group_incarnation) {
             return Ok(());
         }
-        let is_left = |group: &GroupId| *group != lost.id && !self.0.links.borrow().is_usurped(*group);
+        let is_left = |group: &GroupId| *group != lost.id && !self.is_usurped(*group);
         let left: Vec<_> = listed.iter().map(|group| group.id).filter(is_left).collect();
         // A claim that the old numbers miss is answered in the new epoch, and so is not acted on.
         self.begin_epoch(&left).await?;
@@ -62,7 +62,7 @@ impl Worker {
 
     /// Returns once the groups that are left have stored the decision. They forget it in the usual way.
     /// An abort may be an abstention, which `confirm_abort` finds out.
-    pub(crate) async fn settle_in_doubt_after_loss(
+    pub(super) async fn settle_in_doubt_after_loss(
         &self,
         InDoubtAfterLoss { participant_list, mut lost, .. }: InDoubtAfterLoss,
     ) -> Result<Decision, Cause> {
@@ -91,10 +91,10 @@ impl Worker {
     }
 
     /// Whether any of the groups may have taken the place of a lost one, since `successors_listed_by` was this.
-    pub(crate) async fn has_successor(&self, groups: &[GroupId], since: u64) -> Result<bool, Cause> {
-        let is_new = |group: GroupId| self.process().group_incarnations.has_successor_since(group, since);
+    pub(super) async fn has_successor(&self, groups: &[GroupId], since: u64) -> Result<bool, Cause> {
+        let is_new = |group: GroupId| self.group_incarnations().has_successor_since(group, since);
         Ok(self.load_groups().await?.iter().any(|it| groups.contains(&it.id) && is_new(it.id))
-            || groups.iter().any(|&group| self.0.links.borrow().is_usurped(group)))
+            || groups.iter().any(|&group| self.is_usurped(group)))
     }
 }
 

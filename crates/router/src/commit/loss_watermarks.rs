@@ -22,10 +22,9 @@ use waybill_document::trusted;
 use waybill_protocol::{ClaimReplica, Document, GroupId, SessionId, TransactionId, decode, encode, request};
 
 use super::claim::MAJORITY;
-use crate::Worker;
+use super::{Chore, Coordinator};
 use crate::error::{Cause, unexpected_reply};
 use crate::runtime::lock;
-use crate::worker::Chore;
 
 const READ_PAUSE: Duration = Duration::from_millis(10);
 
@@ -56,9 +55,9 @@ struct Page {
     claimed: Vec<(SessionId, u64)>,
 }
 
-impl Worker {
+impl Coordinator {
     /// A group never deletes a claim replica's rows, so those of a claim replica that is moving are found too.
-    pub(crate) async fn record_loss_watermarks(&self, left: &[GroupId]) -> Result<(), Cause> {
+    pub(super) async fn record_loss_watermarks(&self, left: &[GroupId]) -> Result<(), Cause> {
         let claim_placement = self.load_claim_placement().await?;
         let is_lost = |claim_replica: &&ClaimReplica| {
             claim_placement.places_of(**claim_replica).any(|it| it != GroupId::CATALOG && !left.contains(&it))
@@ -80,7 +79,7 @@ impl Worker {
     }
 
     /// Call it once these groups can no longer prepare anything that the lost one had voted for.
-    pub(crate) async fn record_numbers_reached(&self, left: &[GroupId]) -> Result<(), Cause> {
+    pub(super) async fn record_numbers_reached(&self, left: &[GroupId]) -> Result<(), Cause> {
         for &group in left {
             let mut next = Some(None);
             while let Some(from) = next {
@@ -98,7 +97,7 @@ impl Worker {
         self.walk_catalog(SystemCollection::LossWatermarks, rawdoc! { "unseated": { "$exists": true } }, make_old).await
     }
 
-    pub(crate) async fn store_unseated_numbers(&self, numbers: Vec<(SessionId, u64)>) -> Result<(), Cause> {
+    pub(super) async fn store_unseated_numbers(&self, numbers: Vec<(SessionId, u64)>) -> Result<(), Cause> {
         let page = Binary { subtype: BinarySubtype::Generic, bytes: encode(&Page { numbers, ..Page::default() }) };
         self.insert_numbered(SystemCollection::LossWatermarks, rawdoc! { "unseated": page }).await.map(drop)
     }
@@ -129,18 +128,18 @@ impl Worker {
         self.consult_loss_watermarks(|old| old.by_session.get(&id.session).is_some_and(|&it| id.number <= it)).await
     }
 
-    pub(crate) async fn is_blind(&self, session: SessionId) -> Result<bool, Cause> {
+    pub(super) async fn is_blind(&self, session: SessionId) -> Result<bool, Cause> {
         self.consult_loss_watermarks(|old| old.blind.contains(&ClaimReplica::bucket_of(session)[0])).await
     }
 
     /// Whether its bucket is blind, and no claim replica shows that it is new. The first that does ends the wait.
-    pub(crate) async fn may_precede_loss_of_claim_replicas(&self, id: TransactionId) -> Result<bool, Cause> {
+    pub(super) async fn may_precede_loss_of_claim_replicas(&self, id: TransactionId) -> Result<bool, Cause> {
         // Nobody runs anything as `anyones`.
         if !self.is_blind(id.session).await? || id.session == id.session.anyones() {
             return Ok(false);
         }
         let highest_then = self.consult_loss_watermarks(|old| old.claimed.get(&id.session).copied()).await?;
-        let groups: Vec<_> = self.process().directory.groups().into_iter().chain([GroupId::CATALOG]).collect();
+        let groups: Vec<_> = self.directory().groups().into_iter().chain([GroupId::CATALOG]).collect();
         let (mut calls, mut missing) = (self.call_each(&groups, |_| request::FetchClaims(id.session)), None);
         while let Some((_, answer)) = calls.next().await {
             match answer {
@@ -155,8 +154,8 @@ impl Worker {
     }
 
     /// Every retryable write needs them, and the first might come while the catalog is silent.
-    pub(crate) fn read_loss_watermarks_ahead(&self) {
-        if self.process().group_incarnations.has_successors() {
+    pub(super) fn read_loss_watermarks_ahead(&self) {
+        if self.group_incarnations().has_successors() {
             self.start_chore(Chore::ReadLossWatermarks, async |worker| worker.consult_loss_watermarks(|_| ()).await);
         }
     }
@@ -164,7 +163,7 @@ impl Worker {
     /// Of every loss that this router knows of by the time that it returns. With none, it does not wait.
     async fn consult_loss_watermarks<T: Default>(&self, look_up: impl FnOnce(&Highest) -> T) -> Result<T, Cause> {
         loop {
-            let listed_by = self.process().group_incarnations.successors_listed_by();
+            let listed_by = self.group_incarnations().successors_listed_by();
             if listed_by == 0 {
                 return Ok(T::default());
             } else if let copy = lock(&self.process().loss_watermarks.copy)

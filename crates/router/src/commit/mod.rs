@@ -1,27 +1,90 @@
 //! Deciding transactions: claims, votes, and the settling of what is in doubt.
 
-pub(crate) mod abort;
-pub(crate) mod claim;
-pub(crate) mod claim_replicas;
-pub(crate) mod decide;
-pub(crate) mod epochs;
-pub(crate) mod freshness_probe;
-pub(crate) mod hold;
-pub(crate) mod in_doubt_after_loss;
-pub(crate) mod loss_watermarks;
-pub(crate) mod settle;
-pub(crate) mod status;
-pub(crate) mod token;
-pub(crate) mod unseated;
+mod abort;
+mod claim;
+mod claim_replicas;
+mod epochs;
+mod freshness_probe;
+mod hold;
+mod in_doubt_after_loss;
+mod loss_watermarks;
+mod settle;
+mod status;
+mod token;
+mod unseated;
 
-pub(crate) use abort::{Abort, RECEIPT_MAY_BE_LOST};
-pub(crate) use claim_replicas::KnownClaimPlacement;
-pub(crate) use decide::Outcome;
-pub(crate) use freshness_probe::FreshnessProbes;
-pub use hold::HoldPoint;
-pub(crate) use hold::Holds;
-pub(crate) use loss_watermarks::LossWatermarks;
+use waybill_protocol::{Attempt, GroupId};
 
-pub use status::{Sought, Status};
-pub use token::RecoveryToken;
-pub(crate) use unseated::Unseated;
+pub(crate) use self::abort::{Abort, RECEIPT_MAY_BE_LOST};
+pub(crate) use self::claim::{aborted, defeat};
+use self::claim_replicas::KnownClaimPlacement;
+pub(crate) use self::epochs::Epoch;
+use self::epochs::Epochs;
+use self::freshness_probe::FreshnessProbes;
+pub(crate) use self::freshness_probe::Hearing;
+pub use self::hold::HoldPoint;
+use self::hold::Holds;
+use self::loss_watermarks::LossWatermarks;
+pub(crate) use self::settle::{Tally, VoteRequest};
+pub(crate) use self::status::lost_outcome;
+pub use self::status::{Sought, Status};
+pub use self::token::RecoveryToken;
+use self::unseated::Unseated;
+use crate::handle::{handle, own_state};
+use crate::routing::Routing;
+use crate::runtime::Chores;
+use crate::stats::{Counter, Stats};
+
+handle! {
+    /// Claims on IDs, votes, and the settling of what is in doubt.
+    Coordinator after Routing
+}
+own_state!(Coordinator in commit);
+
+#[derive(Default)]
+pub(crate) struct Shared {
+    epochs: Epochs,
+    claim_placement: KnownClaimPlacement,
+    loss_watermarks: LossWatermarks,
+    unseated: Unseated,
+    holds: Holds,
+    settled: Counter,
+}
+
+#[derive(Default)]
+pub(crate) struct Local {
+    freshness_probes: FreshnessProbes,
+    chores: Chores<Chore>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Chore {
+    LoadGroups,
+    ReadLossWatermarks,
+    ReportUnseated,
+    LoadClaimPlacement,
+    MoveClaimReplicas,
+    RestateClaimReplicas(GroupId),
+    Settle(Attempt),
+}
+
+impl Shared {
+    pub(crate) fn report(&self, stats: &mut Stats) {
+        stats.doubts_settled = self.settled.get();
+    }
+}
+
+impl Coordinator {
+    pub(crate) fn epochs(&self) -> &Epochs {
+        &self.process().epochs
+    }
+
+    /// A group asks any router to settle its transactions, so every router must come to know every group.
+    pub(crate) fn keep_groups_current(&self) {
+        self.start_chore(Chore::LoadGroups, async |worker| {
+            worker.load_groups().await?;
+            worker.read_loss_watermarks_ahead();
+            Ok(())
+        });
+    }
+}

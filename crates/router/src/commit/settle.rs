@@ -14,12 +14,12 @@ use waybill_protocol::{
     Request, Rule, Timestamp, TransactionId, Vote, request,
 };
 
+use super::abort::Abort;
+use super::hold::HoldPoint;
 use super::status::lost_outcome;
-use super::{Abort, HoldPoint};
-use crate::Worker;
+use super::{Chore, Coordinator};
 use crate::error::{Cause, is_outage};
 use crate::runtime::Calls;
-use crate::worker::Chore;
 
 pub(crate) struct Tally {
     pub(crate) decision: Decision,
@@ -35,7 +35,7 @@ impl Tally {
     }
 }
 
-impl Worker {
+impl Coordinator {
     pub(crate) fn handle_doubt(&self, doubt: InDoubt) {
         if self.is_held(HoldPoint::BeforeSettle, &[]) {
             return;
@@ -70,7 +70,7 @@ impl Worker {
     /// successor refuses whatever its predecessor had voted for. And a participant list of one round would commit if the refusal were lost.
     /// `prepared_after` is what `successors_listed_by` was before the first prepare, or zero if that is not known.
     pub(crate) fn is_refusal_in_doubt(&self, participant_list: &ParticipantList, prepared_after: u64) -> bool {
-        let is_new = |&group: &GroupId| self.process().group_incarnations.has_successor_since(group, prepared_after);
+        let is_new = |&group: &GroupId| self.group_incarnations().has_successor_since(group, prepared_after);
         let has_successor = participant_list.groups.iter().any(is_new) && Rule::DoubtSuccessor.holds();
         participant_list.groups.len() > 1 && (participant_list.is_one_round || has_successor)
     }
@@ -182,7 +182,7 @@ impl Worker {
             };
         }
         if is_stored {
-            groups.iter().for_each(|&group| self.0.links.borrow_mut().forget(group, attempt));
+            groups.iter().for_each(|&group| self.tell_to_forget(group, attempt));
         }
     }
 }

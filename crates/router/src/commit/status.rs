@@ -15,9 +15,9 @@ use waybill_catalog::SystemCollection;
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Decision, Document, GroupId, TransactionId, Vote, decode, encode, request};
 
-use crate::error::{Cause, is_outage, unexpected_reply};
-use crate::transaction::session::Stage;
-use crate::{RecoveryToken, Result, Worker};
+use super::Coordinator;
+use super::token::RecoveryToken;
+use crate::error::{Cause, Result, is_outage, unexpected_reply};
 
 /// Long enough for most elections to end.
 const PENDING_AFTER: Duration = Duration::from_millis(1500);
@@ -51,24 +51,7 @@ enum Shown {
     Commit,
 }
 
-impl Worker {
-    /// Settles the transaction if it is still open.
-    pub async fn transaction_status(&self, id: TransactionId, token: Option<RecoveryToken>) -> Result<Status> {
-        if let Some(session) = self.process().sessions.0.shard(&id.session).get_mut(&id.session)
-            && session.number == id.number
-        {
-            if matches!(session.stage, Stage::Committed { wrote: true }) {
-                return Ok(Status::Committed);
-            }
-            self.abort_session(session, "its status was asked for");
-        }
-        Ok(match self.unless_electing(self.settle_id(id, token)).await? {
-            Some(true) => Status::Committed,
-            Some(false) => Status::Aborted,
-            None => Status::Pending,
-        })
-    }
-
+impl Coordinator {
     /// Gives up on an inquiry that is waiting for a group without a primary.
     pub(crate) async fn unless_electing<T>(
         &self,
@@ -79,7 +62,7 @@ impl Worker {
             match self.until(self.now().instant + PENDING_AFTER, inquiry.as_mut()).await {
                 Some(Err(cause)) if is_outage(cause.code) => return Ok(None),
                 Some(answer) => return answer.map(Some),
-                None if self.0.links.borrow().any_troubled() => return Ok(None),
+                None if self.any_troubled() => return Ok(None),
                 None => {}
             }
         }
@@ -104,14 +87,13 @@ impl Worker {
         {
             let has_committed = self.canvass(id, &token.groups, true, sought).await? == Shown::Commit;
             // A successor refuses whatever its predecessor had voted for, and the token may lack the other voters.
-            if has_committed || !token.groups.iter().all(|&group| self.process().group_incarnations.is_successor(group))
-            {
+            if has_committed || !token.groups.iter().all(|&group| self.group_incarnations().is_successor(group)) {
                 return Ok(has_committed);
             }
         }
         // The groups known already come first, so that a commit is found even while the catalog elects.
-        let known = self.process().directory.groups();
-        let group_incarnation_of = |group| (group, self.process().group_incarnations.of(group));
+        let known = self.directory().groups();
+        let group_incarnation_of = |group| (group, self.group_incarnations().of(group));
         let asked: Vec<_> = known.iter().copied().map(group_incarnation_of).collect();
         let shown = self.canvass(id, &known, false, sought).await?;
         if shown == Shown::Commit {
@@ -120,7 +102,7 @@ impl Worker {
         self.check_outcome_known(id, &known).await?;
         self.add_fence(id, shown).await?;
         self.load_groups().await?;
-        let listed = self.process().directory.groups().into_iter();
+        let listed = self.directory().groups().into_iter();
         let unasked: Vec<_> = listed.filter(|&group| !asked.contains(&group_incarnation_of(group))).collect();
         Ok(self.canvass(id, &unasked, false, sought).await? == Shown::Commit)
     }
@@ -176,7 +158,7 @@ impl Worker {
         groups: &[GroupId],
         prepared_after: u64,
     ) -> Result<(), Cause> {
-        let group_incarnations = &self.process().group_incarnations;
+        let group_incarnations = self.group_incarnations();
         let is_unknown = match groups.iter().all(|&group| group_incarnations.is_successor(group)) {
             false => false,
             // No predecessor was sent a prepare. This spares a router's own transactions, of which no claim replica has heard.
@@ -214,7 +196,7 @@ impl Worker {
     async fn is_known_aborted(&self, id: TransactionId, groups: &[GroupId]) -> Result<bool, Cause> {
         let mut calls = self.call_each(groups, |_| request::HasVetoed(id));
         while let Some((group, answer)) = calls.next().await {
-            if answer? && !self.process().group_incarnations.is_successor(group) {
+            if answer? && !self.group_incarnations().is_successor(group) {
                 return Ok(true);
             }
         }
@@ -240,7 +222,7 @@ impl Worker {
         if self.is_fenced(id).await? { Err(Cause::new(Code::TransactionTooOld, FENCED)) } else { Ok(()) }
     }
 
-    pub(super) async fn is_fenced(&self, id: TransactionId) -> Result<bool, Cause> {
+    pub(crate) async fn is_fenced(&self, id: TransactionId) -> Result<bool, Cause> {
         self.has_fence_bit(id, "numbers").await
     }
 

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use waybill_catalog::Groups;
 use waybill_protocol::{Attempt, TransactionId, decode, encode};
 
-use crate::Worker;
+use super::Coordinator;
 
 /// Tells another router where to look for a transaction's outcome.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,16 +33,16 @@ impl RecoveryToken {
         decode(document.get_binary("waybill").ok()?.bytes).ok()
     }
 
-    pub(crate) fn signed(self, worker: &Worker) -> Self {
+    pub(crate) fn signed(self, worker: &Coordinator) -> Self {
         Self { signature: self.due_signature(worker).unwrap_or_default(), ..self }
     }
 
     /// Whether a router gave it for a statement of `id`.
-    pub(crate) fn proves(&self, worker: &Worker, id: TransactionId) -> bool {
+    pub(crate) fn proves(&self, worker: &Coordinator, id: TransactionId) -> bool {
         self.id == id && self.due_signature(worker).is_some_and(|due| waybill_scram::is_same(&due, &self.signature))
     }
 
-    fn due_signature(&self, worker: &Worker) -> Option<[u8; 16]> {
+    fn due_signature(&self, worker: &Coordinator) -> Option<[u8; 16]> {
         let mut message = SmallVec::<[u8; 64]>::from_slice(&self.id.session.0);
         let numbers = [self.id.number, self.attempt.router.0, self.attempt.serial];
         message.extend_from_slice(numbers.map(u64::to_le_bytes).as_flattened());

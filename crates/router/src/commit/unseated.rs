@@ -9,10 +9,9 @@ use std::time::Duration;
 
 use waybill_protocol::{SessionId, TransactionId};
 
-use crate::Worker;
+use super::{Chore, Coordinator};
 use crate::error::Cause;
 use crate::runtime::lock;
-use crate::worker::Chore;
 
 /// About 50 MB. Further sessions go unreported, since their writes must be served.
 const SESSIONS_MAX: usize = 1_000_000;
@@ -55,9 +54,9 @@ impl Unseated {
     }
 }
 
-impl Worker {
+impl Coordinator {
     /// Call it before the write is sent.
-    pub(crate) fn note_unseated(&self, id: TransactionId) {
+    pub(super) fn note_unseated(&self, id: TransactionId) {
         self.process().unseated.note(id);
         self.report_unseated_if_any();
     }
@@ -76,7 +75,7 @@ impl Worker {
         }
     }
 
-    pub(crate) async fn report_unseated(&self) -> Result<(), Cause> {
+    pub(super) async fn report_unseated(&self) -> Result<(), Cause> {
         let unseated = &self.process().unseated;
         for numbers in unseated.list().chunks(SESSIONS_PER_REPORT) {
             self.store_unseated_numbers(numbers.to_vec()).await?;

@@ -7,10 +7,13 @@ use waybill_catalog::{CollectionEntry, Modification, Route, Stage, SystemCollect
 use waybill_document::{Code, trusted};
 use waybill_protocol::{CollectionId, CollectionRef, Document, GroupId, Probe};
 
-use super::{IfProvisional, check_not_view, unfinished};
-use crate::error::Cause;
-use crate::global::Builder;
-use crate::{CollectionInfo, Operation, Result, Worker};
+use super::describe::CollectionInfo;
+use super::global::Builder;
+use super::provisional::IfProvisional;
+use super::{Ddl, unfinished};
+use crate::error::{Cause, Result};
+use crate::operation::Operation;
+use crate::routing::check_not_view;
 
 impl Operation {
     /// Whether it was created, rather than there already.
@@ -71,7 +74,7 @@ impl Operation {
     }
 }
 
-impl Worker {
+impl Ddl {
     /// The route of the collection that a write is to go to, fresh from the catalog. A new one starts at `stage`.
     pub(crate) async fn create_for_write(&self, namespace: &str, stage: &Stage) -> Result<Arc<Route>, Cause> {
         let prepare = |new| Ok(CollectionEntry { stage: stage.clone(), ..new });
@@ -80,7 +83,7 @@ impl Worker {
 
     /// The collection's route, fresh from the catalog, and whether this call created it. If there is no such collection,
     /// `prepare` may change its first entry, or refuse it.
-    pub(crate) async fn create_with(
+    pub(super) async fn create_with(
         &self,
         namespace: &str,
         prepare: &dyn Fn(CollectionEntry) -> Result<CollectionEntry, Cause>,
@@ -113,7 +116,7 @@ impl Worker {
     }
 
     /// The new collection's entry, unless the name's has changed since it was `dropped`, or its group has begun to leave.
-    pub(crate) async fn create_over(
+    pub(super) async fn create_over(
         &self,
         dropped: &CollectionEntry,
         prepare: &dyn Fn(CollectionEntry) -> Result<CollectionEntry, Cause>,
@@ -152,7 +155,7 @@ impl Worker {
         self.first_to_answer(&groups).await
     }
 
-    pub(crate) async fn drop_collection(&self, namespace: &str) -> Result<Option<CollectionInfo>, Cause> {
+    pub(super) async fn drop_collection(&self, namespace: &str) -> Result<Option<CollectionInfo>, Cause> {
         match self.drop_if(namespace, |_| true).await? {
             Some(dropped) => CollectionInfo::of(dropped.entry()).map(Some),
             None => self.drop_view(namespace).await.map(|()| None),
@@ -160,7 +163,7 @@ impl Worker {
     }
 
     /// Gives the last route of what it dropped.
-    pub(crate) async fn drop_if(
+    pub(super) async fn drop_if(
         &self,
         namespace: &str,
         is_meant: impl Fn(&CollectionEntry) -> bool,
@@ -198,7 +201,7 @@ impl Worker {
         }
     }
 
-    pub(crate) async fn load_existing(&self, namespace: &str) -> Result<Arc<Route>, Cause> {
+    pub(super) async fn load_existing(&self, namespace: &str) -> Result<Arc<Route>, Cause> {
         let route = self.load_settled(namespace, IfProvisional::Ask).await?;
         route.as_deref().map(Route::entry).map_or(Ok(()), check_not_view)?;
         let route = route.filter(|route| route.entry().stage == Stage::Ready);
@@ -211,7 +214,7 @@ impl Worker {
     }
 
     /// The namespace's entry once it is ready, dropped, or provisional and left so.
-    pub(crate) async fn load_settled(
+    pub(super) async fn load_settled(
         &self,
         namespace: &str,
         if_provisional: IfProvisional,
@@ -232,7 +235,7 @@ impl Worker {
     /// Takes the change that the entry shows at least one step further, unless someone else has. For a drop or an
     /// arrival that is the last step.
     pub(super) async fn continue_change(&self, entry: &CollectionEntry) -> Result<(), Cause> {
-        self.with_reserve().take_next_step(entry).await
+        Self::of(&self.with_reserve()).take_next_step(entry).await
     }
 
     async fn take_next_step(&self, entry: &CollectionEntry) -> Result<(), Cause> {
@@ -292,7 +295,7 @@ impl Worker {
         Ok(())
     }
 
-    pub(crate) async fn install_everywhere(&self, entry: &CollectionEntry) -> Result<(), Cause> {
+    pub(super) async fn install_everywhere(&self, entry: &CollectionEntry) -> Result<(), Cause> {
         self.call_each(&entry.layout.groups(), |_| entry.install()).all().await
     }
 }

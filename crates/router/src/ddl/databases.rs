@@ -15,9 +15,9 @@ use waybill_document::trusted;
 use waybill_protocol::Document;
 
 use super::describe::in_use;
-use super::unfinished;
-use crate::error::Cause;
-use crate::{Operation, Result, Worker};
+use super::{Ddl, unfinished};
+use crate::error::{Cause, Result};
+use crate::operation::Operation;
 
 pub(crate) struct DatabaseDrop {
     pub(crate) number: i64,
@@ -40,7 +40,7 @@ impl Operation {
     }
 }
 
-impl Worker {
+impl Ddl {
     pub(crate) async fn database_drops(&self, filter: RawDocumentBuf) -> Result<Vec<DatabaseDrop>, Cause> {
         let parse = |record: &Document| {
             let record = trusted(record);

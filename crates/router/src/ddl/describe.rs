@@ -8,9 +8,9 @@ use waybill_catalog::{CollectionEntry, GroupEntry, Stage, SystemCollection, View
 use waybill_document::{Code, IndexSpec, trusted};
 use waybill_protocol::{CollectionId, Document, GroupId, IndexId, Timestamp};
 
-use crate::error::Cause;
-use crate::operation::{Scope, perform};
-use crate::{Operation, Result, Worker};
+use super::Ddl;
+use crate::error::{Cause, Result};
+use crate::operation::{Operation, perform};
 
 /// How many drops and renames a listing helps along at once.
 const CHANGES_AT_ONCE: usize = 32;
@@ -80,12 +80,12 @@ impl Operation {
     /// Fresh from the catalog, as are the lists.
     pub async fn describe_collection(&mut self, namespace: &str) -> Result<Option<CollectionInfo>> {
         perform!(self, async {
-            let route = match self.worker.load_existing(namespace).await {
+            let route = match Ddl::of(&self.worker).load_existing(namespace).await {
                 Err(cause) if cause.code == Code::NamespaceNotFound => return Ok(None),
                 route => route?,
             };
-            self.worker.resume_index_builds(route.entry());
-            self.worker.tell_rules(route.entry()).await?;
+            Ddl::of(&self.worker).resume_index_builds(route.entry());
+            Ddl::of(&self.worker).tell_rules(route.entry()).await?;
             CollectionInfo::of(route.entry()).map(Some)
         })
     }
@@ -99,12 +99,12 @@ impl Operation {
     pub async fn list_contents(&mut self, database: Option<&str>) -> Result<Contents> {
         perform!(self, async {
             let mut contents = Contents::default();
-            for entry in self.worker.list_existing(database).await? {
+            for entry in Ddl::of(&self.worker).list_existing(database).await? {
                 if entry.view_source().is_some() {
                     contents.views.push((entry.namespace.clone(), entry.view()));
                     continue;
                 } else if database.is_some() {
-                    self.worker.tell_rules(&entry).await?;
+                    Ddl::of(&self.worker).tell_rules(&entry).await?;
                 }
                 contents.collections.push(CollectionInfo::of(&entry)?);
             }
@@ -114,14 +114,14 @@ impl Operation {
 
     pub async fn list_databases(&mut self) -> Result<Vec<String>> {
         perform!(self, async {
-            let entries = self.worker.list_existing(None).await?;
+            let entries = Ddl::of(&self.worker).list_existing(None).await?;
             let names: BTreeSet<_> = entries.iter().map(|entry| database_of(&entry.namespace)).collect();
             Ok(names.into_iter().map(str::to_owned).collect())
         })
     }
 }
 
-impl Worker {
+impl Ddl {
     /// The collections of one moment, each once, however many are being renamed. One whose rename was under way at that
     /// moment is not `Ready`, and has its old name unless the rename had been decided. Large ones are abridged.
     pub(crate) async fn list_entries(&self, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
@@ -134,21 +134,25 @@ impl Worker {
         filter: RawDocumentBuf,
         time: Timestamp,
     ) -> Result<Vec<CollectionEntry>, Cause> {
-        self.read_and_continue(Scope::Snapshot(Some(time)), filter).await.map(each_once)
+        self.read_and_continue(Some(time), filter).await.map(each_once)
     }
 
     pub(super) async fn list_matching(&self, filter: RawDocumentBuf) -> Result<Vec<CollectionEntry>, Cause> {
-        let mut entries = self.read_and_continue(Scope::Plain, filter.clone()).await?;
+        let mut entries = self.read_and_continue(None, filter.clone()).await?;
         if entries.iter().any(is_changing_name) {
             // That has decided the renames whose routers had died. There is no waiting for a moment with none at all.
-            entries = self.read_and_continue(Scope::Plain, filter).await?;
+            entries = self.read_and_continue(None, filter).await?;
         }
         Ok(each_once(entries))
     }
 
     /// By the time it returns, the drops and the decided renames that the entries show have ended.
-    async fn read_and_continue(&self, scope: Scope, filter: RawDocumentBuf) -> Result<Vec<CollectionEntry>, Cause> {
-        let entries = self.read_entries_in(scope, filter).await?;
+    async fn read_and_continue(
+        &self,
+        at: Option<Timestamp>,
+        filter: RawDocumentBuf,
+    ) -> Result<Vec<CollectionEntry>, Cause> {
+        let entries = self.read_entries_at(at, filter).await?;
         let continue_change = async |entry: &CollectionEntry| {
             let Some(entry) = self.whole_or_later(entry).await? else { return Ok(()) };
             self.find_groups(&entry.holders()).await?;
@@ -176,7 +180,7 @@ impl Worker {
         database: Option<&str>,
         filter: RawDocumentBuf,
     ) -> Result<Vec<CollectionEntry>, Cause> {
-        self.read_entries_in(Scope::Plain, within(database, filter)).await
+        self.read_entries_at(None, within(database, filter)).await
     }
 
     /// The entry with nothing left out, unless it was abridged and has changed since.

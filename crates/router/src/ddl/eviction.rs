@@ -10,22 +10,22 @@ use bson::{RawDocumentBuf, rawdoc};
 use waybill_catalog::SystemCollection::Counters;
 use waybill_protocol::{CollectionId, GroupId, Install};
 
-use crate::Worker;
+use super::Ddl;
 use crate::error::Cause;
 
 /// Neither name is served meanwhile.
 const PATIENCE: Duration = Duration::from_millis(50);
 
-impl Worker {
+impl Ddl {
     pub(super) async fn evict(&self, gone: Install, holders: &[GroupId]) -> Result<(), Cause> {
         self.find_groups(holders).await?;
         let (id, holders) = (gone.collection.id, holders.to_vec());
-        let tell = async move |worker: &Worker| worker.call_each(&holders, |_| gone.clone()).all().await;
+        let tell = async move |worker: &Ddl| worker.call_each(&holders, |_| gone.clone()).all().await;
         if let Some(Ok(())) = self.until(self.now().instant + PATIENCE, pin!(tell(self))).await {
             return Ok(());
         }
         self.insert_in_catalog(Counters, note_of(id)).await?;
-        let worker = self.under(None);
+        let worker = Self::of(&self.under(None));
         self.spawn(async move {
             if tell(&worker).await.is_ok() {
                 worker.delete_from_catalog(Counters, note_of(id)).await.ok();

@@ -10,17 +10,18 @@
 //! That ends for good once the catalog has been vouched for: it may have forgotten a collection that nobody dropped.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, Forgotten, Route, SystemCollection};
 use waybill_document::trusted;
 use waybill_protocol::{CollectionId, GroupId, Instant, Survivors, Timestamp, request};
 
-use super::IfProvisional;
-use crate::Worker;
+use super::provisional::IfProvisional;
+use super::{Chore, Ddl};
 use crate::error::Cause;
 use crate::runtime::lock;
-use crate::worker::Chore;
+use crate::write::open_among;
 
 /// Each router takes one step in each `Config::retry_window`, by its own stopwatch.
 #[derive(Default)]
@@ -51,10 +52,12 @@ struct Dropped {
     revision: u64,
     holders: Vec<GroupId>,
 }
+/// Misses leave an entry unrevised for this long, so that whoever would use the name has time to replace it.
+const REVISION_GAP: Duration = Duration::from_millis(200);
 
-impl Worker {
+impl Ddl {
     /// As `load_settled`, for whoever means to put a collection under the name.
-    pub(crate) async fn load_or_vacancy(
+    pub(super) async fn load_or_vacancy(
         &self,
         namespace: &str,
         if_provisional: IfProvisional,
@@ -78,18 +81,13 @@ impl Worker {
         }
     }
 
-    pub(crate) async fn forgotten(&self) -> Result<Forgotten, Cause> {
-        let found = self.read_catalog(SystemCollection::Counters, rawdoc! { "_id": Forgotten::ID }).await?;
-        Ok(found.first().map(|found| Forgotten::from_document(trusted(found))).transpose()?.unwrap_or_default())
-    }
-
     pub(crate) fn forget_dropped_if_due(&self) {
         let (process, now) = (self.process(), self.now().instant);
         let mut steps = lock(&process.forgetting.0);
         if now < steps.due {
             return;
         }
-        steps.due = now + process.config.retry_window;
+        steps.due = now + self.config().retry_window;
         let mut aged = std::mem::take(&mut steps.seen);
         aged.bound.retries_after = aged.bound.retries_after.max(Timestamp(self.tick().0.saturating_add(1)));
         let ripe = std::mem::replace(&mut steps.ripe, aged);
@@ -97,7 +95,7 @@ impl Worker {
             worker.forget(ripe).await?;
             let seen = worker.list_dropped().await?;
             let mut steps = lock(&worker.process().forgetting.0);
-            (steps.seen, steps.due) = (seen, worker.now().instant + worker.process().config.retry_window);
+            (steps.seen, steps.due) = (seen, worker.now().instant + worker.config().retry_window);
             Ok(())
         });
     }
@@ -151,5 +149,33 @@ impl Worker {
         // A group that misses it is told the next time.
         self.call_each(&self.active_groups().await?, |_| request::DropAllBut(survivors.clone())).detach();
         Ok(())
+    }
+
+    /// Whether the name has stayed unused since it was `found` so, and its next user will pass on all that `holders` have now.
+    pub(super) async fn list_as_holders(&self, found: &CollectionEntry, holders: &[GroupId]) -> Result<bool, Cause> {
+        let state = |it: &CollectionEntry| (it.id, it.version, it.placed_at, it.stage.clone());
+        let mut first_revision = None;
+        loop {
+            let route = self.load_route(&found.namespace).await?;
+            let Some(entry) = route.as_deref().map(Route::entry).filter(|it| state(it) == state(found)) else {
+                return Ok(false);
+            };
+            let next = entry.with_receipts_in(holders);
+            let are_listed = next.layout == entry.layout;
+            // A view's name is used only after a later revision, which drops it.
+            let is_view = entry.view().is_some();
+            if are_listed && !is_view && first_revision.is_none() {
+                first_revision = Some(entry.revision);
+                self.sleep(REVISION_GAP).await;
+                continue;
+            }
+            // Another write's revision serves as well, so a crowd of them needs only a few.
+            let is_revised = are_listed && (is_view || first_revision.is_some_and(|first| entry.revision > first));
+            if is_revised || self.store_entry(&next).await? {
+                // The removal of a group that has closed may have looked at the entry already.
+                let open = open_among(&self.load_groups().await?);
+                return Ok(holders.iter().all(|holder| open.contains(holder)));
+            }
+        }
     }
 }

@@ -7,10 +7,10 @@ use waybill_catalog::{CollectionEntry, GroupEntry, Stage, Standing, SystemCollec
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Document, GroupId, GroupIncarnation, Identity, request};
 
-use crate::error::{Cause, unexpected_reply};
-use crate::operation::perform;
+use super::Ddl;
+use crate::error::{Cause, Result, unexpected_reply};
+use crate::operation::{Operation, perform};
 use crate::runtime::usurped;
-use crate::{Operation, Result, Worker};
 
 const MEMBERS_MAX: usize = 7;
 const PRIMARY_PAUSE: Duration = Duration::from_millis(10);
@@ -44,7 +44,7 @@ impl Operation {
 
     /// Their names.
     pub fn removed_groups(&self) -> Vec<String> {
-        let directory = &self.worker.process().directory;
+        let directory = self.worker.directory();
         directory.groups().into_iter().filter(|&group| directory.is_removed(group)).map(GroupEntry::name_of).collect()
     }
 
@@ -60,15 +60,7 @@ impl Operation {
     }
 }
 
-impl Worker {
-    /// Those that may be given data; at least one.
-    pub(crate) async fn active_groups(&self) -> Result<Vec<GroupId>, Cause> {
-        let active = self.load_groups().await?.into_iter().filter(GroupEntry::takes_data);
-        Some(active.map(|group| group.id).collect::<Vec<_>>())
-            .filter(|groups| !groups.is_empty())
-            .ok_or_else(|| Cause::new(Code::ShardNotFound, "the cluster has no groups yet: add one with addShard"))
-    }
-
+impl Ddl {
     async fn add_group(&self, id: GroupId, addresses: Vec<String>, accepts_loss: bool) -> Result<(), Cause> {
         let (groups, name) = (SystemCollection::Groups, GroupEntry::name_of(id));
         let refuse = |message: String| Err(Cause::new(Code::IllegalOperation, message));
@@ -87,10 +79,10 @@ impl Worker {
                     return refuse(format!("group {name} already has the members {}", other.addresses.join(",")));
                 }
                 Some(other) if accepts_loss && self.adopt_successor(other).await? => {}
-                Some(_) if !accepts_loss && self.0.links.borrow().is_usurped(id) => return refuse(usurped(id)),
+                Some(_) if !accepts_loss && self.is_usurped(id) => return refuse(usurped(id)),
                 Some(other) if other.joining => return self.finish_joining(id).await,
                 Some(_) => return Ok(()),
-                None if self.process().directory.is_removed(id) => {
+                None if self.directory().is_removed(id) => {
                     return refuse(format!("group {name} has been removed, and a name is never used again"));
                 }
                 None => {
@@ -130,7 +122,7 @@ impl Worker {
         // Any group has what every group must: the receipts of writes that found no collection, and all that is published.
         // One that has been lost as well is asked last, and fails: its own members may yet come back.
         let elders = self.load_groups().await?.into_iter().filter(GroupEntry::takes_data);
-        if let Some(elder) = elders.min_by_key(|group| self.0.links.borrow().is_usurped(group.id)) {
+        if let Some(elder) = elders.min_by_key(|group| self.is_usurped(group.id)) {
             self.pass_on_all_sessions(elder.id, id).await?;
         }
         // A successor that has been listed meanwhile has been told none of this.
@@ -143,11 +135,11 @@ impl Worker {
     /// A listed group is needed until it is removed, so a wrong address must be caught before it is listed. Returns the
     /// incarnation of the group whose members are exactly these, in this order.
     async fn identify(&self, id: GroupId, given: &[String]) -> Result<GroupIncarnation, Cause> {
-        let mut deadline = self.now().instant + self.process().config.election_wait;
+        let mut deadline = self.now().instant + self.config().election_wait;
         loop {
             let (now, addresses) = (self.now().instant, self.current_addresses(id, given));
-            self.0.links.borrow_mut().add_group(now, id, &addresses);
-            let identities = self.0.links.borrow().identities(id);
+            self.dial(id, &addresses);
+            let identities = self.identities(id);
             check_identities(&identities, self.cluster()?)?;
             let silent =
                 identities.iter().position(|identity| identity.is_none_or(|it| it.group_incarnation.is_none()));
@@ -178,7 +170,7 @@ impl Worker {
 
     /// Known once the catalog has been read.
     pub(super) fn cluster(&self) -> Result<GroupIncarnation, Cause> {
-        self.process().group_incarnations.of(GroupId::CATALOG).ok_or_else(unexpected_reply)
+        self.group_incarnations().of(GroupId::CATALOG).ok_or_else(unexpected_reply)
     }
 
     async fn enrol(&self, id: GroupId) -> Result<(), Cause> {
@@ -224,7 +216,7 @@ impl Worker {
             } else if let Some(current) = entry.moves.handing_over().filter(|current| current.donor == lost.id)
                 // Or the turn may be the successor's own.
                 && self.load_groups().await?.iter().any(|it| (it.id, it.group_incarnation) == (lost.id, lost.group_incarnation))
-                && !self.0.links.borrow().is_usurped(current.recipient)
+                && !self.is_usurped(current.recipient)
             {
                 self.settle_turn_without_donor(&entry).await?;
             }

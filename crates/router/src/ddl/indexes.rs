@@ -6,11 +6,10 @@ use waybill_catalog::{CollectionEntry, IndexChoice};
 use waybill_document::{Code, IndexSpec, trusted};
 use waybill_protocol::{Document, IndexId, request};
 
-use super::unfinished;
-use crate::error::{Cause, is_outage};
-use crate::global::Builder;
-use crate::worker::Chore;
-use crate::{Operation, Result, Worker};
+use super::global::Builder;
+use super::{Chore, Ddl, unfinished};
+use crate::error::{Cause, Result, is_outage};
+use crate::operation::Operation;
 
 /// Far more than a collection may have. An index that exists may be listed again, and each is compared with all.
 const LISTED_MAX: usize = 1000;
@@ -55,7 +54,7 @@ impl Operation {
     }
 }
 
-impl Worker {
+impl Ddl {
     fn choose_droppable(&self, entry: &CollectionEntry, which: &IndexChoice) -> Result<Vec<IndexId>, Cause> {
         let chosen = entry.choose_indexes(which)?;
         // A restore replaces the index that sharding has made by the backup's own.

@@ -14,9 +14,9 @@ use waybill_catalog::{CollectionEntry, GroupEntry, LostRanges};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{CollectionId, Document};
 
-use crate::error::Cause;
-use crate::operation::perform;
-use crate::{Operation, Result, Worker};
+use super::Ddl;
+use crate::error::{Cause, Result};
+use crate::operation::{Operation, perform};
 
 const PREFIX: &str = "lost.";
 
@@ -46,7 +46,7 @@ impl Operation {
             let ids = rawdoc! { "$gt": format!("{PREFIX}{group}."), "$lt": format!("{PREFIX}{group}/") };
             let records =
                 self.worker.read_catalog(Counters, rawdoc! { "_id": ids, "loss": { "$lte": accepted } }).await?;
-            let (entries, mut losses) = (self.worker.list_entries(None).await?, Vec::new());
+            let (entries, mut losses) = (Ddl::of(&self.worker).list_entries(None).await?, Vec::new());
             for record in records {
                 let collection = trusted(&record).get_i64("collection")?;
                 if let Some(entry) = entries.iter().find(|it| i64::from(it.id.0) == collection && !it.is_temporary) {
@@ -79,12 +79,12 @@ impl Operation {
     /// Known once the catalog has been read.
     pub fn cluster_id(&self) -> Result<ObjectId, Cause> {
         let mut bytes = [0; 12];
-        bytes[4..].copy_from_slice(&self.worker.cluster()?.0.to_be_bytes());
+        bytes[4..].copy_from_slice(&Ddl::of(&self.worker).cluster()?.0.to_be_bytes());
         Ok(ObjectId::from_bytes(bytes))
     }
 }
 
-impl Worker {
+impl Ddl {
     /// For a lost group's entry, before its successor is listed.
     pub(super) async fn record_lost_ranges(&self, lost: &GroupEntry) -> Result<(), Cause> {
         self.record_ranges(lost, lost.losses + 1, |ranges| rawdoc! { "before": ranges }).await

@@ -4,48 +4,96 @@
 //! an intent, every later step is safe to repeat, and whoever meets the intent finishes it. Once its intent is stored, a
 //! command's answer comes from what the catalog says of that intent, and not from what now has the collection's name.
 
+mod closed_groups;
 mod collections;
+mod copies;
 mod databases;
 mod describe;
 mod eviction;
 mod forget;
+mod global;
 mod groups;
 mod indexes;
 mod lost_ranges;
+mod migration;
 mod names;
+mod output;
+mod permits;
 mod provisional;
 mod quota;
 mod ranges;
 mod rename;
+mod repair;
 mod tickets;
 mod views;
 
-pub use describe::{CollectionInfo, Contents, RangeInfo};
-pub(crate) use describe::{doomed_by, in_use, within};
-pub(crate) use forget::Forgetting;
-pub use groups::GroupInfo;
-pub use indexes::IndexesCreated;
-pub use lost_ranges::Loss;
-pub(crate) use provisional::IfProvisional;
-pub(crate) use quota::Quotas;
-pub use views::ViewChange;
-pub(crate) use views::{Renewals, check_not_view};
+use std::sync::Mutex;
 
+use bson::rawdoc;
+use waybill_catalog::{CollectionEntry, SystemCollection};
 use waybill_document::Code;
+use waybill_protocol::{CollectionId, IndexId, Term};
 
-use crate::error::Cause;
-use crate::operation::perform;
-use crate::{Operation, Result, Worker};
+pub use self::describe::{CollectionInfo, Contents, RangeInfo};
+pub(crate) use self::describe::{doomed_by, in_use, within};
+use self::forget::Forgetting;
+pub(crate) use self::global::IndexManager;
+pub use self::groups::GroupInfo;
+pub use self::indexes::IndexesCreated;
+pub use self::lost_ranges::Loss;
+pub use self::migration::BalancerSettings;
+use self::migration::Spacing;
+pub(crate) use self::migration::{MOVES_PER_GROUP, Survey, is_carried};
+use self::quota::Quotas;
+use self::views::Renewals;
+pub use self::views::ViewChange;
+use crate::error::{Cause, Result};
+use crate::handle::{handle, own_state};
+use crate::operation::{Operation, Operations, perform};
+use crate::runtime::Chores;
+
+handle! {
+    /// Changes to the catalog, and the moving of ranges.
+    Ddl after Operations
+}
+own_state!(Ddl in ddl);
+
+#[derive(Default)]
+pub(crate) struct Shared {
+    forgetting: Forgetting,
+    renewals: Renewals,
+    quotas: Quotas,
+    /// A term of the catalog's in whose era the groups have been given copies of all its entries.
+    copies_renewed_in: Mutex<Term>,
+}
+
+#[derive(Default)]
+pub(crate) struct Local {
+    spacing: Spacing,
+    chores: Chores<Chore>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Chore {
+    ForgetDropped,
+    RenewViewHolders,
+    RenewCopies,
+    BuildIndexes(CollectionId),
+    SettleProvisional(CollectionId),
+    Shard(CollectionId),
+    ReviewGlobalIndexes(CollectionId),
+    FillGlobalIndex(CollectionId, IndexId),
+}
 
 impl Operation {
     /// The change carries on if the client leaves, so that others seldom have to finish it.
     pub(crate) async fn change<T: 'static>(
         &mut self,
         name: &str,
-        change: impl AsyncFnOnce(&Worker, &str) -> Result<T, Cause> + 'static,
+        change: impl AsyncFnOnce(&Ddl, &str) -> Result<T, Cause> + 'static,
     ) -> Result<T> {
         self.read_only = false;
-        let (worker, name) = (self.worker.clone(), name.to_owned());
+        let (worker, name) = (Ddl::of(&self.worker), name.to_owned());
         perform!(self, self.worker.uninterrupted(async move { change(&worker, &name).await }))
     }
 }
@@ -53,4 +101,29 @@ impl Operation {
 /// For whatever stops a command after its intent is stored. That is no refusal, since any router may finish the change.
 fn unfinished(cause: Cause) -> Cause {
     Cause::new(Code::HostUnreachable, format!("the change was begun, and may yet take effect: {}", cause.message))
+}
+
+impl Ddl {
+    /// Whether `next` was stored: it is not if someone else changed the entry after the revision that it follows.
+    pub(crate) async fn store_entry(&self, next: &CollectionEntry) -> Result<bool, Cause> {
+        let collections = SystemCollection::Collections;
+        next.check_size()?;
+        if next.cuts_into_turn() || next.disturbs_moves() {
+            // An operator waits for this change, and whoever wanted the moves will go on, or try again.
+            if let Some(route) = self.load_route(&next.namespace).await? {
+                if next.disturbs_moves() {
+                    self.call_off_moves(route.entry(), &|_| true).await?;
+                } else {
+                    Box::pin(self.cut_turn_short(route.entry())).await?;
+                }
+            }
+            return Ok(false);
+        }
+        let filter = rawdoc! { "_id": next.namespace.as_str(), "revision": next.revision as i64 - 1 };
+        let stored = self.replace_in_catalog(collections, filter, next.to_document()).await?;
+        if stored {
+            self.cache_entry(next.clone()).await?;
+        }
+        Ok(stored)
+    }
 }

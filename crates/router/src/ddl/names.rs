@@ -7,13 +7,13 @@ use bson::{cstr, rawdoc};
 use waybill_catalog::{ADMIN_DATABASE, LOCAL_DATABASE, SystemCollection, check_unreserved, database_of, next_spelling};
 use waybill_document::{Code, trusted};
 
+use super::Ddl;
 use super::describe::{in_use, within};
-use crate::Worker;
 use crate::error::Cause;
 
 const MONGODB_DATABASES: [&str; 3] = [ADMIN_DATABASE, "config", LOCAL_DATABASE];
 
-impl Worker {
+impl Ddl {
     /// For a collection that is being made. An import may bring a reserved name back, but its database is the operator's
     /// choice, and so may be mistyped.
     pub(super) async fn admit_new_collection(&self, namespace: &str) -> Result<(), Cause> {

@@ -10,12 +10,11 @@ use bson::RawDocumentBuf;
 use futures::{StreamExt, TryStreamExt, stream};
 use waybill_catalog::{CollectionEntry, Stage};
 use waybill_document::Code;
-use waybill_protocol::{CollectionRef, GroupId, Occupancy, Probe, Term, Timestamp};
+use waybill_protocol::{CollectionRef, GroupId, Occupancy, Probe, Timestamp};
 
-use super::{in_use, within};
-use crate::Worker;
+use super::describe::{in_use, within};
+use super::{Chore, Ddl};
 use crate::error::Cause;
-use crate::worker::Chore;
 
 const PROBES_AT_ONCE: usize = 32;
 
@@ -30,7 +29,7 @@ pub(crate) enum IfProvisional {
     Evict,
 }
 
-impl Worker {
+impl Ddl {
     /// Has the entry follow its group's word. False if that is not final yet.
     pub(super) async fn settle_provisional(&self, entry: &CollectionEntry, evicts: bool) -> Result<bool, Cause> {
         let next = match self.probe_provisional(entry, evicts, self.floor()).await? {
@@ -38,7 +37,7 @@ impl Worker {
             Occupancy::Used | Occupancy::UsedLater => entry.confirmed(),
             Occupancy::Dropped | Occupancy::Closed => entry.begin_drop(),
         };
-        self.with_reserve().store_entry(&next).await.map(|_| true)
+        Self::of(&self.with_reserve()).store_entry(&next).await.map(|_| true)
     }
 
     pub(crate) fn tend_provisional(&self, entry: &CollectionEntry, evicts: bool) {
@@ -49,7 +48,7 @@ impl Worker {
     }
 
     /// The collections and views of one moment, without the provisional collections that did not exist then.
-    pub(crate) async fn list_existing(&self, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
+    pub(super) async fn list_existing(&self, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
         let filter = within(database, in_use());
         let mut entries = self.list_matching(filter.clone()).await?;
         if !self.settle_listed(&entries).await? {
@@ -59,7 +58,7 @@ impl Worker {
         // Those may have been used since they were listed. Others could be by the next listing, and so on without end,
         // so this one asks about a fixed time. A collection that is provisional then was unused when this began.
         let time = self.tick();
-        let _pin = self.process().pins.pin(time);
+        let _pin = self.pins().pin(time);
         self.list_existing_at(filter, time).await
     }
 
@@ -105,7 +104,7 @@ impl Worker {
             }
             match self.probe_provisional(entry, false, time).await? {
                 Occupancy::Unused | Occupancy::UsedLater => Ok(false),
-                Occupancy::Used => match self.with_reserve().store_entry(&entry.confirmed()).await {
+                Occupancy::Used => match Self::of(&self.with_reserve()).store_entry(&entry.confirmed()).await {
                     // It may have documents by the next time.
                     Err(cause) if cause.code == Code::OutOfDiskSpace => Ok(true),
                     stored => stored.map(|_| true),
@@ -139,10 +138,5 @@ impl Worker {
         time: Timestamp,
     ) -> Result<Occupancy, Cause> {
         Ok(self.probe_with_term(group, Probe { collection, evicts, time }).await?.0)
-    }
-
-    pub(super) async fn probe_with_term(&self, group: GroupId, probe: Probe) -> Result<(Occupancy, Term), Cause> {
-        self.find_groups(&[group]).await?;
-        self.call(group, probe, None).await
     }
 }

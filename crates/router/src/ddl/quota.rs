@@ -4,7 +4,8 @@
 //! a walk through the catalog, so a router then admits a part of the room that was left before it counts again.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use bson::rawdoc;
@@ -12,9 +13,10 @@ use waybill_catalog::{CollectionEntry, Stage, SystemCollection, database_of};
 use waybill_document::{Code, trusted};
 use waybill_protocol::Document;
 
+use super::Ddl;
 use crate::error::Cause;
+use crate::operation::{Operation, Operations};
 use crate::runtime::{DatabaseQueues, lock};
-use crate::{Operation, Worker};
 
 /// About 30,000 ordinary collections.
 const DATABASE_BYTES_MAX: usize = 128 << 20;
@@ -43,11 +45,11 @@ pub(super) struct Admitted(Option<(Arc<Quota>, usize)>);
 impl Operation {
     /// For a user whose rights are to particular databases. One who can make any number of them is not held back by it.
     pub fn hold_to_quota(&mut self) {
-        self.worker = self.worker.with_quota(true);
+        self.worker = Operations::of(&self.worker.with_quota(true));
     }
 }
 
-impl Worker {
+impl Ddl {
     pub(super) async fn admit_growth(
         &self,
         entry: &CollectionEntry,

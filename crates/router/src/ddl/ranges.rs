@@ -8,12 +8,10 @@ use waybill_catalog::{CollectionEntry, ComingKey, GroupEntry, Layout, RangeChoic
 use waybill_document::{Code, IndexSpec, trusted};
 use waybill_protocol::{Document, GroupId, MoveId};
 
-use super::unfinished;
-use crate::error::{Cause, is_outage};
-use crate::operation::perform;
-use crate::reshape::MOVES_PER_GROUP;
-use crate::worker::Chore;
-use crate::{Operation, Result, Worker};
+use super::migration::MOVES_PER_GROUP;
+use super::{Chore, Ddl, unfinished};
+use crate::error::{Cause, Result, is_outage};
+use crate::operation::{Operation, perform};
 
 /// A move that fails with one of these takes nothing from the success of the sharding that wanted it.
 const OVERTAKEN: [Code; 5] =
@@ -59,7 +57,7 @@ impl Operation {
     /// The name of the group that owns each shard key.
     pub async fn locate(&mut self, namespace: &str, keys: &[Document]) -> Result<Vec<String>> {
         perform!(self, async {
-            let route = self.worker.load_existing(namespace).await?;
+            let route = Ddl::of(&self.worker).load_existing(namespace).await?;
             let (mut owners, mut pacer) = (Vec::new(), self.worker.pacer());
             for key in keys {
                 pacer.pause_if_due().await;
@@ -70,7 +68,7 @@ impl Operation {
     }
 }
 
-impl Worker {
+impl Ddl {
     pub(crate) async fn split(&self, namespace: &str, points: &[Document]) -> Result<(), Cause> {
         while !self.store_entry(&self.load_existing(namespace).await?.entry().split(points)?).await? {}
         Ok(())
@@ -216,9 +214,10 @@ impl Worker {
         let index = entry.index_for_shard_key(&Layout::parse_shard_key(trusted(key))?, unique)?;
         let indexed = match (index, entry.builds().first()) {
             // The sharding has begun, so it is too late to refuse.
-            (Some(index), _) => {
-                self.with_quota(false).add_indexes(entry, &[IndexSpec::parse(trusted(&index.spec))?]).await.map(drop)
-            }
+            (Some(index), _) => Self::of(&self.with_quota(false))
+                .add_indexes(entry, &[IndexSpec::parse(trusted(&index.spec))?])
+                .await
+                .map(drop),
             (None, Some(build)) => self.finish_build(entry, build).await.map(drop),
             (None, None) => {
                 self.store_without_moves(entry, &entry.shard_in_place(trusted(key), groups)?).await.map(drop)

@@ -9,10 +9,11 @@ use waybill_catalog::{Arrival, CollectionEntry, Departure, Route, Stage, Standin
 use waybill_document::Code;
 use waybill_protocol::{GroupId, Timestamp};
 
+use super::provisional::IfProvisional;
 use super::tickets::Ticket;
-use super::{IfProvisional, unfinished};
-use crate::error::Cause;
-use crate::{Operation, Result, Worker};
+use super::{Ddl, unfinished};
+use crate::error::{Cause, Result};
+use crate::operation::Operation;
 
 /// Two renames that want each other's names cancel each other, so they try again at different times.
 const RETRY_PAUSE_MAX: Duration = Duration::from_millis(20);
@@ -37,9 +38,9 @@ impl Operation {
     }
 }
 
-impl Worker {
+impl Ddl {
     /// `check` may refuse the source, or the collection that would be replaced. It sees them as the rename finds them.
-    pub(crate) async fn rename_if(
+    pub(super) async fn rename_if(
         &self,
         from: &str,
         to: &str,

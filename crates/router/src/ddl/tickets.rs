@@ -7,12 +7,12 @@ use bson::rawdoc;
 use waybill_catalog::SystemCollection::Renames;
 use waybill_document::{Code, trusted};
 
-use crate::Worker;
+use super::Ddl;
 use crate::error::Cause;
 
 /// Leaves the catalog when it is dropped. If its router dies, `forget` removes it.
 pub(super) struct Ticket {
-    worker: Worker,
+    worker: Ddl,
     pub(super) number: i64,
 }
 
@@ -25,7 +25,7 @@ impl Ticket {
     }
 }
 
-impl Worker {
+impl Ddl {
     pub(super) async fn take_ticket(&self) -> Result<Ticket, Cause> {
         Ok(Ticket { worker: self.clone(), number: self.insert_numbered(Renames, rawdoc! { "marked": false }).await? })
     }
@@ -46,7 +46,7 @@ impl Worker {
 
 impl Drop for Ticket {
     fn drop(&mut self) {
-        let (worker, number) = (self.worker.under(None), self.number);
+        let (worker, number) = (Ddl::of(&self.worker.under(None)), self.number);
         self.worker.spawn(async move { drop(worker.remove_ticket(number).await) });
     }
 }

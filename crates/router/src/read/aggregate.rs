@@ -12,13 +12,14 @@ use waybill_document::{
 };
 use waybill_protocol::{Document, Query, Timestamp};
 
+use super::commands::Find;
+use super::cursor::{Batch, Batching};
 use super::freshness::Confinement;
-use super::pins::Pin;
 use super::results::{Found, Results, shared};
-use crate::error::{Cause, unexpected_reply};
-use crate::operation::{Scope, perform};
+use crate::error::{Cause, Result, unexpected_reply};
+use crate::operation::{Operation, Scope, perform};
 use crate::runtime::Pacer;
-use crate::{Batch, Batching, Find, Operation, Result};
+use crate::transaction::Pin;
 
 /// In place of a collection's name, for a pipeline that runs on a database.
 pub const NO_COLLECTION: &str = "$cmd.aggregate";
@@ -58,6 +59,11 @@ pub(super) struct Reader<'a> {
     pub(super) pacer: &'a mut Pacer,
     /// Present if `time` is fresh only for some searches.
     pub(super) confined: Option<&'a Confinement>,
+}
+
+/// `$out` makes a collection and renames it, so `ddl` implements this.
+pub(crate) trait WriteResults {
+    async fn write_results(&mut self, results: Aggregation, destination: Destination) -> Result<(), Cause>;
 }
 
 impl Operation {
@@ -180,7 +186,7 @@ impl Operation {
         confined: Option<Box<Confinement>>,
         hint: Option<Document>,
     ) -> Result<Aggregation, Cause> {
-        let pin = time.map(|time| (time, self.worker.process().pins.pin(time)));
+        let pin = time.map(|time| (time, self.worker.pins().pin(time)));
         self.read_time = time.or(self.snapshot()).unwrap_or_else(|| self.worker.cluster_time());
         let pacer = &mut self.worker.pacer();
         pipeline.open(&mut Reader { operation: self, time, hint, pacer, confined: confined.as_deref() }).await?;

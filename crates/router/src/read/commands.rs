@@ -9,11 +9,11 @@ use waybill_document::{
 };
 use waybill_protocol::{Document, Query, Yield};
 
+use super::cursor::{Batch, Batching};
 use super::results::{Found, Results, shared};
-use super::{Scan, ScanPlan};
-use crate::error::{Cause, Fault};
-use crate::operation::Scope;
-use crate::{Batch, Batching, Operation, Result};
+use super::scan::{Scan, ScanPlan};
+use crate::error::{Cause, Fault, Result};
+use crate::operation::{Operation, Scope};
 
 #[derive(Clone, Debug)]
 pub struct Find {

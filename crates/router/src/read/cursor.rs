@@ -10,19 +10,18 @@ use rustc_hash::FxHashSet;
 use waybill_document::Code;
 use waybill_protocol::{Attempt, Document, Instant, SessionId};
 
-use super::KeptSessions;
+use super::Reads;
+use super::keepalive::KeptSessions;
 use super::results::Results;
-use crate::commit::epochs::Epoch;
-use crate::error::Cause;
-use crate::operation::perform_noted;
-use crate::runtime::{Sharded, TimeLimit};
-use crate::{Advice, Config, Grounds, Operation, Owner, Result, Tenant, Worker};
+use crate::commit::Epoch;
+use crate::config::Config;
+use crate::error::{Advice, Cause, Result};
+use crate::operation::{Operation, perform_noted};
+use crate::routing::Owner;
+use crate::runtime::{Sharded, Tenant, TimeLimit};
+use crate::transaction::{CloseCursor, CursorId, Grounds, Transactions};
 
 const FIRST_BATCH_DOCUMENTS: u32 = 101;
-
-/// Always positive.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct CursorId(pub i64);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Batching {
@@ -58,7 +57,7 @@ struct Cursor {
 }
 
 /// Closes a cursor whose `getMore` ends in any way but putting it back, since some of its results are then lost.
-struct CheckedOut<'w>(&'w Worker, Option<CursorId>);
+struct CheckedOut<'w>(&'w Reads, Option<CursorId>);
 
 impl Batching {
     pub(super) fn first_size(&self) -> u32 {
@@ -97,7 +96,7 @@ impl Cursors {
         }
     }
 
-    pub(crate) fn kill_where(&self, is_ended: impl Fn(SessionId, &Grounds) -> bool) {
+    pub(super) fn kill_where(&self, is_ended: impl Fn(SessionId, &Grounds) -> bool) {
         for mut shard in self.0.shards() {
             shard.retain(|_, cursor| !cursor.session.is_some_and(|session| is_ended(session, &cursor.grounds)));
         }
@@ -126,7 +125,7 @@ impl Cursors {
     }
 }
 
-impl Worker {
+impl Reads {
     /// Whether there was such a cursor.
     pub fn kill_cursor(&self, cursor: CursorId) -> bool {
         self.process().cursors.0.shard(&cursor).remove(&cursor).is_some()
@@ -140,6 +139,31 @@ impl Worker {
     pub fn is_foreign_cursor(&self, cursor: CursorId, owner: &Owner) -> bool {
         let shard = self.process().cursors.0.shard(&cursor);
         shard.get(&cursor).is_some_and(|cursor| !cursor.session.is_some_and(|session| owner.owns(session)))
+    }
+
+    /// For `endSessions`: aborts their open transactions and closes their cursors.
+    pub fn end_sessions(&self, sessions: &[SessionId]) {
+        sessions.iter().for_each(|&id| self.abort_open_in(id, "its session was ended"));
+        let ended: FxHashSet<_> = sessions.iter().collect();
+        self.process().cursors.kill_where(|session, _| ended.contains(&session));
+    }
+
+    pub fn end_sessions_where(&self, is_ended: impl Fn(SessionId) -> bool) {
+        self.end_work_where("its session was killed", |session, _| is_ended(session));
+    }
+
+    /// Aborts open transactions and closes cursors.
+    pub(crate) fn end_work_where(&self, reason: &str, is_ended: impl Fn(SessionId, &Grounds) -> bool) {
+        self.abort_open_where(reason, &is_ended);
+        self.process().cursors.kill_where(is_ended);
+    }
+
+    pub(crate) fn rest_cursor_on(&self, id: CursorId, grounds: &Grounds) {
+        self.process().cursors.rest_on(id, grounds);
+    }
+
+    pub(crate) fn expire_cursors(&self) {
+        self.process().cursors.expire(self.now().instant, self.config(), &self.process().kept_sessions);
     }
 }
 
@@ -196,7 +220,7 @@ impl Operation {
         if batching.single_batch || results.is_exhausted() {
             return Ok(Batch { documents, cursor: None });
         }
-        self.worker.process().cursors.check_room(self.tenant, &self.worker.process().config)?;
+        self.worker.process().cursors.check_room(self.tenant, self.worker.config())?;
         results.put_aside(&self.share())?;
         let cursor = Cursor {
             namespace: namespace.to_owned(),
@@ -278,5 +302,11 @@ impl Drop for CheckedOut<'_> {
         if let Some(id) = self.1 {
             self.0.kill_cursor(id);
         }
+    }
+}
+
+impl CloseCursor for Transactions {
+    fn close_cursor(&self, cursor: CursorId) {
+        Reads::of(self).kill_cursor(cursor);
     }
 }

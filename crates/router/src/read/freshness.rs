@@ -24,9 +24,9 @@ use waybill_document::{Code, Pipeline, Sorter, trusted};
 use waybill_protocol::{Document, GroupId, Query, Read, ReadTime, Timestamp, Yield};
 
 use super::aggregate::{Reader, Start};
-use super::shared;
-use crate::Operation;
+use super::results::shared;
 use crate::error::{Cause, Fault, is_outage};
+use crate::operation::Operation;
 
 /// Trial runs double the work, which a cluster that is merely busy could do without.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -124,13 +124,13 @@ impl Operation {
         parse: &dyn Fn() -> Result<Pipeline, Cause>,
         hint: &Option<Document>,
     ) -> Option<Result<Start, Cause>> {
-        let is_any_down = self.worker.0.links.borrow().any_troubled();
+        let is_any_down = self.worker.any_troubled();
         self.worker.sleep(if is_any_down { PATIENCE_IN_OUTAGE } else { PATIENCE }).await;
         let mut has_room = true;
         loop {
             let confinement = Confinement { answers: answers.borrow().clone(), refused: Cell::default() };
             let time = confinement.time();
-            let (_pin, pacer) = (self.worker.process().pins.pin(time), &mut self.worker.pacer());
+            let (_pin, pacer) = (self.worker.pins().pin(time), &mut self.worker.pacer());
             let (hint, confined) = (hint.clone(), Some(&confinement));
             let reader = Reader { operation: self, time: Some(time), hint, pacer, confined };
             let ran = async { run_to_end(parse()?, reader, has_room).await }.await;
@@ -143,7 +143,7 @@ impl Operation {
                 Err(cause) if is_short_of_room(cause.code) => return None,
                 // The last run can fail where waiting would not. That risk is not taken for a group that is only busy.
                 Ok(_) if !has_room => {
-                    let is_down = |group| self.worker.0.links.borrow().is_troubled(group);
+                    let is_down = |group| self.worker.is_troubled(group);
                     let lacks_only_the_down = || confinement.answers.awaited().all(is_down);
                     let has_more = |now: &Answers| now.awaited().count() < confinement.answers.awaited().count();
                     self.await_answers(answers, |now| lacks_only_the_down() || has_more(now)).await?;

@@ -7,7 +7,8 @@
 //! While the catalog is away, a router holds its refreshes back, and one that cannot look presumes that there are some.
 
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bson::{Binary, RawArrayBuf, RawBsonRef, RawDocumentBuf, Uuid, rawdoc};
@@ -16,10 +17,10 @@ use waybill_catalog::SystemCollection::Bulletins;
 use waybill_document::trusted;
 use waybill_protocol::{Document, GroupId, Instant, SessionId};
 
-use crate::error::{Cause, is_outage};
+use super::{Chore, Reads};
+use crate::config::Config;
+use crate::error::{Cause, Result, is_outage};
 use crate::runtime::{Sharded, lock};
-use crate::worker::Chore;
-use crate::{Config, Result, Worker};
 
 /// How often a router looks at its list, within a session's idle limit.
 const LOOKS_PER_LIMIT: u32 = 30;
@@ -39,7 +40,7 @@ pub(crate) struct KeptSessions {
 }
 
 impl KeptSessions {
-    pub(crate) fn note_use(&self, session: SessionId, now: Instant) {
+    pub(super) fn note_use(&self, session: SessionId, now: Instant) {
         if self.is_any.load(Relaxed)
             && let Some(used) = self.last_used.shard(&session).get_mut(&session)
         {
@@ -78,7 +79,7 @@ impl KeptSessions {
     }
 }
 
-impl Worker {
+impl Reads {
     /// `refreshSessions`.
     pub async fn refresh_sessions(&self, sessions: &[SessionId], time_limit: Option<Duration>) -> Result<()> {
         let now = self.now().instant;
@@ -120,7 +121,7 @@ impl Worker {
         let mut due = lock(&kept.look_due);
         let looks = kept.is_any.load(Relaxed) || kept.is_listed.load(Relaxed);
         if now >= *due && (looks || !lock(&kept.held_back).is_empty()) {
-            *due = now + look_interval(&self.process().config);
+            *due = now + look_interval(self.config());
             self.start_chore(Chore::LookForRefreshes, async |worker| worker.exchange_refreshes().await);
         }
     }
@@ -147,7 +148,7 @@ impl Worker {
             return Ok(());
         }
         if !kept.is_listed.swap(true, Relaxed) {
-            let limit = self.process().config.session_idle_limit.as_secs() as i64;
+            let limit = self.config().session_idle_limit.as_secs() as i64;
             while self.delete_from_catalog(Bulletins, of_dead_router(seconds - limit)).await? {}
         }
         let list = self.read_catalog(Bulletins, own()).await?;
@@ -161,7 +162,7 @@ impl Worker {
     }
 
     fn list_id(&self) -> String {
-        format!("sessions.{}", self.router().id().0)
+        format!("sessions.{}", self.router_id().0)
     }
 }
 

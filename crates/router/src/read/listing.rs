@@ -4,10 +4,10 @@ use bson::RawDocumentBuf;
 use waybill_document::{Reservation, Resources};
 
 use super::buffer::Buffer;
+use super::cursor::{Batch, Batching};
 use super::results::{Results, shared};
-use super::{Batch, Batching};
-use crate::error::Cause;
-use crate::{Operation, Result};
+use crate::error::{Cause, Result};
+use crate::operation::Operation;
 
 /// A longer list goes to the disk, if there is one.
 const IN_MEMORY_BYTES_MAX: usize = 8 << 20;

@@ -16,9 +16,9 @@ use waybill_catalog::Route;
 use waybill_document::{Filter, trusted};
 use waybill_protocol::{GroupId, LocationHint, LocationHintKey, request};
 
-use super::ScanPlan;
-use crate::operation::Scope;
-use crate::{Operation, Worker};
+use super::Reads;
+use super::scan::ScanPlan;
+use crate::operation::{Operation, Scope};
 
 /// A read must not wait out the election of a group that has only a guess to offer.
 const INDEX_SHARD_PATIENCE: Duration = Duration::from_millis(50);
@@ -27,29 +27,29 @@ impl Operation {
     /// If the plan is such a lookup, and there are enough `targets` to be worth another round trip.
     pub(super) fn lookup_key(&self, route: &Route, plan: &ScanPlan, targets: usize) -> Option<LocationHintKey> {
         let wants_any_one = plan.limit == Some(1) && plan.query.sort.is_none() && matches!(self.scope, Scope::Plain);
-        if !wants_any_one || targets < self.worker.process().config.location_hints_from_groups {
+        if !wants_any_one || targets < self.worker.config().location_hints_from_groups {
             return None;
         }
         route.lookup_fields().key_in(&Filter::parse(trusted(&plan.query.filter)).ok()?)
     }
 }
 
-impl Worker {
+impl Reads {
     pub(super) async fn whereabouts(&self, route: &Route, key: LocationHintKey) -> Option<GroupId> {
         let (index_shard, now) = (route.index_shard_of(key), self.now().instant);
         // Not merely silent: that would turn one group's brief stall into reads of every group.
-        self.0.links.borrow().serving_term(index_shard)?;
+        self.serving_term(index_shard)?;
         let asked = pin!(self.call(index_shard, request::Whereabouts(key), None));
         self.until(now + INDEX_SHARD_PATIENCE, asked).await?.ok()?
     }
 
     pub(super) fn report_location_hint(&self, route: &Route, key: LocationHintKey, group: GroupId) {
-        self.0.links.borrow_mut().report_location_hint(route.index_shard_of(key), LocationHint { key, group });
+        self.tell_location_hint(route.index_shard_of(key), LocationHint { key, group });
     }
 
     /// As it is sent, since nothing is harmed if it then fails.
     pub(crate) fn report_insert(&self, route: &Route, document: &RawDocument, group: GroupId) {
-        if route.groups().len() >= self.process().config.location_hints_from_groups {
+        if route.groups().len() >= self.config().location_hints_from_groups {
             route.lookup_fields().keys_of(document).for_each(|key| self.report_location_hint(route, key, group));
         }
     }

@@ -33,21 +33,69 @@ mod freshness;
 mod keepalive;
 mod listing;
 mod lookup;
-mod pins;
+mod misses;
+mod narrow;
 mod results;
 mod scan;
-mod snapshot;
+mod stored;
 mod trim;
 mod views;
 
-pub(crate) use aggregate::Aggregation;
-pub use aggregate::NO_COLLECTION;
-pub use commands::Find;
-pub(crate) use cursor::Cursors;
-pub use cursor::{Batch, Batching, CursorId};
-pub(crate) use keepalive::KeptSessions;
-pub use listing::Listing;
-pub(crate) use pins::Pins;
-pub(crate) use results::shared;
-pub(crate) use scan::{Scan, ScanPlan};
-pub use snapshot::{SnapshotListing, SnapshotPage};
+use waybill_protocol::SessionId;
+
+pub use self::aggregate::NO_COLLECTION;
+pub(crate) use self::aggregate::{Aggregation, WriteResults};
+pub use self::commands::Find;
+use self::cursor::Cursors;
+pub use self::cursor::{Batch, Batching};
+use self::keepalive::KeptSessions;
+pub use self::listing::Listing;
+use self::misses::Misses;
+pub(crate) use self::results::shared;
+pub(crate) use self::scan::{Scan, ScanPlan};
+pub(crate) use self::stored::whole;
+use crate::handle::{handle, own_state};
+use crate::replays::Replays;
+use crate::runtime::Chores;
+use crate::stats::{Counter, Stats};
+
+handle! {
+    /// Cursors, and what scans have learnt.
+    Reads after Replays
+}
+own_state!(Reads in read);
+
+#[derive(Default)]
+pub(crate) struct Shared {
+    cursors: Cursors,
+    kept_sessions: KeptSessions,
+    misses: Misses,
+    narrowed: Counter,
+    not_narrowed: Counter,
+    read_again: Counter,
+}
+
+#[derive(Default)]
+pub(crate) struct Local {
+    chores: Chores<Chore>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Chore {
+    LookForRefreshes,
+}
+
+impl Shared {
+    pub(crate) fn report(&self, stats: &mut Stats) {
+        stats.open_cursors = self.cursors.count();
+        stats.reads_narrowed = self.narrowed.get();
+        stats.reads_not_narrowed = self.not_narrowed.get();
+        stats.pages_read_again = self.read_again.get();
+    }
+}
+
+impl Reads {
+    pub(crate) fn note_session_use(&self, session: SessionId) {
+        self.process().kept_sessions.note_use(session, self.now().instant);
+    }
+}

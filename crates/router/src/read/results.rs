@@ -7,8 +7,8 @@ use waybill_protocol::Document;
 use super::aggregate::Aggregation;
 use super::buffer::Buffer;
 use super::scan::{Next, Scan};
-use crate::Operation;
 use crate::error::Cause;
+use crate::operation::Operation;
 use crate::runtime::Pacer;
 
 /// A document's type and index in the reply's array.

@@ -18,14 +18,13 @@ use waybill_protocol::{Document, GroupId, LocationHintKey, Page, Query, Read, Re
 
 use self::stranded::Asks;
 use super::buffer::Buffer;
-use super::pins::Pin;
-use super::{shared, trim};
-use crate::Operation;
+use super::narrow::{Candidates, Narrowing};
+use super::results::shared;
+use super::trim;
 use crate::error::{Cause, Fault};
-use crate::global::{Candidates, Narrowing};
-use crate::memory::Loan;
+use crate::operation::{Loan, Operation};
 use crate::routing::OR_MOVED_TOO_OFTEN;
-use crate::transaction::Limit;
+use crate::transaction::{Limit, Pin};
 
 const PAGE_DOCUMENTS: u32 = 1000;
 const FILTER_BYTES_PER_DOCUMENT: usize = 64;
@@ -123,7 +122,7 @@ impl Scan {
         if self.streams.iter().any(|stream| stream.group != GroupId::CATALOG) {
             return operation.check_epoch(self.time);
         }
-        operation.worker.process().epochs.note_catalog_time(self.time);
+        operation.worker.epochs().note_catalog_time(self.time);
         Ok(())
     }
 
@@ -240,7 +239,7 @@ impl Scan {
         let mut scan = Self::new(route, plan, targets)?;
         let time = first_time(operation);
         if targets.len() > 1 {
-            scan.share_out(time, operation.worker.process().config.trim_margin);
+            scan.share_out(time, operation.worker.config().trim_margin);
         }
         let mut pages = match operation.transaction() {
             Some(_) => Box::pin(scan.first_pages_in_transaction(operation)).await?,
@@ -274,7 +273,7 @@ impl Scan {
         self.streams.iter_mut().zip(pages).for_each(|(stream, page)| stream.take(page));
         operation.read_time = self.time;
         if self.streams.iter().any(|stream| stream.resume.is_some()) {
-            self._pin = Some(operation.worker.process().pins.pin(self.time));
+            self._pin = Some(operation.worker.pins().pin(self.time));
         }
         if self.streams.iter().any(|stream| !stream.ordered) {
             Box::pin(self.sort_unordered(operation)).await?;

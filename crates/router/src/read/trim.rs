@@ -12,7 +12,7 @@ use std::collections::BinaryHeap;
 use waybill_document::{Sort, trusted};
 use waybill_protocol::{Page, Yield};
 
-use super::ScanPlan;
+use super::scan::ScanPlan;
 use crate::error::Cause;
 
 /// How many rows to ask each group for, if that is fewer than usual. Matches that are spread at random give each a

@@ -11,10 +11,12 @@ use waybill_catalog::Route;
 use waybill_document::{Code, field, trusted};
 use waybill_protocol::{Document, Query};
 
+use super::commands::Find;
+use super::cursor::{Batch, Batching};
 use super::results::shared;
 use crate::error::Cause;
+use crate::operation::Operation;
 use crate::routing::replaced;
-use crate::{Batch, Batching, Find, Operation};
 
 impl Operation {
     pub(super) async fn aggregate_view(
@@ -42,7 +44,7 @@ impl Operation {
         let started = started?;
         // It has only now found its time. Nothing has been shown or written, so it can start again.
         if self.snapshot().is_none() {
-            let _pin = self.worker.process().pins.pin(self.read_time);
+            let _pin = self.worker.pins().pin(self.read_time);
             if !self.worker.has_held_until(&resolved, self.read_time).await? {
                 return Err(replaced(namespace));
             }

@@ -7,53 +7,18 @@
 //! asks some group for that count before it reports an earlier commit, so one that is cut off from the catalog learns of it too.
 
 use bson::{RawArrayBuf, rawdoc};
-use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
 use waybill_document::trusted;
-use waybill_protocol::{Document, GroupId, Outcomes, encode, request};
+use waybill_protocol::{Document, GroupId, Outcomes, request};
 
-use crate::error::{Cause, unexpected_reply};
-use crate::operation::perform;
-use crate::replays::outcomes::{
-    INHERITED_PER_PAGE, OUTCOMES, Place, WRITES_IN_FLIGHT_MAX, as_kept, block_to_document, blocks_in, named,
-    session_prefix,
-};
-use crate::{Inquiry, Operation, Result, Status, Worker};
+use super::Replays;
+use super::outcomes::{Inquiry, OUTCOMES, as_kept, block_to_document, blocks_in, named, session_prefix};
+use crate::commit::Status;
+use crate::error::{Cause, Result, unexpected_reply};
 
 /// Any one of them knows the count. With three, an election that nobody has noticed yet costs no time.
 const GROUPS_ASKED: usize = 3;
 
-impl Operation {
-    /// Marks one page of what has committed here and is not in `backup`, whose own outcomes must have been restored with that
-    /// name in their field `backup`. Returns where to go on. It may be repeated.
-    pub async fn mark_erased_outcomes(&mut self, backup: &str, resume: Option<Bytes>) -> Result<Option<Bytes>> {
-        self.read_only = false;
-        perform!(self, async {
-            let worker = &self.worker;
-            let (listed, next) = match Place::from_resume(resume)? {
-                Place::Group(group, resume) => {
-                    let (listed, next) = self.list_in_group(group, resume, None).await?;
-                    (listed, next.or(Some(Place::Inherited(String::new()))))
-                }
-                Place::Lost(_) => return Err(Place::refusal()),
-                Place::Inherited(after) => {
-                    let filter = rawdoc! { "_id": { "$gt": after }, "certain": true, "backup": { "$ne": backup } };
-                    let page = worker.read_catalog_page(OUTCOMES, filter, INHERITED_PER_PAGE).await?;
-                    let last = page.last().map(|last| trusted(last).get_str("_id")).transpose()?.map(str::to_owned);
-                    (page, last.map(Place::Inherited))
-                }
-            };
-            let marks = stream::iter(&listed).map(|listing| worker.mark_erased(listing, backup));
-            marks.buffer_unordered(WRITES_IN_FLIGHT_MAX).try_collect::<()>().await?;
-            if next.is_none() {
-                worker.announce_erasure().await?;
-            }
-            Ok(next.map(|place| encode(&place).into()))
-        })
-    }
-}
-
-impl Worker {
+impl Replays {
     /// For an ID that has committed here. It fails if a restore may have erased its writes.
     pub async fn confirm_commit(&self, inquiry: &Inquiry) -> Result<Status> {
         let confirm = async {
@@ -73,11 +38,11 @@ impl Worker {
         self.count_of_restores(group, batches).await.map(drop)
     }
 
-    async fn mark_erased(&self, listing: &Document, backup: &str) -> Result<(), Cause> {
+    pub(crate) async fn mark_erased(&self, listing: &Document, backup: &str) -> Result<(), Cause> {
         let blocks = blocks_in(listing)?;
         let Some(session) = blocks.first().map(|block| block.session) else { return Ok(()) };
         // The catalog's group keeps a removed group's ledger under other names, which the backup may be too early to have.
-        let directory = &self.process().directory;
+        let directory = self.directory();
         let removed = directory.groups().into_iter().filter(|&group| directory.is_removed(group));
         let mut restored = Vec::new();
         for name in removed.map(Some).chain([None]).map(|index_shard| as_kept(session, index_shard)) {
@@ -98,26 +63,13 @@ impl Worker {
         Ok(())
     }
 
-    /// A group that is listed too late to be told is given the count by the catalog's, which is told first.
-    async fn announce_erasure(&self) -> Result<(), Cause> {
-        // The backup may be another cluster's, and then does not say how this one names the sessions that have been marked.
-        for document in self.describe_naming().await? {
-            self.insert_in_catalog(OUTCOMES, trusted(&document).to_owned()).await?;
-        }
-        self.count_restored_batch().await?;
-        self.learn_of_restores().await?;
-        let batches = self.count_of_restores(GroupId::CATALOG, self.restored_batches()).await?;
-        let groups = Vec::from_iter(self.load_groups().await?.iter().map(|group| group.id));
-        self.call_each(&groups, |_| request::Restores(batches)).all().await
-    }
-
-    async fn count_of_restores(&self, group: GroupId, at_least: u64) -> Result<u64, Cause> {
+    pub(crate) async fn count_of_restores(&self, group: GroupId, at_least: u64) -> Result<u64, Cause> {
         self.call(group, request::Restores(at_least), None).await
     }
 
     /// Zero if there has been none.
     async fn batches_at_last_erasure(&self) -> Result<u64, Cause> {
-        let directory = &self.process().directory;
+        let directory = self.directory();
         loop {
             let mut groups = Vec::from_iter(directory.groups().into_iter().chain([GroupId::CATALOG]));
             groups.sort_by_cached_key(|&group| (directory.is_removed(group) || self.is_silent(group), self.random()));

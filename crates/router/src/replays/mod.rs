@@ -9,35 +9,50 @@
 
 mod erasure;
 mod highest;
-pub(crate) mod outcomes;
+mod outcomes;
 
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use bson::rawdoc;
-use waybill_catalog::SystemCollection::Counters;
-use waybill_document::trusted;
-use waybill_protocol::{Instant, Outcomes, StatementResult, TransactionId};
+use waybill_protocol::{Instant, Outcomes, TransactionId};
 
 use self::highest::Highest;
+pub use self::outcomes::Inquiry;
+use self::outcomes::Naming;
+pub(crate) use self::outcomes::{
+    INHERITED_PER_PAGE, OUTCOMES, UNKNOWN, WRITES_IN_FLIGHT_MAX, binary, block_to_document, named, session_prefix,
+    user_prefix,
+};
 use crate::error::Cause;
-use crate::replays::outcomes::Naming;
-use crate::runtime::lock;
-use crate::{Operation, Worker};
+use crate::handle::{handle, own_state};
+use crate::runtime::{Chores, lock};
+use crate::transaction::Transactions;
 
-const COUNTER: &str = "restoredBatches";
-/// A try reads all the restored outcomes from the catalog.
-const RETRY_AFTER: Duration = Duration::from_secs(60);
+handle! {
+    /// What the backups that have been restored here say of IDs.
+    Replays after Transactions
+}
+own_state!(Replays in replays);
 
 #[derive(Default)]
-pub(crate) struct Restored {
-    /// The latest count that this router has read.
-    batches: AtomicU64,
+pub(crate) struct Shared {
     summary: Mutex<Arc<Summary>>,
     /// Held by the one worker that is making a summary.
     summarizing: futures::lock::Mutex<()>,
 }
+
+#[derive(Default)]
+pub(crate) struct Local {
+    chores: Chores<Chore>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Chore {
+    Summarize,
+}
+
+/// A try reads all the restored outcomes from the catalog.
+const RETRY_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 struct Summary {
@@ -49,11 +64,11 @@ struct Summary {
     retry_at: Option<Instant>,
 }
 
-impl Worker {
+impl Replays {
     /// For an ID as its client gave it. If not, it is in no backup that this router knows to have been restored.
     pub fn may_be_restored(&self, given: TransactionId) -> bool {
-        let restored = &self.process().restored;
-        let batches = restored.batches.load(SeqCst);
+        let restored = self.process();
+        let batches = self.restored_batches();
         if batches == 0 {
             return false;
         }
@@ -63,37 +78,18 @@ impl Worker {
         names.any(|name| highest.of(name.with_tag(0)).map_or(true, |highest| Some(given.number) <= highest))
     }
 
-    pub(crate) async fn count_restored_batch(&self) -> Result<(), Cause> {
-        self.upsert_in_catalog(Counters, rawdoc! { "_id": COUNTER }, rawdoc! { "$inc": { "count": 1_i64 } }).await
-    }
-
-    pub(crate) async fn learn_of_restores(&self) -> Result<(), Cause> {
-        if let Some(counter) = self.read_catalog(Counters, rawdoc! { "_id": COUNTER }).await?.first() {
-            self.note_restored_batches(trusted(counter).get_i64("count")? as u64);
-        }
-        Ok(())
-    }
-
-    pub(crate) fn restored_batches(&self) -> u64 {
-        self.process().restored.batches.load(SeqCst)
-    }
-
-    pub(crate) fn note_restored_batches(&self, count: u64) {
-        self.process().restored.batches.fetch_max(count, SeqCst);
-    }
-
     /// Does nothing if the summary is up to date.
-    pub(crate) async fn summarize_restores(&self) -> Result<(), Cause> {
-        let restored = &self.process().restored;
+    async fn summarize_restores(&self) -> Result<(), Cause> {
+        let restored = self.process();
         let Some(_alone) = restored.summarizing.try_lock() else { return Ok(()) };
         self.learn_of_restores().await?;
-        let batches = restored.batches.load(SeqCst);
+        let batches = self.restored_batches();
         let is_due =
             |last: &Summary| last.batches < batches || last.retry_at.is_some_and(|at| at <= self.now().instant);
         if is_due(&lock(&restored.summary)) {
             // It is of no more use, and its file may take the room that the next one needs.
             *lock(&restored.summary) = Arc::default();
-            let (namings, config) = (self.namings().await?, &self.process().config);
+            let (namings, config) = (self.namings().await?, self.config());
             let mut highest = Some(Highest::new(config.restored_sessions_in_memory, config.resources.clone()));
             let note = |block: Outcomes| {
                 if let Some(number) = block.highest() {
@@ -106,27 +102,8 @@ impl Worker {
         }
         Ok(())
     }
-}
 
-impl Operation {
-    pub(crate) fn may_be_replay(&self) -> bool {
-        self.given_id.is_some_and(|given| self.worker.may_be_restored(given))
-    }
-
-    /// For receipts that were found by a name which may have no collection now, and so has not made this router read the count.
-    pub(crate) async fn refuse_erased(&self, receipts: &[StatementResult]) -> Result<(), Cause> {
-        if self.given_id.is_some() && receipts.iter().any(|it| matches!(it, StatementResult::Done { .. })) {
-            Box::pin(self.worker.learn_of_restores()).await?;
-            self.refuse_replay().await?;
-        }
-        Ok(())
-    }
-
-    /// Call it after reading the entry of the collection that is to be written.
-    pub(crate) async fn refuse_replay(&self) -> Result<(), Cause> {
-        match self.given_id.filter(|_| self.may_be_replay()) {
-            Some(given) => Box::pin(self.worker.check_unreached(given)).await,
-            None => Ok(()),
-        }
+    pub(crate) fn keep_summary_current(&self) {
+        self.start_chore(Chore::Summarize, async |worker| worker.summarize_restores().await);
     }
 }

@@ -18,23 +18,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 
 use bson::spec::BinarySubtype;
-use bson::{Binary, RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, rawdoc};
+use bson::{Binary, RawBsonRef, RawDocument, RawDocumentBuf, rawdoc};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
 use waybill_catalog::{SystemCollection, UserName};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{
-    Document, GroupId, Outcomes, ReadTime, SessionId, Timestamp, TransactionId, decode, encode, request,
-};
+use waybill_protocol::{Document, GroupId, Outcomes, SessionId, TransactionId};
 
-use crate::access::Signer;
-use crate::error::{Cause, unexpected_reply};
-use crate::operation::perform;
-use crate::{Operation, RecoveryToken, Result, SnapshotPage, Sought, Status, Worker};
+use super::Replays;
+use crate::commit::{RecoveryToken, Sought, Status};
+use crate::error::{Cause, Result, unexpected_reply};
+use crate::routing::Signer;
 
 pub(crate) const OUTCOMES: SystemCollection = SystemCollection::Outcomes;
-const UNKNOWN: &str = "unknown";
+pub(crate) const UNKNOWN: &str = "unknown";
 pub(crate) const INHERITED_PER_PAGE: u64 = 100;
 pub(crate) const WRITES_IN_FLIGHT_MAX: usize = 32;
 
@@ -55,17 +51,6 @@ pub(crate) struct Naming {
     removed: Vec<GroupId>,
 }
 
-/// Where a listing goes on.
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Place {
-    /// The catalog's group comes last, since it takes over the ledger of any that is removed meanwhile.
-    Group(GroupId, Option<Bytes>),
-    /// Among the old numbers of lost groups.
-    Lost(Option<i64>),
-    /// After this `_id`, among the outcomes that were restored here.
-    Inherited(String),
-}
-
 /// What the listings say of one number of one session.
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Finding {
@@ -77,16 +62,6 @@ enum Finding {
     Certain,
     /// It had committed, and then the backup of this name was restored over it.
     Erased(String),
-}
-
-impl Place {
-    pub(crate) fn from_resume(resume: Option<Bytes>) -> Result<Self, Cause> {
-        resume.map_or(Ok(Self::Group(GroupId(0), None)), |bytes| decode(&bytes).map_err(|_| Self::refusal()))
-    }
-
-    pub(crate) fn refusal() -> Cause {
-        Cause::new(Code::BadValue, "'resume' must be as an earlier reply gave it")
-    }
 }
 
 impl Finding {
@@ -102,99 +77,7 @@ impl Finding {
     }
 }
 
-impl Operation {
-    /// Lists what is certain or, at a snapshot, what is possible and all that is needed to read both.
-    pub async fn list_outcomes(&mut self, resume: Option<Bytes>) -> Result<SnapshotPage> {
-        perform!(self, async {
-            let (time, worker) = (self.snapshot_time().ok(), &self.worker);
-            let (documents, next) = match Place::from_resume(resume)? {
-                Place::Group(group, resume) => self.list_in_group(group, resume, time).await?,
-                Place::Lost(after) => match worker.list_loss_watermarks(after).await? {
-                    Some((highest, last)) => (describe_lost(highest), Some(Place::Lost(Some(last)))),
-                    None => (Vec::new(), Some(Place::Inherited(String::new()))),
-                },
-                Place::Inherited(after) => {
-                    let filter = rawdoc! { "_id": { "$gt": after } };
-                    let page = worker.read_catalog_page(OUTCOMES, filter, INHERITED_PER_PAGE).await?;
-                    match page.last().map(|last| trusted(last).get_str("_id")).transpose()?.map(str::to_owned) {
-                        Some(last) => (page, Some(Place::Inherited(last))),
-                        None => (worker.describe_naming().await?, None),
-                    }
-                }
-            };
-            Ok(SnapshotPage { documents, resume: next.map(|place| encode(&place).into()) })
-        })
-    }
-
-    /// Keeps documents that `list_outcomes` gave. It may be repeated.
-    pub async fn restore_outcomes(&mut self, documents: Vec<Document>) -> Result<()> {
-        self.read_only = false;
-        perform!(self, async {
-            // One that is there already must come to name this backup.
-            let keep = async |document: &Document| {
-                let filter = rawdoc! { "_id": trusted(document).get_str("_id")? };
-                self.worker.upsert_in_catalog(OUTCOMES, filter, trusted(document).to_owned()).await
-            };
-            stream::iter(&documents).map(keep).buffer_unordered(WRITES_IN_FLIGHT_MAX).try_collect::<()>().await?;
-            self.worker.count_restored_batch().await
-        })
-    }
-
-    /// Whether data has been restored here without its outcomes, and someone may still ask about them.
-    pub async fn set_outcomes_unknown(&mut self, are_unknown: bool) -> Result<()> {
-        self.read_only = false;
-        let marker = rawdoc! { "_id": UNKNOWN };
-        perform!(self, async {
-            match are_unknown {
-                true => self.worker.insert_in_catalog(OUTCOMES, marker).await.map(drop),
-                false => self.worker.delete_from_catalog(OUTCOMES, marker).await.map(drop),
-            }
-        })
-    }
-
-    /// From the first group that is left, of `from` and those after it.
-    pub(crate) async fn list_in_group(
-        &self,
-        from: GroupId,
-        resume: Option<Bytes>,
-        time: Option<Timestamp>,
-    ) -> Result<(Vec<Document>, Option<Place>), Cause> {
-        loop {
-            let mut groups = self.worker.load_groups().await?.into_iter().map(|group| group.id);
-            let group = groups.find(|&group| group >= from).unwrap_or(GroupId::CATALOG);
-            let page = self.ask_for_outcomes(group, resume.clone().filter(|_| group == from), time).await;
-            if page.is_err() && self.worker.process().directory.is_removed(group) {
-                continue;
-            }
-            let (blocks, resume) = page?;
-            let next = match resume {
-                Some(_) => Some(Place::Group(group, resume)),
-                None if group != GroupId::CATALOG => Some(Place::Group(GroupId(group.0 + 1), None)),
-                None => time.map(|_| Place::Lost(None)),
-            };
-            let describe = |blocks: &[Outcomes]| {
-                let listed: RawArrayBuf = blocks.iter().map(block_to_document).collect();
-                named(&session_prefix(blocks[0].session), &rawdoc! { "certain": time.is_none(), "blocks": listed })
-            };
-            return Ok((blocks.chunk_by(|a, b| a.session == b.session).map(describe).collect(), next));
-        }
-    }
-
-    async fn ask_for_outcomes(
-        &self,
-        group: GroupId,
-        resume: Option<Bytes>,
-        time: Option<Timestamp>,
-    ) -> Result<(Vec<Outcomes>, Option<Bytes>), Cause> {
-        if let Some(time) = time.filter(|_| resume.is_none()) {
-            // Whatever it prepares after this read commits at a later time.
-            self.read_nothing(group, ReadTime::At(time)).await?;
-        }
-        self.worker.call(group, request::ListOutcomes { with_prepared: time.is_some(), resume }, None).await
-    }
-}
-
-impl Worker {
+impl Replays {
     /// Whether this router ran it, or the token shows that one of this cluster's did.
     pub fn ran_here(&self, id: TransactionId, token: Option<&RecoveryToken>) -> bool {
         self.knows_transaction(id, None) || token.is_some_and(|token| token.proves(self, id))
@@ -205,7 +88,7 @@ impl Worker {
         Ok(self.unless_electing(self.find_restored(inquiry)).await?.unwrap_or(Status::Pending))
     }
 
-    pub(crate) async fn check_not_erased(&self, inquiry: &Inquiry) -> Result<(), Cause> {
+    pub(super) async fn check_not_erased(&self, inquiry: &Inquiry) -> Result<(), Cause> {
         let found = self.find_namesakes(inquiry.given, inquiry.sought).await?;
         match self.own_among(&found, inquiry).await?.or(found.into_values().max()) {
             Some(Finding::Erased(backup)) => Err(erased_by(&backup)),
@@ -324,7 +207,7 @@ impl Worker {
         Ok(())
     }
 
-    pub(crate) async fn namings(&self) -> Result<Vec<Naming>, Cause> {
+    pub(super) async fn namings(&self) -> Result<Vec<Naming>, Cause> {
         let read = |naming: &Document| {
             let key = trusted(naming).get_binary("stems")?.bytes.try_into().map_err(|_| unexpected_reply())?;
             let removed = trusted(naming).get_array("removed")?.into_iter().flatten().filter_map(RawBsonRef::as_i64);
@@ -334,33 +217,19 @@ impl Worker {
     }
 
     /// Holds one page at a time.
-    pub(crate) async fn walk_restored_blocks(&self, mut visit: impl FnMut(Outcomes)) -> Result<(), Cause> {
+    pub(super) async fn walk_restored_blocks(&self, mut visit: impl FnMut(Outcomes)) -> Result<(), Cause> {
         let visit_all = async |document: Document| blocks_in(&document).map(|it| it.into_iter().for_each(&mut visit));
         self.walk_catalog(OUTCOMES, under("s"), visit_all).await
     }
 
-    pub(crate) async fn outcomes_under(&self, prefix: &str) -> Result<Vec<Document>, Cause> {
+    pub(super) async fn outcomes_under(&self, prefix: &str) -> Result<Vec<Document>, Cause> {
         self.read_catalog(OUTCOMES, under(prefix)).await
-    }
-
-    pub(crate) async fn describe_naming(&self) -> Result<Vec<Document>, Cause> {
-        self.load_groups().await?;
-        let directory = &self.process().directory;
-        let removed = directory.groups().into_iter().filter(|&group| directory.is_removed(group));
-        let removed: RawArrayBuf = removed.map(|group| i64::from(group.0)).collect();
-        let stems = binary(&self.load_key().await?.stems_key());
-        let mut documents = vec![named("o", &rawdoc! { "stems": stems, "removed": removed })];
-        for user in self.read_users(rawdoc! {}).await? {
-            let tag = self.owner(&user.name).await?.number();
-            documents.push(named(&user_prefix(&user.name), &rawdoc! { "tag": tag as i64 }));
-        }
-        Ok(documents)
     }
 }
 
 impl Naming {
     /// What the listings may call the session that a client calls `given`, but for its tag.
-    pub(crate) fn names_of(&self, given: SessionId) -> impl Iterator<Item = SessionId> {
+    pub(super) fn names_of(&self, given: SessionId) -> impl Iterator<Item = SessionId> {
         self.places_of(given).map(|(session, index_shard)| as_kept(session, index_shard))
     }
 
@@ -381,7 +250,7 @@ fn erased_by(backup: &str) -> Cause {
 }
 
 /// It is its own inverse.
-pub(crate) fn as_kept(session: SessionId, index_shard: Option<GroupId>) -> SessionId {
+pub(super) fn as_kept(session: SessionId, index_shard: Option<GroupId>) -> SessionId {
     index_shard.map_or(session, |group| session.kept_for(group))
 }
 
@@ -397,19 +266,11 @@ pub(crate) fn named(prefix: &str, content: &RawDocument) -> Document {
     document.into_bytes().into()
 }
 
-fn describe_lost(highest: Vec<TransactionId>) -> Vec<Document> {
-    let describe = |id: TransactionId| {
-        let content = rawdoc! { "certain": false, "lost": true, "blocks": [block_to_document(&Outcomes::only(id))] };
-        named(&session_prefix(id.session), &content)
-    };
-    highest.into_iter().map(describe).collect()
-}
-
 pub(crate) fn session_prefix(session: SessionId) -> String {
     format!("s.{}", hex(&session.with_tag(0).0))
 }
 
-fn user_prefix(user: &UserName) -> String {
+pub(crate) fn user_prefix(user: &UserName) -> String {
     format!("u.{}", digest(user.key().as_bytes()))
 }
 
@@ -418,7 +279,7 @@ pub(crate) fn block_to_document(block: &Outcomes) -> RawDocumentBuf {
     rawdoc! { "session": binary(&session.0), "first": *first as i64, "bits": binary(bits), "written": binary(written) }
 }
 
-pub(crate) fn blocks_in(document: &Document) -> Result<Vec<Outcomes>, Cause> {
+pub(super) fn blocks_in(document: &Document) -> Result<Vec<Outcomes>, Cause> {
     let blocks = trusted(document).get_array("blocks")?.into_iter();
     blocks.map(|block| block_from_document(block?.as_document().ok_or_else(unexpected_reply)?)).collect()
 }
@@ -434,7 +295,7 @@ fn block_from_document(document: &RawDocument) -> Result<Outcomes, Cause> {
     })
 }
 
-fn binary(bytes: &[u8]) -> Binary {
+pub(crate) fn binary(bytes: &[u8]) -> Binary {
     Binary { subtype: BinarySubtype::Generic, bytes: bytes.to_vec() }
 }
 

@@ -17,12 +17,10 @@ use waybill_protocol::{CollectionId, CollectionRef, GroupId, Instant, KeySpan, M
 use super::census::{Census, lags};
 use super::jobs::{Jobs, Subject};
 use super::load::{Loads, Report};
-use super::moves::is_carried;
 use super::plan::Outlook;
-use super::survey::Survey;
-use crate::Worker;
+use super::{Balancer, Chore};
+use crate::ddl::{Survey, is_carried};
 use crate::error::{Cause, is_outage};
-use crate::worker::Chore;
 
 /// How long a range that an operator has placed is left there, at least.
 const BY_HAND_SECONDS: u32 = 30;
@@ -62,9 +60,10 @@ struct Memory {
     measured: BTreeMap<(CollectionId, GroupId), (u64, u64)>,
 }
 
+/// The balancer's loop, and what it remembers from one round to the next.
 #[derive(Clone)]
-struct Balancer {
-    worker: Worker,
+struct Rounds {
+    worker: Balancer,
     period: Duration,
     jobs: Rc<RefCell<Jobs>>,
     memory: Rc<RefCell<Memory>>,
@@ -79,7 +78,7 @@ struct Leeway {
     is_held: bool,
 }
 
-impl Worker {
+impl Balancer {
     /// A catalog that was vouched for may lack a collection that nobody dropped. Then it takes a rename's note, or some group's word.
     async fn tell_if_dropped(&self, group: GroupId, held: CollectionRef, others: &[GroupId]) -> Result<(), Cause> {
         let tell = async || self.call(group, CollectionEntry::gone(held), None).await.map(drop);
@@ -95,7 +94,7 @@ impl Worker {
     }
 
     pub(crate) async fn run_balancer(self, period: Duration) {
-        let balancer = Balancer { worker: self, period, jobs: Rc::default(), memory: Rc::default() };
+        let balancer = Rounds { worker: self, period, jobs: Rc::default(), memory: Rc::default() };
         let worker = &balancer.worker;
         loop {
             let job_ended = balancer.jobs.borrow_mut().set_alarm();
@@ -109,7 +108,7 @@ impl Worker {
     }
 }
 
-impl Balancer {
+impl Rounds {
     /// Returns how many entries and holdings it went through.
     async fn round(&self) -> Result<u32, Cause> {
         let worker = &self.worker;
@@ -151,8 +150,7 @@ impl Balancer {
             } else if entry.stage != Stage::Ready {
                 let namespace = entry.namespace.clone();
                 self.start(subject, async move |this| this.worker.load_finished(&namespace).await.map(drop));
-            } else if let Some(gone) = entry.holders().into_iter().find(|&it| worker.process().directory.is_removed(it))
-            {
+            } else if let Some(gone) = entry.holders().into_iter().find(|&it| worker.directory().is_removed(it)) {
                 self.start(subject, async move |this| this.worker.replace_in_entries(gone).await);
             } else if entry.is_untold {
                 let entry = entry.clone();
@@ -182,7 +180,7 @@ impl Balancer {
             requests_per_second: held.requests_per_second,
             bytes: held.owned_bytes(),
         });
-        memory.loads.observe(now, self.worker.process().config.sparing, &census.staying(), reports);
+        memory.loads.observe(now, self.worker.config().sparing, &census.staying(), reports);
         memory.uncuttable.retain(|(id, _), _| live.contains(id));
         memory.measured.retain(|(id, _), _| live.contains(id));
     }
@@ -214,7 +212,7 @@ impl Balancer {
                 }
                 None if awaits_word && self.worker.may_catalog_have_forgotten() => {
                     let (collection, others) = (held.collection, census.staying());
-                    let tell = async move |worker: &Worker| worker.tell_if_dropped(group, collection, &others).await;
+                    let tell = async move |worker: &Balancer| worker.tell_if_dropped(group, collection, &others).await;
                     self.worker.start_chore(Chore::TellIfDropped(group, collection.id), tell);
                     continue;
                 }
@@ -292,7 +290,7 @@ impl Balancer {
     }
 
     fn next_shift(&self, outlook: &Outlook, Leeway { collection, is_light, is_held }: Leeway) -> Option<Shift> {
-        if self.worker.0.spacing.has_queue(collection, self.worker.now().instant) {
+        if self.worker.has_handover_queue(collection) {
             return None;
         }
         let has_room = |group| self.jobs.borrow().has_room_in(group, is_light, Subject::Collection(collection));

@@ -6,9 +6,9 @@
 use waybill_catalog::{CollectionEntry, GroupEntry, Move};
 use waybill_protocol::{GroupId, Holding};
 
+use super::Balancer;
 use super::plan::Outlook;
 use super::usage::Holdings;
-use crate::Worker;
 use crate::error::Cause;
 
 /// Between the fullest group and the emptiest, to be far from even: this much of the mean, and one of the two below.
@@ -24,7 +24,7 @@ pub(super) struct Census {
     pub(super) date: bson::DateTime,
 }
 
-impl Worker {
+impl Balancer {
     /// Groups are asked first, so that any collection they speak of is among the entries unless it has been dropped.
     pub(super) async fn census(&self) -> Result<Census, Cause> {
         let groups = self.load_groups().await?;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::channel::oneshot;
 use waybill_protocol::{CollectionId, GroupId, Instant, MoveId};
 
-use super::MOVES_PER_GROUP;
+use crate::ddl::MOVES_PER_GROUP;
 
 /// One router carries them all.
 const HEAVY_JOBS_MAX: usize = 32;

@@ -13,30 +13,12 @@ use std::time::Duration;
 use waybill_catalog::CollectionEntry;
 use waybill_protocol::{CollectionId, GroupId, Instant};
 
+use crate::config::Sparing;
+
 /// The others take what these give up, so at most one group in this many is spared.
 const GROUPS_PER_SPARED: usize = 4;
 /// A collection with less than this part of the traffic is not worth moving, and may well be the largest.
 const WORTHWHILE_PART: u64 = 20;
-
-/// When the balancer spares a busy group, and when it stops.
-#[derive(Clone, Copy, Debug)]
-pub struct Sparing {
-    /// A group with fewer reads and writes a second than this needs no help, however idle the others are.
-    pub requests_per_second_min: u64,
-    pub after_busy_for: Duration,
-    /// Longer than a weekend, since every group is calm at night.
-    pub until_calm_for: Duration,
-}
-
-impl Default for Sparing {
-    fn default() -> Self {
-        Self {
-            requests_per_second_min: 5000,
-            after_busy_for: Duration::from_secs(5 * 60),
-            until_calm_for: Duration::from_secs(4 * 24 * 60 * 60),
-        }
-    }
-}
 
 /// What one balancer has seen. Its successor starts afresh, which only puts changes off.
 #[derive(Default)]

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use waybill_catalog::{CollectionEntry, Cut, RangeChoice, Shift};
 use waybill_protocol::{GroupId, Instant, Sample};
 
-use super::survey::Survey;
-use crate::Worker;
+use super::Balancer;
+use crate::ddl::Survey;
 use crate::error::Cause;
 
 /// Less than this is not worth a pause in writes.
@@ -102,7 +102,7 @@ impl Outlook {
     /// A drain makes do with what has been read by the `deadline`.
     pub(super) async fn cut(
         &mut self,
-        worker: &Worker,
+        worker: &Balancer,
         entry: &CollectionEntry,
         shift: Shift,
         deadline: Instant,

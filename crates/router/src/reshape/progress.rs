@@ -5,10 +5,11 @@ use std::time::Duration;
 use waybill_catalog::{CollectionEntry, GroupEntry, Move};
 use waybill_protocol::{Backlog, Document};
 
-use super::BalancerSettings;
+use super::Balancer;
 use super::census::Census;
-use crate::operation::perform;
-use crate::{Operation, Result};
+use crate::ddl::{BalancerSettings, Ddl};
+use crate::error::Result;
+use crate::operation::{Operation, perform};
 
 #[derive(Clone, Debug)]
 pub struct BalancerStatus {
@@ -40,7 +41,8 @@ pub struct MoveProgress {
 impl Operation {
     pub async fn balancer_status(&mut self) -> Result<BalancerStatus> {
         perform!(self, async {
-            let (settings, census) = (self.worker.balancer_settings().await?, self.worker.census().await?);
+            let (settings, census) =
+                (Ddl::of(&self.worker).balancer_settings().await?, Balancer::of(&self.worker).census().await?);
             let uneven =
                 census.entries.iter().filter_map(|entry| Some((entry.namespace.clone(), census.astray(entry)?)));
             let (moves, uneven): (_, Vec<_>) = (census.moves(), uneven.collect());

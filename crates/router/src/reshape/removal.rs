@@ -3,7 +3,6 @@
 //! Invariant: a group is listed as removed only when it owns nothing, holds no claim replica, can never vote for a transaction again, and the
 //! catalog's group has its ledger. So every transaction's status outlives it. And at every moment some group is active.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bson::rawdoc;
@@ -11,11 +10,12 @@ use waybill_catalog::{CollectionEntry, GroupEntry, Stage, Standing, SystemCollec
 use waybill_document::Code;
 use waybill_protocol::{GroupId, request};
 
-use super::Bookmark;
+use super::Balancer;
 use super::census::Census;
 use super::progress::time_to_move;
-use crate::error::Cause;
-use crate::{Operation, Result, Worker};
+use crate::error::{Cause, Result};
+use crate::operation::Operation;
+use crate::routing::Bookmark;
 
 /// For requests that chose the group before it was drained, and for routers to tell it of their open cursors.
 const SETTLING_TIME: Duration = Duration::from_millis(1500);
@@ -54,7 +54,7 @@ impl Operation {
             })?;
             // It may have been given claim replicas and receipts already, which only an ordinary removal passes on.
             worker.finish_joining(group).await?;
-            worker.removal(group, worker.begin_draining(group).await?).await
+            Balancer::of(worker).removal(group, Balancer::of(worker).begin_draining(group).await?).await
         })
         .await
     }
@@ -63,12 +63,12 @@ impl Operation {
     pub async fn stop_draining(&mut self, name: &str) -> Result<()> {
         self.change(name, async |worker, name| {
             let group = GroupEntry::id_of(name)?;
-            worker.change_standing(group, Standing::Draining, Standing::Active).await?;
-            if worker.standing(group).await? != Standing::Active {
+            Balancer::of(worker).change_standing(group, Standing::Draining, Standing::Active).await?;
+            if Balancer::of(worker).standing(group).await? != Standing::Active {
                 let message = format!("group {name} is empty, and its removal has gone too far to stop");
                 return Err(Cause::new(Code::IllegalOperation, message));
             }
-            worker.forget_renames_in_drain(group).await
+            Balancer::of(worker).forget_renames_in_drain(group).await
         })
         .await
     }
@@ -101,7 +101,7 @@ impl Census {
     }
 }
 
-impl Worker {
+impl Balancer {
     async fn begin_draining(&self, group: GroupId) -> Result<RemovalState, Cause> {
         loop {
             let groups = self.load_groups().await?;
@@ -225,49 +225,12 @@ impl Worker {
 
     async fn keep_ledger(&self, closed: GroupId) -> Result<(), Cause> {
         let (mut next, mut bookmark) =
-            (None, Bookmark::new(self, closed, "ledger", &self.process().group_incarnations.of(closed)));
+            (None, Bookmark::new(self, closed, "ledger", &self.group_incarnations().of(closed)));
         loop {
             let (rows, resume) = self.transfer(closed, request::ListLedger { resume: next }).await?;
             self.transfer(GroupId::CATALOG, request::KeepLedger { of: closed, rows }).await?;
             let Some(resume) = resume else { return Ok(()) };
             next = Some(bookmark.reach(resume).await);
-        }
-    }
-
-    /// A dropped collection's entry still says where its receipts are. And a router that was paused may have put a new
-    /// collection in the group after it closed.
-    pub(super) async fn replace_in_entries(&self, closed: GroupId) -> Result<(), Cause> {
-        self.replace_in_entries_from(closed, false).await
-    }
-
-    /// Only once the group `is_settled`, with no transaction left to decide, may one router rely on another's part of the work.
-    async fn replace_in_entries_from(&self, closed: GroupId, is_settled: bool) -> Result<(), Cause> {
-        let mut namespaces = BTreeSet::new();
-        for entry in self.read_entries(None, rawdoc! {}).await? {
-            if entry.involves(closed) || !matches!(entry.stage, Stage::Ready | Stage::Dropped) {
-                namespaces.insert(entry.namespace);
-            }
-        }
-        let heir = self.active_groups().await?[0];
-        // That includes the receipts of writes that found no collection, which every other group has too.
-        let task = (heir, [closed, heir].map(|group| self.process().group_incarnations.of(group)));
-        let bookmark = is_settled.then(|| Bookmark::new(self, closed, "receipts", &task));
-        let retries_after = self.pass_on_receipts_of(closed, None, &[heir], bookmark).await?;
-        for namespace in namespaces {
-            while let Some(route) = self.load_finished(&namespace).await?.filter(|route| route.entry().involves(closed))
-            {
-                let next = self.with_losses(route.entry().without_group(closed, heir, retries_after));
-                self.store_and_tell_view_holders(&next).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// For a request that has met the closed group, and need not wait for the balancer.
-    pub(crate) async fn take_out_of(&self, closed: GroupId, namespace: &str) -> Result<(), Cause> {
-        match self.load_route(namespace).await? {
-            Some(route) if route.entry().involves(closed) => self.replace_in_entries(closed).await,
-            _ => Ok(()),
         }
     }
 
@@ -278,7 +241,7 @@ impl Worker {
     fn standing_among(&self, groups: &[GroupEntry], group: GroupId) -> Result<Standing, Cause> {
         match groups.iter().find(|listed| listed.id == group) {
             Some(listed) if !listed.joining => Ok(listed.standing),
-            None if self.process().directory.is_removed(group) => Ok(Standing::Removed),
+            None if self.directory().is_removed(group) => Ok(Standing::Removed),
             _ => {
                 Err(Cause::new(Code::ShardNotFound, format!("the cluster has no group {}", GroupEntry::name_of(group))))
             }

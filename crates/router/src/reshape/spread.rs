@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use waybill_protocol::{GroupId, Instant, Lead, MemberId, Place, RouterMessage};
 
-use crate::Worker;
+use super::Balancer;
 use crate::runtime::lock;
 
 /// Two rounds of pings, by when every router has the same view.
@@ -39,7 +39,7 @@ struct Move {
     to: Place,
 }
 
-impl Worker {
+impl Balancer {
     pub(crate) fn handle_lead(&self, group: GroupId, lead: Lead) {
         let (mut view, now) = (lock(&self.process().spread.0), self.now().instant);
         match view.leads.get(&group) {

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use waybill_catalog::GroupEntry;
-use waybill_protocol::{CollectionId, GroupId, Holding, Pace, Usage, request};
+use waybill_protocol::{CollectionId, GroupId, Holding, Pace, Usage};
 
-use crate::error::Cause;
-use crate::operation::perform;
-use crate::{Operation, Result, Worker};
+use super::Balancer;
+use crate::ddl::Ddl;
+use crate::error::Result;
+use crate::operation::{Operation, perform};
 
 /// Moves begin one after another, so the first seconds say little of the pace.
 const STEADY_AFTER: Duration = Duration::from_secs(6);
@@ -88,9 +89,9 @@ impl Operation {
     /// Leaves out the groups that have no primary.
     pub async fn shares(&mut self) -> Result<Vec<Share>> {
         perform!(self, async {
-            let holdings = self.worker.holdings(&self.worker.load_groups().await?).await;
+            let holdings = Balancer::of(&self.worker).holdings(&self.worker.load_groups().await?).await;
             let mut shares = Vec::new();
-            for entry in self.worker.list_entries(None).await? {
+            for entry in Ddl::of(&self.worker).list_entries(None).await? {
                 let owners = entry.layout.groups();
                 shares.extend(holdings.groups.keys().filter_map(|&group| {
                     let held = holdings.get(group, entry.id)?;
@@ -105,25 +106,7 @@ impl Operation {
     }
 }
 
-impl Worker {
-    async fn usage(&self, group: GroupId, from: CollectionId, limit: u16) -> Result<Usage, Cause> {
-        self.transfer(group, request::ListUsage { from, limit }).await
-    }
-
-    /// Whether this is the router that the catalog's primary names for the cluster's background work.
-    pub(crate) async fn is_first_router(&self) -> Result<bool, Cause> {
-        Ok(self.usage(GroupId::CATALOG, CollectionId(0), 0).await?.first_router == Some(self.process().id))
-    }
-
-    pub(crate) async fn holding(&self, group: GroupId, collection: CollectionId) -> Result<Option<Holding>, Cause> {
-        Ok(self
-            .usage(group, collection, 1)
-            .await?
-            .collections
-            .into_iter()
-            .find(|holding| holding.collection.id == collection))
-    }
-
+impl Balancer {
     /// `None` unless the group gives every page promptly.
     async fn whole_usage(&self, group: GroupId) -> Option<Usage> {
         let page = async |from| {

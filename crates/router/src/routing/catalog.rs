@@ -5,16 +5,15 @@
 use bson::{RawDocumentBuf, rawdoc};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use waybill_catalog::{CollectionEntry, SystemCollection};
+use waybill_catalog::{CollectionEntry, Forgotten, SystemCollection};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Change, Document, GroupId, Image, Query, Statement, StatementResult, Target, Timestamp, Yield};
+use waybill_protocol::{Change, Document, Image, Query, Target, Timestamp};
 
-use crate::error::{Cause, Fault, unexpected_reply};
-use crate::operation::Scope;
-use crate::read::{Scan, ScanPlan};
-use crate::{Applied, Worker};
+use super::Routing;
+use super::upward::{CatalogAccess, CatalogWrite};
+use crate::error::Cause;
 
-impl Worker {
+impl Routing {
     pub(crate) fn read_catalog(
         &self,
         collection: SystemCollection,
@@ -44,14 +43,14 @@ impl Worker {
             documents.push(document);
             Ok(())
         };
-        Box::pin(self.walk_catalog_in(Scope::Snapshot(Some(time)), collection, filter, keep)).await?;
+        Box::pin(self.scan_catalog(Some(time), collection, query(filter), None, keep)).await?;
         Ok(documents)
     }
 
-    /// Collections' entries, of which the large ones are abridged.
-    pub(crate) async fn read_entries_in(
+    /// Collections' entries, of which the large ones are abridged. Without a time, as they are now.
+    pub(crate) async fn read_entries_at(
         &self,
-        scope: Scope,
+        at: Option<Timestamp>,
         filter: RawDocumentBuf,
     ) -> Result<Vec<CollectionEntry>, Cause> {
         let mut entries = Vec::new();
@@ -59,28 +58,8 @@ impl Worker {
             entries.push(CollectionEntry::from_document(trusted(&document))?.abridged());
             Ok(())
         };
-        self.walk_catalog_in(scope, SystemCollection::Collections, filter, keep).boxed_local().await?;
+        self.scan_catalog(at, SystemCollection::Collections, query(filter), None, keep).boxed_local().await?;
         Ok(entries)
-    }
-
-    /// The first few, by `_id`.
-    pub(crate) async fn read_catalog_page(
-        &self,
-        collection: SystemCollection,
-        filter: RawDocumentBuf,
-        limit: u64,
-    ) -> Result<Vec<Document>, Cause> {
-        let (mut operation, mut documents) = (self.operation(Scope::Plain), Vec::new());
-        let query = Query { sort: Some(rawdoc! { "_id": 1 }.into_bytes().into()), ..query(filter) };
-        let plan = ScanPlan { limit: Some(limit), ..ScanPlan::whole(query, Yield::Documents) };
-        let scan = Scan::open(&mut operation, self.process().routes.system(collection), plan).await;
-        let mut scan = Fault::unless_moved(scan)?.ok_or_else(unexpected_reply)?;
-        while (documents.len() as u64) < limit
-            && let Some((_, document)) = scan.next(&operation).await?
-        {
-            documents.push(document);
-        }
-        Ok(documents)
     }
 
     /// Holds one page at a time.
@@ -90,24 +69,7 @@ impl Worker {
         filter: RawDocumentBuf,
         visit: impl AsyncFnMut(Document) -> Result<(), Cause>,
     ) -> Result<(), Cause> {
-        self.walk_catalog_in(Scope::Plain, collection, filter, visit).await
-    }
-
-    async fn walk_catalog_in(
-        &self,
-        scope: Scope,
-        collection: SystemCollection,
-        filter: RawDocumentBuf,
-        mut visit: impl AsyncFnMut(Document) -> Result<(), Cause>,
-    ) -> Result<(), Cause> {
-        let mut operation = self.operation(scope);
-        let plan = ScanPlan::whole(query(filter), Yield::Documents);
-        let scan = Scan::open(&mut operation, self.process().routes.system(collection), plan).await;
-        let mut scan = Fault::unless_moved(scan)?.ok_or_else(unexpected_reply)?;
-        while let Some((_, document)) = scan.next(&operation).await? {
-            visit(document).await?;
-        }
-        Ok(())
+        self.scan_catalog(None, collection, query(filter), None, visit).await
     }
 
     /// Whether it was inserted, rather than there already.
@@ -167,45 +129,38 @@ impl Worker {
         self.write_catalog(collection, update(filter, change, true)).await.map(drop)
     }
 
-    /// Whether `next` was stored: it is not if someone else changed the entry after the revision that it follows.
-    pub(crate) async fn store_entry(&self, next: &CollectionEntry) -> Result<bool, Cause> {
-        let collections = SystemCollection::Collections;
-        next.check_size()?;
-        if next.cuts_into_turn() || next.disturbs_moves() {
-            // An operator waits for this change, and whoever wanted the moves will go on, or try again.
-            if let Some(route) = self.load_route(&next.namespace).await? {
-                if next.disturbs_moves() {
-                    self.call_off_moves(route.entry(), &|_| true).await?;
-                } else {
-                    Box::pin(self.cut_turn_short(route.entry())).await?;
-                }
-            }
-            return Ok(false);
-        }
-        let filter = rawdoc! { "_id": next.namespace.as_str(), "revision": next.revision as i64 - 1 };
-        let stored = self.replace_in_catalog(collections, filter, next.to_document()).await?;
-        if stored {
-            self.cache_entry(next.clone()).await?;
-        }
-        Ok(stored)
+    /// The first few, by `_id`.
+    pub(crate) async fn read_catalog_page(
+        &self,
+        collection: SystemCollection,
+        filter: RawDocumentBuf,
+        limit: u64,
+    ) -> Result<Vec<Document>, Cause> {
+        let mut documents = Vec::new();
+        let query = Query { sort: Some(rawdoc! { "_id": 1 }.into_bytes().into()), ..query(filter) };
+        let keep = async |document| {
+            documents.push(document);
+            Ok(())
+        };
+        self.scan_catalog(None, collection, query, Some(limit), keep).await?;
+        Ok(documents)
     }
 
     pub(crate) fn write_catalog(
         &self,
         collection: SystemCollection,
         change: Change,
-    ) -> LocalBoxFuture<'_, Result<Applied, Cause>> {
+    ) -> LocalBoxFuture<'_, Result<CatalogWrite, Cause>> {
         async move {
             self.check_permit().await?;
-            let route = self.process().routes.system(collection);
-            let statement = Statement { number: 0, change };
-            let result = self.operation(Scope::Plain).write_one(&route, GroupId::CATALOG, statement).await;
-            match Fault::unless_moved(result)? {
-                Some(StatementResult::SearchTooLong) | None => Err(unexpected_reply()),
-                Some(result) => Applied::from_result(result),
-            }
+            self.change_catalog(collection, change).await
         }
         .boxed_local()
+    }
+
+    pub(crate) async fn forgotten(&self) -> Result<Forgotten, Cause> {
+        let found = self.read_catalog(SystemCollection::Counters, rawdoc! { "_id": Forgotten::ID }).await?;
+        Ok(found.first().map(|found| Forgotten::from_document(trusted(found))).transpose()?.unwrap_or_default())
     }
 }
 

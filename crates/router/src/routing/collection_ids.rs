@@ -8,22 +8,22 @@ use waybill_catalog::SystemCollection;
 use waybill_document::{Code, trusted};
 use waybill_protocol::{CollectionId, Document, GroupId, Term, request};
 
+use super::Routing;
 use super::catalog::update;
-use crate::Worker;
 use crate::error::{Cause, unexpected_reply};
 
 /// A router's cached route may name an id that no group has heard of yet. The counter leaps this far past what the
 /// groups know, and by chance up to as far again, so that two leaps from one place do not end in one place.
 const LEAP: u64 = 1 << 22;
 
-impl Worker {
+impl Routing {
     pub(crate) async fn new_collection_id(&self) -> Result<CollectionId, Cause> {
         loop {
             let change = update(counter(), rawdoc! { "$inc": { "used": 1_i64 } }, true);
             let drawn = self.write_catalog(SystemCollection::Counters, change).await?;
             let drawn = drawn.image.ok_or_else(unexpected_reply)?;
             let checked_in = Term(trusted(&drawn).get_i64("checked_in").unwrap_or(0).cast_unsigned());
-            let term = self.0.links.borrow().term(GroupId::CATALOG);
+            let term = self.term(GroupId::CATALOG);
             if !term.was_vouched_since(checked_in) {
                 return id_in(&drawn);
             }

@@ -10,16 +10,15 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bson::rawdoc;
 use futures::future::{Either, select};
-use waybill_catalog::{CollectionEntry, Route, Stage, SystemCollection};
+use waybill_catalog::{CollectionEntry, Route};
 use waybill_document::trusted;
-use waybill_protocol::{CollectionRef, Document, GroupId, NameHash, Term, Timestamp, request};
+use waybill_protocol::{CollectionRef, GroupId, NameHash, Term, Timestamp, request};
 
-use crate::Worker;
+use super::Routing;
+use super::routes::replaces;
+use super::upward::Repair;
 use crate::error::Cause;
-use crate::runtime::lock;
-use crate::worker::Chore;
 
 const CATALOG_PATIENCE: Duration = Duration::from_millis(50);
 /// A primary that is slow is never silent for long, and it leads for seconds before it hands over.
@@ -28,7 +27,7 @@ const SLOW: Duration = Duration::from_millis(150);
 const TRY_MAX: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
-impl Worker {
+impl Routing {
     /// Awaits `usual`, which needs the catalog. While that is silent or slow, `instead` is tried too, until it gives an answer.
     pub(crate) async fn with_stand_in<T>(
         &self,
@@ -44,7 +43,7 @@ impl Worker {
         usual: impl Future<Output = Result<T, Cause>>,
         instead: impl AsyncFn() -> Option<T>,
     ) -> Result<T, Cause> {
-        let (mut usual, is_down) = (pin!(usual), self.0.links.borrow().serving_term(needed).is_none());
+        let (mut usual, is_down) = (pin!(usual), self.serving_term(needed).is_none());
         let mut pause = if is_down { Duration::ZERO } else { CATALOG_PATIENCE };
         let slow_from = self.now().instant + SLOW;
         loop {
@@ -65,39 +64,7 @@ impl Worker {
 
     /// Whether it has ever been vouched for.
     pub(crate) fn may_catalog_have_forgotten(&self) -> bool {
-        self.0.links.borrow().term(GroupId::CATALOG).was_vouched_since(Term(0))
-    }
-
-    /// It waits until every group is well, or it would begin again and again.
-    pub(crate) fn renew_copies_if_due(&self) {
-        let term = self.process().routes.catalog_term();
-        if term.was_vouched_since(*lock(&self.process().copies_renewed_in)) && !self.0.links.borrow().any_troubled() {
-            self.start_chore(Chore::RenewCopies, async move |worker| {
-                worker.renew_copies(term).await?;
-                *lock(&worker.process().copies_renewed_in) = term;
-                Ok(())
-            });
-        }
-    }
-
-    /// The catalog notes that it has been done, for the routers that start later.
-    async fn renew_copies(&self, term: Term) -> Result<(), Cause> {
-        let (counters, note) = (SystemCollection::Counters, rawdoc! { "_id": "copies" });
-        if let Some(found) = self.read_catalog(counters, note.clone()).await?.first()
-            && !term.was_vouched_since(Term(trusted(found).get_i64("renewed_in")?.cast_unsigned()))
-        {
-            return Ok(());
-        }
-        let renew = async |document: Document| {
-            let Some(route) = self.load_route(trusted(&document).get_str("_id")?).await? else { return Ok(()) };
-            match route.entry() {
-                entry if entry.stage == Stage::Ready => self.install_everywhere(entry).await,
-                entry => self.tell_view_holders(entry).await,
-            }
-        };
-        let in_use = rawdoc! { "$or": [{ "stage": "ready" }, { "sponsors": { "$exists": true } }] };
-        self.walk_catalog(SystemCollection::Collections, in_use, renew).await?;
-        self.upsert_in_catalog(counters, note, rawdoc! { "$max": { "renewed_in": term.0.cast_signed() } }).await
+        self.term(GroupId::CATALOG).was_vouched_since(Term(0))
     }
 
     /// A route that is cached, or that some group has kept. It is later than `stale`. A view's has been confirmed, `at` that time too.
@@ -112,7 +79,7 @@ impl Worker {
                 None => self.confirmed_view(namespace, at).await,
                 served => served,
             };
-            route.filter(|route| super::routes::replaces(route, stale))
+            route.filter(|route| replaces(route, stale))
         };
         if let Some(route) = cached().await {
             return Some(route);

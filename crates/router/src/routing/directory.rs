@@ -5,11 +5,11 @@ use std::sync::Mutex;
 
 use bson::rawdoc;
 use waybill_catalog::{GroupEntry, Standing, SystemCollection};
-use waybill_document::trusted;
+use waybill_document::{Code, trusted};
 use waybill_protocol::{GroupId, Membership};
 
-use crate::Worker;
-use crate::error::Cause;
+use super::Routing;
+use crate::error::{Cause, Result};
 use crate::runtime::lock;
 
 /// Each group's addresses, and which of them have been removed.
@@ -36,7 +36,7 @@ impl Directory {
     }
 }
 
-impl Worker {
+impl Routing {
     /// Fresh from the catalog, in order, without those that have been removed.
     pub(crate) async fn load_groups(&self) -> Result<Vec<GroupEntry>, Cause> {
         self.load_key().await?;
@@ -71,15 +71,21 @@ impl Worker {
     }
 
     pub(crate) fn dial_new_groups(&self) {
-        let mut links = self.0.links.borrow_mut();
         for (&group, addresses) in lock(&self.process().directory.0).iter() {
             if self.process().directory.is_removed(group) {
-                links.remove_group(self.now().instant, group);
-                self.0.witnesses.borrow_mut().dismiss(group);
+                self.hang_up(group);
             } else {
-                links.add_group(self.now().instant, group, addresses);
+                self.dial(group, addresses);
             }
         }
-        links.add_group(self.now().instant, GroupId::CATALOG, &self.catalog_addresses());
+        self.dial(GroupId::CATALOG, &self.catalog_addresses());
+    }
+
+    /// Those that may be given data; at least one.
+    pub(crate) async fn active_groups(&self) -> Result<Vec<GroupId>, Cause> {
+        let active = self.load_groups().await?.into_iter().filter(GroupEntry::takes_data);
+        Some(active.map(|group| group.id).collect::<Vec<_>>())
+            .filter(|groups| !groups.is_empty())
+            .ok_or_else(|| Cause::new(Code::ShardNotFound, "the cluster has no groups yet: add one with addShard"))
     }
 }

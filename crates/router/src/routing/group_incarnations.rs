@@ -8,7 +8,8 @@
 //! route there only if the catalog has confirmed it, or an earlier one, since.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex};
 
 use bson::rawdoc;
@@ -16,8 +17,8 @@ use waybill_catalog::{CollectionEntry, GroupEntry, Route, SystemCollection};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{CollectionId, GroupId, GroupIncarnation, Identity, Timestamp};
 
+use super::Routing;
 use super::routes::replaces;
-use crate::Worker;
 use crate::error::Cause;
 use crate::runtime::lock;
 
@@ -84,7 +85,7 @@ impl GroupIncarnations {
     }
 
     /// Whether the group has replaced one that may have known more of this collection, or this view's token.
-    pub(crate) fn may_have_forgotten(&self, group: GroupId, id: CollectionId) -> bool {
+    pub(super) fn may_have_forgotten(&self, group: GroupId, id: CollectionId) -> bool {
         id.0 > SystemCollection::ID_MAX
             && lock(&self.listed).get(&group).is_some_and(|listed| id <= listed.forgot_through)
     }
@@ -99,7 +100,7 @@ impl GroupIncarnations {
     }
 
     /// Whether the route may be stale although the group takes it.
-    pub(super) fn is_unconfirmed(&self, group: GroupId, entry: &CollectionEntry) -> bool {
+    pub(crate) fn is_unconfirmed(&self, group: GroupId, entry: &CollectionEntry) -> bool {
         let listed_by = self.successors_listed_by.load(SeqCst);
         let is_too_early = |&(since, version): &(u64, u64)| since != listed_by || entry.version < version;
         listed_by > 0
@@ -127,7 +128,7 @@ impl GroupIncarnations {
     }
 }
 
-impl Worker {
+impl Routing {
     /// For an entry whose receipts are being passed on. Only a router that has heard of a successor can take them from it.
     pub(crate) fn with_losses(&self, entry: CollectionEntry) -> CollectionEntry {
         CollectionEntry { losses: entry.losses.max(self.process().group_incarnations.losses.load(SeqCst)), ..entry }
@@ -143,7 +144,7 @@ impl Worker {
     }
 
     /// False if the catalog has a later one.
-    pub(super) async fn confirm_route(&self, entry: &CollectionEntry) -> Result<bool, Cause> {
+    pub(crate) async fn confirm_route(&self, entry: &CollectionEntry) -> Result<bool, Cause> {
         let group_incarnations = &self.process().group_incarnations;
         let listed_by = group_incarnations.successors_listed_by.load(SeqCst);
         let is_current = self.load_route(&entry.namespace).await?.is_some_and(|now| !replaces(&now, Some(entry)));

@@ -10,15 +10,14 @@ use bson::{RawArrayBuf, rawdoc};
 use waybill_catalog::{GroupEntry, SystemCollection};
 use waybill_protocol::{GroupId, Membership};
 
-use crate::Worker;
+use super::{Chore, Routing};
 use crate::runtime::lock;
-use crate::worker::Chore;
 
 /// The latest heard from each group that has replaced a member.
 #[derive(Default)]
 pub(crate) struct Memberships(Mutex<BTreeMap<GroupId, Membership>>);
 
-impl Worker {
+impl Routing {
     pub(crate) fn handle_membership(&self, group: GroupId, membership: Membership) {
         let process = self.process();
         {
@@ -39,7 +38,7 @@ impl Worker {
     }
 
     pub(crate) fn catalog_addresses(&self) -> Vec<String> {
-        self.current_addresses(GroupId::CATALOG, &self.process().config.catalog)
+        self.current_addresses(GroupId::CATALOG, &self.config().catalog)
     }
 
     /// An operator's list, with the replacements that this router has heard of.

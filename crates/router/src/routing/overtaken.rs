@@ -12,10 +12,9 @@ use waybill_catalog::{CollectionEntry, Route, Stage, SystemCollection};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Ask, Failure, GroupId, Request, Write, WriteScope};
 
-use crate::Worker;
+use super::{Chore, Routing};
 use crate::error::Cause;
 use crate::runtime::{Answer, Call};
-use crate::worker::Chore;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
@@ -35,7 +34,7 @@ pub(crate) enum WayOut {
 }
 
 impl WayOut {
-    pub(super) fn of(request: &Request) -> Self {
+    pub(crate) fn of(request: &Request) -> Self {
         match request {
             Request::Read(_) => Self::Read,
             Request::Write(Write { scope: WriteScope::Alone { .. }, .. }) => Self::Write,
@@ -62,7 +61,7 @@ impl WayOut {
     }
 }
 
-impl Worker {
+impl Routing {
     /// For a call to `group` that is made only because `route` leads there.
     pub(crate) async fn await_unless_overtaken<Q: Ask>(
         &self,
@@ -85,7 +84,7 @@ impl Worker {
         way_out: WayOut,
     ) -> Answer<Q::Reply> {
         let (mut pause, stale) = (FIRST_PAUSE, route.entry());
-        while group != GroupId::CATALOG && self.0.links.borrow().is_troubled(group) {
+        while group != GroupId::CATALOG && self.is_troubled(group) {
             let cached = self.process().routes.get_at_any_stage(&stale.namespace);
             let later = cached.as_deref().filter(|it| it.entry().is_after(stale));
             if let Some(failure) = later.and_then(|later| way_out.failure(group, route, later)) {

@@ -9,15 +9,11 @@
 //! A change that is cut short is left as if its router had died. Any tool may revoke, and others just ask again.
 
 use bson::{RawDocumentBuf, rawdoc};
-use futures::{StreamExt, TryStreamExt, stream};
-use waybill_catalog::{CollectionEntry, SystemCollection};
+use waybill_catalog::SystemCollection;
 use waybill_document::{Code, trusted};
 
-use crate::error::Cause;
-use crate::operation::perform;
-use crate::{Operation, Result, Worker};
-
-const REVISIONS_AT_ONCE: usize = 32;
+use super::Routing;
+use crate::error::{Cause, Result};
 
 #[derive(Clone, Debug)]
 pub struct Permit {
@@ -25,41 +21,7 @@ pub struct Permit {
     pub number: u64,
 }
 
-impl Operation {
-    /// The number of the database's current permit.
-    pub async fn permit_number(&mut self, database: &str) -> Result<u64> {
-        perform!(self, self.worker.permit_number(database))
-    }
-
-    pub async fn revoke_permit(&mut self, database: &str) -> Result<()> {
-        self.read_only = false;
-        let raise = rawdoc! { "$inc": { "used": 1_i64 } };
-        perform!(self, self.worker.upsert_in_catalog(SystemCollection::Counters, counter_of(database), raise))
-    }
-
-    /// For a client that cannot repeat what an earlier one has left on its way. After a revocation, this revises each of
-    /// the database's entries, so that a write which has passed the check loses its race all the same.
-    pub async fn fence_changes(&mut self, database: &str) -> Result<()> {
-        self.change(database, async |worker, database| {
-            let settled = rawdoc! { "stage": { "$in": ["ready", "dropped"] }, "revision": { "$gt": 0 } };
-            let entries = worker.read_entries(Some(database), settled).await?;
-            // If it is not stored, someone else has revised it.
-            let revise = async |entry: &CollectionEntry| match worker.whole(entry).await? {
-                Some(entry) => worker.store_entry(&entry.revised()).await.map(drop),
-                None => Ok(()),
-            };
-            stream::iter(&entries).map(Ok).try_for_each_concurrent(REVISIONS_AT_ONCE, &revise).await
-        })
-        .await
-    }
-
-    /// From here on, this command changes the catalog only while the permit is current.
-    pub fn require_permit(&mut self, permit: Permit) {
-        self.worker = self.worker.under(Some(permit)).with_quota(self.worker.has_quota());
-    }
-}
-
-impl Worker {
+impl Routing {
     /// Whether this is the work of a restore or an import, which alone take permits. They put back what a cluster once
     /// held, even if today's rules would not let it be made.
     pub(crate) fn is_tool(&self) -> bool {
@@ -75,12 +37,12 @@ impl Worker {
         }
     }
 
-    async fn permit_number(&self, database: &str) -> Result<u64, Cause> {
+    pub(crate) async fn permit_number(&self, database: &str) -> Result<u64, Cause> {
         let found = self.read_catalog(SystemCollection::Counters, counter_of(database)).await?;
         Ok(found.first().map_or(Ok(0), |counter| trusted(counter).get_i64("used"))? as u64)
     }
 }
 
-fn counter_of(database: &str) -> RawDocumentBuf {
+pub(crate) fn counter_of(database: &str) -> RawDocumentBuf {
     rawdoc! { "_id": format!("permits.{database}") }
 }

@@ -15,10 +15,9 @@ use waybill_catalog::{CollectionEntry, Route, Stage, SystemCollection};
 use waybill_document::{Code, FilterCache, trusted};
 use waybill_protocol::{CollectionId, EntryCopy, GroupId, Term, Timestamp};
 
-use crate::ddl::{IfProvisional, check_not_view};
+use super::Routing;
+use super::upward::Repair;
 use crate::error::Cause;
-use crate::operation::Scope;
-use crate::{Operation, Worker};
 
 /// Routes that have gone unused while this many new ones were cached, or half as many as there are, are let go.
 const ARRIVALS_PER_SWEEP: usize = 1024;
@@ -66,10 +65,10 @@ struct Cached {
 pub(crate) type Loads = FxHashMap<String, Vec<oneshot::Sender<()>>>;
 
 /// Wakes those others when it is dropped, however the load ended.
-pub(crate) struct Loading<'a>(&'a Worker, &'a str);
+pub(crate) struct Loading<'a>(&'a Routing, &'a str);
 
-impl Routes {
-    pub(crate) fn new() -> Self {
+impl Default for Routes {
+    fn default() -> Self {
         Self {
             cache: RwLock::default(),
             last_number: AtomicU64::default(),
@@ -78,7 +77,9 @@ impl Routes {
             system: SystemCollection::ALL.map(|system| Arc::new(system.route())),
         }
     }
+}
 
+impl Routes {
     pub(crate) fn system(&self, collection: SystemCollection) -> Arc<Route> {
         self.system[collection as usize].clone()
     }
@@ -96,7 +97,7 @@ impl Routes {
     }
 
     /// With a time by which the view had that definition.
-    pub(crate) fn get_view(&self, namespace: &str) -> Option<(Arc<Route>, Timestamp)> {
+    pub(super) fn get_view(&self, namespace: &str) -> Option<(Arc<Route>, Timestamp)> {
         self.get_if(namespace, is_view)
     }
 
@@ -135,7 +136,7 @@ impl Routes {
     }
 
     /// For `EntryCopy::known_in`.
-    pub(crate) fn known_in(&self, namespace: &str, id: CollectionId) -> Term {
+    pub(super) fn known_in(&self, namespace: &str, id: CollectionId) -> Term {
         let cache = self.cache.read().expect("another thread of this router has panicked");
         let entry = cache.by_namespace.get(namespace).map(|cached| cached.route.entry());
         let is_known = entry.is_some_and(|entry| entry.id_in_groups() == id);
@@ -205,61 +206,7 @@ impl Routes {
     }
 }
 
-impl Operation {
-    /// The route to plan by, if the collection exists; with `create`, it always does.
-    pub(crate) async fn route(&mut self, namespace: &str, create: bool) -> Result<Option<Arc<Route>>, Cause> {
-        let route = match self.worker.process().routes.get(namespace) {
-            Some(route) => Some(route),
-            None => {
-                let stage = if self.transaction().is_some() { Stage::Provisional } else { Stage::Ready };
-                Box::pin(self.worker.fetch_route(namespace, create.then_some(stage), None)).await?
-            }
-        };
-        if let Some(route) = &route {
-            self.check_history(namespace, route.entry().placed_at)?;
-            if !is_served(route) {
-                self.met_view = is_view(route).then(|| route.clone());
-                Box::pin(self.check_view(route.entry())).await?;
-            }
-            if let Scope::Transaction(transaction) = &mut self.scope {
-                // It could read from before a move, but not write.
-                transaction.start_no_earlier_than(route.entry().moved_at());
-            }
-        } else if matches!(self.scope, Scope::Snapshot(Some(_)) | Scope::Transaction(_)) {
-            let forgotten = Box::pin(self.worker.forgotten()).await?;
-            self.check_history(namespace, forgotten.placed_at)?;
-        }
-        let route = route.filter(|route| is_served(route));
-        // The collection may exist by a later snapshot, and no group could be asked whether it does.
-        if route.is_none() {
-            self.fix_snapshot();
-        }
-        Ok(route)
-    }
-
-    fn check_history(&mut self, namespace: &str, placed_at: Timestamp) -> Result<(), Cause> {
-        let reachable = match &mut self.scope {
-            Scope::Snapshot(Some(at)) => *at >= placed_at,
-            Scope::Transaction(transaction) => transaction.start_no_earlier_than(placed_at),
-            _ => true,
-        };
-        if reachable { Ok(()) } else { Err(replaced(namespace)) }
-    }
-
-    /// For a name that no collection has. It fails for a view, and for a name that was otherwise at the snapshot.
-    async fn check_view(&mut self, entry: &CollectionEntry) -> Result<(), Cause> {
-        // No group could be asked whether a view is the same at a later snapshot.
-        self.fix_snapshot();
-        if let Some(time) = self.snapshot().filter(|_| entry.view().is_some() || entry.was_view())
-            && self.worker.view_at(&entry.namespace, time).await?.is_some() != entry.view().is_some()
-        {
-            return Err(replaced(&entry.namespace));
-        }
-        check_not_view(entry)
-    }
-}
-
-impl Worker {
+impl Routing {
     /// A route that is later than one which a group has called stale, unless the collection is gone.
     pub(crate) async fn route_after(&self, stale: &Route) -> Result<Option<Arc<Route>>, Cause> {
         let stale = stale.entry();
@@ -291,7 +238,7 @@ impl Worker {
     }
 
     /// Gives a dropped collection's last entry too.
-    async fn fetch_route(
+    pub(crate) async fn fetch_route(
         &self,
         namespace: &str,
         create_at: Option<Stage>,
@@ -359,8 +306,8 @@ impl Worker {
             // Some group is ahead of the entry, so the donor has made its choice.
             Some(route) if route.entry().moves.turn.is_some() => {
                 let settled = async {
-                    self.settle_turn(route.entry(), None).await?;
-                    self.load_settled(namespace, IfProvisional::Ask).await
+                    self.record_handover(route.entry()).await?;
+                    self.finish_change(namespace).await
                 };
                 // That group has a copy of it, which will do while the donor is silent.
                 let donor = route.entry().moves.handing_over().map_or(GroupId::CATALOG, |moving| moving.donor);
@@ -368,9 +315,7 @@ impl Worker {
                 Box::pin(self.with_stand_in_for(donor, settled, from_groups)).await?
             }
             _ if let Some(stage) = &create_at => Some(self.create_for_write(namespace, stage).await?),
-            Some(route) if route.entry().stage != Stage::Dropped => {
-                self.load_settled(namespace, IfProvisional::Ask).await?
-            }
+            Some(route) if route.entry().stage != Stage::Dropped => self.finish_change(namespace).await?,
             absent => absent,
         };
         if let Some(route) = &route {
@@ -382,7 +327,7 @@ impl Worker {
     pub(crate) async fn await_other_load<'a>(&'a self, namespace: &'a str) -> Option<Loading<'a>> {
         let (sender, receiver) = oneshot::channel();
         {
-            let mut loads = self.0.loads.borrow_mut();
+            let mut loads = self.local().loads.borrow_mut();
             let Some(waiters) = loads.get_mut(namespace) else {
                 loads.insert(namespace.to_owned(), Vec::new());
                 return Some(Loading(self, namespace));
@@ -433,7 +378,7 @@ impl Worker {
 
 impl Drop for Loading<'_> {
     fn drop(&mut self) {
-        self.0.0.loads.borrow_mut().remove(self.1);
+        self.0.local().loads.borrow_mut().remove(self.1);
     }
 }
 
@@ -451,11 +396,11 @@ fn is_from(route: &Route, document: &RawDocument) -> bool {
     numbers.into_iter().all(|(name, number)| document.get_i64(name).is_ok_and(|stored| stored as u64 == number))
 }
 
-fn is_served(route: &Route) -> bool {
+pub(crate) fn is_served(route: &Route) -> bool {
     route.entry().is_served()
 }
 
-fn is_view(route: &Route) -> bool {
+pub(crate) fn is_view(route: &Route) -> bool {
     route.entry().view_source().is_some()
 }
 
@@ -463,4 +408,14 @@ fn is_view(route: &Route) -> bool {
 pub(super) fn replaces(route: &Route, stale: Option<&CollectionEntry>) -> bool {
     let entry = route.entry();
     stale.is_none_or(|stale| entry.is_after(stale) && (entry.id != stale.id || entry.version > stale.version))
+}
+
+/// Fails for a view's entry.
+pub(crate) fn check_not_view(entry: &CollectionEntry) -> Result<(), Cause> {
+    if entry.view().is_none() {
+        return Ok(());
+    }
+    let message =
+        format!("Namespace {} is a view, not a collection: it can only be queried, and not by a join", entry.namespace);
+    Err(Cause::new(Code::CommandNotSupportedOnView, message))
 }

@@ -8,15 +8,15 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use smallvec::SmallVec;
-use waybill_protocol::{Ask, ClusterRequest, DefinitionRequest, Failure, GroupId, Reply, Request, RequestId};
+use waybill_protocol::{Ask, Failure, GroupId, Reply, Request, RequestId};
 
-use super::{Answer, Watch};
-use crate::Worker;
+use super::Runtime;
+use super::links::{Answer, Watch};
 use crate::error::{Cause, unexpected_reply};
 
 /// Awaiting it suits a request that names no version of a collection, and so cannot be misrouted. Others need `answer`.
 pub(crate) struct Call<'w, Q> {
-    worker: &'w Worker,
+    worker: &'w Runtime,
     /// Absent once it has ended.
     id: Option<RequestId>,
     kind: PhantomData<fn() -> Q>,
@@ -25,34 +25,11 @@ pub(crate) struct Call<'w, Q> {
 /// Requests to several groups, whose answers are taken as they come.
 pub(crate) struct Calls<'w, Q>(SmallVec<[(GroupId, Call<'w, Q>); 5]>);
 
-impl Worker {
-    pub(crate) fn call<Q: Ask>(&self, group: GroupId, request: Q, watch: Option<Watch>) -> Call<'_, Q> {
-        Call { worker: self, id: Some(self.send_request(group, request.into(), watch)), kind: PhantomData }
-    }
-
-    fn send_request(&self, group: GroupId, mut request: Request, watch: Option<Watch>) -> RequestId {
-        if !self.0.links.borrow().knows(group) {
-            self.dial_new_groups();
-        }
-        if matches!(
-            request,
-            Request::Definition(DefinitionRequest::Install(_)) | Request::Cluster(ClusterRequest::WriteOff(_))
-        ) {
-            self.0.links.borrow_mut().note_listing(group, self.process().group_incarnations.of(group));
-        }
-        if let Request::Definition(DefinitionRequest::Install(install)) = &mut request {
-            install.floor = self.floor();
-            if let Some(copy) = &mut install.copy {
-                let is_known = self.process().routes.has(&install.collection.namespace, install.collection.id);
-                (copy.restored_batches, copy.sent_at) = (is_known.then(|| self.restored_batches()), install.floor);
-                copy.known_in = self.process().routes.known_in(&install.collection.namespace, install.collection.id);
-            }
-        }
-        self.0.links.borrow_mut().send(self.now().instant, group, request, watch)
-    }
-
-    pub(crate) fn call_each<Q: Ask>(&self, groups: &[GroupId], request: impl Fn(GroupId) -> Q) -> Calls<'_, Q> {
-        Calls(groups.iter().map(|&group| (group, self.call(group, request(group), None))).collect())
+impl Runtime {
+    /// Only for `Routing::call`, which makes sure that the group is dialled, and that `request` was made from a `Q`.
+    pub(crate) fn send<Q>(&self, group: GroupId, request: Request, watch: Option<Watch>) -> Call<'_, Q> {
+        let id = self.local().links.borrow_mut().send(self.now().instant, group, request, watch);
+        Call { worker: self, id: Some(id), kind: PhantomData }
     }
 }
 
@@ -69,7 +46,7 @@ impl<Q: Ask> Call<'_, Q> {
     fn poll_answer(&mut self, context: &mut Context<'_>) -> Poll<Answer<Q::Reply>> {
         let id = self.id.expect("a call is not polled after it has ended");
         let Answer { request, result, was_sent } =
-            std::task::ready!(self.worker.0.links.borrow_mut().poll(id, context.waker()));
+            std::task::ready!(self.worker.local().links.borrow_mut().poll(id, context.waker()));
         self.id = None;
         Poll::Ready(Answer { request, result: result.and_then(|reply| Ok(reply_to::<Q>(reply)?)), was_sent })
     }
@@ -77,7 +54,7 @@ impl<Q: Ask> Call<'_, Q> {
     /// `None` if its group lacks a primary first. It may then be awaited again.
     pub(crate) async fn unless_outage(&mut self) -> Option<Answer<Q::Reply>> {
         poll_fn(|context| match self.poll_answer(context) {
-            Poll::Pending if self.id.is_some_and(|id| self.worker.0.links.borrow().has_met_outage(id)) => {
+            Poll::Pending if self.id.is_some_and(|id| self.worker.local().links.borrow().has_met_outage(id)) => {
                 Poll::Ready(None)
             }
             polled => polled.map(Some),
@@ -88,14 +65,14 @@ impl<Q: Ask> Call<'_, Q> {
     /// Answers in its group's place, unless that has answered.
     pub(crate) fn fail(&self, failure: Failure) {
         if let Some(id) = self.id {
-            self.worker.0.links.borrow_mut().answer(id, Err(failure));
+            self.worker.local().links.borrow_mut().answer(id, Err(failure));
         }
     }
 
     /// Lets the request carry on unattended.
     pub(crate) fn detach(mut self) {
         if let Some(id) = self.id.take() {
-            self.worker.0.links.borrow_mut().detach(id);
+            self.worker.local().links.borrow_mut().detach(id);
         }
     }
 }
@@ -111,7 +88,7 @@ impl<Q: Ask> Future for Call<'_, Q> {
 impl<Q> Drop for Call<'_, Q> {
     fn drop(&mut self) {
         if let Some(id) = self.id {
-            self.worker.0.links.borrow_mut().cancel(id);
+            self.worker.local().links.borrow_mut().cancel(id);
         }
     }
 }
@@ -120,6 +97,12 @@ impl<R> Answer<R> {
     /// For a request that names no version of a collection, and so cannot be misrouted.
     pub(crate) fn reply(self) -> Result<R, Cause> {
         self.result.map_err(|failure| failure.into_error().unwrap_or_else(unexpected_reply))
+    }
+}
+
+impl<'w, Q> FromIterator<(GroupId, Call<'w, Q>)> for Calls<'w, Q> {
+    fn from_iter<I: IntoIterator<Item = (GroupId, Call<'w, Q>)>>(calls: I) -> Self {
+        Self(calls.into_iter().collect())
     }
 }
 

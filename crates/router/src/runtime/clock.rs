@@ -4,7 +4,8 @@
 //! miss one of those, and yet show one that was made afterwards elsewhere. Coasting is not enough, at half speed. Only
 //! wall clocks are followed at full speed, so that nobody follows a follower, and a lead ends with the clock that had it.
 
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use waybill_protocol::{Coasting, Now, Timestamp};
@@ -41,7 +42,7 @@ impl SharedClock {
     }
 
     /// Every primary that still leads must have been heard between two calls.
-    pub(crate) fn age_leads(&self, now: Now) {
+    pub(super) fn age_leads(&self, now: Now) {
         let [recent, earlier] = &self.fastest_origins;
         // It does not go back when a lead ends.
         if earlier.load(SeqCst) > 0 {

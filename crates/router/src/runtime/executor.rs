@@ -11,7 +11,8 @@ use std::collections::VecDeque;
 use std::future::Future;
 use std::hash::BuildHasher;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Wake, Waker};
 
@@ -19,7 +20,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use waybill_document::{WORK_MAX, WorkMeter};
 
 use super::lock;
-use crate::Tenant;
+use super::tenant::Tenant;
 
 /// Of one round: about 8 ms. The step that passes it is finished first.
 const SHARE_WORK: usize = 8 << 20;
@@ -95,7 +96,7 @@ impl Executor {
     }
 
     /// As `spawn`, for work that counts against whoever the calling task works for.
-    pub(crate) fn delegate(&self, task: Task) {
+    pub(super) fn delegate(&self, task: Task) {
         let id = self.spawn(task);
         self.slots.borrow_mut()[id.slot].payer = self.payer.get();
     }
@@ -112,12 +113,12 @@ impl Executor {
         drop(task);
     }
 
-    pub(crate) fn has_ready(&self) -> bool {
+    pub(super) fn has_ready(&self) -> bool {
         !lock(&self.ready).is_empty()
     }
 
     /// For the task that calls it, from now on.
-    pub(crate) fn work_for(&self, tenant: Tenant, database: Option<&str>) {
+    pub(super) fn work_for(&self, tenant: Tenant, database: Option<&str>) {
         self.payer.set(Some(Payer { tenant, database: database.map(|name| FxBuildHasher.hash_one(name)) }));
     }
 

@@ -22,6 +22,7 @@ use waybill_protocol::{
 
 use super::flights::Flights;
 use super::group::{Group, Introduction};
+use super::inspections::Reach;
 use super::removed::{StandIn, stand_in};
 use crate::commit::RECEIPT_MAY_BE_LOST;
 use crate::error::Cause;
@@ -256,10 +257,10 @@ impl Links {
         self.cut_off_since.is_some()
     }
 
-    pub(crate) fn reach(&self) -> crate::Reach {
+    pub(crate) fn reach(&self) -> Reach {
         let listed = || self.groups.iter().filter(|(id, _)| !self.removed.contains(id));
         let troubled = listed().filter(|(_, group)| group.troubled_since.is_some());
-        crate::Reach {
+        Reach {
             groups: listed().count(),
             groups_without_primary: troubled.count(),
             groups_relayed: listed().filter(|(_, group)| group.detour.via().is_some()).count(),
@@ -581,7 +582,7 @@ impl Links {
         self.sweep_due.filter(|_| !self.flights.is_empty()).map(|due| due.max(self.rested_at))
     }
 
-    pub(crate) fn handle_timeout(&mut self, now: Instant) {
+    pub(super) fn handle_timeout(&mut self, now: Instant) {
         if now < self.rested_at || self.sweep_due.take_if(|due| *due <= now).is_none() {
             return;
         }

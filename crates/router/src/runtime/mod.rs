@@ -1,36 +1,250 @@
 //! What the rest of the router stands on: tasks, timers, a clock, and requests that find their group's primary.
 
 mod call;
+mod chores;
 mod clock;
-pub(crate) mod dating;
 mod detour;
+mod driver;
 mod executor;
 mod flights;
 mod group;
+mod health;
+mod inspections;
 mod links;
 mod pacer;
 mod queues;
 mod removed;
 mod sharded;
-mod silence;
+mod tenant;
 mod timers;
 
+use std::cell::{Cell, RefCell};
+use std::future::Future;
+use std::rc::Rc;
 use std::sync::{Mutex, MutexGuard};
 
-pub(crate) use call::{Call, Calls, reply_to};
-pub(crate) use clock::SharedClock;
-pub(crate) use executor::Executor;
-pub use executor::TaskId;
-pub(crate) use group::Introduction;
-pub(crate) use links::{Answer, Links, Watch, cut_off, usurped};
-pub use links::{Effect, NodeId};
-pub(crate) use pacer::Pace;
-pub use pacer::Pacer;
-pub(crate) use queues::DatabaseQueues;
-pub use queues::DatabaseTurn;
-pub(crate) use sharded::Sharded;
-pub(crate) use timers::{TimeLimit, Timers};
+use futures::channel::oneshot;
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
+use waybill_document::Code;
+use waybill_protocol::{Attempt, GroupId, Instant, Now, PeerClocks, RouterId, Timestamp, WallClock, Witnesses};
+
+pub(crate) use self::call::{Call, Calls, reply_to};
+pub(crate) use self::chores::Chores;
+use self::clock::SharedClock;
+pub(crate) use self::driver::Driver;
+use self::executor::Executor;
+pub use self::executor::TaskId;
+pub(crate) use self::group::Introduction;
+use self::inspections::Inspections;
+pub use self::inspections::Reach;
+use self::links::Links;
+pub(crate) use self::links::{Answer, Watch, cut_off, usurped};
+pub use self::links::{Effect, NodeId};
+use self::pacer::Pace;
+pub use self::pacer::Pacer;
+pub(crate) use self::queues::DatabaseQueues;
+pub use self::queues::DatabaseTurn;
+pub(crate) use self::sharded::Sharded;
+pub use self::tenant::Tenant;
+pub(crate) use self::timers::TimeLimit;
+use self::timers::Timers;
+use crate::config::Config;
+use crate::error::{Cause, Result};
+use crate::state::Core;
+use crate::stats::Counter;
 
 pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("another thread of this router has panicked")
+}
+
+/// Tasks, timers, the clock, and the links to groups.
+#[derive(Clone)]
+pub struct Runtime(Rc<Core>);
+
+pub(crate) struct Shared {
+    id: RouterId,
+    config: Config,
+    clock: SharedClock,
+    /// The latest that any worker has heard, for those that have heard nothing yet.
+    peer_clocks: Mutex<PeerClocks>,
+    /// When some worker should next tidy up for the whole process.
+    housekeeping_due: Mutex<Instant>,
+    workers: Counter,
+    attempts: Counter,
+    seeds: Mutex<SmallRng>,
+}
+
+pub(crate) struct Local {
+    is_first: bool,
+    now: Cell<Now>,
+    wall_clock: RefCell<WallClock>,
+    witnesses: RefCell<Witnesses<GroupId>>,
+    executor: Executor,
+    timers: RefCell<Timers>,
+    links: RefCell<Links>,
+    inspections: RefCell<Inspections>,
+    random: RefCell<SmallRng>,
+    pace: Cell<Pace>,
+    ping_due: Cell<Instant>,
+    /// The last eight bytes of the latest ObjectId.
+    object_ids: Cell<u64>,
+}
+
+impl Shared {
+    pub(crate) fn new(config: Config, seed: u64) -> Self {
+        let mut seeds = SmallRng::seed_from_u64(seed);
+        Self {
+            id: RouterId(seeds.next_u64()),
+            config,
+            clock: SharedClock::default(),
+            peer_clocks: Mutex::default(),
+            housekeeping_due: Mutex::default(),
+            workers: Counter::default(),
+            attempts: Counter::default(),
+            seeds: Mutex::new(seeds),
+        }
+    }
+
+    pub(crate) fn id(&self) -> RouterId {
+        self.id
+    }
+
+    pub(crate) fn config(&self) -> &Config {
+        &self.config
+    }
+}
+
+impl Local {
+    pub(crate) fn new(shared: &Shared, now: Now) -> Self {
+        let mut random = SmallRng::from_rng(&mut *lock(&shared.seeds));
+        let first = random.next_u64();
+        let mut links = Links::new(shared.id, shared.config.election_wait, first);
+        links.add_group(now.instant, GroupId::CATALOG, &shared.config.catalog);
+        Self {
+            is_first: shared.workers.increment() == 0,
+            now: Cell::new(now),
+            wall_clock: RefCell::default(),
+            witnesses: RefCell::default(),
+            executor: Executor::default(),
+            timers: RefCell::default(),
+            links: RefCell::new(links),
+            inspections: RefCell::default(),
+            random: RefCell::new(random),
+            pace: Cell::default(),
+            ping_due: Cell::new(now.instant),
+            object_ids: Cell::new(first),
+        }
+    }
+}
+
+impl Runtime {
+    pub(crate) fn new(core: Core) -> Self {
+        Self(Rc::new(core))
+    }
+
+    /// For a handle to find its own state in. Its fields are private to their folders.
+    pub(crate) fn core(&self) -> &Core {
+        &self.0
+    }
+
+    fn process(&self) -> &Shared {
+        &self.0.router.0.runtime
+    }
+
+    fn local(&self) -> &Local {
+        &self.0.runtime
+    }
+
+    pub(crate) fn config(&self) -> &Config {
+        &self.process().config
+    }
+
+    pub(crate) fn router_id(&self) -> RouterId {
+        self.process().id
+    }
+
+    pub(crate) fn new_attempt(&self) -> Attempt {
+        Attempt { router: self.router_id(), serial: self.process().attempts.increment() }
+    }
+
+    /// For a time that a group or a router has had.
+    pub(crate) fn observe_time(&self, time: Timestamp) {
+        self.process().clock.observe(time, self.now());
+    }
+
+    /// The latest that this router has given out or observed.
+    pub(crate) fn latest_time(&self) -> Timestamp {
+        self.process().clock.latest()
+    }
+
+    /// The task first runs in the next `run`, or in this one if a task spawned it. Ordinary wakers work, so it may
+    /// await channels and combinators, provided that this thread is the one that wakes them.
+    pub fn spawn(&self, task: impl Future<Output = ()> + 'static) -> TaskId {
+        self.local().executor.spawn(Box::pin(task))
+    }
+
+    /// Counts the calling task's work against this tenant's share of the thread, and that of its user's database, from now on.
+    pub fn work_for(&self, tenant: Tenant, database: Option<&str>) {
+        self.local().executor.work_for(tenant, database);
+    }
+
+    pub fn now(&self) -> Now {
+        self.local().now.get()
+    }
+
+    /// The wall clock, for whatever may be stored. It is put forward if the groups say that it is slow.
+    pub(crate) fn stamp(&self) -> Timestamp {
+        let own = Some(self.local().witnesses.borrow().peer_clocks()).filter(|own| !own.is_empty());
+        own.unwrap_or_else(|| *self.process().peer_clocks.lock().unwrap()).stamp(self.now())
+    }
+
+    pub fn random(&self) -> u64 {
+        self.local().random.borrow_mut().next_u64()
+    }
+
+    pub fn object_id(&self) -> [u8; 12] {
+        let serial = self.local().object_ids.get().wrapping_add(1);
+        self.local().object_ids.set(serial);
+        let mut id = [0; 12];
+        id[..4].copy_from_slice(&self.stamp().seconds().to_be_bytes());
+        id[4..].copy_from_slice(&serial.to_be_bytes());
+        id
+    }
+
+    /// At or above every time that any finished operation saw or wrote. Read it after each command, failed or not, for
+    /// both `operationTime` and `$clusterTime`.
+    pub fn cluster_time(&self) -> Timestamp {
+        match self.process().clock.latest() {
+            Timestamp::ZERO => self.tick(),
+            latest => latest,
+        }
+    }
+
+    pub(crate) fn date(&self) -> bson::DateTime {
+        to_date(self.stamp())
+    }
+
+    pub(crate) fn tick(&self) -> Timestamp {
+        self.process().clock.tick(self.now())
+    }
+
+    /// The earliest time that a request which starts now may read or write at.
+    pub(crate) fn floor(&self) -> Timestamp {
+        self.process().clock.read(self.now())
+    }
+
+    /// Runs `work` to its end, even if the caller stops waiting.
+    pub(crate) async fn uninterrupted<T: 'static>(
+        &self,
+        work: impl Future<Output = Result<T, Cause>> + 'static,
+    ) -> Result<T, Cause> {
+        let (sender, receiver) = oneshot::channel();
+        self.local().executor.delegate(Box::pin(async move { drop(sender.send(work.await)) }));
+        receiver.await.unwrap_or_else(|_| Err(Cause::new(Code::Interrupted, "the router is shutting down")))
+    }
+}
+
+pub(crate) fn to_date(time: Timestamp) -> bson::DateTime {
+    bson::DateTime::from_millis(time.to_unix().as_millis() as i64)
 }

@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use waybill_document::WorkMeter;
-
 use waybill_protocol::Instant;
 
-use crate::Worker;
+use super::Runtime;
 
 /// About a millisecond.
 const SLICE_WORK: usize = 1 << 20;
@@ -28,12 +27,12 @@ pub(crate) enum Pace {
 
 /// Tells a task that has worked for long without waiting to pause. That is also when its time limit is noticed.
 pub struct Pacer {
-    worker: Worker,
+    worker: Runtime,
     /// It counts other tasks' work too while this one waits, which costs only an early pause.
     meter: WorkMeter,
 }
 
-impl Worker {
+impl Runtime {
     pub fn pacer(&self) -> Pacer {
         Pacer { worker: self.clone(), meter: WorkMeter::start() }
     }
@@ -52,7 +51,7 @@ impl Pacer {
 
     /// Any sleep lasts until the next `Worker::run`, and so lets the thread see to its sockets.
     pub async fn pause(&mut self) {
-        let (pace, mut span) = (&self.worker.0.pace, Duration::ZERO);
+        let (pace, mut span) = (&self.worker.local().pace, Duration::ZERO);
         if self.meter.read() >= LONG_STEP_WORK {
             pace.set(Pace::Overran(self.worker.now().instant));
         }

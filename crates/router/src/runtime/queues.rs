@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use super::lock;
-use crate::Worker;
+use super::{Runtime, lock};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 
@@ -17,7 +16,7 @@ pub(crate) struct DatabaseQueues(Arc<Mutex<BTreeSet<String>>>);
 pub struct DatabaseTurn(DatabaseQueues, String);
 
 impl DatabaseQueues {
-    pub(crate) async fn turn(&self, worker: &Worker, database: &str) -> DatabaseTurn {
+    pub(crate) async fn turn(&self, worker: &Runtime, database: &str) -> DatabaseTurn {
         while !lock(&self.0).insert(database.to_owned()) {
             worker.sleep(LOOK_AGAIN).await;
         }

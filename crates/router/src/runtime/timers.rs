@@ -9,7 +9,7 @@ use std::time::Duration;
 use waybill_document::Code;
 use waybill_protocol::Instant;
 
-use crate::Worker;
+use super::Runtime;
 use crate::error::Cause;
 
 #[derive(Default)]
@@ -20,10 +20,10 @@ pub(crate) struct Timers {
 
 /// When a command's `maxTimeMS` runs out, if it has one.
 #[derive(Clone)]
-pub(crate) struct TimeLimit(Option<(Worker, Instant)>);
+pub(crate) struct TimeLimit(Option<(Runtime, Instant)>);
 
 struct Sleep<'w> {
-    worker: &'w Worker,
+    worker: &'w Runtime,
     until: Instant,
     serial: Option<u64>,
 }
@@ -33,14 +33,14 @@ impl Timers {
         self.waiting.first_key_value().map(|((until, _), _)| *until)
     }
 
-    pub(crate) fn fire(&mut self, now: Instant) {
+    pub(super) fn fire(&mut self, now: Instant) {
         while let Some(timer) = self.waiting.first_entry().filter(|timer| timer.key().0 <= now) {
             timer.remove().wake();
         }
     }
 }
 
-impl Worker {
+impl Runtime {
     pub async fn sleep(&self, span: Duration) {
         Sleep { worker: self, until: self.now().instant + span, serial: None }.await;
     }
@@ -82,7 +82,7 @@ impl Future for Sleep<'_> {
         if self.worker.now().instant >= self.until {
             return Poll::Ready(());
         }
-        let mut timers = self.worker.0.timers.borrow_mut();
+        let mut timers = self.worker.local().timers.borrow_mut();
         let serial = *self.serial.get_or_insert_with(|| {
             timers.serial += 1;
             timers.serial
@@ -95,7 +95,7 @@ impl Future for Sleep<'_> {
 impl Drop for Sleep<'_> {
     fn drop(&mut self) {
         if let Some(serial) = self.serial {
-            self.worker.0.timers.borrow_mut().waiting.remove(&(self.until, serial));
+            self.worker.local().timers.borrow_mut().waiting.remove(&(self.until, serial));
         }
     }
 }

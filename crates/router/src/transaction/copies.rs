@@ -75,7 +75,7 @@ impl Copies {
         self.0.iter().any(|copy| copy.is_deferred && (copy.collection.id, copy.group) == (collection, group))
     }
 
-    pub(crate) fn deferred(&self, group: GroupId) -> Vec<DeferredWrite> {
+    pub(super) fn deferred(&self, group: GroupId) -> Vec<DeferredWrite> {
         let deferred = self.0.iter().filter(|copy| copy.is_deferred && copy.group == group);
         let write = |copy: &DocumentCopy| DeferredWrite {
             collection: copy.collection,

@@ -9,13 +9,13 @@ use futures::channel::oneshot;
 use waybill_document::Code;
 use waybill_protocol::{AbortReason, Decision, ParticipantList, RouterMessage, Rule, TransactionId};
 
+use super::Transactions;
+use super::commit::Outcome;
 use super::retry_limiter::Pass;
-use super::session::{IN_USE_PAUSE, Stage, aborted};
-use crate::commit::status::Sought;
-use crate::commit::{Abort, Outcome};
-use crate::error::Cause;
-use crate::transaction::Transaction;
-use crate::{Advice, Error, RecoveryToken, Result, Worker};
+use super::session::{IN_USE_PAUSE, Stage};
+use super::state::Transaction;
+use crate::commit::{Abort, RecoveryToken, Sought, aborted};
+use crate::error::{Advice, Cause, Error, Result};
 
 const IN_USE_PAUSE_MAX: Duration = Duration::from_millis(50);
 
@@ -37,7 +37,7 @@ enum Verdict {
     Aborted(String),
 }
 
-impl Worker {
+impl Transactions {
     /// Works on any router, and may be repeated.
     pub async fn commit_transaction(
         &self,
@@ -69,7 +69,7 @@ impl Worker {
             // Fencing it in every group would be a high price for a command whose result drivers ignore.
             // A hint frees its locks, and its claim replicas see that it never commits.
             Found::Elsewhere if token.as_ref().is_none_or(|token| token.groups.is_empty()) => {
-                for group in self.process().directory.groups() {
+                for group in self.directory().groups() {
                     self.tell(group, RouterMessage::Abandon { id });
                 }
                 return Err(self.time_limit(time_limit).apply(pin!(self.contest(id))).await?.into());
@@ -209,7 +209,10 @@ impl Worker {
         };
         let worker = self.clone();
         self.spawn(async move {
-            let leave = if Rule::ClaimToCommit.holds() { worker.claim_to_commit(&transaction).await } else { Ok(()) };
+            let leave = match Rule::ClaimToCommit.holds() {
+                true => worker.claim_to_commit(id, attempt, transaction.is_contended(), &transaction.groups()).await,
+                false => Ok(()),
+            };
             match leave {
                 Ok(()) => worker.commit(transaction, None, report),
                 Err(abort) => {

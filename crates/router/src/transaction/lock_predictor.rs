@@ -4,7 +4,8 @@
 //! No answer rests on it: a wrong guess, or two shapes that share a counter, costs only time.
 
 use std::hash::{Hash, Hasher};
-use std::sync::atomic::{AtomicI16, Ordering::Relaxed};
+use std::sync::atomic::AtomicI16;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bson::{RawBsonRef, RawDocument};
 use rustc_hash::FxHasher;
@@ -79,7 +80,7 @@ impl LockPredictor {
     }
 
     /// On a busy document, transactions that read without a lock may never get as far as a commit.
-    pub(crate) fn learn_from_conflict(&self, reads: &WatchedReads) {
+    pub(super) fn learn_from_conflict(&self, reads: &WatchedReads) {
         for read in reads.0.iter().filter(|read| read.was_followed) {
             if let Unwritten::Count(0..Locked::DOCUMENTS_MAX) = read.unwritten {
                 let score = &self.scores[read.shape.0];

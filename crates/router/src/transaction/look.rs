@@ -4,12 +4,12 @@
 
 use waybill_protocol::{Glimpse, TransactionId, request};
 
+use super::Transactions;
 use super::session::Stage;
-use crate::commit::status::lost_outcome;
-use crate::error::Cause;
-use crate::{Result, Status, Worker};
+use crate::commit::{RecoveryToken, Status, lost_outcome};
+use crate::error::{Cause, Result};
 
-impl Worker {
+impl Transactions {
     pub async fn look_at_transaction(&self, id: TransactionId) -> Result<Status> {
         if let Some(session) = self.process().sessions.0.shard(&id.session).get(&id.session)
             && session.number == id.number
@@ -24,7 +24,7 @@ impl Worker {
         // Before the groups are listed, since one that is listed later refuses whatever has been fenced.
         let is_fenced = self.was_called_aborted(id).await?;
         self.load_groups().await?;
-        let groups = self.process().directory.groups();
+        let groups = self.directory().groups();
         let (mut calls, mut is_refused, mut missing) = (self.call_each(&groups, |_| request::Look(id)), true, None);
         while let Some((_, answer)) = calls.next().await {
             match answer {
@@ -41,5 +41,22 @@ impl Worker {
         } else {
             Ok(Status::Unsettled)
         }
+    }
+
+    /// Settles the transaction if it is still open.
+    pub async fn transaction_status(&self, id: TransactionId, token: Option<RecoveryToken>) -> Result<Status> {
+        if let Some(session) = self.process().sessions.0.shard(&id.session).get_mut(&id.session)
+            && session.number == id.number
+        {
+            if matches!(session.stage, Stage::Committed { wrote: true }) {
+                return Ok(Status::Committed);
+            }
+            self.abort_session(session, "its status was asked for");
+        }
+        Ok(match self.unless_electing(self.settle_id(id, token)).await? {
+            Some(true) => Status::Committed,
+            Some(false) => Status::Aborted,
+            None => Status::Pending,
+        })
     }
 }

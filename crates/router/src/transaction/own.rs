@@ -17,7 +17,7 @@ impl OwnAttempts {
         KeptOpen(self, attempt)
     }
 
-    pub(crate) fn is_open(&self, attempt: Attempt) -> bool {
+    pub(super) fn is_open(&self, attempt: Attempt) -> bool {
         self.0.shard(&attempt).contains_key(&attempt)
     }
 }

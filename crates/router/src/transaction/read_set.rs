@@ -67,23 +67,23 @@ impl ReadSet {
         (!self.is_fixed).then_some(&self.readings)
     }
 
-    pub(crate) fn is_all_pinned(&self) -> bool {
+    pub(super) fn is_all_pinned(&self) -> bool {
         !self.has_unlisted && !self.readings.iter().any(|reading| matches!(reading.hold, Hold::Nothing))
     }
 
-    pub(crate) fn pins_in(&self, group: GroupId) -> impl Iterator<Item = (&Reading, &Pin)> {
+    pub(super) fn pins_in(&self, group: GroupId) -> impl Iterator<Item = (&Reading, &Pin)> {
         self.readings.iter().filter_map(move |reading| match &reading.hold {
             Hold::Pin(pin) | Hold::LockedPin(pin) if reading.parts[0].0 == group => Some((reading, pin)),
             _ => None,
         })
     }
 
-    pub(crate) fn pinning_groups(&self) -> impl Iterator<Item = GroupId> {
+    pub(super) fn pinning_groups(&self) -> impl Iterator<Item = GroupId> {
         let pinned = self.readings.iter().filter(|it| matches!(it.hold, Hold::Pin(_) | Hold::LockedPin(_)));
         pinned.map(|reading| reading.parts[0].0)
     }
 
-    pub(crate) fn note_query(
+    pub(super) fn note_query(
         &mut self,
         route: &Arc<Route>,
         query: &Query,

@@ -13,15 +13,16 @@ use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::ops::RangeInclusive;
 use std::pin::pin;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use waybill_protocol::{Instant, Timestamp};
 
+use super::Transactions;
 use super::session::IN_USE_PAUSE;
-use crate::Worker;
 
 /// For each of a router's threads.
 const OLDEST: RangeInclusive<usize> = 8..=1024;
@@ -63,11 +64,11 @@ struct Passes(RefCell<Vec<(Weak<()>, Instant)>>);
 struct Place<'a>(&'a RetryLimiter, Rank);
 
 impl RetryLimiter {
-    pub(crate) async fn enter(&self, worker: &Worker, age: Timestamp) -> Option<Pass> {
+    pub(super) async fn enter(&self, worker: &Transactions, age: Timestamp) -> Option<Pass> {
         let place = Place(self, (age, self.arrivals.replace(self.arrivals.get() + 1)));
         let arrived = worker.now().instant;
         let turn = pin!(async {
-            while !worker.0.links.borrow().any_troubled() {
+            while !worker.any_troubled() {
                 let (passes, most) = poll_fn(|context| place.poll_at_an_end(context.waker())).await;
                 if let Some(_alive) = passes.issue(most, worker.now().instant) {
                     let has_waited = worker.now().instant > arrived;
@@ -83,7 +84,7 @@ impl RetryLimiter {
 }
 
 impl Pass {
-    pub(crate) fn note_committed(&mut self) {
+    pub(super) fn note_committed(&mut self) {
         self.has_committed = true;
     }
 }

@@ -6,28 +6,27 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
 use waybill_catalog::Groups;
 use waybill_document::Code;
 use waybill_protocol::{
     Attempt, ClaimResult, GroupId, Instant, ParticipantList, Rule, SessionId, Stall, Timestamp, TransactionId,
 };
 
-use super::Transaction;
-use crate::commit::claim::defeat;
-use crate::commit::freshness_probe::Hearing;
-use crate::error::{Cause, is_transient};
+use super::Transactions;
+use super::grounds::Grounds;
+use super::state::Transaction;
+use crate::commit::{Hearing, aborted, defeat};
+use crate::error::{Advice, Cause, Error, Result, is_transient};
 use crate::operation::in_transaction;
 use crate::runtime::Sharded;
-use crate::{Advice, Error, Grounds, Result, Worker};
 
 /// Threads never wake each other, so a command that finds its transaction in use looks again after this.
-pub(crate) const IN_USE_PAUSE: Duration = Duration::from_millis(1);
+pub(super) const IN_USE_PAUSE: Duration = Duration::from_millis(1);
 /// An idle session keeps the reason for its abort for half an hour, and no budget counts it.
 const REASON_BYTES_MAX: usize = 512;
 
 #[derive(Default)]
-pub(crate) struct Sessions(pub(crate) Sharded<SessionId, Session>);
+pub(crate) struct Sessions(pub(super) Sharded<SessionId, Session>);
 
 #[derive(Clone, Copy, Debug)]
 pub struct OpenTransaction {
@@ -41,11 +40,11 @@ pub(crate) struct Session {
     /// The age of a transaction that lost a conflict. The next keeps it, so that a rerun cannot starve.
     pub(crate) age: Option<Timestamp>,
     /// It lost to other work, and not to an outage, so its rerun goes through the `retry_limiter`.
-    pub(crate) was_crowded_out: bool,
+    pub(super) was_crowded_out: bool,
     /// The last to start was itself a rerun.
     was_rerun: bool,
     /// Its transactions share no documents until then, because one that did could not commit.
-    pub(crate) shares_from: Instant,
+    pub(super) shares_from: Instant,
     pub(crate) used: Instant,
     /// Of its open transaction.
     grounds: Grounds,
@@ -90,7 +89,7 @@ enum CheckOut {
 
 /// Leaves no session in `Stage::Claiming`, however its first statement ends.
 struct Claimant<'w> {
-    worker: &'w Worker,
+    worker: &'w Transactions,
     id: TransactionId,
     attempt: Attempt,
 }
@@ -108,12 +107,6 @@ impl Sessions {
     /// The age that `id` would start with, if it follows a transaction that was crowded out.
     fn crowded_out_age(&self, id: TransactionId) -> Option<Timestamp> {
         self.0.shard(&id.session).get(&id.session).filter(|it| it.was_crowded_out && it.number < id.number)?.age
-    }
-
-    pub(crate) fn rest_on(&self, id: TransactionId, grounds: &Grounds) {
-        if let Some(session) = self.0.shard(&id.session).get_mut(&id.session).filter(|it| it.number == id.number) {
-            session.grounds.extend(grounds);
-        }
     }
 
     /// How many there are, and how many have a transaction open.
@@ -157,7 +150,7 @@ impl Stage {
     }
 }
 
-impl Worker {
+impl Transactions {
     pub(crate) async fn check_out(
         &self,
         id: TransactionId,
@@ -165,7 +158,7 @@ impl Worker {
         at: Option<Timestamp>,
     ) -> Result<Box<Transaction>> {
         let pass = match start.then(|| self.process().sessions.crowded_out_age(id)).flatten() {
-            Some(age) => Box::pin(self.0.retry_limiter.enter(self, age)).await,
+            Some(age) => Box::pin(self.local().retry_limiter.enter(self, age)).await,
             None => None,
         };
         let hang_up = |cause| Error { cause, advice: Advice::HangUp };
@@ -224,7 +217,7 @@ impl Worker {
         {
             return Ok(cause.clone());
         }
-        let rival = self.process().new_attempt();
+        let rival = self.new_attempt();
         Ok(self.concede(id, rival, self.claim(id, rival).await?))
     }
 
@@ -272,7 +265,7 @@ impl Worker {
         session.used = now;
         if self.move_on(session, id.number)? || is_new {
             if start {
-                let attempt = self.process().new_attempt();
+                let attempt = self.new_attempt();
                 session.stage = Stage::Claiming(attempt);
                 return Ok(CheckOut::Claim(attempt));
             }
@@ -332,7 +325,7 @@ impl Worker {
 
     /// A driver that gives up on a first statement sends its abort on another connection, so that may arrive first.
     /// The statement must not then open a transaction, and take locks, that nobody will ever end.
-    pub(crate) fn miss_tentatively(&self, id: TransactionId, reason: &str) {
+    pub(super) fn miss_tentatively(&self, id: TransactionId, reason: &str) {
         let now = self.now().instant;
         let aborted = || Stage::aborted(None, reason);
         let mut shard = self.process().sessions.0.shard(&id.session);
@@ -406,7 +399,7 @@ impl Worker {
 
     /// The open transactions that had begun by `time`, and are running no statement.
     pub fn idle_transactions(&self, time: Instant) -> Vec<OpenTransaction> {
-        let (lifetime, mut idle) = (self.process().config.transaction_lifetime, Vec::new());
+        let (lifetime, mut idle) = (self.config().transaction_lifetime, Vec::new());
         for shard in self.process().sessions.0.shards() {
             idle.extend(shard.values().filter_map(|session| match &session.stage {
                 Stage::Open(open) if open.expires <= time + lifetime => {
@@ -422,37 +415,12 @@ impl Worker {
         self.abort_open(id, "it was killed with killOp");
     }
 
-    /// For `endSessions`: aborts their open transactions and closes their cursors.
-    pub fn end_sessions(&self, sessions: &[SessionId]) {
-        for id in sessions {
-            if let Some(session) = self.process().sessions.0.shard(id).get_mut(id) {
-                self.abort_session(session, "its session was ended");
-            }
-        }
-        let ended: FxHashSet<_> = sessions.iter().collect();
-        self.process().cursors.kill_where(|session, _| ended.contains(&session));
-    }
-
-    pub fn end_sessions_where(&self, is_ended: impl Fn(SessionId) -> bool) {
-        self.end_work_where("its session was killed", |session, _| is_ended(session));
-    }
-
-    /// Aborts open transactions and closes cursors.
-    pub(crate) fn end_work_where(&self, reason: &str, is_ended: impl Fn(SessionId, &Grounds) -> bool) {
-        for mut shard in self.process().sessions.0.shards() {
-            for (_, session) in shard.iter_mut().filter(|(id, session)| is_ended(**id, &session.grounds)) {
-                self.abort_session(session, reason);
-            }
-        }
-        self.process().cursors.kill_where(is_ended);
-    }
-
     /// Aborts transactions that are too old, forgets idle sessions, and notes the oldest snapshot that remains.
     pub(crate) fn expire_sessions(&self) {
         let (process, now) = (self.process(), self.now().instant);
         let mut oldest = Timestamp::MAX;
         // Forgetting early loses nothing, since the groups know every outcome: it is as if another router were asked.
-        let config = &process.config;
+        let config = self.config();
         let is_crowded = process.sessions.0.shards().map(|shard| shard.len()).sum::<usize>() > config.sessions_ample;
         let idle_limit =
             config.session_idle_limit.min(if is_crowded { config.transaction_lifetime } else { Duration::MAX });
@@ -460,7 +428,7 @@ impl Worker {
             shard.retain(|_, session| {
                 match session.stage.snapshot() {
                     Some((_, expires)) if now >= expires => {
-                        let limit = process.config.transaction_lifetime;
+                        let limit = config.transaction_lifetime;
                         self.abort_session(session, &format!("it was open for more than {limit:?}"));
                     }
                     Some((snapshot, _)) => oldest = oldest.min(snapshot),
@@ -488,7 +456,7 @@ impl Worker {
         Ok(true)
     }
 
-    pub(crate) fn abort_session(&self, session: &mut Session, reason: &str) {
+    pub(super) fn abort_session(&self, session: &mut Session, reason: &str) {
         match &session.stage {
             Stage::Open(transaction) => self.discard(transaction),
             // The statement releases them again when it ends, with any group that it has added.
@@ -499,6 +467,27 @@ impl Worker {
         session.stage = Stage::aborted(session.stage.attempt(), reason);
         self.process().aborted.increment();
     }
+
+    pub(crate) fn rest_transaction_on(&self, id: TransactionId, grounds: &Grounds) {
+        let mut shard = self.process().sessions.0.shard(&id.session);
+        if let Some(session) = shard.get_mut(&id.session).filter(|it| it.number == id.number) {
+            session.grounds.extend(grounds);
+        }
+    }
+
+    pub(crate) fn abort_open_in(&self, id: SessionId, reason: &str) {
+        if let Some(session) = self.process().sessions.0.shard(&id).get_mut(&id) {
+            self.abort_session(session, reason);
+        }
+    }
+
+    pub(crate) fn abort_open_where(&self, reason: &str, is_ended: impl Fn(SessionId, &Grounds) -> bool) {
+        for mut shard in self.process().sessions.0.shards() {
+            for (_, session) in shard.iter_mut().filter(|(id, session)| is_ended(**id, &session.grounds)) {
+                self.abort_session(session, reason);
+            }
+        }
+    }
 }
 
 fn is_claiming(session: &Session, attempt: Attempt) -> bool {
@@ -507,10 +496,6 @@ fn is_claiming(session: &Session, attempt: Attempt) -> bool {
 
 fn is_running(session: &Session, transaction: &Transaction) -> bool {
     matches!(session.stage, Stage::Running { attempt, .. } if attempt == transaction.attempt)
-}
-
-pub(crate) fn aborted(id: TransactionId, reason: &str) -> Cause {
-    Cause::new(Code::NoSuchTransaction, format!("transaction {} has been aborted: {reason}", id.number))
 }
 
 fn number_in_use(id: TransactionId) -> Cause {

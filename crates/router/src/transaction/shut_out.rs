@@ -12,8 +12,8 @@ use std::time::Duration;
 use waybill_protocol::Instant;
 
 use super::session::Stage;
+use super::{Shared, Transactions};
 use crate::runtime::lock;
-use crate::{Operation, Router, Worker};
 
 /// With a second to notice and a second to act, this is well within the ten that an outage may cost.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -29,22 +29,7 @@ pub(crate) struct Client {
     shut_out_at: Option<Instant>,
 }
 
-impl Router {
-    /// A connection has been refused. Give its address only if one from any other would have been let in.
-    pub fn note_turned_away(&self, address: Option<IpAddr>) {
-        lock(&self.0.turned_away.0).insert(address);
-    }
-}
-
-impl Operation {
-    pub fn note_client(&mut self, address: IpAddr) {
-        if let Some(transaction) = self.transaction_mut() {
-            transaction.client = Client { address: Some(address), shut_out_at: None };
-        }
-    }
-}
-
-impl Worker {
+impl Transactions {
     pub(crate) fn abort_shut_out(&self) {
         let (refused, now) = (std::mem::take(&mut *lock(&self.process().turned_away.0)), self.now().instant);
         for mut shard in self.process().sessions.0.shards() {
@@ -60,5 +45,17 @@ impl Worker {
                 }
             }
         }
+    }
+}
+
+impl Client {
+    pub(crate) fn at(address: IpAddr) -> Self {
+        Self { address: Some(address), shut_out_at: None }
+    }
+}
+
+impl Shared {
+    pub(crate) fn note_turned_away(&self, address: Option<IpAddr>) {
+        lock(&self.turned_away.0).insert(address);
     }
 }

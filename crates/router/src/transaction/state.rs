@@ -14,11 +14,9 @@ use super::lock_predictor::WatchedReads;
 use super::read_set::{Hold, Limit, ReadSet};
 use super::retry_limiter::Pass;
 use super::shut_out::Client;
-use crate::commit::epochs::Epoch;
-use crate::commit::freshness_probe::Hearing;
+use super::{Chore, Transactions};
+use crate::commit::{Epoch, Hearing, RecoveryToken};
 use crate::runtime::Watch;
-use crate::worker::Chore;
-use crate::{CursorId, RecoveryToken, Worker};
 
 pub(crate) struct Transaction {
     pub(crate) id: TransactionId,
@@ -29,10 +27,10 @@ pub(crate) struct Transaction {
     pub(crate) posted_at: Timestamp,
     pub(crate) age: Timestamp,
     pub(crate) pass: Option<Pass>,
-    pub(crate) expires: Instant,
+    pub(super) expires: Instant,
     pub(crate) client: Client,
     /// Every group that has been sent a write, entered before it is sent, so that an abort reaches it.
-    pub(crate) participants: SmallVec<[Participant; 5]>,
+    pub(super) participants: SmallVec<[Participant; 5]>,
     pub(crate) read_set: ReadSet,
     /// Absent if its client, or the router's own work, chose the snapshot.
     pub(crate) hearing: Option<Hearing>,
@@ -40,11 +38,11 @@ pub(crate) struct Transaction {
     /// since a token's groups must vote whatever comes after.
     pub(crate) witnesses: Groups,
     /// No other group is prepared unless this one has prepared.
-    pub(crate) votes_first: Option<GroupId>,
+    pub(super) votes_first: Option<GroupId>,
     /// False while it has only read, even if it took locks to do so. It then needs no votes and leaves no record.
     pub(crate) has_written: bool,
     /// False if sharing has lately done its session no good.
-    pub(crate) may_share: bool,
+    pub(super) may_share: bool,
     /// Some group has let it increment a document along with other transactions.
     pub(crate) shared: bool,
     /// It has taken a contended document for itself.
@@ -83,9 +81,18 @@ pub(crate) struct Company {
     pub(crate) ahead_at: Option<Timestamp>,
 }
 
+/// Always positive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CursorId(pub i64);
+
+/// A transaction's cursors end with it. They are kept by a later handle, which implements this.
+pub(crate) trait CloseCursor {
+    fn close_cursor(&self, cursor: CursorId);
+}
+
 impl Transaction {
     pub(crate) fn new(
-        worker: &Worker,
+        worker: &Transactions,
         id: TransactionId,
         attempt: Attempt,
         snapshot: Timestamp,
@@ -95,11 +102,11 @@ impl Transaction {
             id,
             attempt,
             snapshot,
-            epoch: worker.process().epochs.current(),
+            epoch: worker.epochs().current(),
             posted_at: Timestamp::ZERO,
             age,
             pass: None,
-            expires: worker.now().instant + worker.process().config.transaction_lifetime,
+            expires: worker.now().instant + worker.config().transaction_lifetime,
             client: Client::default(),
             participants: SmallVec::new(),
             read_set: ReadSet::default(),
@@ -145,7 +152,7 @@ impl Transaction {
         Participation { id: self.id, attempt: self.attempt, sequence, term }
     }
 
-    pub(crate) fn enlist(&mut self, worker: &Worker, route: &Route, group: GroupId) {
+    pub(crate) fn enlist(&mut self, worker: &Transactions, route: &Route, group: GroupId) {
         // An open cursor's later pages may show this write, and so reach further than its limit would in committed data.
         if !self.cursors.is_empty() {
             self.read_set.fix_snapshot();
@@ -156,7 +163,7 @@ impl Transaction {
                 self.participants.push(Participant { group, sequence: 0, term: None, locked_until: Timestamp::ZERO })
             }
         }
-        if worker.process().config.test_commands && !self.namespaces.contains(&route.entry().namespace) {
+        if worker.config().test_commands && !self.namespaces.contains(&route.entry().namespace) {
             self.namespaces.push(route.entry().namespace.clone());
         }
     }
@@ -191,7 +198,7 @@ impl Transaction {
     }
 
     /// Whether groups could keep all that it has read from changing, as they must if it has shared a document.
-    pub(crate) fn is_all_pinned(&self) -> bool {
+    pub(super) fn is_all_pinned(&self) -> bool {
         self.read_set.is_all_pinned()
     }
 
@@ -253,7 +260,7 @@ impl Transaction {
 
     /// Takes the token that came with the commit. A repeat may bring it to another router, which will take the refusals of
     /// its groups for everyone's. If it lacks some voter, one of its own votes first, so that no other is left prepared.
-    pub(crate) fn note_token(&mut self, token: Option<&RecoveryToken>) {
+    pub(super) fn note_token(&mut self, token: Option<&RecoveryToken>) {
         let (named, voters) = (token.map_or(&[][..], |token| &token.groups), self.voters());
         if voters.iter().any(|voter| !named.contains(voter)) {
             self.votes_first = voters.into_iter().find(|voter| named.contains(voter));
@@ -265,28 +272,28 @@ impl Transaction {
     }
 }
 
-impl Worker {
+impl Transactions {
     /// Only for an attempt that will never be prepared at these groups.
-    pub(crate) fn release(&self, attempt: Attempt, groups: &[GroupId]) {
+    pub(super) fn release(&self, attempt: Attempt, groups: &[GroupId]) {
         let floor = self.floor();
         self.call_each(groups, |_| request::Release { attempt, floor }).detach();
     }
 
     /// For an attempt that the group has asked about. However often it asks, one request is in flight.
-    pub(crate) fn release_once(&self, group: GroupId, attempt: Attempt) {
+    pub(super) fn release_once(&self, group: GroupId, attempt: Attempt) {
         self.start_chore(Chore::Release(group, attempt), async move |worker| {
             worker.call(group, request::Release { attempt, floor: worker.floor() }, None).await.map(drop)
         });
     }
 
-    pub(crate) fn discard(&self, transaction: &Transaction) {
+    pub(super) fn discard(&self, transaction: &Transaction) {
         self.release(transaction.attempt, &transaction.groups());
         self.close_cursors(transaction);
     }
 
-    pub(crate) fn close_cursors(&self, transaction: &Transaction) {
+    pub(super) fn close_cursors(&self, transaction: &Transaction) {
         for &cursor in &transaction.cursors {
-            self.kill_cursor(cursor);
+            self.close_cursor(cursor);
         }
     }
 }

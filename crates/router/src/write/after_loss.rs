@@ -13,14 +13,14 @@ use waybill_document::Code;
 use waybill_protocol::{GroupId, StatementResult, TransactionId, request};
 
 use super::missing::keep_best;
-use crate::Operation;
 use crate::commit::RECEIPT_MAY_BE_LOST;
 use crate::error::Cause;
+use crate::operation::Operation;
 
 impl Operation {
     /// The ID of a retryable write, if it may precede a loss that this router has heard of.
     pub(crate) async fn loss_watermark(&self) -> Result<Option<TransactionId>, Cause> {
-        match self.retryable_id().filter(|_| self.worker.process().group_incarnations.has_successors()) {
+        match self.retryable_id().filter(|_| self.worker.group_incarnations().has_successors()) {
             Some(id) => Ok(Box::pin(self.worker.may_precede_loss(id)).await?.then_some(id)),
             None => Ok(None),
         }

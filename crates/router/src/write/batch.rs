@@ -7,14 +7,13 @@ use waybill_catalog::Route;
 use waybill_document::{Code, Origin, WorkMeter, field, trusted};
 use waybill_protocol::{Change, Statement, StatementResult, TransactionId};
 
-use super::Haul;
-use super::op::Path;
+use super::haul::Haul;
+use super::op::{Applied, Path, WriteOp, WriteOutcome};
 use super::order::{Order, Strictness};
 use super::send::{Round, RunResult};
-use crate::error::{Cause, Fault, is_transient, unexpected_reply};
-use crate::operation::{Scope, perform_noted};
+use crate::error::{Cause, Fault, Result, is_transient, unexpected_reply};
+use crate::operation::{Operation, Scope, perform_noted};
 use crate::transaction::Transaction;
-use crate::{Applied, Operation, Result, WriteOp, WriteOutcome};
 
 const MISSES_AT_ONCE: usize = 256;
 const POSTED_AHEAD: usize = 256;

@@ -8,8 +8,9 @@ use waybill_catalog::Route;
 use waybill_document::{Filter, Update, WorkMeter, check_stored, trusted};
 use waybill_protocol::{Document, Image, Locked, RouterMessage};
 
+use super::op::{Applied, WriteOp};
 use super::send::Round;
-use crate::{Applied, Operation, WriteOp};
+use crate::operation::Operation;
 
 impl Operation {
     /// `round` has the command's earlier writes, which have not been sent yet.

@@ -4,8 +4,9 @@
 
 use waybill_document::Code;
 
+use super::op::Applied;
 use crate::error::Cause;
-use crate::{Applied, Operation};
+use crate::operation::Operation;
 
 /// Later errors keep only their codes. A full batch of ordinary ones is about this large.
 const ERROR_BYTES_MAX: usize = 16 << 20;

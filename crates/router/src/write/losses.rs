@@ -11,7 +11,7 @@ use std::time::Duration;
 use waybill_catalog::Groups;
 use waybill_protocol::{CollectionId, Instant, RightOfWay, RouterMessage, Timestamp};
 
-use crate::Worker;
+use super::Writes;
 
 /// It holds up others only after this many lost tries, which have taken this long together.
 const LOSSES_BORNE: (u32, Duration) = (3, Duration::from_secs(5));
@@ -20,7 +20,7 @@ const LOOK_AGAIN: Duration = Duration::from_millis(100);
 
 /// Of one write. Dropping it gives the right of way back.
 pub(super) struct Losses {
-    worker: Worker,
+    worker: Writes,
     collection: CollectionId,
     age: Timestamp,
     count: u32,
@@ -46,7 +46,7 @@ struct Spell {
 }
 
 impl Losses {
-    pub(super) fn new(worker: &Worker, collection: CollectionId, age: Timestamp) -> Self {
+    pub(super) fn new(worker: &Writes, collection: CollectionId, age: Timestamp) -> Self {
         let (wasted, quickest) = (Duration::ZERO, Duration::MAX);
         Self { worker: worker.clone(), collection, age, count: 0, wasted, quickest, spell: None, first_asked: None }
     }
@@ -77,10 +77,8 @@ impl Losses {
     /// transaction or an overdue decision. Otherwise the collection's writers would all wait for that too.
     pub(super) async fn await_try<F: Future>(&mut self, mut work: Pin<&mut F>) -> F::Output {
         while let Some(spell) = self.spell.as_ref().filter(|spell| self.worker.now().instant < spell.until) {
-            let holds_it_up = |&group| {
-                let links = self.worker.0.links.borrow();
-                links.is_troubled(group) || links.is_holding_up(group, self.collection, self.age)
-            };
+            let holds_it_up =
+                |&group| self.worker.is_troubled(group) || self.worker.is_holding_up(group, self.collection, self.age);
             if spell.groups.iter().any(holds_it_up) {
                 self.give_back();
             } else if let Some(output) = self.worker.until(self.worker.now().instant + LOOK_AGAIN, work.as_mut()).await
@@ -98,7 +96,7 @@ impl Losses {
     }
 
     fn ask(&self, groups: &Groups, lasts: Duration) {
-        let right = RightOfWay { collection: self.collection, age: self.age, router: self.worker.process().id, lasts };
+        let right = RightOfWay { collection: self.collection, age: self.age, router: self.worker.router_id(), lasts };
         groups.iter().for_each(|&group| self.worker.tell(group, RouterMessage::RightOfWay(right)));
     }
 }

@@ -28,11 +28,11 @@ use waybill_protocol::{
 use super::batch::is_unsettled;
 use super::families::{Families, Name, name_of};
 use super::losses::{Losses, Seniority};
+use super::op::{Applied, WriteOp};
 use super::send::Round;
 use crate::error::{Cause, Fault, unexpected_reply};
-use crate::operation::Scope;
+use crate::operation::{Operation, Scope};
 use crate::read::{Scan, ScanPlan, shared};
-use crate::{Applied, Operation, WriteOp};
 
 const TRANSACTION_DOCUMENTS_MAX: usize = 1_000_000;
 const BYTES_PER_STRETCH: usize = 128 << 10;
@@ -198,7 +198,7 @@ impl ManyWrite<'_> {
         let mut calls = worker.call_each(&groups, |_| request::ListReceipts { id, first: 0, end });
         while let Some((group, answer)) = calls.next().await {
             let Ok((receipts, None)) = answer else { return None };
-            if worker.process().directory.is_removed(group) {
+            if worker.directory().is_removed(group) {
                 return None;
             }
             let wanted = receipts.into_iter().filter(|(number, _)| turned_away.get(number) == Some(&group));
@@ -288,7 +288,7 @@ impl ManyWrite<'_> {
         until: Timestamp,
     ) -> Result<(Vec<Document>, Vec<Document>), Cause> {
         // A range may have left and come back, without its statements being planned again.
-        let latest = self.operation.worker.process().routes.get(&self.route.entry().namespace);
+        let latest = self.operation.worker.routes().get(&self.route.entry().namespace);
         let route = latest.filter(|latest| latest.entry().id == self.route.entry().id).unwrap_or(self.route.clone());
         let (mut by_move, mut carried, mut others) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), Vec::new());
         for id in ids {

@@ -21,21 +21,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
-use waybill_catalog::{CollectionEntry, GroupEntry, Route, Stage, Standing, SystemCollection, check_namespace};
+use waybill_catalog::{GroupEntry, Route, Stage, Standing, SystemCollection, check_namespace};
 use waybill_document::Code;
 use waybill_protocol::{Change, GroupId, Statement, StatementResult, TransactionId, request};
 
 use super::batch::is_unsettled;
 use super::send::Round;
 use super::verdicts::{statements_of, verdict_in};
-use crate::ddl::{IfProvisional, check_not_view};
 use crate::error::Cause;
-use crate::{Operation, Worker};
-
-/// Misses leave an entry unrevised for this long, so that whoever would use the name has time to replace it.
-const REVISION_GAP: Duration = Duration::from_millis(200);
+use crate::operation::Operation;
+use crate::routing::{Repair, check_not_view};
 
 /// What the last holders of a name's receipts know of some statements.
 enum Recalled {
@@ -105,7 +101,7 @@ impl Operation {
         let mut tried = check_not_view(found.entry());
         if tried.is_ok() && creates {
             self.check_receipts_reach(&found)?;
-            tried = worker.create_over(found.entry(), &Ok).await.map(drop);
+            tried = worker.create_in_vacancy(found.entry()).await;
         }
         drop(loading);
         match tried {
@@ -176,7 +172,7 @@ impl Operation {
         if check_namespace(namespace).is_err() {
             return self.miss_in_all(&listed, id, statements).await;
         }
-        let found = worker.load_or_vacancy(namespace, IfProvisional::Use).await?;
+        let found = worker.entry_or_vacancy(namespace).await?;
         if found.entry().stage != Stage::Dropped {
             return Ok(Vec::new());
         }
@@ -218,9 +214,9 @@ impl Operation {
         for &group in groups {
             statements.iter().for_each(|statement| round.push(group, statement.clone(), 0));
         }
-        let nothing = self.worker.process().routes.system(SystemCollection::Nothing);
+        let nothing = self.worker.routes().system(SystemCollection::Nothing);
         let worker = self.worker.clone();
-        let is_removed = |&group: &GroupId| worker.process().directory.is_removed(group);
+        let is_removed = |&group: &GroupId| worker.directory().is_removed(group);
         let (mut kept, mut missed) = (BTreeMap::new(), BTreeSet::new());
         let runs = match self.send_round(&nothing, round, Some(id), false).await {
             // That is what a removed group's requests get once its nodes have stopped.
@@ -254,7 +250,7 @@ impl Operation {
         else {
             return Ok(false);
         };
-        let found = self.worker.load_or_vacancy(namespace, IfProvisional::Use).await?;
+        let found = self.worker.entry_or_vacancy(namespace).await?;
         if found.entry().stage != Stage::Dropped {
             return Ok(false);
         }
@@ -280,7 +276,7 @@ impl Operation {
         id: TransactionId,
         numbers: Range<u32>,
     ) -> Result<Vec<StatementResult>, Cause> {
-        let found = self.worker.load_or_vacancy(namespace, IfProvisional::Use).await?;
+        let found = self.worker.entry_or_vacancy(namespace).await?;
         if found.entry().stage != Stage::Dropped {
             return Ok(Vec::new());
         }
@@ -308,7 +304,7 @@ impl Operation {
     }
 
     async fn recall_by_name(&self, namespace: &str, id: TransactionId, numbers: Range<u32>) -> Result<Recalled, Cause> {
-        let found = self.worker.load_or_vacancy(namespace, IfProvisional::Use).await?;
+        let found = self.worker.entry_or_vacancy(namespace).await?;
         if found.entry().stage != Stage::Dropped {
             return Ok(Recalled::Receipts(Vec::new()));
         }
@@ -339,36 +335,6 @@ impl Operation {
     }
 }
 
-impl Worker {
-    /// Whether the name has stayed unused since it was `found` so, and its next user will pass on all that `holders` have now.
-    async fn list_as_holders(&self, found: &CollectionEntry, holders: &[GroupId]) -> Result<bool, Cause> {
-        let state = |it: &CollectionEntry| (it.id, it.version, it.placed_at, it.stage.clone());
-        let mut first_revision = None;
-        loop {
-            let route = self.load_route(&found.namespace).await?;
-            let Some(entry) = route.as_deref().map(Route::entry).filter(|it| state(it) == state(found)) else {
-                return Ok(false);
-            };
-            let next = entry.with_receipts_in(holders);
-            let are_listed = next.layout == entry.layout;
-            // A view's name is used only after a later revision, which drops it.
-            let is_view = entry.view().is_some();
-            if are_listed && !is_view && first_revision.is_none() {
-                first_revision = Some(entry.revision);
-                self.sleep(REVISION_GAP).await;
-                continue;
-            }
-            // Another write's revision serves as well, so a crowd of them needs only a few.
-            let is_revised = are_listed && (is_view || first_revision.is_some_and(|first| entry.revision > first));
-            if is_revised || self.store_entry(&next).await? {
-                // The removal of a group that has closed may have looked at the entry already.
-                let open = open_among(&self.load_groups().await?);
-                return Ok(holders.iter().all(|holder| open.contains(holder)));
-            }
-        }
-    }
-}
-
 /// An ordered batch stops at a refusal, and a miss that was stored beyond it would count as a commit. Only a batch that is
 /// not ordered offers one there.
 fn up_to_surprise(offered: &[Result<(), Cause>], mut chosen: Vec<Result<(), Cause>>) -> Vec<Result<(), Cause>> {
@@ -380,7 +346,7 @@ fn up_to_surprise(offered: &[Result<(), Cause>], mut chosen: Vec<Result<(), Caus
     chosen
 }
 
-fn open_among(groups: &[GroupEntry]) -> Vec<GroupId> {
+pub(crate) fn open_among(groups: &[GroupEntry]) -> Vec<GroupId> {
     groups.iter().filter(|it| it.standing != Standing::Closing).map(|it| it.id).collect()
 }
 

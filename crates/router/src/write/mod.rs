@@ -13,7 +13,7 @@ mod many;
 mod missing;
 mod op;
 mod order;
-mod output;
+mod post;
 mod receipts;
 mod rekey;
 mod rivals;
@@ -21,7 +21,49 @@ mod search;
 mod send;
 mod verdicts;
 
-pub(crate) use haul::Haul;
-pub use op::{Applied, WriteOp, WriteOutcome};
-pub(crate) use rivals::Rivals;
-pub(crate) use send::{Ahead, LockAnswer};
+use std::cell::RefCell;
+use std::sync::Mutex;
+
+use waybill_protocol::{Instant, TransactionId};
+
+pub(crate) use self::haul::Haul;
+pub(crate) use self::missing::open_among;
+pub use self::op::{Applied, WriteOp, WriteOutcome};
+pub(crate) use self::post::Poster;
+use self::rivals::Rivals;
+pub(crate) use self::send::{Ahead, LockAnswer};
+use crate::handle::{handle, own_state};
+use crate::read::Reads;
+use crate::runtime::Chores;
+use crate::stats::{Counter, Stats};
+
+handle! {
+    /// The router's own sessions, and the receipts of writes.
+    Writes after Reads
+}
+own_state!(Writes in write);
+
+#[derive(Default)]
+pub(crate) struct Shared {
+    publication_due: Mutex<Option<Instant>>,
+    postings: Counter,
+}
+
+#[derive(Default)]
+pub(crate) struct Local {
+    /// The router's own sessions that no write is using, each with the last number that it used.
+    spare_ids: RefCell<Vec<TransactionId>>,
+    rivals: Rivals,
+    chores: Chores<Chore>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Chore {
+    PublishExpired,
+}
+
+impl Shared {
+    pub(crate) fn report(&self, stats: &mut Stats) {
+        stats.entries_posted = self.postings.get();
+    }
+}

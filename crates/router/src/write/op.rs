@@ -11,8 +11,9 @@ use waybill_document::{
 };
 use waybill_protocol::{Change, Document, GroupId, Image, Query, SessionId, StatementResult, Target};
 
+use super::Writes;
 use crate::error::{Cause, unexpected_reply};
-use crate::{Operation, Worker};
+use crate::operation::Operation;
 
 /// `findAndModify` is a lone update or delete with an `image`, which the caller projects.
 #[derive(Clone, Debug)]
@@ -93,7 +94,7 @@ impl WriteOp {
     }
 
     /// In a document that is inserted, or that replaces another. An update's operators are never timestamps.
-    pub(super) fn fill_timestamps(&mut self, worker: &Worker, route: &Route) -> Result<(), Cause> {
+    pub(super) fn fill_timestamps(&mut self, worker: &Writes, route: &Route) -> Result<(), Cause> {
         let now = || {
             let time = worker.tick();
             bson::Timestamp { time: time.seconds(), increment: time.increment() }
@@ -206,7 +207,7 @@ impl WriteOp {
     /// If this is an insert or an upsert, the document that it makes when nothing matches, and the result to give for that.
     ///
     /// The router makes it, since its shard key may come from the clock, and a group's copy could then belong elsewhere.
-    pub(super) async fn new_document(&self, worker: &Worker) -> Result<Option<(Document, StatementResult)>, Cause> {
+    pub(super) async fn new_document(&self, worker: &Writes) -> Result<Option<(Document, StatementResult)>, Cause> {
         if let WriteOp::Insert(document) = self {
             let document = storable(trusted(document), || ObjectId::from_bytes(worker.object_id()))?.into_owned();
             let inserted = StatementResult::Done { matched: true, modified: true, upserted_id: None, image: None };

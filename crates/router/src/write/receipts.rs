@@ -14,15 +14,15 @@ use waybill_catalog::Route;
 use waybill_document::Code;
 use waybill_protocol::{GroupId, NameHash, SessionCursor, SessionPage, Timestamp, TransactionId, request};
 
+use super::{Chore, Writes};
 use crate::error::Cause;
-use crate::reshape::{Bookmark, PAGES_AT_ONCE};
+use crate::operation::Operation;
+use crate::routing::{Bookmark, PAGES_AT_ONCE};
 use crate::runtime::lock;
-use crate::worker::Chore;
-use crate::{Operation, Worker};
 
 const PUBLICATIONS_PER_WINDOW: u32 = 8;
 
-impl Worker {
+impl Writes {
     /// Call it once `from` have stopped taking the writes in question, and before `to` start. It may be repeated. The
     /// result is the least that `CollectionEntry::retries_after` may then be. Without a `namespace`, it is for all.
     pub(crate) async fn pass_on_receipts(
@@ -85,7 +85,7 @@ impl Worker {
     }
 
     pub(crate) fn publish_expired_if_due(&self) {
-        let (now, period) = (self.now().instant, self.process().config.retry_window / PUBLICATIONS_PER_WINDOW);
+        let (now, period) = (self.now().instant, self.config().retry_window / PUBLICATIONS_PER_WINDOW);
         let mut due = lock(&self.process().publication_due);
         if now >= *due.get_or_insert(now + period) {
             *due = Some(now + period);
@@ -108,7 +108,7 @@ impl Worker {
 
     /// For a group that is listed, and takes no data yet. A session passes from live to idle, so the live go first.
     pub(crate) async fn pass_on_all_sessions(&self, elder: GroupId, newcomer: GroupId) -> Result<(), Cause> {
-        let task = (elder, [elder, newcomer].map(|group| self.process().group_incarnations.of(group)));
+        let task = (elder, [elder, newcomer].map(|group| self.group_incarnations().of(group)));
         let bookmark = |name| Some(Bookmark::new(self, newcomer, name, &task));
         self.pass_on_receipts_of(elder, None, &[newcomer], bookmark("live_sessions")).await?;
         let bar = async |ids| self.call(newcomer, request::BarExpired(ids), None).await.map(drop);

@@ -13,9 +13,10 @@ use waybill_catalog::Route;
 use waybill_document::{Code, field, trusted};
 use waybill_protocol::{Change, Document, Statement, StatementResult};
 
+use super::op::WriteOp;
 use super::send::{Round, RunResult};
 use crate::error::{Cause, unexpected_reply};
-use crate::{Operation, WriteOp};
+use crate::operation::Operation;
 
 impl Operation {
     /// Inserts each document that has `Departed`, and leaves in its place the result that the client gets.

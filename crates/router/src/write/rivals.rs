@@ -16,7 +16,7 @@ use futures::future::select;
 use rustc_hash::FxHashMap;
 use waybill_protocol::{CollectionId, Document};
 
-use crate::Worker;
+use super::Writes;
 
 /// A write that takes longer may be waiting for a lock or an election, which need not hold up those behind it.
 const TURN_MAX: Duration = Duration::from_millis(100);
@@ -50,7 +50,7 @@ impl Rivals {
         self.0.borrow().contains_key(contest)
     }
 
-    pub(super) async fn wait_for_turn(&self, worker: &Worker, contest: &Contest) -> Turn {
+    pub(super) async fn wait_for_turn(&self, worker: &Writes, contest: &Contest) -> Turn {
         let ((_beginning, began), (_ending, ended)) = (oneshot::channel(), oneshot::channel());
         let line = self.0.borrow_mut().remove(contest);
         let length = line.as_ref().map_or(0, |line| line.length) + 1;

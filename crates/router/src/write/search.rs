@@ -20,15 +20,14 @@ use waybill_protocol::{
 };
 
 use super::losses::{Losses, Seniority};
-use super::op::id_of;
+use super::op::{Applied, WriteOp, id_of};
 use super::send::{LentId, Round};
-use crate::commit::{Abort, Outcome};
+use crate::commit::Abort;
 use crate::error::{Cause, Fault, is_outage, is_transient, unexpected_reply};
-use crate::operation::Scope;
+use crate::operation::{Operation, Scope};
 use crate::read::{Scan, ScanPlan};
 use crate::routing::WayOut;
-use crate::transaction::Transaction;
-use crate::{Applied, Operation, WriteOp};
+use crate::transaction::{Outcome, Transaction};
 
 /// Each try that fails lost to a write that succeeded, so this many mean a document under siege.
 const TRIES_MAX: u32 = 100;
@@ -123,10 +122,10 @@ impl Operation {
         let contest = write.query().and_then(|query| Some((route.entry().id, query.sort.clone()?)));
         let (mut tries, mut turn, mut losses) = (0, None, Losses::new(&worker, route.entry().id, age));
         loop {
-            if let Some(contest) = contest.as_ref().filter(|it| tries > 0 || worker.0.rivals.has_line(it))
+            if let Some(contest) = contest.as_ref().filter(|it| tries > 0 || worker.local().rivals.has_line(it))
                 && turn.is_none()
             {
-                turn = Some(worker.0.rivals.wait_for_turn(&worker, contest).await);
+                turn = Some(worker.local().rivals.wait_for_turn(&worker, contest).await);
             }
             let (began, seniority) = (worker.now().instant, inherited.unwrap_or(losses.seniority()));
             let result =
@@ -156,7 +155,7 @@ impl Operation {
                 }
                 Err(Fault::Moved) => return Err(Fault::Moved),
                 // A document's new key may be in a range that has moved, and its present group would never say so.
-                _ if worker.process().routes.has_replaced(route) => return Err(Fault::Moved),
+                _ if worker.routes().has_replaced(route) => return Err(Fault::Moved),
                 _ => worker.sleep(Duration::from_micros(worker.random() % 1000) * tries.min(BACKOFF_STEPS_MAX)).await,
             }
             tries += 1;
@@ -181,8 +180,7 @@ impl Operation {
             }
         };
         let lent = self.worker.lend_id();
-        let mut transaction =
-            Transaction::new(&self.worker, lent.id, self.worker.process().new_attempt(), self.read_time, age);
+        let mut transaction = Transaction::new(&self.worker, lent.id, self.worker.new_attempt(), self.read_time, age);
         (transaction.has_lost_twice, transaction.wounds_from) = (tries >= 2, wounds_from);
         // The search need not hold at a later time if any match will do, but it must if it found none, or the first.
         let premise = write.query().filter(|query| found.is_none() || query.sort.is_some()).map(|_| found.clone());
@@ -230,7 +228,7 @@ impl Operation {
         if time == self.read_time {
             return Ok(true);
         }
-        let _kept_open = self.worker.process().own_attempts.keep_open(transaction.attempt());
+        let _kept_open = self.worker.own_attempts().keep_open(transaction.attempt());
         // Outside the transaction, whose write may have changed the order.
         let mut again = self.reading_at(time);
         again.watch = Some(transaction.watch_all());
@@ -240,8 +238,7 @@ impl Operation {
     /// Gives an error a receipt, or a late copy could succeed after its client was told of it. False if a copy came first.
     async fn fail_for_good(&self, home: Option<Home<'_>>, cause: &Cause, age: Timestamp) -> Result<bool, Cause> {
         let lent = self.worker.lend_id();
-        let transaction =
-            Transaction::new(&self.worker, lent.id, self.worker.process().new_attempt(), self.read_time, age);
+        let transaction = Transaction::new(&self.worker, lent.id, self.worker.new_attempt(), self.read_time, age);
         self.commit_with_receipt(transaction, lent, home, &StatementResult::Failed(cause.clone())).await
     }
 

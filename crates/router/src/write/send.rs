@@ -12,11 +12,11 @@ use waybill_protocol::{
     Write, WriteScope, Written,
 };
 
+use super::Writes;
+use super::post::inserted;
 use crate::error::{Cause, Fault, unexpected_reply};
-use crate::global::inserted;
-use crate::operation::Scope;
+use crate::operation::{Operation, Scope};
 use crate::transaction::{Company, rests_on_its_lock};
-use crate::{Operation, Worker};
 
 const ROUND_STATEMENTS_MAX: usize = 1000;
 const ROUND_BYTES_MAX: usize = 4 << 20;
@@ -75,7 +75,7 @@ struct RunReply {
 /// The next number of one of the router's own sessions, which nothing else uses until this is dropped: a group takes
 /// a session's higher number to mean that its lower ones are over.
 pub(super) struct LentId {
-    worker: Worker,
+    worker: Writes,
     pub(super) id: TransactionId,
 }
 
@@ -130,9 +130,9 @@ impl RunResult {
     }
 }
 
-impl Worker {
+impl Writes {
     pub(super) fn lend_id(&self) -> LentId {
-        let spare = self.0.spare_ids.borrow_mut().pop();
+        let spare = self.local().spare_ids.borrow_mut().pop();
         let last = spare.unwrap_or_else(|| {
             let session = SessionId((u128::from(self.random()) << 64 | u128::from(self.random())).to_be_bytes());
             TransactionId { session, number: 0 }
@@ -143,7 +143,7 @@ impl Worker {
 
 impl Drop for LentId {
     fn drop(&mut self) {
-        self.worker.0.spare_ids.borrow_mut().push(self.id);
+        self.worker.local().spare_ids.borrow_mut().push(self.id);
     }
 }
 

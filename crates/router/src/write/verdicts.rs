@@ -10,10 +10,10 @@ use waybill_catalog::SystemCollection;
 use waybill_document::Code;
 use waybill_protocol::{Change, GroupId, SessionId, Statement, StatementResult, TransactionId};
 
+use super::Writes;
 use super::send::Round;
 use crate::error::{Cause, unexpected_reply};
-use crate::operation::Scope;
-use crate::{Operation, Worker};
+use crate::operation::{Operation, Operations, Scope};
 
 /// Sets a last word's number apart from that of the statement's first choice.
 const LAST_WORD: u32 = 1 << 31;
@@ -28,8 +28,7 @@ impl Operation {
         results: impl IntoIterator<Item = (u32, &'a StatementResult)>,
     ) -> Result<(), Cause> {
         let found = Vec::from_iter(results.into_iter().filter_map(|(number, it)| Some((number, verdict_in(it)?))));
-        let Some(id) =
-            self.retryable_id().filter(|_| !found.is_empty() && self.worker.process().routes.knows_of_vouching())
+        let Some(id) = self.retryable_id().filter(|_| !found.is_empty() && self.worker.routes().knows_of_vouching())
         else {
             return Ok(());
         };
@@ -41,7 +40,7 @@ impl Operation {
     }
 }
 
-impl Worker {
+impl Writes {
     /// For each statement, the first verdict that any copy has offered. It binds no copy that finds a collection.
     pub(super) async fn choose_verdicts(
         &self,
@@ -52,9 +51,10 @@ impl Worker {
         for statement in offers {
             round.push(GroupId::CATALOG, statement, 0);
         }
-        let nothing = self.process().routes.system(SystemCollection::Nothing);
+        let nothing = self.routes().system(SystemCollection::Nothing);
         let id = TransactionId { session: shadow_of(id.session), ..id };
-        let run = self.operation(Scope::Plain).send_round(&nothing, round, Some(id), false).await?.pop();
+        let run =
+            Operations::of(self).operation(Scope::Plain).send_round(&nothing, round, Some(id), false).await?.pop();
         let receipts = run.and_then(|run| run.results).filter(|it| it.len() == count).ok_or_else(unexpected_reply)?;
         let chosen = |receipt: &StatementResult| match receipt {
             // It is full, and has stored nothing.
@@ -69,7 +69,7 @@ impl Worker {
     pub(super) async fn check_chosen_once(&self) -> Result<(), Cause> {
         // This router may not have heard from the catalog since.
         self.load_groups().await?;
-        if self.process().routes.knows_of_vouching() { Err(disputed()) } else { Ok(()) }
+        if self.routes().knows_of_vouching() { Err(disputed()) } else { Ok(()) }
     }
 }
 

@@ -9,9 +9,8 @@ use waybill_document::{Code, Filter, Projection, trusted};
 use waybill_protocol::{Document, Locked, Page, ReadTime, StatementResult, Timestamp, Yield};
 
 use super::{Fetched, Pages, Scan, first_time};
-use crate::Operation;
 use crate::error::{Cause, Fault, unexpected_reply};
-use crate::memory::Loan;
+use crate::operation::{Loan, Operation};
 use crate::transaction::{ReadShape, Transaction, Unwritten};
 use crate::write::{Ahead, LockAnswer};
 
@@ -30,7 +29,7 @@ impl Scan {
     pub(super) async fn first_pages_in_transaction(&mut self, operation: &mut Operation) -> Result<Pages, Fault> {
         let transaction = operation.transaction().ok_or_else(unexpected_reply)?;
         let (shape, may_lock) = (self.shape(transaction), transaction.may_refresh());
-        if !(may_lock && shape.is_some_and(|shape| operation.worker.process().lock_predictor.expects_writes(shape))) {
+        if !(may_lock && shape.is_some_and(|shape| operation.worker.lock_predictor().expects_writes(shape))) {
             let pages = self.first_pages(operation, first_time(operation)).await?;
             if !(may_lock && matches!(&pages[..], [only] if only.page.contended)) {
                 self.watch(operation, shape, Unwritten::Count(matched(&pages)));

@@ -19,8 +19,8 @@ use waybill_document::Code;
 use waybill_protocol::{Instant, ReadTime};
 
 use super::Scan;
-use crate::Operation;
 use crate::error::{Cause, Fault};
+use crate::operation::Operation;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const SLOW: Duration = Duration::from_millis(500);
@@ -118,13 +118,13 @@ impl Scan {
     }
 
     fn lacks_primary(&self, operation: &Operation, place: usize) -> bool {
-        operation.worker.0.links.borrow().is_troubled(self.streams[place].group)
+        operation.worker.is_troubled(self.streams[place].group)
     }
 }
 
 /// Whether it has waited that long, during an outage, while others wait for memory.
 fn holds_others_up(operation: &Operation, since: Instant, patience: Duration) -> bool {
     operation.worker.now().instant - since >= patience
-        && operation.worker.0.links.borrow().any_troubled()
+        && operation.worker.any_troubled()
         && operation.borrower.get().is_some_and(|borrower| borrower.is_waited_for())
 }

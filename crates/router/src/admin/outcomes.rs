@@ -1,0 +1,197 @@
+//! Listing transactions' outcomes for a backup, and restoring them; see `replays::outcomes` for the documents.
+
+use bson::{RawArrayBuf, rawdoc};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use waybill_document::{Code, trusted};
+use waybill_protocol::{Document, GroupId, Outcomes, ReadTime, Timestamp, TransactionId, decode, encode, request};
+
+use super::Admin;
+use super::snapshot::SnapshotPage;
+use crate::error::{Cause, Result};
+use crate::operation::{Operation, perform};
+use crate::replays::{
+    INHERITED_PER_PAGE, OUTCOMES, UNKNOWN, WRITES_IN_FLIGHT_MAX, binary, block_to_document, named, session_prefix,
+    user_prefix,
+};
+
+/// Where a listing goes on.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Place {
+    /// The catalog's group comes last, since it takes over the ledger of any that is removed meanwhile.
+    Group(GroupId, Option<Bytes>),
+    /// Among the old numbers of lost groups.
+    Lost(Option<i64>),
+    /// After this `_id`, among the outcomes that were restored here.
+    Inherited(String),
+}
+
+impl Place {
+    pub(super) fn from_resume(resume: Option<Bytes>) -> Result<Self, Cause> {
+        resume.map_or(Ok(Self::Group(GroupId(0), None)), |bytes| decode(&bytes).map_err(|_| Self::refusal()))
+    }
+
+    pub(crate) fn refusal() -> Cause {
+        Cause::new(Code::BadValue, "'resume' must be as an earlier reply gave it")
+    }
+}
+
+impl Operation {
+    /// Lists what is certain or, at a snapshot, what is possible and all that is needed to read both.
+    pub async fn list_outcomes(&mut self, resume: Option<Bytes>) -> Result<SnapshotPage> {
+        perform!(self, async {
+            let (time, worker) = (self.snapshot_time().ok(), &self.worker);
+            let (documents, next) = match Place::from_resume(resume)? {
+                Place::Group(group, resume) => self.list_in_group(group, resume, time).await?,
+                Place::Lost(after) => match worker.list_loss_watermarks(after).await? {
+                    Some((highest, last)) => (describe_lost(highest), Some(Place::Lost(Some(last)))),
+                    None => (Vec::new(), Some(Place::Inherited(String::new()))),
+                },
+                Place::Inherited(after) => {
+                    let filter = rawdoc! { "_id": { "$gt": after } };
+                    let page = worker.read_catalog_page(OUTCOMES, filter, INHERITED_PER_PAGE).await?;
+                    match page.last().map(|last| trusted(last).get_str("_id")).transpose()?.map(str::to_owned) {
+                        Some(last) => (page, Some(Place::Inherited(last))),
+                        None => (Admin::of(worker).describe_naming().await?, None),
+                    }
+                }
+            };
+            Ok(SnapshotPage { documents, resume: next.map(|place| encode(&place).into()) })
+        })
+    }
+
+    /// Keeps documents that `list_outcomes` gave. It may be repeated.
+    pub async fn restore_outcomes(&mut self, documents: Vec<Document>) -> Result<()> {
+        self.read_only = false;
+        perform!(self, async {
+            // One that is there already must come to name this backup.
+            let keep = async |document: &Document| {
+                let filter = rawdoc! { "_id": trusted(document).get_str("_id")? };
+                self.worker.upsert_in_catalog(OUTCOMES, filter, trusted(document).to_owned()).await
+            };
+            stream::iter(&documents).map(keep).buffer_unordered(WRITES_IN_FLIGHT_MAX).try_collect::<()>().await?;
+            self.worker.count_restored_batch().await
+        })
+    }
+
+    /// Whether data has been restored here without its outcomes, and someone may still ask about them.
+    pub async fn set_outcomes_unknown(&mut self, are_unknown: bool) -> Result<()> {
+        self.read_only = false;
+        let marker = rawdoc! { "_id": UNKNOWN };
+        perform!(self, async {
+            match are_unknown {
+                true => self.worker.insert_in_catalog(OUTCOMES, marker).await.map(drop),
+                false => self.worker.delete_from_catalog(OUTCOMES, marker).await.map(drop),
+            }
+        })
+    }
+
+    /// From the first group that is left, of `from` and those after it.
+    pub(super) async fn list_in_group(
+        &self,
+        from: GroupId,
+        resume: Option<Bytes>,
+        time: Option<Timestamp>,
+    ) -> Result<(Vec<Document>, Option<Place>), Cause> {
+        loop {
+            let mut groups = self.worker.load_groups().await?.into_iter().map(|group| group.id);
+            let group = groups.find(|&group| group >= from).unwrap_or(GroupId::CATALOG);
+            let page = self.ask_for_outcomes(group, resume.clone().filter(|_| group == from), time).await;
+            if page.is_err() && self.worker.directory().is_removed(group) {
+                continue;
+            }
+            let (blocks, resume) = page?;
+            let next = match resume {
+                Some(_) => Some(Place::Group(group, resume)),
+                None if group != GroupId::CATALOG => Some(Place::Group(GroupId(group.0 + 1), None)),
+                None => time.map(|_| Place::Lost(None)),
+            };
+            let describe = |blocks: &[Outcomes]| {
+                let listed: RawArrayBuf = blocks.iter().map(block_to_document).collect();
+                named(&session_prefix(blocks[0].session), &rawdoc! { "certain": time.is_none(), "blocks": listed })
+            };
+            return Ok((blocks.chunk_by(|a, b| a.session == b.session).map(describe).collect(), next));
+        }
+    }
+
+    async fn ask_for_outcomes(
+        &self,
+        group: GroupId,
+        resume: Option<Bytes>,
+        time: Option<Timestamp>,
+    ) -> Result<(Vec<Outcomes>, Option<Bytes>), Cause> {
+        if let Some(time) = time.filter(|_| resume.is_none()) {
+            // Whatever it prepares after this read commits at a later time.
+            self.read_nothing(group, ReadTime::At(time)).await?;
+        }
+        self.worker.call(group, request::ListOutcomes { with_prepared: time.is_some(), resume }, None).await
+    }
+}
+
+impl Operation {
+    /// Marks one page of what has committed here and is not in `backup`, whose own outcomes must have been restored with that
+    /// name in their field `backup`. Returns where to go on. It may be repeated.
+    pub async fn mark_erased_outcomes(&mut self, backup: &str, resume: Option<Bytes>) -> Result<Option<Bytes>> {
+        self.read_only = false;
+        perform!(self, async {
+            let worker = &self.worker;
+            let (listed, next) = match Place::from_resume(resume)? {
+                Place::Group(group, resume) => {
+                    let (listed, next) = self.list_in_group(group, resume, None).await?;
+                    (listed, next.or(Some(Place::Inherited(String::new()))))
+                }
+                Place::Lost(_) => return Err(Place::refusal()),
+                Place::Inherited(after) => {
+                    let filter = rawdoc! { "_id": { "$gt": after }, "certain": true, "backup": { "$ne": backup } };
+                    let page = worker.read_catalog_page(OUTCOMES, filter, INHERITED_PER_PAGE).await?;
+                    let last = page.last().map(|last| trusted(last).get_str("_id")).transpose()?.map(str::to_owned);
+                    (page, last.map(Place::Inherited))
+                }
+            };
+            let marks = stream::iter(&listed).map(|listing| worker.mark_erased(listing, backup));
+            marks.buffer_unordered(WRITES_IN_FLIGHT_MAX).try_collect::<()>().await?;
+            if next.is_none() {
+                Admin::of(worker).announce_erasure().await?;
+            }
+            Ok(next.map(|place| encode(&place).into()))
+        })
+    }
+}
+
+impl Admin {
+    pub(super) async fn describe_naming(&self) -> Result<Vec<Document>, Cause> {
+        self.load_groups().await?;
+        let directory = self.directory();
+        let removed = directory.groups().into_iter().filter(|&group| directory.is_removed(group));
+        let removed: RawArrayBuf = removed.map(|group| i64::from(group.0)).collect();
+        let stems = binary(&self.load_key().await?.stems_key());
+        let mut documents = vec![named("o", &rawdoc! { "stems": stems, "removed": removed })];
+        for user in self.read_users(rawdoc! {}).await? {
+            let tag = self.owner(&user.name).await?.number();
+            documents.push(named(&user_prefix(&user.name), &rawdoc! { "tag": tag as i64 }));
+        }
+        Ok(documents)
+    }
+
+    /// A group that is listed too late to be told is given the count by the catalog's, which is told first.
+    pub(super) async fn announce_erasure(&self) -> Result<(), Cause> {
+        // The backup may be another cluster's, and then does not say how this one names the sessions that have been marked.
+        for document in self.describe_naming().await? {
+            self.insert_in_catalog(OUTCOMES, trusted(&document).to_owned()).await?;
+        }
+        self.count_restored_batch().await?;
+        self.learn_of_restores().await?;
+        let batches = self.count_of_restores(GroupId::CATALOG, self.restored_batches()).await?;
+        let groups = Vec::from_iter(self.load_groups().await?.iter().map(|group| group.id));
+        self.call_each(&groups, |_| request::Restores(batches)).all().await
+    }
+}
+
+fn describe_lost(highest: Vec<TransactionId>) -> Vec<Document> {
+    let describe = |id: TransactionId| {
+        let content = rawdoc! { "certain": false, "lost": true, "blocks": [block_to_document(&Outcomes::only(id))] };
+        named(&session_prefix(id.session), &content)
+    };
+    highest.into_iter().map(describe).collect()
+}

@@ -1,0 +1,82 @@
+//! The balancer's settings, which are one document in the catalog.
+
+use bson::{RawDocumentBuf, rawdoc};
+use waybill_catalog::SystemCollection;
+use waybill_document::{Code, trusted};
+
+use crate::ddl::Ddl;
+use crate::error::{Cause, Result};
+use crate::operation::{Operation, perform};
+
+const RANGE_MIB_DEFAULT: u32 = 64;
+const RANGE_MIB_MAX: u32 = 1024;
+
+#[derive(Clone, Copy, Debug)]
+pub struct BalancerSettings {
+    pub stopped: bool,
+    /// A ranged collection's ranges are split when they outgrow this.
+    pub range_mib: u32,
+}
+
+impl Operation {
+    pub async fn balancer_settings(&mut self) -> Result<BalancerSettings> {
+        perform!(self, Ddl::of(&self.worker).balancer_settings())
+    }
+
+    /// Stopping calls off the balancer's moves, and returns once no more can finish.
+    pub async fn set_balancer_stopped(&mut self, stopped: bool) -> Result<()> {
+        self.change("", async move |worker, _| {
+            worker.change_settings(rawdoc! { "stopped": stopped }).await?;
+            // The balancer reads the setting again after it records a move, so one of the two sees the other.
+            for listed in worker.list_entries(None).await?.iter().filter(|it| stopped && !it.moves.running.is_empty()) {
+                if let Some(entry) = worker.whole_or_later(listed).await? {
+                    worker.call_off_moves(&entry, &|running| !running.by_hand).await?;
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Takes on what had been changed in a backup's cluster, unless it has been changed here. It never starts the balancer.
+    pub async fn restore_balancer(&mut self, stopped: bool, range_mib: i64) -> Result<()> {
+        if stopped {
+            self.set_balancer_stopped(true).await?;
+        }
+        if range_mib != i64::from(RANGE_MIB_DEFAULT) && self.balancer_settings().await?.range_mib == RANGE_MIB_DEFAULT {
+            self.set_range_mib(range_mib).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn set_range_mib(&mut self, mib: i64) -> Result<()> {
+        self.change("", async move |worker, _| {
+            if !(1..=RANGE_MIB_MAX.into()).contains(&mib) {
+                return Err(Cause::new(
+                    Code::BadValue,
+                    format!("a range's size must be from 1 to {RANGE_MIB_MAX} MiB"),
+                ));
+            }
+            worker.change_settings(rawdoc! { "rangeMiB": mib }).await
+        })
+        .await
+    }
+}
+
+impl Ddl {
+    pub(crate) async fn balancer_settings(&self) -> Result<BalancerSettings, Cause> {
+        let found = self.read_catalog(SystemCollection::Settings, rawdoc! { "_id": "balancer" }).await?;
+        let stored = found.first().map(|document| trusted(document));
+        let range_mib = stored.and_then(|stored| stored.get_i64("rangeMiB").ok()?.try_into().ok());
+        Ok(BalancerSettings {
+            stopped: stored.is_some_and(|stored| stored.get_bool("stopped").unwrap_or(false)),
+            range_mib: range_mib.unwrap_or(RANGE_MIB_DEFAULT),
+        })
+    }
+
+    async fn change_settings(&self, fields: RawDocumentBuf) -> Result<(), Cause> {
+        let id = rawdoc! { "_id": "balancer" };
+        self.insert_in_catalog(SystemCollection::Settings, id.clone()).await?;
+        self.replace_in_catalog(SystemCollection::Settings, id, rawdoc! { "$set": fields }).await.map(drop)
+    }
+}

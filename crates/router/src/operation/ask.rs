@@ -1,0 +1,219 @@
+//! Sends a read or a write by a route, and brings the group or the route up to date if they disagree.
+
+use std::sync::Arc;
+
+use waybill_catalog::{CollectionEntry, Route};
+use waybill_document::Code;
+use waybill_protocol::{
+    Ask, DefinitionRequest, Entries, Failure, GlobalRequest, GroupId, Lookup, Page, Post, Read, ReadTime, Reply,
+    Request, Timestamp, Write, WriteScope, Written, replaced_meanwhile,
+};
+
+use super::Operation;
+use crate::commit::RECEIPT_MAY_BE_LOST;
+use crate::error::{Cause, Fault, unexpected_reply};
+use crate::routing::{Repair, WayOut};
+use crate::runtime::{Answer, Call, reply_to};
+
+impl Operation {
+    pub(crate) async fn ask_read(&self, route: &Arc<Route>, group: GroupId, read: Read) -> Result<Page, Fault> {
+        let (_, mut page) = self.ask(route, group, read).await?;
+        if self.worker.may_be_successor_since(group, route.entry().id, page.time) {
+            Box::pin(self.worker.check_listed_at(group, page.time)).await?;
+        }
+        // A successor has seen none of the changes from before its time, and only the page's own has been checked.
+        if self.worker.may_be_successor_since(group, route.entry().id, page.unchanged_since) {
+            let listed_by = Timestamp(self.worker.group_incarnations().successors_listed_by());
+            page.unchanged_since = page.time.min(listed_by);
+        }
+        Ok(page)
+    }
+
+    /// The request comes back too, in case some of its statements must be sent again.
+    pub(crate) async fn ask_write(
+        &self,
+        route: &Arc<Route>,
+        group: GroupId,
+        write: Write,
+    ) -> Result<(Write, Written), Fault> {
+        let (Request::Write(write), written) = self.ask(route, group, write).await? else {
+            unreachable!("a request comes back as the kind that it was sent as")
+        };
+        if let WriteScope::Transaction { snapshot, .. } = write.scope {
+            self.check_epoch(written.refreshed_to.unwrap_or(snapshot))?;
+        }
+        Ok((write, written))
+    }
+
+    /// `None` if the index shard cannot say.
+    pub(crate) async fn ask_index_shard(
+        &self,
+        route: &Arc<Route>,
+        index_shard: GroupId,
+        lookup: Lookup,
+    ) -> Result<Option<Entries>, Fault> {
+        // A successor has none of its predecessor's entries, and is sure to know that only once it has joined.
+        let group_incarnations = self.worker.group_incarnations();
+        let (successors, is_joining) =
+            (group_incarnations.successors_listed_by(), group_incarnations.is_joining_successor(index_shard));
+        let (_, entries) = self.ask(route, index_shard, lookup).await?;
+        Ok(entries.filter(|_| !is_joining && group_incarnations.successors_listed_by() == successors))
+    }
+
+    pub(crate) async fn ask<Q: Ask>(
+        &self,
+        route: &Arc<Route>,
+        group: GroupId,
+        request: Q,
+    ) -> Result<(Request, Q::Reply), Fault> {
+        let (request, reply) = match self.call_by(route, group, request.into()).await? {
+            Answer { request, result: Ok(reply), .. } => (request, reply),
+            answer => Box::pin(self.ask_again(route.clone(), group, answer)).await?,
+        };
+        Ok((request, reply_to::<Q>(reply)?))
+    }
+
+    async fn ask_again(
+        &self,
+        mut route: Arc<Route>,
+        group: GroupId,
+        mut answer: Answer,
+    ) -> Result<(Request, Reply), Fault> {
+        loop {
+            let Answer { mut request, mut result, .. } = answer;
+            if self.has_left(group, &request, &result) && route.entry().involves(group) {
+                let (worker, stale) = (&self.worker, route.entry());
+                let is_out_already =
+                    async || worker.route_from_groups(&stale.namespace, Some(stale), None).await.map(drop);
+                worker.with_stand_in(worker.take_out_of(group, &stale.namespace), is_out_already).await?;
+                result = Err(Failure::StaleRouting);
+            }
+            match result {
+                Ok(reply) => return Ok((request, reply)),
+
+                Err(Failure::UnknownCollection) => {
+                    self.call(group, route.entry().install()).await?;
+                }
+                Err(Failure::StaleRouting) => {
+                    if self.worker.is_gone(group) && !route.groups().contains(&group) {
+                        let message = "the group that held the documents of that time has been removed";
+                        return Err(Cause::new(Code::SnapshotUnavailable, message).into());
+                    }
+                    let later = self.worker.route_after(&route).await?;
+                    route = later.filter(|later| self.may_follow(&request, &route, later)).ok_or(Fault::Moved)?;
+                    if let Request::Read(Read { collection, .. })
+                    | Request::Write(Write { collection, .. })
+                    | Request::Global(GlobalRequest::Post(Post { collection, .. })) = &mut request
+                    {
+                        *collection = route.reference(group);
+                    }
+                }
+                Err(failure) => return Err(failure.into_error().unwrap_or_else(unexpected_reply).into()),
+            }
+            answer = self.call_by(&route, group, request).await?;
+        }
+    }
+
+    /// Whether the request failed because the group has closed, or has been removed.
+    fn has_left(&self, group: GroupId, request: &Request, result: &Result<Reply, Failure>) -> bool {
+        match result {
+            Err(Failure::Closed) => matches!(request, Request::Read(_)),
+            Err(Failure::StaleRouting) => self.worker.directory().is_removed(group),
+            _ => false,
+        }
+    }
+
+    /// A group that has replaced a lost one cannot tell that a route is stale, so the catalog does in its place.
+    async fn call_by(&self, route: &Arc<Route>, group: GroupId, mut request: Request) -> Result<Answer, Cause> {
+        let (group_incarnations, entry) = (self.worker.group_incarnations(), route.entry());
+        let (is_write, way_out) = (matches!(request, Request::Write(_)), WayOut::of(&request));
+        let is_plain_write = self.retryable_id().is_none()
+            && matches!(request, Request::Write(Write { scope: WriteScope::Alone { .. }, .. }));
+        if self.turned_away_under.get().is_some() {
+            self.worker.hear_of_losses(route).await?;
+        }
+        let mut answer = loop {
+            if group_incarnations.has_successors()
+                && !Box::pin(self.check_for_successor(entry, group, is_write)).await?
+            {
+                return Ok(Answer { request, result: Err(Failure::StaleRouting), was_sent: false });
+            }
+            // A plain write's number follows its range, but may have been lost there, and no claim replica knows of it.
+            let sent_under = group_incarnations.successors_listed_by();
+            if self.turned_away_under.get().is_some_and(|first| first != sent_under) {
+                return Err(Cause::new(Code::OutcomeUnknown, RECEIPT_MAY_BE_LOST));
+            }
+            let answer = self.worker.await_unless_overtaken(self.call(group, request), route, group, way_out).await;
+            if is_plain_write && answer.was_sent && matches!(answer.result, Err(Failure::StaleRouting)) {
+                self.turned_away_under.update(|first| first.or(Some(sent_under)));
+            }
+            match &answer.result {
+                Err(Failure::Replaced) => request = answer.request,
+                _ => break answer,
+            }
+        };
+        // Anything but a write may have gone on to a successor that the router has heard of only since.
+        if !is_write
+            && group_incarnations.is_unconfirmed(group, entry)
+            && !Box::pin(self.worker.confirm_route(entry)).await?
+        {
+            if !matches!(answer.result, Err(Failure::UnknownCollection | Failure::StaleRouting)) {
+                return Err(replaced_meanwhile());
+            }
+            answer.result = Err(Failure::StaleRouting);
+        }
+        Ok(answer)
+    }
+
+    /// False if the route is stale. Otherwise a write that is sent at once goes to the incarnation that was checked, or to none.
+    async fn check_for_successor(
+        &self,
+        entry: &CollectionEntry,
+        group: GroupId,
+        is_write: bool,
+    ) -> Result<bool, Cause> {
+        let (worker, group_incarnations) = (&self.worker, self.worker.group_incarnations());
+        loop {
+            let group_incarnation = group_incarnations.of(group);
+            worker.note_listing(group, group_incarnation);
+            if group_incarnations.is_unconfirmed(group, entry) && !worker.confirm_route(entry).await? {
+                return Ok(false);
+            }
+            if let Some(id) = self.retryable_id().filter(|_| is_write && group_incarnations.is_joining_successor(group))
+            {
+                worker.check_fence(id).await?;
+            }
+            // It was planned before this router had heard of the loss.
+            if is_write && self.loss_watermark().await?.is_some() {
+                return Err(Cause::new(Code::OutcomeUnknown, RECEIPT_MAY_BE_LOST));
+            }
+            if group_incarnations.of(group) == group_incarnation {
+                return Ok(true);
+            }
+        }
+    }
+
+    /// Whether a request that was planned by one route is right for a later one.
+    fn may_follow(&self, request: &Request, route: &Route, later: &Route) -> bool {
+        let is_same_collection = later.entry().id == route.entry().id;
+        match request {
+            Request::Global(GlobalRequest::Post(_)) => is_same_collection,
+            // Its generation may be retiring.
+            Request::Global(GlobalRequest::Lookup(_)) => false,
+            // The other groups' tallies are by the first route.
+            Request::Definition(DefinitionRequest::TallyNow(_)) => false,
+            _ if self.needs_same_definition => false,
+            // A scan's groups have all answered at its time, so any later move is later than that too.
+            Request::Read(Read { resume: Some(_), time: ReadTime::At(time), .. }) => {
+                later.places_like(route) || is_same_collection && later.entry().placed_at <= *time
+            }
+            // A transaction judges by the first route whether a lock can stand for the reply.
+            _ => later.places_like(route) && (self.transaction().is_none() || route.names_like(later)),
+        }
+    }
+
+    fn call<Q: Ask>(&self, group: GroupId, request: Q) -> Call<'_, Q> {
+        let watch = self.transaction().map_or_else(|| self.watch.clone(), |transaction| transaction.watch(group));
+        self.worker.call(group, request, watch)
+    }
+}

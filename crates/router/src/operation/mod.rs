@@ -1,0 +1,444 @@
+//! One client command in progress: whose it is, how long it may take, and what its failure means.
+
+mod ask;
+mod catalog;
+mod catch_up;
+mod epoch;
+mod memory;
+mod refresh;
+mod replays;
+mod route;
+mod times;
+mod transit;
+
+use std::cell::{Cell, OnceCell};
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use waybill_catalog::Route;
+use waybill_document::{Code, Resources, UpdateContext};
+use waybill_protocol::{SessionId, Timestamp, TransactionId};
+
+use self::memory::Shares;
+pub(crate) use self::transit::Loan;
+pub use self::transit::ReplyMemory;
+use self::transit::{Borrower, Transit};
+use crate::commit::{Epoch, RecoveryToken};
+use crate::config::Config;
+use crate::error::{Advice, Cause, Error, Result, is_outage, is_transient};
+use crate::handle::handle;
+use crate::runtime::{Tenant, TimeLimit, Watch};
+use crate::stats::Stats;
+use crate::transaction::{Client, CursorId, Transaction};
+use crate::write::{Haul, Poster, Writes};
+
+handle! {
+    /// Starts commands, and lends them memory. Each `Operation` holds one.
+    Operations after Writes
+}
+
+pub(crate) struct Shared {
+    shares: Shares,
+    transit: Transit,
+}
+
+impl Shared {
+    pub(crate) fn new(config: &Config) -> Self {
+        Self { shares: Shares::default(), transit: Transit::new(config.transit_bytes_max) }
+    }
+
+    pub(crate) fn memory_waiters(&self) -> usize {
+        self.transit.waiters()
+    }
+
+    pub(crate) fn report(&self, config: &Config, stats: &mut Stats) {
+        stats.query_bytes = (config.resources.used_bytes() + self.transit.lent_bytes()) as u64;
+    }
+}
+
+/// One command in progress. A `namespace` is `database.collection`.
+///
+/// Inside a transaction, any error aborts the transaction, and so does dropping this without calling `succeed`.
+pub struct Operation {
+    pub(crate) worker: Operations,
+    pub(crate) session: Option<SessionId>,
+    /// Of its transaction or retryable write, as its client gave it.
+    given_id: Option<TransactionId>,
+    pub(crate) scope: Scope,
+    pub(crate) limit: TimeLimit,
+    pub(crate) read_time: Timestamp,
+    /// Of its snapshot, unless that is a transaction's.
+    pub(crate) epoch: Epoch,
+    time: OnceCell<UpdateContext>,
+    /// How many of the command's writes have been given their statement numbers.
+    pub(crate) statements: u32,
+    /// Nothing that it has sent could have changed anything.
+    pub(crate) read_only: bool,
+    /// It has run something that notes what it returns in its transaction's `ReadSet`.
+    pub(crate) is_noted: bool,
+    /// For a write that may be repeated: a time from before any copy of it ran.
+    pub(crate) sent_after: Option<Timestamp>,
+    /// What `successors_listed_by` was when it first sent a plain write that was turned away, perhaps after a copy had run.
+    turned_away_under: Cell<Option<u64>>,
+    /// What it does rests on the collection's definition, so any change to that counts as `Fault::Moved`.
+    pub(crate) needs_same_definition: bool,
+    /// `bypassDocumentValidation`: its writes are not checked by their collections' validators.
+    pub unvalidated: bool,
+    /// Unless `bypassEmptyTsReplacement`: a whole document's empty timestamps are given the time.
+    pub fills_timestamps: bool,
+    /// `allowTwins`: an insert may share its `_id` with a document that has another shard key, even in one group.
+    pub allows_twins: bool,
+    /// For a retryable write: why its variables could not be bound at this copy's time. Its updates and deletes then serve only to
+    /// find their receipts, and each that has none fails so.
+    pub unbound: Option<Cause>,
+    /// Whether the command uses its time, so that any of its updates and deletes may fail in one copy and not in another.
+    pub is_timed: bool,
+    /// `allowDiskUse`.
+    pub may_spill: bool,
+    /// Whose memory it uses. The router's own work is nobody's, and never waits for memory.
+    pub tenant: Option<Tenant>,
+    pub(crate) borrower: OnceCell<Borrower>,
+    /// For the documents that it has gathered for its reply.
+    pub(crate) batch_loan: Loan,
+    pub(crate) poster: Poster,
+    pub(crate) haul: Haul,
+    pub(crate) opened_cursor: Option<CursorId>,
+    /// The last view that it took for a collection. That entry was current at some time since the command began.
+    pub(crate) met_view: Option<Arc<Route>>,
+    /// For a part of a command that runs outside the command's transaction, while that holds locks.
+    pub(crate) watch: Option<Watch>,
+}
+
+/// What a command's generic fields ask for. Pass its times to `Worker::observe` first.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Context {
+    pub session: Option<SessionId>,
+    /// As its client gave it, if that differs.
+    pub given_session: Option<SessionId>,
+    pub mode: Mode,
+    /// `maxTimeMS`.
+    pub time_limit: Option<Duration>,
+    /// The latest cluster time that the client had seen when it sent the command.
+    pub client_time: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Mode {
+    #[default]
+    Plain,
+    /// Read concern `snapshot` outside a transaction, with its `atClusterTime`. Writes are refused.
+    Snapshot { at: Option<Timestamp> },
+    /// `txnNumber` without `autocommit`. Needs a session.
+    Retryable { number: u64 },
+    /// `txnNumber` with `autocommit: false`. Needs a session. `at` counts only with `start`.
+    Transaction { number: u64, start: bool, at: Option<Timestamp> },
+}
+
+pub(crate) enum Scope {
+    Plain,
+    Snapshot(Option<Timestamp>),
+    Retryable(TransactionId),
+    Transaction(Box<Transaction>),
+    /// The command's transaction has been aborted, and nothing more may run.
+    Aborted,
+}
+
+/// Runs the body of a public method within the command's time limit, and draws the consequences of its failure.
+/// In a transaction it fixes the snapshot, since nothing says that its result would hold at another.
+macro_rules! perform {
+    ($operation:ident, $body:expr) => {{
+        $operation.fix_snapshot();
+        $crate::operation::perform_noted!($operation, $body)
+    }};
+}
+pub(crate) use perform;
+
+/// As `perform`, but a transaction's snapshot may still move. Only for a body whose whole result comes from
+/// `Operation::route`, `Scan` and `send_round`; see `transaction::shown`.
+macro_rules! perform_noted {
+    ($operation:ident, $body:expr) => {{
+        $operation.is_noted = true;
+        let result = match $operation.check_open() {
+            Ok(()) => $operation.limit.clone().apply(std::pin::pin!($body)).await,
+            Err(cause) => Err(cause),
+        };
+        result.map_err(|cause| $operation.fail(cause))
+    }};
+}
+pub(crate) use perform_noted;
+
+impl Operations {
+    /// Starts one command. Inside a transaction it waits for any other statement of that transaction to end.
+    pub async fn begin(&self, context: Context) -> Result<Operation> {
+        let limit = self.time_limit(context.time_limit);
+        if let Some(session) = context.session {
+            self.note_session_use(session);
+        }
+        let id = |number| match context.session {
+            Some(session) => Ok(TransactionId { session, number }),
+            None => Err(Cause::new(Code::InvalidOptions, "a transaction number requires a session")),
+        };
+        if let Mode::Snapshot { at: Some(at) } | Mode::Transaction { at: Some(at), .. } = context.mode {
+            if !self.try_observe(at, None) {
+                // This router may not yet have heard of an epoch, which raises the cluster's time.
+                Box::pin(self.observe(at, None, context)).await?;
+            }
+            limit.clone().apply(std::pin::pin!(self.make_safe(at))).await?;
+        }
+        let scope = match context.mode {
+            Mode::Plain => Scope::Plain,
+            Mode::Snapshot { at } => Scope::Snapshot(at),
+            Mode::Retryable { number } => Scope::Retryable(self.begin_retryable(id(number)?)?),
+            Mode::Transaction { number, start, at } => {
+                let id = id(number)?;
+                let check_out = std::pin::pin!(self.check_out(id, start, at).map(Ok));
+                let transaction = limit.clone().apply(check_out).await.unwrap_or_else(|late| Err(late.into()));
+                let abort = |_: &Error| self.abort_open(id, "one of its statements could not start");
+                Scope::Transaction(transaction.inspect_err(abort)?)
+            }
+        };
+        let mut operation = self.operation(scope);
+        (operation.session, operation.limit) = (context.session, limit);
+        if let Scope::Snapshot(at) = operation.scope {
+            // Its driver will read at this time from now on, even if this command reads nothing.
+            operation.read_time = at.unwrap_or_else(|| self.floor());
+        }
+        operation.sent_after = operation.retryable_id().map(|_| context.client_time);
+        if let Mode::Retryable { number } | Mode::Transaction { number, .. } = context.mode {
+            operation.given_id =
+                context.given_session.or(context.session).map(|session| TransactionId { session, number });
+        }
+        if let Some(id) = operation.retryable_id() {
+            let claimed = operation.limit.clone().apply(std::pin::pin!(Box::pin(self.claim_for_write(id)))).await;
+            claimed.map_err(|cause| operation.fail(cause))?;
+        }
+        // Each write is checked too. But no earlier statement should fail in a way that invites a rerun.
+        if matches!(context.mode, Mode::Transaction { start: true, .. }) && operation.may_be_replay() {
+            let checked = operation.limit.clone().apply(std::pin::pin!(Box::pin(operation.refuse_replay()))).await;
+            checked.map_err(|cause| operation.fail(cause))?;
+        }
+        Ok(operation)
+    }
+
+    /// With no session and no time limit, as the router's own reads and writes are.
+    pub(crate) fn operation(&self, scope: Scope) -> Operation {
+        let (worker, limit) = (self.clone(), self.time_limit(None));
+        Operation {
+            worker,
+            session: None,
+            given_id: None,
+            scope,
+            limit,
+            read_time: Timestamp::ZERO,
+            epoch: self.epochs().current(),
+            time: OnceCell::new(),
+            statements: 0,
+            read_only: true,
+            is_noted: false,
+            sent_after: None,
+            turned_away_under: Cell::new(None),
+            needs_same_definition: false,
+            unvalidated: false,
+            fills_timestamps: false,
+            allows_twins: false,
+            unbound: None,
+            is_timed: false,
+            may_spill: true,
+            tenant: None,
+            borrower: OnceCell::new(),
+            batch_loan: Loan::default(),
+            poster: Poster::default(),
+            haul: Haul::default(),
+            opened_cursor: None,
+            met_view: None,
+            watch: None,
+        }
+    }
+
+    pub(crate) fn forget_unused_shares(&self) {
+        self.process().shares.forget_unused();
+    }
+
+    fn process(&self) -> &Shared {
+        &self.core().router.0.operation
+    }
+}
+
+impl Operation {
+    /// Ends a command that will be answered `ok: 1`. Inside a transaction, gives the reply's `recoveryToken`.
+    pub fn succeed(mut self) -> Option<RecoveryToken> {
+        if !self.is_noted {
+            self.fix_snapshot();
+        }
+        let transaction = self.take_transaction()?;
+        let token = transaction.token().signed(&self.worker);
+        self.worker.check_in(transaction);
+        Some(token)
+    }
+
+    /// Comes before `time`, if that may be stored. A router that has heard from no primary cannot tell that its clock
+    /// is slow. Each tells its date before any reply, and nothing can be written without the catalog's key.
+    pub async fn check_clock(&mut self) -> Result<()> {
+        if self.worker.key().is_some() {
+            return Ok(());
+        }
+        let worker = self.worker.clone();
+        let loaded = self.limit.clone().apply(std::pin::pin!(Box::pin(worker.load_key()))).await;
+        loaded.map(drop).map_err(|cause| self.fail(cause))
+    }
+
+    /// In place of `check_clock`, if `$$NOW` may be stored. It takes a round trip; see `dating`.
+    pub async fn check_date(&mut self) -> Result<()> {
+        self.check_clock().await?;
+        let worker = self.worker.clone();
+        let checked = self.limit.clone().apply(std::pin::pin!(Box::pin(worker.checked_date()))).await;
+        let now = checked.map_err(|cause| self.fail(cause))?;
+        self.time = OnceCell::from(UpdateContext { now, ..self.time() });
+        Ok(())
+    }
+
+    /// `$$NOW` and `$$CLUSTER_TIME`, which are the same throughout a command and the views that it reads.
+    pub fn time(&self) -> UpdateContext {
+        *self.time.get_or_init(|| {
+            let time = self.worker.cluster_time();
+            let timestamp = bson::Timestamp { time: time.seconds(), increment: time.increment() };
+            UpdateContext { now: self.worker.date(), timestamp }
+        })
+    }
+
+    /// For something that can only be shown as it is now, and so in no transaction or snapshot.
+    pub fn check_reads_the_present(&self, what: &str) -> Result<(), Cause> {
+        let (code, place) = match self.scope {
+            Scope::Transaction(_) => (Code::OperationNotSupportedInTransaction, "in a transaction"),
+            Scope::Snapshot(_) => (Code::InvalidOptions, "with read concern snapshot"),
+            _ => return Ok(()),
+        };
+        Err(Cause::new(code, format!("{what} cannot be read {place}")))
+    }
+
+    /// The time that the last read was at, for a snapshot read's `atClusterTime`.
+    pub fn read_time(&self) -> Timestamp {
+        self.read_time
+    }
+
+    /// Gives back the memory that it has borrowed, and counts its reply instead, unless that is small.
+    pub fn hold_reply(&mut self, bytes: usize) -> Option<ReplyMemory> {
+        if Loan::default().covers(bytes) {
+            return None;
+        }
+        self.borrower()?;
+        self.borrower.take().map(|borrower| borrower.into_reply(bytes))
+    }
+
+    pub(crate) fn resources(&self) -> Resources {
+        if self.may_spill { self.share() } else { self.share().without_disk() }
+    }
+
+    pub(crate) fn share(&self) -> Resources {
+        let (shares, all) = (&self.worker.process().shares, &self.worker.config().resources);
+        self.tenant.map_or_else(|| all.clone(), |tenant| shares.of(tenant, all))
+    }
+
+    pub(crate) fn borrower(&self) -> Option<&Borrower> {
+        self.tenant.map(|tenant| self.borrower.get_or_init(|| self.worker.process().transit.open(tenant)))
+    }
+
+    /// For a part of this command that reads at a time of its own.
+    pub(crate) fn reading_at(&self, time: Timestamp) -> Self {
+        let mut part = self.part();
+        part.scope = Scope::Snapshot(Some(time));
+        part
+    }
+
+    /// For a part of this command that reads beside the rest, outside any transaction.
+    pub(crate) fn part(&self) -> Self {
+        let mut part = self.worker.operation(Scope::Plain);
+        (part.may_spill, part.tenant, part.epoch) = (self.may_spill, self.tenant, self.epoch);
+        part.borrower = self.borrower().cloned().map(OnceCell::from).unwrap_or_default();
+        part
+    }
+
+    pub(crate) fn transaction(&self) -> Option<&Transaction> {
+        match &self.scope {
+            Scope::Transaction(transaction) => Some(transaction),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn transaction_mut(&mut self) -> Option<&mut Transaction> {
+        match &mut self.scope {
+            Scope::Transaction(transaction) => Some(transaction),
+            _ => None,
+        }
+    }
+
+    /// The one time that all of its reads must be at, if that has been chosen.
+    pub(crate) fn snapshot(&self) -> Option<Timestamp> {
+        match &self.scope {
+            Scope::Transaction(transaction) => Some(transaction.snapshot),
+            Scope::Snapshot(at) => *at,
+            _ => None,
+        }
+    }
+
+    /// For a reply that could be false at a later snapshot, with no reading to say so.
+    pub(crate) fn fix_snapshot(&mut self) {
+        if let Some(transaction) = self.transaction_mut() {
+            transaction.read_set.fix_snapshot();
+        }
+    }
+
+    pub(crate) fn take_transaction(&mut self) -> Option<Box<Transaction>> {
+        self.transaction()?;
+        match std::mem::replace(&mut self.scope, Scope::Aborted) {
+            Scope::Transaction(transaction) => Some(transaction),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn abort(&mut self, cause: &Cause) {
+        if let Some(transaction) = self.take_transaction() {
+            self.worker.abort_checked_out(transaction, cause);
+        }
+    }
+
+    pub(crate) fn check_open(&self) -> Result<(), Cause> {
+        match self.scope {
+            Scope::Aborted => Err(Cause::new(Code::NoSuchTransaction, "an earlier write aborted the transaction")),
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn fail(&mut self, cause: Cause) -> Error {
+        self.abort(&cause);
+        let advice = match self.scope {
+            Scope::Aborted => return in_transaction(cause),
+            Scope::Retryable(_) if is_outage(cause.code) || cause.code == Code::OutOfDiskSpace => Advice::RepeatWrite,
+            _ if self.read_only && cause.code == Code::IngressRequestRateLimitExceeded => Advice::BackOff,
+            _ => Advice::None,
+        };
+        Error { cause, advice }
+    }
+
+    pub fn note_client(&mut self, address: IpAddr) {
+        if let Some(transaction) = self.transaction_mut() {
+            transaction.client = Client::at(address);
+        }
+    }
+}
+
+impl Drop for Operation {
+    fn drop(&mut self) {
+        if self.transaction().is_some() {
+            self.abort(&Cause::new(Code::Interrupted, "one of its commands failed, or lost its connection"));
+        }
+    }
+}
+
+/// A transient cause must be one after which no router can prepare the transaction.
+pub(crate) fn in_transaction(cause: Cause) -> Error {
+    let advice = if is_transient(cause.code) { Advice::RerunTransaction } else { Advice::None };
+    Error { cause, advice }
+}

@@ -1,0 +1,64 @@
+//! Choosing the route that a command plans by, which must reach back to its snapshot.
+
+use std::sync::Arc;
+
+use waybill_catalog::{CollectionEntry, Route, Stage};
+use waybill_protocol::Timestamp;
+
+use super::{Operation, Scope};
+use crate::error::Cause;
+use crate::routing::{check_not_view, is_served, is_view, replaced};
+
+impl Operation {
+    /// The route to plan by, if the collection exists; with `create`, it always does.
+    pub(crate) async fn route(&mut self, namespace: &str, create: bool) -> Result<Option<Arc<Route>>, Cause> {
+        let route = match self.worker.routes().get(namespace) {
+            Some(route) => Some(route),
+            None => {
+                let stage = if self.transaction().is_some() { Stage::Provisional } else { Stage::Ready };
+                Box::pin(self.worker.fetch_route(namespace, create.then_some(stage), None)).await?
+            }
+        };
+        if let Some(route) = &route {
+            self.check_history(namespace, route.entry().placed_at)?;
+            if !is_served(route) {
+                self.met_view = is_view(route).then(|| route.clone());
+                Box::pin(self.check_view(route.entry())).await?;
+            }
+            if let Scope::Transaction(transaction) = &mut self.scope {
+                // It could read from before a move, but not write.
+                transaction.start_no_earlier_than(route.entry().moved_at());
+            }
+        } else if matches!(self.scope, Scope::Snapshot(Some(_)) | Scope::Transaction(_)) {
+            let forgotten = Box::pin(self.worker.forgotten()).await?;
+            self.check_history(namespace, forgotten.placed_at)?;
+        }
+        let route = route.filter(|route| is_served(route));
+        // The collection may exist by a later snapshot, and no group could be asked whether it does.
+        if route.is_none() {
+            self.fix_snapshot();
+        }
+        Ok(route)
+    }
+
+    fn check_history(&mut self, namespace: &str, placed_at: Timestamp) -> Result<(), Cause> {
+        let reachable = match &mut self.scope {
+            Scope::Snapshot(Some(at)) => *at >= placed_at,
+            Scope::Transaction(transaction) => transaction.start_no_earlier_than(placed_at),
+            _ => true,
+        };
+        if reachable { Ok(()) } else { Err(replaced(namespace)) }
+    }
+
+    /// For a name that no collection has. It fails for a view, and for a name that was otherwise at the snapshot.
+    async fn check_view(&mut self, entry: &CollectionEntry) -> Result<(), Cause> {
+        // No group could be asked whether a view is the same at a later snapshot.
+        self.fix_snapshot();
+        if let Some(time) = self.snapshot().filter(|_| entry.view().is_some() || entry.was_view())
+            && self.worker.view_at(&entry.namespace, time).await?.is_some() != entry.view().is_some()
+        {
+            return Err(replaced(&entry.namespace));
+        }
+        check_not_view(entry)
+    }
+}

@@ -1,0 +1,63 @@
+//! Single pages from one group, with no route to follow and nothing to merge.
+
+use waybill_catalog::{CollectionEntry, SystemCollection};
+use waybill_document::Code;
+use waybill_protocol::{CollectionRef, Failure, GroupId, Page, Query, Read, ReadTime, Timestamp, Yield};
+
+use super::Reads;
+use crate::error::{Cause, Fault, Result, unexpected_reply};
+use crate::operation::Operation;
+
+impl Operation {
+    pub(crate) async fn read_nothing(&self, group: GroupId, time: ReadTime) -> Result<(), Cause> {
+        let nothing = self.worker.routes().system(SystemCollection::Nothing);
+        let page = self.ask_read(&nothing, group, whole(nothing.reference(group), time)).await;
+        Fault::unless_moved(page)?.map(drop).ok_or_else(unexpected_reply)
+    }
+}
+
+impl Reads {
+    /// For a collection that one group held whole at that time, whatever has become of it since.
+    pub(crate) async fn had_documents(&self, entry: &CollectionEntry, time: Timestamp) -> Result<bool, Cause> {
+        let (group, collection) =
+            (entry.layout.ranges[0].group, CollectionRef { id: entry.id, version: entry.version });
+        self.find_groups(&[group]).await?;
+        let mut read = Read { page_documents_max: 1, ..whole(collection, ReadTime::At(time)) };
+        loop {
+            let page = self.read_stored(group, read.clone()).await?;
+            if page.matched > 0 || page.resume.is_none() {
+                return Ok(page.matched > 0);
+            }
+            read.resume = page.resume;
+        }
+    }
+
+    pub(crate) async fn read_stored(&self, group: GroupId, read: Read) -> Result<Page, Cause> {
+        match self.call(group, Read { yields: Yield::Stored, ..read }, None).answer().await.result {
+            Ok(page) => Ok(page),
+            Err(Failure::StaleRouting) => {
+                let message = "the group that held the documents of that time has been removed";
+                Err(Cause::new(Code::SnapshotUnavailable, message))
+            }
+            Err(failure) => Err(failure.into_error().unwrap_or_else(unexpected_reply)),
+        }
+    }
+}
+
+pub(crate) fn whole(collection: CollectionRef, time: ReadTime) -> Read {
+    Read {
+        collection,
+        query: everything(),
+        time,
+        transaction: None,
+        yields: Yield::Documents,
+        limit: None,
+        trimmed_limit: None,
+        page_documents_max: u32::MAX,
+        resume: None,
+    }
+}
+
+fn everything() -> Query {
+    Query { filter: bson::RawDocumentBuf::new().into_bytes().into(), sort: None, hint: None }
+}

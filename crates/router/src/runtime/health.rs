@@ -1,0 +1,85 @@
+//! What the other handles may ask of the links, and tell them.
+
+use std::time::Duration;
+
+use waybill_protocol::{
+    Attempt, CollectionId, GroupId, GroupIncarnation, Identity, LocationHint, RouterMessage, Term, Timestamp,
+};
+
+use super::Runtime;
+
+impl Runtime {
+    pub(crate) fn knows(&self, group: GroupId) -> bool {
+        self.local().links.borrow().knows(group)
+    }
+
+    pub(crate) fn term(&self, group: GroupId) -> Term {
+        self.local().links.borrow().term(group)
+    }
+
+    pub(crate) fn serving_term(&self, group: GroupId) -> Option<Term> {
+        self.local().links.borrow().serving_term(group)
+    }
+
+    pub(crate) fn is_silent(&self, group: GroupId) -> bool {
+        self.local().links.borrow().is_silent(self.now().instant, group)
+    }
+
+    pub(crate) fn is_troubled(&self, group: GroupId) -> bool {
+        self.local().links.borrow().is_troubled(group)
+    }
+
+    pub(crate) fn troubled_for(&self, group: GroupId) -> Duration {
+        self.local().links.borrow().troubled_for(self.now().instant, group)
+    }
+
+    pub(crate) fn any_troubled(&self) -> bool {
+        self.local().links.borrow().any_troubled()
+    }
+
+    pub(crate) fn is_cut_off(&self) -> bool {
+        self.local().links.borrow().is_cut_off()
+    }
+
+    pub(crate) fn is_gone(&self, group: GroupId) -> bool {
+        self.local().links.borrow().is_gone(group)
+    }
+
+    pub(crate) fn is_usurped(&self, group: GroupId) -> bool {
+        self.local().links.borrow().is_usurped(group)
+    }
+
+    pub(crate) fn identities(&self, group: GroupId) -> Vec<Option<Identity>> {
+        self.local().links.borrow().identities(group)
+    }
+
+    pub(crate) fn is_holding_up(&self, group: GroupId, collection: CollectionId, of_age: Timestamp) -> bool {
+        self.local().links.borrow().is_holding_up(group, collection, of_age)
+    }
+
+    pub(crate) fn dial(&self, group: GroupId, addresses: &[String]) {
+        self.local().links.borrow_mut().add_group(self.now().instant, group, addresses);
+    }
+
+    pub(crate) fn hang_up(&self, group: GroupId) {
+        self.local().links.borrow_mut().remove_group(self.now().instant, group);
+        self.local().witnesses.borrow_mut().dismiss(group);
+    }
+
+    pub(crate) fn note_listing(&self, group: GroupId, group_incarnation: Option<GroupIncarnation>) {
+        self.local().links.borrow_mut().note_listing(group, group_incarnation);
+    }
+
+    /// Sends a message that may be lost.
+    pub(crate) fn tell(&self, group: GroupId, message: RouterMessage) {
+        self.local().links.borrow_mut().tell(group, message);
+    }
+
+    pub(crate) fn tell_to_forget(&self, group: GroupId, attempt: Attempt) {
+        self.local().links.borrow_mut().forget(group, attempt);
+    }
+
+    pub(crate) fn tell_location_hint(&self, index_shard: GroupId, location_hint: LocationHint) {
+        self.local().links.borrow_mut().report_location_hint(index_shard, location_hint);
+    }
+}

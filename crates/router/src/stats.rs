@@ -1,0 +1,45 @@
+//! What a router counts. Each handle keeps its own counters, and fills in its own part of `Stats`.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stats {
+    pub sessions: u64,
+    pub open_transactions: u64,
+    pub open_cursors: u64,
+    pub cached_routes: u64,
+    /// Kept by queries, or in transit to clients.
+    pub query_bytes: u64,
+    pub transactions_committed: u64,
+    pub transactions_aborted: u64,
+    pub snapshots_advanced: u64,
+    /// Reruns that waited for others to end before they began.
+    pub reruns_held: u64,
+    /// Transactions that a primary reported in doubt, and this router settled.
+    pub doubts_settled: u64,
+    /// Entries of global indexes.
+    pub entries_posted: u64,
+    /// Reads that a global index kept from asking every group, and those that tried one in vain.
+    pub reads_narrowed: u64,
+    pub reads_not_narrowed: u64,
+    /// Pages that a group had read too early for the others, and read again.
+    pub pages_read_again: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Counter(AtomicU64);
+
+impl Counter {
+    pub(crate) fn increment(&self) -> u64 {
+        self.add(1)
+    }
+
+    pub(crate) fn add(&self, count: u64) -> u64 {
+        self.0.fetch_add(count, Relaxed)
+    }
+
+    pub(crate) fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
