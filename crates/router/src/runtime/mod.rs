@@ -6,7 +6,6 @@ mod clock;
 mod detour;
 mod driver;
 mod executor;
-mod flights;
 mod group;
 mod health;
 mod inspections;

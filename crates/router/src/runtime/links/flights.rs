@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rustc_hash::FxHashMap;
 use waybill_protocol::{Attempt, GroupId, Request, RequestId, RouterMessage, Term};
 
-use super::links::Flight;
+use super::flight::Flight;
 
 const FIRST: RequestId = RequestId(0);
 const LAST: RequestId = RequestId(u64::MAX);
