@@ -4,6 +4,10 @@
 //! woken by another. What a client may continue on any connection (transactions and cursors) lives in the `Router`, and
 //! is checked out by the command that uses it.
 //!
+//! Each folder has a handle, which holds that folder's state and derefs to the handle before it: [`Runtime`], [`Routing`],
+//! [`Coordinator`], [`Transactions`], [`Replays`], [`Reads`], [`Writes`], [`Operations`], [`Ddl`], [`Balancer`], [`Access`],
+//! [`Admin`], and last the `Worker`. A variable called `worker` is the thread's core, seen through one of those.
+//!
 //! Nothing here is durable, and nothing needs to be: groups hold the votes, and the catalog holds unfinished changes.
 
 mod access;

@@ -1,4 +1,7 @@
-//! Users, and the secret by which routers know what another router has given out. docs/security.md has the threat model.
+//! Users, their roles, and whose a session is. docs/security.md has the threat model.
+//!
+//! Invariant: a user reaches only sessions that bear that user's tag, unless a role allows asking about others'. And no cursor or
+//! transaction outlasts a right that it rests on.
 
 mod accounts;
 mod grounds;

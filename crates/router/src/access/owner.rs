@@ -35,6 +35,7 @@ impl Access {
     pub async fn status_for(&self, asker: Asker, inquiry: &Inquiry, token: Option<RecoveryToken>) -> Result<Status> {
         let given = inquiry.given;
         let own = asker.owner.map_or(given.session, |owner| owner.session(given.session));
+        assert!(asker.owner.is_none_or(|owner| owner.owns(own)), "{own:?} lacks the tag of the user who asks about it");
         let id = |session| TransactionId { session, ..given };
         let is_proven_own = token.as_ref().is_some_and(|token| token.proves(self, id(own)));
         let status = self.status_as_asked(asker, id(own), token).await?;

@@ -1,4 +1,7 @@
-//! What an operator asks of a cluster, and the upkeep that no client asks for.
+//! What an operator or a backup asks of a cluster, and the upkeep of TTL indexes.
+//!
+//! Invariant: nothing here has a way of its own to a document. It reads and deletes with the requests that any client's command
+//! would send, so it is as safe under faults as those are. Nothing before this folder depends on it.
 
 mod bulletin;
 mod expiry;

@@ -137,7 +137,9 @@ impl<'w> Canvass<'w> {
             if pause == *PAUSES.end() || !self.expects_majority(&claim_placement) {
                 self.ask(&claim_placement, now - began >= SEARCH_AFTER);
             }
-            if let Some(claim_result) = worker.until(now + pause, pin!(self.listen(&claim_placement))).await.flatten() {
+            let ruled = worker.until(now + pause, pin!(self.listen(&claim_placement))).await.flatten();
+            if let Some(claim_result) = ruled {
+                assert!(self.has_majority(), "{attempt:?} would go on with only {:?}", self.claim_results);
                 was_stranded.then(|| report(Stall::Running));
                 return Ok(claim_result);
             }

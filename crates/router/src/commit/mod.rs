@@ -1,4 +1,7 @@
-//! Deciding transactions: claims, votes, and the settling of what is in doubt.
+//! Deciding transactions: claims on IDs, votes, and the settling of what is in doubt. It knows nothing of sessions.
+//!
+//! Invariant: a router decides nothing by itself. A claim's result comes from a majority of its claim replicas, and an abort from
+//! a group's refusal or loss. So any router that asks the same groups reaches the same decision, and none keeps a record.
 
 mod abort;
 mod claim;

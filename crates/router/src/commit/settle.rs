@@ -30,6 +30,13 @@ pub(crate) struct Tally {
 }
 
 impl Tally {
+    /// Comes before anyone is told.
+    pub(crate) fn checked(self) -> Self {
+        let (decision, is_refused) = (self.decision, self.refusal.is_some());
+        assert_eq!(decision == Decision::Abort, is_refused, "{decision:?} disagrees with the votes");
+        self
+    }
+
     pub(crate) fn refused(by: GroupId, reason: AbortReason, is_prepared: bool) -> Self {
         Self { decision: Decision::Abort, refusal: Some(Abort::Refused { by, reason }), is_prepared }
     }
@@ -117,7 +124,7 @@ impl Coordinator {
         let polls = self.call_each(&participant_list.groups, |_| {
             VoteRequest::new(request::Poll { id: participant_list.id, attempt: Some(participant_list.attempt) })
         });
-        Ok(self.tally(participant_list.id, participant_list.attempt, polls).await?.decision)
+        Ok(self.tally(participant_list.id, participant_list.attempt, polls).await?.checked().decision)
     }
 
     /// `votes` are the `Prepare`s, the `Poll`s or the `Precommit`s of every listed group. One refusal, or one commit record, decides.

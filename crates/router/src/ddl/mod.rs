@@ -107,6 +107,7 @@ impl Ddl {
     /// Whether `next` was stored: it is not if someone else changed the entry after the revision that it follows.
     pub(crate) async fn store_entry(&self, next: &CollectionEntry) -> Result<bool, Cause> {
         let collections = SystemCollection::Collections;
+        assert!(next.revision > 0, "the entry of {} would be stored without following a revision", next.namespace);
         next.check_size()?;
         if next.cuts_into_turn() || next.disturbs_moves() {
             // An operator waits for this change, and whoever wanted the moves will go on, or try again.

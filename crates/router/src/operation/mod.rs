@@ -1,4 +1,10 @@
-//! One client command in progress: whose it is, how long it may take, and what its failure means.
+//! One client command in progress: whose it is, how long it may take, what memory it holds, and what its failure means.
+//!
+//! Invariant: a command gives back the transaction that it checked out only by succeeding. However else it ends, that is aborted
+//! first, so a client is advised to run a transaction again only when this attempt can never commit.
+//!
+//! `read`, `write` and this folder know each other: all three give `Operation` its methods, a write searches by reading, and a read
+//! may take locks by writing.
 
 mod ask;
 mod catalog;
@@ -413,6 +419,8 @@ impl Operation {
 
     pub(crate) fn fail(&mut self, cause: Cause) -> Error {
         self.abort(&cause);
+        let held = self.transaction().map(|transaction| transaction.attempt);
+        assert!(held.is_none(), "{held:?} is still open after its command failed with {:?}", cause.code);
         let advice = match self.scope {
             Scope::Aborted => return in_transaction(cause),
             Scope::Retryable(_) if is_outage(cause.code) || cause.code == Code::OutOfDiskSpace => Advice::RepeatWrite,

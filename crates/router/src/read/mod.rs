@@ -1,6 +1,6 @@
 //! Reads: scatter, merge, and hand out in batches.
 //!
-//! Invariant: a read has one time, across all its groups and all its pages.
+//! Invariant: a read has one time, across all its groups and all its pages. That time is pinned while pages are to come.
 
 /// As `perform_noted`, for a read that has shown its client nothing until it ends. If its collection is replaced meanwhile, as
 /// by `$out`, it starts again on the new one.

@@ -41,7 +41,7 @@ pub(crate) struct Scan {
     pub(super) streams: SmallVec<[Stream; 1]>,
     /// The global index that chose those groups, if one did.
     pub(crate) narrowed_by: Option<String>,
-    _pin: Option<Pin>,
+    time_pin: Option<Pin>,
 }
 
 #[derive(Clone)]
@@ -226,7 +226,7 @@ impl Scan {
     fn new(route: Arc<Route>, plan: ScanPlan, groups: &[GroupId]) -> Result<Self, Cause> {
         let sort = plan.query.parsed_sort()?;
         let streams = groups.iter().map(|&group| Stream::new(group, plan.limit)).collect();
-        Ok(Self { route, plan, sort, sorted: None, time: Timestamp::ZERO, streams, narrowed_by: None, _pin: None })
+        Ok(Self { route, plan, sort, sorted: None, time: Timestamp::ZERO, streams, narrowed_by: None, time_pin: None })
     }
 
     async fn open_in(
@@ -273,7 +273,7 @@ impl Scan {
         self.streams.iter_mut().zip(pages).for_each(|(stream, page)| stream.take(page));
         operation.read_time = self.time;
         if self.streams.iter().any(|stream| stream.resume.is_some()) {
-            self._pin = Some(operation.worker.pins().pin(self.time));
+            self.time_pin = Some(operation.worker.pins().pin(self.time));
         }
         if self.streams.iter().any(|stream| !stream.ordered) {
             Box::pin(self.sort_unordered(operation)).await?;
@@ -422,6 +422,11 @@ impl Scan {
     }
 
     async fn fetch_for(&mut self, operation: &Operation, places: &[usize]) -> Result<(), Cause> {
+        assert!(
+            places.is_empty() || self.time_pin.is_some(),
+            "a scan would go on at {:?}, which is not pinned",
+            self.time
+        );
         places.iter().for_each(|&place| self.streams[place].loan = Loan::default());
         let pages = Fault::unless_moved(self.read_each(operation, places, ReadTime::At(self.time)).await)?;
         let pages = pages.ok_or_else(|| self.interrupted(operation))?;
@@ -516,7 +521,7 @@ impl Scan {
                 }
             }
         }
-        (self.sorted, self._pin) = (Some(Box::new(sorter)), None);
+        (self.sorted, self.time_pin) = (Some(Box::new(sorter)), None);
         Ok(())
     }
 }

@@ -84,6 +84,11 @@ impl Replays {
         let Some(_alone) = restored.summarizing.try_lock() else { return Ok(()) };
         self.learn_of_restores().await?;
         let batches = self.restored_batches();
+        let covered = lock(&restored.summary).batches;
+        assert!(
+            covered <= batches,
+            "the summary claims {covered} restored batches, and only {batches} have been counted"
+        );
         let is_due =
             |last: &Summary| last.batches < batches || last.retry_at.is_some_and(|at| at <= self.now().instant);
         if is_due(&lock(&restored.summary)) {

@@ -12,7 +12,7 @@ const HEAVY_JOBS_MAX: usize = 32;
 /// Moving a small collection is all round trips and no load, so such jobs keep no group busy.
 const LIGHT_JOBS_MAX: usize = 16;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Subject {
     Collection(CollectionId),
     Move(CollectionId, MoveId),
@@ -43,7 +43,7 @@ impl Jobs {
     }
 
     pub(super) fn end(&mut self, subject: Subject) {
-        self.running.remove(&subject);
+        assert!(self.running.remove(&subject).is_some(), "a job for {subject:?} has ended without having begun");
         if let Some(alarm) = self.alarm.take() {
             alarm.send(()).ok();
         }

@@ -1,7 +1,7 @@
-//! Growing and shrinking a live cluster: moving ranges, choosing which to move, and removing groups.
+//! Growing and shrinking a live cluster: choosing ranges to move, spreading primaries, and removing groups.
 //!
-//! Invariant: as for every change to the catalog, a router may die at any step. A move that has lost its router holds
-//! up no request, and is resumed by the balancer, or by whoever wants to move the same keys.
+//! Invariant: the balancer keeps nothing that must survive it, and runs one job at a time for each subject. What it begins is in the
+//! catalog, where its successor on any router finds it. `ddl::migration` does the moving.
 
 mod balancer;
 mod census;

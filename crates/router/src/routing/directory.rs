@@ -52,6 +52,7 @@ impl Routing {
         }
         self.process().group_incarnations.count_losses(&entries);
         self.process().routes.note_listing(last_route);
+        assert!(self.key().is_some(), "{} groups would be known before the cluster's key", entries.len());
         entries.sort_by_key(|entry| entry.id);
         let removed = entries.iter().filter(|entry| entry.standing == Standing::Removed);
         lock(&self.process().directory.1).extend(removed.map(|entry| entry.id));

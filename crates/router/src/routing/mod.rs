@@ -2,7 +2,7 @@
 //!
 //! Invariant: a cached route may be stale, but a group serves only the version that it holds, so a stale route never
 //! gives a wrong answer. The catalog is asked only when a group objects or nothing is cached, and while it is
-//! silent the groups are asked too.
+//! silent the groups are asked too. No group is known before the cluster's key, so whatever is said of one can be signed.
 
 mod bookmark;
 mod call;

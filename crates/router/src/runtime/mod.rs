@@ -1,4 +1,7 @@
 //! What the rest of the router stands on: tasks, timers, a clock, and requests that find their group's primary.
+//!
+//! Invariant: a request keeps its number, which no other has, and is sent again until it is answered or nobody waits for it.
+//! So a reply reaches only the task that asked. Nothing outside this folder touches the links.
 
 mod call;
 mod chores;

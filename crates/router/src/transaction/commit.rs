@@ -60,6 +60,8 @@ impl Transactions {
             // It refuses a repeat, which should not freeze the others' locks while it is slow to.
             transaction.votes_first = Some(*home);
         }
+        let first = transaction.votes_first;
+        assert!(first.is_none_or(|it| groups.contains(&it)), "{first:?} would vote first, and is not among {groups:?}");
         self.spawn(Commit { worker: self.clone(), transaction, groups, receipt }.run(report));
     }
 
@@ -94,7 +96,7 @@ impl Commit {
             || ParticipantList { id: self.transaction.id, attempt, groups: self.groups.to_vec(), is_one_round: false };
         let prepared_after = worker.group_incarnations().successors_listed_by();
         let tally = match self.vote().await {
-            Ok(tally) => tally,
+            Ok(tally) => tally.checked(),
             Err(cause) => return report(Outcome::Unknown(participant_list(), cause)),
         };
         // A router's own transaction has no claim replicas, and its number does not follow a document that changes its shard key.

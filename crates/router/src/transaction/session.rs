@@ -304,7 +304,14 @@ impl Transactions {
     pub(crate) fn check_in(&self, transaction: Box<Transaction>) {
         let mut shard = self.process().sessions.0.shard(&transaction.id.session);
         match shard.get_mut(&transaction.id.session).filter(|session| is_running(session, &transaction)) {
-            Some(session) => session.stage = Stage::Open(transaction),
+            Some(session) => {
+                assert_eq!(
+                    session.number, transaction.id.number,
+                    "{:?} would reopen under another number",
+                    transaction.attempt
+                );
+                session.stage = Stage::Open(transaction);
+            }
             None => self.discard(&transaction),
         }
     }

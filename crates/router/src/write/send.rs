@@ -195,7 +195,10 @@ impl Operation {
         let mut requests = round.runs.into_iter().zip(needed).map(|((group, statements), needed)| async move {
             let scope = match (this.transaction(), id) {
                 (Some(transaction), _) => transaction.write_scope(group, company),
-                (None, id) => WriteScope::Alone { id: id.ok_or_else(unexpected_reply)?, floor: this.worker.floor() },
+                (None, id) => WriteScope::Alone {
+                    id: id.expect("a write outside a transaction has an ID, or has been lent one"),
+                    floor: this.worker.floor(),
+                },
             };
             let numbers = statements.iter().map(|statement| statement.number).collect();
             let (collection, unvalidated) = (route.reference(group), this.unvalidated);

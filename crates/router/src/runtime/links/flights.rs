@@ -24,7 +24,8 @@ impl Flights {
     pub(super) fn insert(&mut self, id: RequestId, flight: Flight) {
         self.by_group.insert((flight.group, id));
         self.writes.extend(flight.writer().map(|attempt| (attempt, id)));
-        self.by_id.insert(id, flight);
+        let earlier = self.by_id.insert(id, flight);
+        assert!(earlier.is_none(), "two requests have the number {id}");
     }
 
     pub(super) fn remove(&mut self, id: RequestId) -> Option<Flight> {
