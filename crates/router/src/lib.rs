@@ -51,4 +51,4 @@ pub use stats::Stats;
 pub use transaction::{CursorId, Grounds, OpenTransaction, Right, Transactions};
 pub use waybill_catalog::{IndexChoice, Modification, OPERATOR, RangeChoice, View};
 pub use worker::Worker;
-pub use write::{Applied, WriteOp, WriteOutcome, Writes};
+pub use write::{Applied, WriteOp, WriteOptions, WriteOutcome, Writes};

@@ -38,7 +38,7 @@ use crate::handle::handle;
 use crate::runtime::{Tenant, TimeLimit, Watch};
 use crate::stats::Stats;
 use crate::transaction::{Client, CursorId, Transaction};
-use crate::write::{Haul, Poster, Writes};
+use crate::write::{Haul, Poster, WriteOptions, Writes};
 
 handle! {
     /// Starts commands, and lends them memory. Each `Operation` holds one.
@@ -90,17 +90,7 @@ pub struct Operation {
     turned_away_under: Cell<Option<u64>>,
     /// What it does rests on the collection's definition, so any change to that counts as `Fault::Moved`.
     pub(crate) needs_same_definition: bool,
-    /// `bypassDocumentValidation`: its writes are not checked by their collections' validators.
-    pub unvalidated: bool,
-    /// Unless `bypassEmptyTsReplacement`: a whole document's empty timestamps are given the time.
-    pub fills_timestamps: bool,
-    /// `allowTwins`: an insert may share its `_id` with a document that has another shard key, even in one group.
-    pub allows_twins: bool,
-    /// For a retryable write: why its variables could not be bound at this copy's time. Its updates and deletes then serve only to
-    /// find their receipts, and each that has none fails so.
-    pub unbound: Option<Cause>,
-    /// Whether the command uses its time, so that any of its updates and deletes may fail in one copy and not in another.
-    pub is_timed: bool,
+    pub write_options: WriteOptions,
     /// `allowDiskUse`.
     pub may_spill: bool,
     /// Whose memory it uses. The router's own work is nobody's, and never waits for memory.
@@ -246,11 +236,7 @@ impl Operations {
             sent_after: None,
             turned_away_under: Cell::new(None),
             needs_same_definition: false,
-            unvalidated: false,
-            fills_timestamps: false,
-            allows_twins: false,
-            unbound: None,
-            is_timed: false,
+            write_options: WriteOptions::default(),
             may_spill: true,
             tenant: None,
             borrower: OnceCell::new(),

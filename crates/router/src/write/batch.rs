@@ -49,13 +49,16 @@ impl Operation {
         if let Scope::Snapshot(_) = self.scope {
             return Err(Cause::new(Code::InvalidOptions, "a write cannot have read concern snapshot"));
         }
-        if self.allows_twins && self.transaction().is_some() {
+        if self.write_options.allows_twins && self.transaction().is_some() {
             return Err(Cause::new(
                 Code::OperationNotSupportedInTransaction,
                 "allowTwins cannot be used in a transaction",
             ));
         }
-        assert!(self.unbound.is_none() || self.retryable_id().is_some(), "only a retryable write has receipts to find");
+        assert!(
+            self.write_options.unbound.is_none() || self.retryable_id().is_some(),
+            "only a retryable write has receipts to find"
+        );
         let create = writes.iter().any(|write| write.may_insert() && self.check_bound(write).is_ok());
         if let Some(transaction) = self.transaction_mut() {
             transaction.has_written = true;
@@ -241,7 +244,8 @@ impl Operation {
             let mut copy =
                 (self.retryable_id().is_some() && matches!(write, WriteOp::Insert(_))).then(|| write.clone());
             let write = copy.as_mut().unwrap_or(write);
-            let filled = if self.fills_timestamps { write.fill_timestamps(&self.worker, route) } else { Ok(()) };
+            let filled =
+                if self.write_options.fills_timestamps { write.fill_timestamps(&self.worker, route) } else { Ok(()) };
             let is_key_unfit = filled.is_err();
             let checked = self.check_bound(write).and(filled).and_then(|()| write.check_expressions()).and(room);
             if checked.is_ok()
@@ -253,7 +257,7 @@ impl Operation {
             }
             // A retry would be given another `_id`, and so might not find its receipt in the document's group.
             let search = search || self.retryable_id().is_some() && write.is_placed_by_new_id(route);
-            let origin = if self.allows_twins { Origin::Restored } else { Origin::Written };
+            let origin = if self.write_options.allows_twins { Origin::Restored } else { Origin::Written };
             let path = checked.and_then(|()| {
                 if search {
                     Ok(Path::Search)
@@ -288,7 +292,7 @@ impl Operation {
                         self.worker.report_insert(route, trusted(document), group);
                     }
                     let change = match write.change(None, write.is_upsert().then(|| self.worker.object_id())) {
-                        Change::Insert(document) if self.allows_twins => Change::InsertTwin(document),
+                        Change::Insert(document) if self.write_options.allows_twins => Change::InsertTwin(document),
                         change => change,
                     };
                     round.push(group, Statement { number, change }, write.bytes());
@@ -362,7 +366,11 @@ impl Operation {
     }
 
     fn check_bound(&self, write: &WriteOp) -> Result<(), Cause> {
-        self.unbound.as_ref().filter(|_| write.query().is_some()).map_or(Ok(()), |cause| Err(cause.clone()))
+        self.write_options
+            .unbound
+            .as_ref()
+            .filter(|_| write.query().is_some())
+            .map_or(Ok(()), |cause| Err(cause.clone()))
     }
 
     pub fn retryable_id(&self) -> Option<TransactionId> {

@@ -75,7 +75,7 @@ impl Operation {
         if !route.postings(new, &meter).eq(route.postings(old, &meter)) || is_too_costly() {
             return Some(false);
         }
-        let validator = constraints.validator.as_ref().filter(|_| !self.unvalidated);
+        let validator = constraints.validator.as_ref().filter(|_| !self.write_options.unvalidated);
         validator.map_or(Some(true), |validator| validator.at(self.time()).ok()?.allows(Some(old), new).ok())
     }
 }

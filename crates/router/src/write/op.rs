@@ -190,7 +190,7 @@ impl WriteOp {
             // An insert fails by its document and the shard key alone.
             None => has_failed,
             // One copy may fail for its time or for a missing index, and stop a batch that another goes on with.
-            Some(query) if operation.is_timed || query.hint.is_some() => false,
+            Some(query) if operation.write_options.is_timed || query.hint.is_some() => false,
             Some(query) => match route.excludes_every_key(trusted(&query.filter)) {
                 Ok(excludes) => excludes && !self.is_upsert(),
                 // It is malformed, and so is every copy if they are alike.

@@ -72,9 +72,9 @@ impl Operation {
             round.push(route.owner(trusted(document))?, statement, document.len());
         }
         // Their old group has validated them, knowing what they were before.
-        let unvalidated = std::mem::replace(&mut self.unvalidated, true);
+        let unvalidated = std::mem::replace(&mut self.write_options.unvalidated, true);
         let arrivals = self.send_round(route, round, None, true).await;
-        self.unvalidated = unvalidated;
+        self.write_options.unvalidated = unvalidated;
         arrivals
     }
 }

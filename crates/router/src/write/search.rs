@@ -185,7 +185,7 @@ impl Operation {
         // The search need not hold at a later time if any match will do, but it must if it found none, or the first.
         let premise = write.query().filter(|query| found.is_none() || query.sort.is_some()).map(|_| found.clone());
         let mut inner = self.worker.operation(Scope::Transaction(transaction));
-        inner.unvalidated = self.unvalidated;
+        inner.write_options.unvalidated = self.write_options.unvalidated;
         let absence = write.query().map(|query| &query.filter).filter(|_| found.is_none());
         let absence = absence.filter(|filter| write.is_upsert() && may_race_in_one_group(route, filter));
         let written = inner.write_found(route, write, found, absence).await;

@@ -201,7 +201,7 @@ impl Operation {
                 },
             };
             let numbers = statements.iter().map(|statement| statement.number).collect();
-            let (collection, unvalidated) = (route.reference(group), this.unvalidated);
+            let (collection, unvalidated) = (route.reference(group), this.write_options.unvalidated);
             let may_use_reserve = this.worker.may_use_reserve();
             let mut write =
                 Write { collection, scope, statements, ordered, unvalidated, may_use_reserve, posted: Vec::new() };

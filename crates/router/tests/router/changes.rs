@@ -1218,7 +1218,7 @@ fn an_insert_is_not_refused_for_the_shard_key_of_a_dropped_collection() {
     on(&mut cluster, 1, async |it| it.drop_collection(STOCK).await).unwrap();
     let stamped = cluster.run(0, async |client| {
         let mut operation = client.begin().await?;
-        operation.fills_timestamps = true;
+        operation.write_options.fills_timestamps = true;
         let document = rawdoc! { "site": bson::Timestamp { time: 0, increment: 0 } };
         operation.write(STOCK, vec![insert(document)], true).await
     });

@@ -849,8 +849,9 @@ fn an_ordered_batch_that_stopped_at_a_filter_for_no_key_does_not_go_on_in_a_late
                 let mut nowhere = query(rawdoc! { "site": { "$in": [] } });
                 nowhere.hint = is_hinted.then(|| bytes(rawdoc! { "hint": "count_1" }));
                 let mut operation = client.retryable(id(1)).begin().await?;
-                operation.is_timed = !is_hinted;
-                operation.unbound = (is_first && !is_hinted).then(|| Cause::new(Code::BadValue, "too early"));
+                operation.write_options.is_timed = !is_hinted;
+                operation.write_options.unbound =
+                    (is_first && !is_hinted).then(|| Cause::new(Code::BadValue, "too early"));
                 let writes = vec![WriteOp::Delete { query: nowhere, multi: false, image: false }, stock_site(7)];
                 let outcomes = operation.write(STOCK, writes, true).await?;
                 Ok::<_, Error>(Vec::from_iter(outcomes.into_iter().map(|it| it.result)))

@@ -94,8 +94,9 @@ pub(super) async fn aggregate(call: &mut Call<'_>, operation: &mut Operation) ->
     operation.may_spill = call.arguments.optional("allowDiskUse")?.unwrap_or(true);
     let reached = namespaces(call.database, stages.last().map(|stage| trusted(stage)));
     let written = reached.iter().find(|(_, access)| *access != Access::Read).and_then(|(name, _)| name.split_once('.'));
-    operation.unvalidated = call.bypasses_validation_in(written.map_or(call.database, |(database, _)| database))?;
-    operation.fills_timestamps = call.fills_timestamps()?;
+    operation.write_options.unvalidated =
+        call.bypasses_validation_in(written.map_or(call.database, |(database, _)| database))?;
+    operation.write_options.fills_timestamps = call.fills_timestamps()?;
     call.finish_arguments()?;
     let writes = |stage: &Document| ["$out", "$merge"].iter().any(|name| field(trusted(stage), name).is_some());
     if call.options.is_linearizable() && stages.last().is_some_and(writes) {

@@ -29,14 +29,14 @@ pub(super) async fn bind_to_store<T>(
     let (definitions, time) = (call.arguments.optional::<&RawDocument>("let")?, operation.time());
     let bound = Variables::seeded(definitions, time, call.seed()).and_then(|variables| {
         let bound = bind(&variables, Binding::Whole)?;
-        operation.is_timed = variables.has_used_time();
+        operation.write_options.is_timed = variables.has_used_time();
         Ok(bound)
     });
     match bound {
         Err(cause) if operation.retryable_id().is_some() => {
             let timeless = Variables::timeless(definitions, time).and_then(|it| bind(&it, Binding::Timeless));
             let Ok(bound) = timeless else { return Err(cause.into()) };
-            (operation.unbound, operation.is_timed) = (Some(cause), true);
+            (operation.write_options.unbound, operation.write_options.is_timed) = (Some(cause), true);
             Ok(bound)
         }
         bound => Ok(bound?),

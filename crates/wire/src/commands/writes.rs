@@ -20,7 +20,7 @@ const ENTRY_BYTES: usize = 64;
 
 pub(super) async fn insert(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let writes = call.batch("documents")?.into_iter().map(WriteOp::Insert).collect();
-    operation.allows_twins = call.allows_twins()?;
+    operation.write_options.allows_twins = call.allows_twins()?;
     write_batch(call, operation, writes).await.map(drop)
 }
 
@@ -111,8 +111,8 @@ async fn write_batch(
     let writes = variables::bind_to_store(call, operation, names_now, bind).await?;
     let namespace = call.writable_namespace()?;
     let ordered = call.arguments.optional("ordered")?.unwrap_or(true);
-    operation.unvalidated = call.bypasses_validation()?;
-    operation.fills_timestamps = call.fills_timestamps()?;
+    operation.write_options.unvalidated = call.bypasses_validation()?;
+    operation.write_options.fills_timestamps = call.fills_timestamps()?;
     call.finish_arguments()?;
     call.connection.tracker.count(call.name, writes.len());
     let outcomes = operation.write(&namespace, writes, ordered).await?;
@@ -158,8 +158,8 @@ pub(super) async fn find_and_modify(call: &mut Call<'_>, operation: &mut Operati
     let command = FindAndModify::read(&mut call.arguments)?;
     let bind = move |variables: &Variables, binding| command.bind(variables, binding);
     let (write, shown) = variables::bind_to_store(call, operation, names_now, bind).await?;
-    operation.unvalidated = call.bypasses_validation()?;
-    operation.fills_timestamps = call.fills_timestamps()?;
+    operation.write_options.unvalidated = call.bypasses_validation()?;
+    operation.write_options.fills_timestamps = call.fills_timestamps()?;
     call.finish_arguments()?;
     let is_update = matches!(write, WriteOp::Update { .. });
     let outcome = operation.write(&namespace, vec![write], true).await?.pop();
@@ -183,7 +183,9 @@ pub(super) async fn find_and_modify(call: &mut Call<'_>, operation: &mut Operati
             let value = projection.apply(trusted(&image), &filter).map_err(|it| if is_own { unshown(&it) } else { it });
             call.reply.document("value", value?.as_bytes())
         }
-        (Some(_), Shown::Unbound) => return Err(unshown(operation.unbound.as_ref().expect("it is unbound")).into()),
+        (Some(_), Shown::Unbound) => {
+            return Err(unshown(operation.write_options.unbound.as_ref().expect("it is unbound")).into());
+        }
     };
     Ok(())
 }
