@@ -6,6 +6,8 @@ use waybill_document::Code;
 
 pub(crate) use waybill_document::Error as Cause;
 
+pub(crate) const RECEIPT_MAY_BE_LOST: &str = "the write may or may not have been applied: it was first sent before a group was lost, which may have had its receipt";
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -100,4 +102,10 @@ pub(crate) fn is_transient(code: Code) -> bool {
 
 pub(crate) fn unexpected_reply() -> Cause {
     Cause::new(Code::InternalError, "a group's reply does not fit the request")
+}
+
+/// A transient cause must be one after which no router can prepare the transaction.
+pub(crate) fn in_transaction(cause: Cause) -> Error {
+    let advice = if is_transient(cause.code) { Advice::RerunTransaction } else { Advice::None };
+    Error { cause, advice }
 }

@@ -6,9 +6,8 @@ use waybill_catalog::GroupEntry;
 use waybill_protocol::{AbortReason, GroupId};
 
 use super::status::FENCED;
-use crate::error::Cause;
+use crate::error::{Cause, RECEIPT_MAY_BE_LOST};
 
-pub(crate) const RECEIPT_MAY_BE_LOST: &str = "the write may or may not have been applied: it was first sent before a group was lost, which may have had its receipt";
 pub(super) const SPLIT: &str = "some of its commands were sent to another router";
 
 #[derive(Clone)]

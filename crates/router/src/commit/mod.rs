@@ -18,7 +18,7 @@ mod unseated;
 
 use waybill_protocol::{Attempt, GroupId};
 
-pub(crate) use self::abort::{Abort, RECEIPT_MAY_BE_LOST};
+pub(crate) use self::abort::Abort;
 pub(crate) use self::claim::{aborted, defeat};
 use self::claim_replicas::KnownClaimPlacement;
 pub(crate) use self::epochs::Epoch;

@@ -10,8 +10,7 @@ use waybill_protocol::{
 };
 
 use super::Operation;
-use crate::commit::RECEIPT_MAY_BE_LOST;
-use crate::error::{Cause, Fault, unexpected_reply};
+use crate::error::{Cause, Fault, RECEIPT_MAY_BE_LOST, unexpected_reply};
 use crate::routing::{Repair, WayOut};
 use crate::runtime::{Answer, Call, reply_to};
 

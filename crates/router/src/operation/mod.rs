@@ -33,7 +33,7 @@ pub use self::transit::ReplyMemory;
 use self::transit::{Borrower, Transit};
 use crate::commit::{Epoch, RecoveryToken};
 use crate::config::Config;
-use crate::error::{Advice, Cause, Error, Result, is_outage, is_transient};
+use crate::error::{Advice, Cause, Error, Result, in_transaction, is_outage};
 use crate::handle::handle;
 use crate::runtime::{Tenant, TimeLimit, Watch};
 use crate::stats::Stats;
@@ -429,10 +429,4 @@ impl Drop for Operation {
             self.abort(&Cause::new(Code::Interrupted, "one of its commands failed, or lost its connection"));
         }
     }
-}
-
-/// A transient cause must be one after which no router can prepare the transaction.
-pub(crate) fn in_transaction(cause: Cause) -> Error {
-    let advice = if is_transient(cause.code) { Advice::RerunTransaction } else { Advice::None };
-    Error { cause, advice }
 }

@@ -16,8 +16,7 @@ use super::Transactions;
 use super::grounds::Grounds;
 use super::state::Transaction;
 use crate::commit::{Hearing, aborted, defeat};
-use crate::error::{Advice, Cause, Error, Result, is_transient};
-use crate::operation::in_transaction;
+use crate::error::{Advice, Cause, Error, Result, in_transaction, is_transient};
 use crate::runtime::Sharded;
 
 /// Threads never wake each other, so a command that finds its transaction in use looks again after this.

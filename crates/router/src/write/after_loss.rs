@@ -13,8 +13,7 @@ use waybill_document::Code;
 use waybill_protocol::{GroupId, StatementResult, TransactionId, request};
 
 use super::missing::keep_best;
-use crate::commit::RECEIPT_MAY_BE_LOST;
-use crate::error::Cause;
+use crate::error::{Cause, RECEIPT_MAY_BE_LOST};
 use crate::operation::Operation;
 
 impl Operation {

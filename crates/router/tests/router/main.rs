@@ -23,6 +23,7 @@ mod global;
 mod group_incarnations;
 mod in_flight;
 mod jitter;
+mod layers;
 mod livelocks;
 mod lookups;
 mod losses;

@@ -33,8 +33,7 @@ use self::outbox::Outgoing;
 use self::sweep::{RESEND_AFTER, SWEEP_GAP};
 use super::group::Group;
 use super::removed::{StandIn, stand_in};
-use crate::commit::RECEIPT_MAY_BE_LOST;
-use crate::error::Cause;
+use crate::error::{Cause, RECEIPT_MAY_BE_LOST};
 
 /// Outlasts the backlog of a primary that was only paused.
 const CONGESTION_WAIT: Duration = Duration::from_secs(2);
