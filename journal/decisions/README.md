@@ -32,6 +32,7 @@ The problem, the options that were tried, and why one was chosen.
 | [One request fails alone](containment.md) | 2027-01-04 | current |
 | [Watching a cluster](watching.md) | 2027-01-04 | current |
 | [A randomised test that looks for one order](randomised-orders.md) | 2027-01-05 | current |
+| [Windows, percentiles and the other stages of reports](reports.md) | 2027-01-08 | current |
 
 ## Queries
 
@@ -42,6 +43,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Pipelines: joins, partial groups and one memory budget](pipelines.md) | 2027-01-04 | current |
 | [Loops within loops](loops-within-loops.md) | 2027-01-08 | current |
 | [MongoDB 8 is the reference](mongodb-8-is-the-reference.md) | 2027-01-08 | current |
+| [`$rand` in cores that have no randomness](random-numbers-in-queries.md) | 2027-01-08 | current |
 
 ## Replication
 
@@ -68,6 +70,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Speaking to drivers](wire-protocol.md) | 2027-01-04 | current |
 | [The catalog is ordinary documents](catalog.md) | 2027-01-04 | current |
 | [The router is async code on an executor of its own](router-core.md) | 2027-01-04 | current |
+| [One handle for each of the router's folders](router-handles.md) | 2027-01-08 | current |
 | [Requests that name their replies](typed-requests.md) | 2027-01-08 | current |
 | [Reserved names, and the shard key's index](reserved-names.md) | 2027-01-08 | current |
 | [What keeps a cursor alive, and what ends it](cursor-lifetimes.md) | 2027-01-08 | current |

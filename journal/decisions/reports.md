@@ -1,5 +1,7 @@
 # Windows, percentiles and the other stages of reports
 
+*2027-01-08 · operations · current*
+
 Applications' reports failed with 238 on `$setWindowFields`, `$percentile`, `$bucketAuto`, `$densify`, `$fill` and `$redact`.
 Their rules were learned by asking MongoDB 8.3 about 400 questions, and then by comparing 4,000 random pipelines.
 

@@ -1,5 +1,7 @@
 # `$rand` in cores that have no randomness
 
+*2027-01-08 · queries · current*
+
 `$rand` and `$sampleRate` run in filters on primaries, in updates, and in a router's pipelines. A core may not draw numbers of its own.
 
 | Option | Verdict |
