@@ -7,15 +7,22 @@ mod demo;
 mod given_up;
 
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use clap::Parser;
 use rustix::fs::Mode;
+use waybill_protocol::FORMAT_VERSION;
 
 use cluster::launch::await_pid_file;
 
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    format!("{} (commit {}, format {FORMAT_VERSION})", env!("CARGO_PKG_VERSION"), env!("WAYBILL_COMMIT"))
+});
+
 /// A sharded, replicated document store for MongoDB's drivers, whose transactions survive any failover.
 #[derive(Parser)]
-#[command(name = "waybill", version, after_help = "To try it: `waybill demo`, or `waybill cluster up --dir data`.")]
+#[command(name = "waybill", version = VERSION.as_str())]
+#[command(after_help = "To try it: `waybill demo`, or `waybill cluster up --dir data`.")]
 enum Command {
     /// Run a whole cluster on this machine
     #[command(subcommand)]
