@@ -4,7 +4,7 @@ CARGO := scripts/cargo
 PROFILE := $(CURDIR)/target/branches.profdata
 export WAYBILL := $(CURDIR)/target/release/waybill
 
-.PHONY: build quick demo test lint test-rust test-drivers test-pymongo-suite test-open-bugs fuzz differential drill bench build-tools test-tools bench-tools
+.PHONY: build quick dist demo test lint test-rust test-drivers test-pymongo-suite test-open-bugs fuzz differential drill bench build-tools dist-tools test-tools bench-tools
 .NOTPARALLEL:
 .DELETE_ON_ERROR:
 
@@ -20,6 +20,10 @@ quick: build-tools
 # The compiler optimises for the branches that are common under load. scripts/record-profile finds them.
 $(PROFILE): crates/waybill/branches.profdata.gz
 	mkdir -p target && gzip -d <$< >$@
+
+# A tarball and a Debian package. BINARY=FILE packs that build, and compiles nothing.
+dist: dist-tools $(if $(BINARY),,build)
+	scripts/dist $(or $(BINARY),$(WAYBILL)) target/dist
 
 demo: build
 	$(WAYBILL) demo
@@ -62,6 +66,9 @@ bench: bench-tools build
 
 build-tools:
 	@scripts/install-missing build
+
+dist-tools:
+	@scripts/install-missing dist
 
 test-tools:
 	@scripts/install-missing test
