@@ -1,0 +1,21 @@
+# A catalog, two groups and three routers. docs/installing.md says how to form the cluster.
+apiVersion: kustomize.config.k8s.io/v1beta1
+kind: Kustomization
+namespace: waybill
+resources:
+  - nodes.yaml
+  - routers.yaml
+  - groups/catalog
+  - groups/g0
+  - groups/g1
+images:
+  - name: waybill
+    # Where you pushed the image.
+    newName: registry.example.com/waybill
+    newTag: 0.3.0
+configMapGenerator:
+  - name: waybill
+    literals:
+      - WAYBILL_CLUSTER=waybill
+      - WAYBILL_HTTP=0.0.0.0:7401
+      - WAYBILL_SET=secrets_dir=/etc/waybill/secrets,tls=true,auth=true,log_format=json,cache_mib=6144
