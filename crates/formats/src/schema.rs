@@ -27,20 +27,21 @@ const SOURCES: [&str; 11] = [
 ];
 
 /// These hold only reports for operators, whose JSON or BSON names each field.
-const REPORTS: [&str; 6] = [
+const REPORTS: [&str; 7] = [
     "node/src/lib.rs",
     "replica/src/events.rs",
     "replica/src/progress.rs",
     "replica/src/status.rs",
+    "shard/src/env/status.rs",
+    "shard/src/serve/hot.rs",
     "shard/src/txn/hot.rs",
-    "shard/src/serve/status.rs",
 ];
 
 const KEYS: [&str; 4] =
-    ["replica/src/membership.rs", "rocks/src/database.rs", "shard/src/log/keys.rs", "storage/src/retention.rs"];
+    ["replica/src/membership.rs", "rocks/src/database.rs", "shard/src/base/keys.rs", "storage/src/retention.rs"];
 
 /// A tuple that is given to one of these is a format with no declaration.
-const ENCODERS: [&str; 4] = ["encode", "encode_into", "log_record", "put_record"];
+const ENCODERS: [&str; 4] = ["encode", "encode_into", "append_record", "put_record"];
 
 /// Each shape, with the area whose golden file lists it: its crate, or in the protocol its module.
 pub(crate) fn describe(crates: &Path) -> Result<BTreeMap<String, String>> {
@@ -258,7 +259,7 @@ mod tests {
         macro_rules! number { ($($name:ident($inner:ty);)*) => {$(#[derive(Serialize)] struct $name($inner);)*} }
         number! { Id(u64); }
         struct Unsent(u8);
-        fn save() { overlay.log_record(key, &(block, bits)); }"#;
+        fn save() { overlay.append_record(key, &(block, bits)); }"#;
 
     fn changes(old: &str, new: &str) -> bool {
         let describe = |source: &str| {

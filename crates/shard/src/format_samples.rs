@@ -5,9 +5,9 @@ use waybill_protocol::{
     Timestamp, encode,
 };
 
+use crate::base::keys::{self, DocumentKey, EntryKey};
 use crate::data::dropped;
-use crate::ledger::sessions;
-use crate::log::keys::{self, DocumentKey, EntryKey};
+use crate::ledger::block;
 
 #[doc(hidden)]
 pub fn format_samples() -> Vec<(&'static str, Vec<u8>)> {
@@ -28,7 +28,7 @@ pub fn format_samples() -> Vec<(&'static str, Vec<u8>)> {
         ("feed's key", keys::feed(Recipient { group: GroupId(6), group_incarnation: GroupIncarnation(7) })),
         ("idle session's key", keys::idle_session(session)),
         ("ledger's key", keys::ledger(session, 6)),
-        ("ledger's bits", sessions::sample_bits(&[0, 9, 515])),
+        ("ledger's bits", block::sample_bits(&[0, 9, 515])),
         ("lingering collection's key", keys::lingering(collection)),
         ("names of a session", encode(&NameFilter::of(session, NameHash::of("freight.stock")))),
         ("outbound range's key", keys::outbound(collection, MoveId(6))),

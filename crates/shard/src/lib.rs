@@ -6,7 +6,14 @@
 //! Each request runs to its end against the store plus an overlay of rows that are not yet majority-committed, and its
 //! reply is held until all that it saw is. A request that meets a lock, or needs the disk, is parked, and later
 //! run again from the start.
+//!
+//! Its state is eight parts with private fields, a folder each, and each knows only those before it: `env`, `log`,
+//! `data`, `ledger`, `txn`, `schedule`, `migration` and `jobs`. Beneath them is `base`, which has no state. Above them,
+//! `serve` has the handlers and `shard` the inputs and outputs. `tests/shard/layers.rs` keeps it so.
 
+#![allow(clippy::too_many_arguments, reason = "a function names each part that it reads or changes")]
+
+mod base;
 mod data;
 mod env;
 mod format_samples;
@@ -14,22 +21,23 @@ mod jobs;
 mod ledger;
 mod log;
 mod migration;
+mod salvage;
 mod schedule;
 mod serve;
 mod shard;
 mod txn;
 
+pub use base::wait::Round;
 pub use data::collections::Definitions;
 pub use data::lingering::is_lingering;
-pub use data::salvage::{Salvage, SalvagedWrite};
 pub use env::activity::{Activity, Job, Requester};
 pub use env::config::ShardConfig;
+pub use env::status::{ShardCounters, ShardStatus};
 pub use format_samples::format_samples;
-pub use log::outbox::Round;
 pub use log::overlay::EntryNumber;
+pub use salvage::{Salvage, SalvagedWrite};
 pub use schedule::prefetch::{Prefetch, PrefetchId};
-pub use serve::status::{ShardCounters, ShardStatus};
-pub use serve::successor::Successor;
+pub use serve::hot::HotDocument;
 pub use shard::Shard;
-pub use txn::hot::HotDocument;
-pub use txn::prepared::count_prepared;
+pub use shard::successor::Successor;
+pub use txn::record::count_prepared;

@@ -12,13 +12,15 @@ use waybill_protocol::{
 };
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
 
+use crate::base::halt::{Result, damaged, decode_row, fail};
+use crate::base::keys;
 use crate::data::dropped::Dropped;
 use crate::data::lingering::Lingering;
-use crate::env::effort::STEP_WORK_MAX;
-use crate::env::halt::{damaged, decode_row};
-use crate::log::keys;
-use crate::log::overlay::{EntryNumber, Overlay};
-use crate::migration::OrphanRanges;
+use crate::data::orphan_ranges::OrphanRanges;
+use crate::env::activity::Named;
+use crate::env::budget::STEP_WORK_MAX;
+use crate::log::Log;
+use crate::log::overlay::EntryNumber;
 
 /// For one turn of reading definitions: a thousand or two ordinary ones.
 const TURN_BYTES: usize = 256 << 10;
@@ -259,13 +261,13 @@ impl Collections {
     }
 
     /// The collection that a request names, if its router and this group agree on the version.
-    pub(crate) fn routed(&self, overlay: &Overlay, wanted: CollectionRef) -> Result<Arc<CollectionState>, Failure> {
+    pub(crate) fn routed(&self, log: &Log, wanted: CollectionRef) -> Result<Arc<CollectionState>, Failure> {
         match self.known(wanted.id) {
             Some(held) if held.definition.dropped || held.definition.version_in(self.group) > wanted.version => {
                 Err(Failure::StaleRouting)
             }
             Some(held) if held.definition.version_in(self.group) == wanted.version => {
-                overlay.note_seen(held.written_in);
+                log.note_seen(held.written_in);
                 Ok(held.clone())
             }
             None if self.dropped.contains(wanted.id) => Err(Failure::StaleRouting),
@@ -273,34 +275,34 @@ impl Collections {
         }
     }
 
-    pub(crate) fn save(&mut self, overlay: &mut Overlay, mut state: CollectionState) {
+    pub(crate) fn save(&mut self, log: &mut Log, mut state: CollectionState) {
         let (id, held) = (state.id(), self.by_id.remove(&state.id()));
         for gone in held.iter().flat_map(|held| &held.indexes).filter(|index| state.index(index.id).is_none()) {
-            overlay.log(Mutation::Delete { table: Table::Records, key: &keys::index_state(id, gone.id) });
+            log.append(Mutation::Delete { table: Table::Records, key: &keys::index_state(id, gone.id) });
         }
         if state.definition.dropped {
-            overlay.log(Mutation::Delete { table: Table::Records, key: &keys::collection(id) });
-            overlay.delete_record(keys::copy(id));
-            return self.dropped.insert(overlay, id);
+            log.append(Mutation::Delete { table: Table::Records, key: &keys::collection(id) });
+            log.delete_record(keys::copy(id));
+            return self.dropped.insert(log, id);
         }
         for new in state.indexes.iter().filter(|index| held.as_ref().is_none_or(|it| it.index(index.id).is_none())) {
-            overlay.log_record(&keys::index_state(id, new.id), &new.state);
+            log.append_record(&keys::index_state(id, new.id), &new.state);
         }
-        overlay.log_record(&keys::collection(id), &state.definition);
-        (state.revision, state.written_in) = (held.map_or(0, |held| held.revision + 1), overlay.latest());
+        log.append_record(&keys::collection(id), &state.definition);
+        (state.revision, state.written_in) = (held.map_or(0, |held| held.revision + 1), log.latest());
         self.by_id.insert(id, Arc::new(state));
     }
 
-    pub(crate) fn condense_dropped(&mut self, overlay: &mut Overlay, survivors: &Survivors) {
-        self.dropped.condense(overlay, survivors);
+    pub(crate) fn condense_dropped(&mut self, log: &mut Log, survivors: &Survivors) {
+        self.dropped.condense(log, survivors);
     }
 
     /// A row of its own, since it changes with every step of a move.
-    pub(crate) fn save_orphan_ranges(&mut self, overlay: &mut Overlay, id: CollectionId, orphan_ranges: OrphanRanges) {
-        overlay.log_record(&keys::orphan_ranges(id), &orphan_ranges);
+    pub(crate) fn save_orphan_ranges(&mut self, log: &mut Log, id: CollectionId, orphan_ranges: OrphanRanges) {
+        log.append_record(&keys::orphan_ranges(id), &orphan_ranges);
         if let Some(state) = self.by_id.get_mut(&id).map(Arc::make_mut) {
             if !orphan_ranges.is_a_step_from(&state.orphan_ranges) {
-                (state.revision, state.written_in) = (state.revision + 1, overlay.latest());
+                (state.revision, state.written_in) = (state.revision + 1, log.latest());
             }
             state.orphan_ranges = orphan_ranges;
         }
@@ -309,7 +311,7 @@ impl Collections {
     /// Each state has a row of its own, since one write may change them all, and a definition may take megabytes.
     pub(crate) fn change_index(
         &mut self,
-        overlay: &mut Overlay,
+        log: &mut Log,
         collection: CollectionId,
         index: IndexId,
         change: impl FnOnce(&mut IndexState),
@@ -317,11 +319,11 @@ impl Collections {
         let state = Arc::make_mut(self.by_id.get_mut(&collection).expect("the caller found it"));
         let changed = &mut state.indexes.iter_mut().find(|held| held.id == index).expect("the caller found it").state;
         change(changed);
-        overlay.log_record(&keys::index_state(collection, index), changed);
+        log.append_record(&keys::index_state(collection, index), changed);
         state.revision += 1;
         // No plan uses an index until its build has ended, so replies need not wait for the steps before.
         if !matches!(changed.build, Build::Running { .. }) {
-            state.written_in = overlay.latest();
+            state.written_in = log.latest();
         }
     }
 
@@ -330,5 +332,27 @@ impl Collections {
             let unbuilt = state.indexes.iter().filter(|index| matches!(index.state.build, Build::Running { .. }));
             unbuilt.map(move |index| (collection, index.id))
         })
+    }
+}
+
+impl CollectionState {
+    /// Fails if a build has. Writes do not keep such an index, so it would not be unique here, whatever the catalog says of it.
+    pub(crate) fn has_built_indexes(&self) -> Result<bool> {
+        if let Some(index) = self.indexes.iter().find(|index| matches!(index.state.build, Build::Failed(_))) {
+            let name = index.spec.name();
+            let message = format!("the recipient could not build the index {name}: drop it, and make it again");
+            return Err(fail(Code::IndexBuildAborted, message));
+        }
+        Ok(!self.is_building())
+    }
+
+    pub(crate) fn is_building(&self) -> bool {
+        self.indexes.iter().any(|index| matches!(index.state.build, Build::Running { .. }))
+    }
+}
+
+impl Named for CollectionState {
+    fn namespace(&self) -> &str {
+        &self.definition.namespace
     }
 }

@@ -6,10 +6,10 @@
 use waybill_protocol::{DocumentIncarnation, Timestamp};
 use waybill_storage::StoreError;
 
+use crate::base::keys::DocumentKey;
 use crate::data::collections::CollectionState;
 use crate::data::documents::{Version, load, may_have_been_deleted};
-use crate::env::effort::rows_in;
-use crate::log::keys::DocumentKey;
+use crate::env::budget::rows_in;
 use crate::log::overlay::View;
 
 /// It errs towards no, and its router then looks for the document again.

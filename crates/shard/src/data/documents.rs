@@ -8,13 +8,13 @@ use smallvec::SmallVec;
 use waybill_protocol::{Document, Timestamp};
 use waybill_storage::{Scan, StoreError, Table, VersionKind, split_version, version_key, versions_end};
 
+use crate::base::cache::Cache;
+use crate::base::halt::damaged;
+use crate::base::keys::DocumentKey;
 use crate::data::delta;
 use crate::data::holders::Holders;
-use crate::env::cache::Cache;
-use crate::env::effort::{KEYS_PER_ROW, rows_in};
-use crate::env::halt::damaged;
+use crate::env::budget::{KEYS_PER_ROW, rows_in};
 use crate::log::dead_runs::LeapingRows;
-use crate::log::keys::DocumentKey;
 use crate::log::overlay::{EntryNumber, View, ViewRows};
 
 /// They are passed without a break. A large one counts as many.

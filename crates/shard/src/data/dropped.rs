@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use waybill_protocol::{CollectionId, Survivors};
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
 
-use crate::env::halt::decode_row;
-use crate::log::keys;
-use crate::log::overlay::Overlay;
+use crate::base::halt::decode_row;
+use crate::base::keys;
+use crate::log::Log;
 
 #[derive(Default)]
 pub(crate) struct Dropped {
@@ -42,23 +42,23 @@ impl Dropped {
         self.survivors.through.max(CollectionId(in_blocks))
     }
 
-    pub(crate) fn insert(&mut self, overlay: &mut Overlay, id: CollectionId) {
+    pub(crate) fn insert(&mut self, log: &mut Log, id: CollectionId) {
         let (block, bit) = place(id);
         let bits = self.blocks.entry(block).or_default();
         *bits |= bit;
-        overlay.log_record(&keys::dropped(block), &(block, *bits));
+        log.append_record(&keys::dropped(block), &(block, *bits));
     }
 
     /// Lets go of the bits that `survivors` makes needless.
-    pub(crate) fn condense(&mut self, overlay: &mut Overlay, survivors: &Survivors) {
+    pub(crate) fn condense(&mut self, log: &mut Log, survivors: &Survivors) {
         if survivors.through < self.survivors.through {
             return;
         }
         let ids = survivors.ids.iter().copied().filter(|&id| !self.contains(id)).collect();
         self.survivors = Survivors { through: survivors.through, ids };
-        overlay.log_record(keys::SURVIVORS, &self.survivors);
+        log.append_record(keys::SURVIVORS, &self.survivors);
         for (block, _) in self.blocks.extract_if(..place(survivors.through).0, |_, _| true) {
-            overlay.log(Mutation::Delete { table: Table::Records, key: &keys::dropped(block) });
+            log.append(Mutation::Delete { table: Table::Records, key: &keys::dropped(block) });
         }
     }
 }
@@ -69,16 +69,22 @@ pub(crate) fn place(id: CollectionId) -> (u32, u128) {
 
 #[cfg(test)]
 mod tests {
+    use waybill_protocol::{GroupId, Now, Term};
+    use waybill_storage::MemoryStore;
+
     use super::*;
+    use crate::env::Env;
+    use crate::env::config::ShardConfig;
 
     #[test]
     fn condensing_keeps_every_drop_in_room_that_follows_the_live_collections() {
-        let (mut dropped, mut overlay) = (Dropped::default(), Overlay::default());
-        (1..10_000).filter(|id| id % 1000 != 7).for_each(|id| dropped.insert(&mut overlay, CollectionId(id)));
+        let env = Env::new(ShardConfig::default(), GroupId::CATALOG, Term(1), Now::default());
+        let (mut dropped, mut log) = (Dropped::default(), Log::load(&env, &MemoryStore::default()).unwrap());
+        (1..10_000).filter(|id| id % 1000 != 7).for_each(|id| dropped.insert(&mut log, CollectionId(id)));
         let live = || (0..10).map(|thousand| CollectionId(thousand * 1000 + 7));
         // The list was made before 500 was dropped, and an older one arrives after it.
         for through in [9500, 600].map(CollectionId) {
-            dropped.condense(&mut overlay, &Survivors { through, ids: live().chain([CollectionId(500)]).collect() });
+            dropped.condense(&mut log, &Survivors { through, ids: live().chain([CollectionId(500)]).collect() });
         }
         assert!((1..10_000).map(CollectionId).filter(|&id| !dropped.contains(id)).eq(live()));
         assert!(dropped.blocks.len() <= 5 && !dropped.contains(CollectionId(10_000)));

@@ -2,18 +2,21 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_document::{EntryBytes, Error, IndexKeys, KeptFilter, trusted};
+use waybill_document::{Code, EntryBytes, Error, IndexKeys, KeptFilter, field, trusted};
 use waybill_protocol::{Document, Timestamp};
 use waybill_storage::{IndexEntry, StoreError, Table, VersionKind, version_key};
 
-use crate::data::collections::{CollectionState, Index};
-use crate::data::delta;
+use crate::base::halt::{Result, damaged};
+use crate::base::keys::{self, DocumentKey, EntryKey};
+use crate::data::collections::{CollectionState, Collections, Index};
 use crate::data::documents::Version;
-use crate::env::effort::rows_in;
-use crate::env::halt::{Result, damaged};
-use crate::log::keys::{self, DocumentKey, EntryKey};
+use crate::data::observer::Observer;
+use crate::data::walk::relist;
+use crate::data::{Data, delta};
+use crate::env::Env;
+use crate::env::budget::rows_in;
+use crate::log::Log;
 use crate::log::overlay::{EntryNumber, Secrecy};
-use crate::shard::Shard;
 
 /// A delta saves too little on a document smaller than this.
 const DELTA_WORTHWHILE_BYTES: usize = 256;
@@ -119,10 +122,12 @@ impl StoredEdit {
     }
 }
 
-impl Shard {
+impl Data {
     /// Works out what replacing `before` with `after` does to the collection's indexes.
     pub(crate) fn plan_edit(
         &mut self,
+        env: &mut Env,
+        log: &mut Log,
         collection: &CollectionState,
         key: DocumentKey,
         before: Version,
@@ -142,8 +147,7 @@ impl Shard {
             // An old version that cannot be indexed has no entries: it will fail the index's build.
             let old = keys_of(&before.body).and_then(Result::ok);
             if new.as_ref().is_some_and(|new| new.multikey) && !index.state.multikey {
-                self.collections
-                    .change_index(&mut self.overlay, key.collection(), index.id, |state| state.multikey = true);
+                self.collections.change_index(log, key.collection(), index.id, |state| state.multikey = true);
             }
             let (old, new) = (sorted_keys(&old), sorted_keys(&new));
             let present = if may_lack_entries { &[] } else { old };
@@ -154,12 +158,20 @@ impl Shard {
             }
         }
         entries.sort_by(|a: &EntryChange, b| a.entry.cmp(&b.entry));
-        self.effort += entries.len() + rows_in(entry_bytes.total() + after.as_ref().map_or(0, Bytes::len));
+        env.charge(entries.len() + rows_in(entry_bytes.total() + after.as_ref().map_or(0, Bytes::len)));
         Ok(Edit { key, before, after, entries, follows_deletion: false })
     }
 
     /// Makes an edit part of the group's state at `time`.
-    pub(crate) fn stage_edit(&mut self, edit: FinishedEdit, time: Timestamp, secrecy: Secrecy) {
+    pub(crate) fn stage_edit(
+        &mut self,
+        env: &Env,
+        log: &mut Log,
+        observer: &mut impl Observer,
+        edit: FinishedEdit,
+        time: Timestamp,
+        secrecy: Secrecy,
+    ) {
         let FinishedEdit { stored: StoredEdit { key, row, entries, .. }, before, after } = edit;
         // Dropping a collection or an index does not wait for prepared transactions, so their rows may have no home.
         if !self.collections.has_documents(key.collection()) {
@@ -171,32 +183,77 @@ impl Shard {
             self.traffic.note_update(collection, &entries);
         }
         if matches!(row, VersionRow::Deleted | VersionRow::Successor(_)) {
-            self.overlay.put_record(keys::deletion(time, key.bytes()), &());
+            log.put_record(keys::deletion(time, key.bytes()), &());
         }
         let (kind, value, deltas) = match row {
             VersionRow::Whole(document) => (VersionKind::Whole, document, 0),
             VersionRow::Successor(document) => {
                 // It sorts after the whole version, which is what a read of this time finds.
                 let deletion = version_key(key.bytes(), time, VersionKind::Deleted);
-                self.overlay.put(Table::Documents, deletion.into(), Bytes::new(), secrecy);
+                log.put(Table::Documents, deletion.into(), Bytes::new(), secrecy);
                 (VersionKind::Whole, document, 0)
             }
             VersionRow::Delta(delta) => (VersionKind::Delta, delta, before.deltas.saturating_add(1)),
             VersionRow::Deleted => (VersionKind::Deleted, Bytes::new(), 0),
         };
-        self.overlay.put(Table::Documents, version_key(key.bytes(), time, kind).into(), value, secrecy);
+        log.put(Table::Documents, version_key(key.bytes(), time, kind).into(), value, secrecy);
+        let log_entry = log.latest();
         for EntryChange { entry, gained, .. } in entries {
             if collection.is_some_and(|held| held.index(entry.index()).is_some()) {
                 let state = if gained { IndexEntry::Live } else { IndexEntry::DeadSince(time) };
-                self.overlay.put(Table::Indexes, entry.bytes().clone(), state.encode().into(), secrecy);
+                log.put(Table::Indexes, entry.bytes().clone(), state.encode().into(), secrecy);
             }
         }
         if collection.is_some() {
-            self.note_version(&key, before.body.as_ref(), after.as_ref(), time);
+            self.count_version(env, log, &key, before.body.as_ref(), after.as_ref(), time);
         }
-        let reveal_after = if secrecy == Secrecy::Decided { EntryNumber::NONE } else { self.overlay.latest() };
+        if let Some(collection) = self.collections.live(key.collection()) {
+            observer.note_version(log, collection, &key, before.body.as_ref(), after.as_ref());
+        }
+        assert_eq!(log_entry, log.latest(), "a version of {key:?} was staged apart from its index entries");
+        let reveal_after = if secrecy == Secrecy::Decided { EntryNumber::NONE } else { log.latest() };
         self.documents.remember(key, Version { time, body: after, deltas, reveal_after });
-        self.timeline.note_write(time);
+        log.note_write(time);
+    }
+
+    /// Changes a document that no request can see, without pushing those that they use out of the cache.
+    pub(crate) fn write_unseen(
+        &mut self,
+        env: &mut Env,
+        log: &mut Log,
+        observer: &mut impl Observer,
+        collection: &CollectionState,
+        key: DocumentKey,
+        before: Version,
+        after: Option<Document>,
+    ) -> Result<()> {
+        let edit = self.plan_edit(env, log, collection, key.clone(), before, after)?;
+        let time = log.tick(env);
+        self.stage_edit(env, log, observer, edit.finish(env.config().deltas_max), time, Secrecy::UntilCommitted);
+        self.documents.forget(&key);
+        log.mark_boundary();
+        Ok(())
+    }
+
+    /// Keeps the sizes and the listing by shard key.
+    fn count_version(
+        &mut self,
+        env: &Env,
+        log: &mut Log,
+        key: &DocumentKey,
+        before: Option<&Document>,
+        after: Option<&Document>,
+        time: Timestamp,
+    ) {
+        let Some(collection) = self.collections.known(key.collection()) else { return };
+        let tally = self.growth.is_kept(env.now().instant).then(|| self.tally(key.collection()));
+        self.sizes.note(log, collection, before, after, time);
+        if let Some(tally) = tally {
+            self.growth.note(key.collection(), time, tally, self.sizes.of_owned(key.collection()));
+        }
+        if let Some(shard_key) = collection.required_key() {
+            relist(log, shard_key, key, [before, after], time);
+        }
     }
 }
 
@@ -208,4 +265,24 @@ pub(crate) fn index_keys(index: &Index, key: &DocumentKey, body: &[u8]) -> Resul
 
 fn sorted_keys(keys: &Option<IndexKeys>) -> &[Vec<u8>] {
     keys.as_ref().map_or(&[], |keys| &keys.keys)
+}
+
+pub(crate) fn key_of(collection: &CollectionState, document: &[u8]) -> Result<DocumentKey, Error> {
+    let id =
+        field(trusted(document), "_id").ok_or_else(|| Error::new(Code::InvalidIdField, "the document has no _id"))?;
+    DocumentKey::for_id(collection.id(), id)
+}
+
+/// The effort of staging one write. Each field of a shard key is sought in the document, before and after.
+pub(crate) fn rows_to_stage(
+    collections: &Collections,
+    key: &DocumentKey,
+    before_and_after: [Option<&Document>; 2],
+    entries: &[EntryChange],
+) -> usize {
+    let shard_key = collections.known(key.collection()).and_then(|collection| collection.required_key());
+    let passes = 1 + 2 * shard_key.map_or(0, |shard_key| shard_key.paths().count());
+    let body_bytes: usize = before_and_after.into_iter().flatten().map(Document::len).sum();
+    let entry_bytes: usize = entries.iter().map(|change| change.entry.bytes().len()).sum();
+    1 + entries.len() + rows_in(passes * body_bytes + entry_bytes)
 }

@@ -3,9 +3,9 @@
 use waybill_protocol::Timestamp;
 use waybill_storage::{IndexEntry, Scan, StoreError, Table};
 
-use crate::env::halt::damaged;
+use crate::base::halt::damaged;
+use crate::base::keys::EntryKey;
 use crate::log::dead_runs::LeapingRows;
-use crate::log::keys::EntryKey;
 use crate::log::overlay::View;
 
 /// The entries in a range of keys, except for runs of them that are known to be dead.

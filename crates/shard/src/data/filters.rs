@@ -6,7 +6,7 @@ use std::sync::Arc;
 use waybill_document::{Error, Filter, PatternMeter, trusted};
 use waybill_protocol::Document;
 
-use crate::env::effort::rows_in;
+use crate::env::budget::rows_in;
 
 const KEPT_MAX: usize = 32;
 /// A longer filter is kept too, but alone.

@@ -9,8 +9,8 @@ use rustc_hash::FxBuildHasher;
 use waybill_document::{KeyRange, Plan, trusted};
 use waybill_protocol::{CollectionId, Document, Rule};
 
+use crate::base::keys::{DocumentKey, EntryKey};
 use crate::data::collections::Index;
-use crate::log::keys::{DocumentKey, EntryKey};
 
 const SLOTS: usize = 4096;
 /// Of a document's key, so that the table stays small.

@@ -9,7 +9,7 @@
 //! read nothing else: that still raises the clock, waits for prepared writes, and has the lead confirmed.
 
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -17,12 +17,12 @@ use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 use waybill_protocol::{Document, Page, Read, Rule, Timestamp, Yield, encode};
 
+use crate::base::cache::Cache;
+use crate::base::keys::DocumentKey;
 use crate::data::collections::CollectionState;
 use crate::data::edit::EntryChange;
 use crate::data::search::Search;
 use crate::data::trail::{DocumentMark, EntryMark, Trail};
-use crate::env::cache::Cache;
-use crate::log::keys::DocumentKey;
 use crate::log::overlay::EntryNumber;
 
 const REQUEST_BYTES_MAX: usize = 1 << 10;
@@ -140,7 +140,8 @@ impl KeptPages {
         &mut self,
         key: PageKey,
         page: &Page,
-        (search, compiled_bytes): (Search, usize),
+        search: Search,
+        compiled_bytes: usize,
         trail: &Trail,
         reveal_after: EntryNumber,
     ) {

@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use waybill_protocol::{CollectionId, Timestamp};
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
 
-use crate::env::halt::decode_row;
-use crate::log::keys::{self, collection_prefix, prefix_end};
-use crate::log::overlay::Overlay;
+use crate::base::halt::decode_row;
+use crate::base::keys::{self, collection_prefix, prefix_end};
+use crate::log::Log;
 
 /// Bounds one log entry.
 const REMOVED_AT_ONCE_MAX: usize = 1000;
@@ -40,17 +40,17 @@ impl Lingering {
         self.0.contains_key(&id)
     }
 
-    pub(crate) fn insert(&mut self, overlay: &mut Overlay, id: CollectionId, dropped_at: Timestamp) {
+    pub(crate) fn insert(&mut self, log: &mut Log, id: CollectionId, dropped_at: Timestamp) {
         self.0.insert(id, dropped_at);
-        overlay.log_record(&keys::lingering(id), &(id, dropped_at));
+        log.append_record(&keys::lingering(id), &(id, dropped_at));
     }
 
     /// Deletes the documents of the collections that were dropped at or before `time`.
-    pub(crate) fn remove_through(&mut self, overlay: &mut Overlay, time: Timestamp) {
+    pub(crate) fn remove_through(&mut self, log: &mut Log, time: Timestamp) {
         for (id, _) in self.0.extract_if(.., |_, dropped_at| *dropped_at <= time).take(REMOVED_AT_ONCE_MAX) {
             let start = collection_prefix(id);
-            overlay.log(Mutation::DeleteRange { table: Table::Documents, start: &start, end: &prefix_end(&start) });
-            overlay.log(Mutation::Delete { table: Table::Records, key: &keys::lingering(id) });
+            log.append(Mutation::DeleteRange { table: Table::Documents, start: &start, end: &prefix_end(&start) });
+            log.append(Mutation::Delete { table: Table::Records, key: &keys::lingering(id) });
         }
     }
 }

@@ -22,7 +22,8 @@ impl LocationHints {
         Self { buckets: Vec::new(), buckets_max: (bytes_max / size_of::<Bucket>()).max(1) }
     }
 
-    pub(crate) fn note(&mut self, LocationHint { key, group }: LocationHint) {
+    pub(crate) fn note(&mut self, hint: LocationHint) {
+        let LocationHint { key, group } = hint;
         if group.0 >= GROUP_MASK {
             return;
         }

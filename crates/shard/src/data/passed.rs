@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::log::keys::DocumentKey;
+use crate::base::keys::DocumentKey;
 
 /// A document that takes less effort to judge is simply judged again.
 const ROWS_MIN: usize = 16;

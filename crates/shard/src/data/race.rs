@@ -8,10 +8,10 @@ use waybill_document::KeyRange;
 use waybill_protocol::Timestamp;
 use waybill_storage::{Scan, StoreError, Table};
 
+use crate::base::keys::index_prefix;
 use crate::data::entries::EntryScan;
 use crate::data::search::Search;
-use crate::env::effort::{KEYS_PER_ROW, rows_in};
-use crate::log::keys::index_prefix;
+use crate::env::budget::{KEYS_PER_ROW, rows_in};
 use crate::log::overlay::View;
 
 /// Entries counted in each index. A search that may stop at its first matches cannot afford many.

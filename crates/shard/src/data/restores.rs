@@ -3,18 +3,19 @@
 
 use waybill_storage::{Store, StoreError};
 
-use crate::log::keys;
-use crate::log::overlay::{Overlay, View};
+use crate::base::keys;
+use crate::log::Log;
+use crate::log::overlay::View;
 
 pub(crate) fn count(view: View<'_>) -> Result<u64, StoreError> {
     Ok(view.record(keys::RESTORES)?.unwrap_or(0))
 }
 
 /// Returns the count.
-pub(crate) fn raise(store: &dyn Store, overlay: &mut Overlay, at_least: u64) -> Result<u64, StoreError> {
-    let known = count(overlay.view(store))?;
+pub(crate) fn raise(store: &dyn Store, log: &mut Log, at_least: u64) -> Result<u64, StoreError> {
+    let known = count(log.view(store))?;
     if at_least > known {
-        overlay.put_record(keys::RESTORES, &at_least);
+        log.put_record(keys::RESTORES, &at_least);
     }
     Ok(known.max(at_least))
 }

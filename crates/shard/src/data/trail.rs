@@ -10,8 +10,8 @@ use bytes::Bytes;
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
+use crate::base::keys::{DocumentKey, index_prefix};
 use crate::data::search::{Leg, Search};
-use crate::log::keys::{DocumentKey, index_prefix};
 
 const DOCUMENTS_MAX: usize = 64;
 

@@ -14,16 +14,15 @@ use std::collections::BTreeSet;
 use bson::spec::BinarySubtype;
 use bson::{RawBinaryRef, RawBsonRef};
 use serde::{Deserialize, Serialize};
-use waybill_document::Code;
-use waybill_document::stored_key;
+use waybill_document::{Code, stored_key};
 use waybill_protocol::{IndexId, Timestamp};
 use waybill_storage::{Scan, StoreError, Table, versions_end};
 
+use crate::base::halt::{Result, damaged, fail};
+use crate::base::keys::{DocumentKey, EntryKey, prefix_end};
 use crate::data::collections::CollectionState;
 use crate::data::documents::{DocumentScan, Documents, Version};
-use crate::env::effort::rows_in;
-use crate::env::halt::{Result, damaged, fail};
-use crate::log::keys::{DocumentKey, EntryKey, prefix_end};
+use crate::env::budget::rows_in;
 use crate::log::overlay::View;
 
 /// Beyond this many, every `_id` of the collection is taken to have twins.

@@ -5,8 +5,6 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use waybill_protocol::{RequestId, Term};
 
-use crate::data::collections::CollectionState;
-
 /// Clones share one state.
 #[derive(Clone, Default)]
 pub struct Activity(Arc<Mutex<State>>);
@@ -25,7 +23,7 @@ pub struct Job {
     pub kind: &'static str,
     /// Present for a request that may be given up. A vote or a decision must reach the next primary whatever happens.
     pub requester: Option<Requester>,
-    collection: Option<Arc<CollectionState>>,
+    collection: Option<Arc<dyn Named>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -42,12 +40,12 @@ impl Activity {
     pub(crate) fn begin(
         &self,
         kind: &'static str,
-        collection: Option<Arc<CollectionState>>,
+        collection: Option<Arc<impl Named + 'static>>,
         requester: Option<Requester>,
     ) {
         let mut state = self.state();
         state.begun += 1;
-        state.current = Some(Job { serial: state.begun, kind, requester, collection });
+        state.current = Some(Job { serial: state.begun, kind, requester, collection: collection.map(|it| it as _) });
     }
 
     pub(crate) fn end(&self) {
@@ -67,6 +65,11 @@ impl fmt::Debug for Activity {
 
 impl Job {
     pub fn namespace(&self) -> Option<&str> {
-        self.collection.as_ref().map(|collection| collection.definition.namespace.as_str())
+        self.collection.as_ref().map(|collection| collection.namespace())
     }
+}
+
+/// A collection. It is shared, since to copy its name for every request would take an allocation.
+pub(crate) trait Named: Send + Sync {
+    fn namespace(&self) -> &str;
 }

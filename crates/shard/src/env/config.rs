@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::Activity;
+use crate::env::activity::Activity;
 
 #[derive(Clone, Debug)]
 pub struct ShardConfig {

@@ -1,11 +1,120 @@
-//! Settings, time, counters and the work budget.
+//! Settings, the time, counters and the work budget.
+//!
+//! Invariant: all work is charged, and nothing but a break for the node's sockets and log takes a charge back. So no
+//! request can keep the thread until the backups elect another primary; see `budget`. `Env::metered` asserts it.
 
 pub(crate) mod activity;
-pub(crate) mod cache;
+pub(crate) mod budget;
 pub(crate) mod config;
-pub(crate) mod dating;
-pub(crate) mod deference;
-pub(crate) mod effort;
-pub(crate) mod halt;
-pub(crate) mod rota;
-pub(crate) mod turns;
+mod slices;
+pub(crate) mod status;
+
+use waybill_protocol::{GroupId, Now, PeerClocks, Term, Timestamp};
+
+use crate::env::config::ShardConfig;
+use crate::env::slices::Turns;
+use crate::env::status::ShardCounters;
+
+pub(crate) struct Env {
+    config: ShardConfig,
+    group: GroupId,
+    term: Term,
+    now: Now,
+    peer_clocks: PeerClocks,
+    counters: ShardCounters,
+    /// Rows worked through since the last break.
+    effort: usize,
+    turns: Turns,
+    disk_full: bool,
+    /// See `txn::reserve`.
+    room_bytes: u64,
+    claim_result_room_bytes: u64,
+}
+
+impl Env {
+    pub(crate) fn new(config: ShardConfig, group: GroupId, term: Term, now: Now) -> Self {
+        Self {
+            group,
+            term,
+            now,
+            peer_clocks: PeerClocks::default(),
+            counters: ShardCounters::default(),
+            effort: 0,
+            turns: Turns::new(config.rows_per_turn),
+            disk_full: false,
+            room_bytes: u64::MAX,
+            claim_result_room_bytes: 0,
+            config,
+        }
+    }
+
+    pub(crate) fn config(&self) -> &ShardConfig {
+        &self.config
+    }
+
+    pub(crate) fn group(&self) -> GroupId {
+        self.group
+    }
+
+    pub(crate) fn term(&self) -> Term {
+        self.term
+    }
+
+    pub(crate) fn now(&self) -> Now {
+        self.now
+    }
+
+    pub(crate) fn peer_clocks(&self) -> PeerClocks {
+        self.peer_clocks
+    }
+
+    pub(crate) fn counters(&self) -> &ShardCounters {
+        &self.counters
+    }
+
+    pub(crate) fn effort(&self) -> usize {
+        self.effort
+    }
+
+    pub(crate) fn disk_full(&self) -> bool {
+        self.disk_full
+    }
+
+    pub(crate) fn room_bytes(&self) -> u64 {
+        self.room_bytes
+    }
+
+    pub(crate) fn claim_result_room_bytes(&self) -> u64 {
+        self.claim_result_room_bytes
+    }
+
+    /// They are for operators, and no decision reads them.
+    pub(crate) fn counters_mut(&mut self) -> &mut ShardCounters {
+        &mut self.counters
+    }
+
+    pub(crate) fn set_now(&mut self, now: Now) {
+        self.now = now;
+    }
+
+    pub(crate) fn set_peer_clocks(&mut self, peer_clocks: PeerClocks) {
+        self.peer_clocks = peer_clocks;
+    }
+
+    pub(crate) fn set_disk_full(&mut self, full: bool) {
+        self.disk_full = full;
+    }
+
+    pub(crate) fn set_room(&mut self, room_bytes: u64) {
+        self.room_bytes = room_bytes;
+    }
+
+    pub(crate) fn set_room_for_claim_results(&mut self, room_bytes: u64) {
+        self.claim_result_room_bytes = room_bytes;
+    }
+
+    /// For `$currentDate` and `$$NOW`.
+    pub(crate) fn date(&self) -> Timestamp {
+        self.peer_clocks.stamp(self.now)
+    }
+}

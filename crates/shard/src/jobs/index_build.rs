@@ -17,16 +17,21 @@ use waybill_document::{Code, EntryBytes, Error, WorkMeter, trusted};
 use waybill_protocol::{CollectionId, Document, Failure, IndexId, Instant, Timestamp};
 use waybill_storage::{IndexEntry, Store, StoreError, Table};
 
+use crate::base::halt::{Halt, Result, undecodable_row};
+use crate::base::keys::{DocumentKey, EntryKey, collection_prefix, prefix_end};
+use crate::base::wait::LockKey;
+use crate::data::Data;
 use crate::data::collections::{Build, CollectionState, Collections, Index};
 use crate::data::documents::{DocumentScan, Version};
 use crate::data::edit::index_keys;
-use crate::env::effort::{STEP_WORK_MAX, rows_in};
-use crate::env::halt::{Halt, Result, fail, undecodable_row};
-use crate::log::keys::{DocumentKey, EntryKey, collection_prefix, prefix_end};
+use crate::data::unique::other_holder;
+use crate::env::Env;
+use crate::env::budget::{STEP_WORK_MAX, rows_in};
+use crate::jobs::Jobs;
+use crate::log::Log;
 use crate::log::overlay::{EntryNumber, Secrecy};
-use crate::schedule::waiting::Wait;
-use crate::shard::Shard;
-use crate::txn::locks::LockKey;
+use crate::schedule::Scheduler;
+use crate::txn::Transactions;
 
 /// The pause between steps, which leaves most of the primary's time to live traffic.
 pub(crate) const BUILD_PAUSE: Duration = Duration::from_millis(3);
@@ -53,40 +58,39 @@ struct Stretch {
     following: Option<DocumentKey>,
 }
 
-impl Shard {
-    pub(crate) fn await_index(&self, collection: CollectionId, index: IndexId) -> Result<()> {
-        let held = self.collections.known(collection);
-        if held.is_none() && !self.collections.was_dropped(collection) {
-            return Err(Failure::UnknownCollection.into());
-        }
-        match held.and_then(|held| held.index(index)).map(|index| &index.state.build) {
-            Some(Build::Ready(_)) => Ok(()),
-            Some(Build::Running { .. }) => Err(Wait::Until(self.now.instant + BUILD_PAUSE).into()),
-            Some(Build::Failed(error)) => Err(error.clone().into()),
-            None => Err(fail(Code::IndexNotFound, "the index was dropped before it was built")),
-        }
-    }
-
-    pub(crate) fn continue_builds(&mut self, store: &dyn Store) -> Result<(), StoreError> {
-        let mark_bytes = self.config.overlay_bytes_max / 16;
-        if self.disk_full || !self.builds_defer.may_step(&self.overlay, mark_bytes, self.now.instant) {
+impl Jobs {
+    pub(super) fn continue_builds(
+        &mut self,
+        env: &mut Env,
+        log: &mut Log,
+        data: &mut Data,
+        txns: &Transactions,
+        scheduler: &mut Scheduler,
+        store: &dyn Store,
+    ) -> Result<(), StoreError> {
+        let mark_bytes = env.config().overlay_bytes_max / 16;
+        if env.disk_full() || !self.builds_defer.may_step(log, mark_bytes, env.now().instant) {
             return Ok(());
         }
         // There may be thousands of builds. Those that get no step now go first next time.
-        let (meter, effort_before) = (WorkMeter::start(), self.effort);
+        let (meter, effort_before) = (WorkMeter::start(), env.effort());
         for (collection, index) in self.builds.round() {
-            if meter.read() >= STEP_WORK_MAX || self.effort - effort_before >= self.config.rows_per_turn as usize {
+            if meter.read() >= STEP_WORK_MAX || env.effort() - effort_before >= env.config().rows_per_turn as usize {
                 break;
             }
             self.builds.take((collection, index));
-            let Some(collection) = self.collections.live(collection).cloned() else { continue };
+            let Some(collection) = data.collections().live(collection).cloned() else { continue };
             let Some(index) = collection.index(index) else { continue };
             let Build::Running { since, .. } = &index.state.build else { continue };
             // Transactions prepared before the index was defined will write no entries for it.
-            let drained = self.prepared.edits_in(collection.id()).all(|(_, prepared_at)| prepared_at > *since)
-                && !self.escrow.pools_in(collection.id()).any(|(_, pool)| pool.was_prepared_by(*since));
+            let drained = txns.prepared().edits_in(collection.id()).all(|(_, prepared_at)| prepared_at > *since)
+                && !txns.escrow().pools_in(collection.id()).any(|(_, pool)| pool.was_prepared_by(*since));
             let may_step = drained && collection.compile(false, &meter);
-            let build = match if may_step { self.advance_build(store, &collection, index) } else { Ok(None) } {
+            let build = match if may_step {
+                self.advance_build(env, log, data, txns, scheduler, store, &collection, index)
+            } else {
+                Ok(None)
+            } {
                 Err(StoreError::Undecodable(what)) => Some(Build::Failed(undecodable_row(&what))),
                 build => build?,
             };
@@ -99,10 +103,10 @@ impl Shard {
                 tracing::warn!(namespace, index = index.spec.name(), code, "an index could not be built");
             }
             if let Some(build) = build {
-                self.collections
-                    .change_index(&mut self.overlay, collection.id(), index.id, |state| state.build = build);
-                self.overlay.mark_boundary();
+                data.change_index(log, collection.id(), index.id, |state| state.build = build);
+                log.mark_boundary();
             }
+            self.assert_listed(data, collection.id(), index.id);
         }
         Ok(())
     }
@@ -110,6 +114,11 @@ impl Shard {
     /// Returns the build's new state, if that has changed.
     fn advance_build(
         &mut self,
+        env: &mut Env,
+        log: &mut Log,
+        data: &mut Data,
+        txns: &Transactions,
+        scheduler: &mut Scheduler,
         store: &dyn Store,
         collection: &Arc<CollectionState>,
         index: &Index,
@@ -126,120 +135,137 @@ impl Shard {
                 );
                 return Ok(Some(Build::Failed(Error::new(Code::IndexBuildAborted, message))));
             }
-            Some(None) if self.now.instant < self.takeovers.due => return Ok(None),
+            Some(None) if env.now().instant < self.takeovers.due => return Ok(None),
             Some(announced @ None) => {
-                self.collections
-                    .change_index(&mut self.overlay, name.0, name.1, |it| it.build = unmoved(takeovers + 1));
-                self.outbox.hurry(*announced.insert(self.overlay.latest()));
+                data.change_index(log, name.0, name.1, |it| it.build = unmoved(takeovers + 1));
+                log.hurry(*announced.insert(log.latest()));
                 return Ok(None);
             }
-            Some(Some(entry)) if !self.outbox.is_committed(*entry) => return Ok(None),
+            Some(Some(entry)) if !log.is_committed(*entry) => return Ok(None),
             _ => drop(self.takeovers.builds.remove(&name)),
         }
-        let Some(stretch) = self.read_for_build(store, collection.id(), next)? else { return Ok(None) };
-        self.config.activity.begin("building an index", Some(collection.clone()), None);
-        let stepped = self.build_step(store, collection, index, since, stretch);
-        self.config.activity.end();
+        let Some(stretch) = read_for_build(env, log, scheduler, store, collection.id(), next)? else { return Ok(None) };
+        env.config().activity.begin("building an index", Some(collection.clone()), None);
+        let stepped = build_step(env, log, data, txns, store, collection, index, since, stretch);
+        env.config().activity.end();
         Ok(stepped?.or_else(|| (takeovers > 0).then(|| unmoved(0))))
     }
 
-    /// `None` while the documents are on their way from disk.
-    fn read_for_build(
-        &mut self,
-        store: &dyn Store,
-        collection: CollectionId,
-        next: &[u8],
-    ) -> Result<Option<Stretch>, StoreError> {
-        let end = prefix_end(&collection_prefix(collection));
-        let rows_max = self.turns.rows(self.now.instant).min(self.config.rows_per_turn / 4) as usize;
-        self.prefetches.read_step(store, (next, rows_max), self.now.instant, |store| {
-            let mut scan = DocumentScan::new(self.overlay.view(store), next.to_vec(), end, false, Timestamp::MAX);
-            let (mut documents, mut rows) = (Vec::new(), 0);
-            while rows <= rows_max
-                && let Some((key, version)) = scan.next()?
-            {
-                rows += 1 + rows_in(version.body.as_ref().map_or(0, |body| body.len()));
-                documents.push((key, version));
-            }
-            Ok(Stretch { documents, following: scan.next()?.map(|(key, _)| key) })
-        })
+    fn assert_listed(&self, data: &Data, collection: CollectionId, index: IndexId) {
+        let build =
+            data.collections().live(collection).and_then(|held| held.index(index)).map(|held| &held.state.build);
+        let is_listed = self.builds.contains((collection, index));
+        assert!(
+            is_listed || !matches!(build, Some(Build::Running { .. })),
+            "the build of {index:?} in {collection:?} is logged as running, and would take no more steps"
+        );
     }
+}
 
-    /// Returns the build's new state, if it moved.
-    fn build_step(
-        &mut self,
-        store: &dyn Store,
-        collection: &CollectionState,
-        index: &Index,
-        since: Timestamp,
-        Stretch { documents, following }: Stretch,
-    ) -> Result<Option<Build>, StoreError> {
-        let effort_before = self.effort;
-        for (done, (key, version)) in documents.iter().enumerate() {
-            let stop_here = || (done > 0).then(|| Build::Running { since, next: key.bytes().clone(), takeovers: 0 });
-            if self.has_had_turn(effort_before) {
-                return Ok(stop_here());
-            }
-            // An orphan is never shown again, and may break a unique key that the real documents keep.
-            let is_kept = |body: &&Document| collection.shows(body, Timestamp::MAX) || collection.is_arriving(body);
-            let Some(body) = version.body.as_ref().filter(is_kept) else { continue };
-            match self.metered(|shard, _| shard.index_document(store, collection, index, key, body)) {
-                Ok(()) => {}
-                Err(Halt::Fail(Failure::Error(error))) => return Ok(Some(Build::Failed(error))),
-                Err(Halt::Store(error)) => return Err(error),
-                Err(Halt::Wait(_) | Halt::Fail(_)) => return Ok(stop_here()),
-            }
-        }
-        Ok(Some(match following {
-            Some(key) => Build::Running { since, next: key.bytes().clone(), takeovers: 0 },
-            None => Build::Ready(self.tick()),
-        }))
-    }
-
-    fn index_document(
-        &mut self,
-        store: &dyn Store,
-        collection: &CollectionState,
-        index: &Index,
-        key: &DocumentKey,
-        body: &[u8],
-    ) -> Result<()> {
-        let is_copy = collection.is_arriving(body);
-        let keys = match index_keys(index, key, body) {
-            // Either the donor's build fails in the same way, or the copy is stale and will be replaced.
-            Err(_) if is_copy => return Ok(()),
-            keys => keys?,
-        };
-        // A document whose entries are more than a write may make could never be moved, deleted or restored.
-        let meter = WorkMeter::start();
-        let mut entry_bytes = EntryBytes::new(key.encoded_id());
-        entry_bytes.add(&keys)?;
-        for other in collection.maintained_indexes().filter(|other| other.id != index.id) {
-            index_keys(other, key, body).iter().try_for_each(|keys| entry_bytes.add(keys))?;
-            meter.check()?;
-        }
-        self.effort += keys.keys.len() + rows_in(entry_bytes.total());
-        let entries: Vec<_> = keys.keys.iter().map(|index_key| EntryKey::new(index.id, index_key, key)).collect();
-        for entry in entries.iter().filter(|_| index.spec.is_unique() && !is_copy) {
-            // A transaction that is taking this key checked it before this document had an entry.
-            self.locks.check_free(LockKey::unique(entry), None)?;
-            if self.other_holder(store, entry, None, Timestamp::MAX)?.document.is_some() {
-                return Err(index.spec.duplicate_key_error(&collection.definition.namespace, trusted(body)).into());
-            }
-        }
-        if keys.multikey
-            && self
-                .collections
-                .live(collection.id())
-                .and_then(|held| held.index(index.id))
-                .is_some_and(|held| !held.state.multikey)
+/// `None` while the documents are on their way from disk.
+fn read_for_build(
+    env: &Env,
+    log: &Log,
+    scheduler: &mut Scheduler,
+    store: &dyn Store,
+    collection: CollectionId,
+    next: &[u8],
+) -> Result<Option<Stretch>, StoreError> {
+    let end = prefix_end(&collection_prefix(collection));
+    let rows_max = env.slice_rows().min(env.config().rows_per_turn / 4) as usize;
+    scheduler.read_step(store, next, rows_max, env.now().instant, |store| {
+        let mut scan = DocumentScan::new(log.view(store), next.to_vec(), end, false, Timestamp::MAX);
+        let (mut documents, mut rows) = (Vec::new(), 0);
+        while rows <= rows_max
+            && let Some((key, version)) = scan.next()?
         {
-            self.collections.change_index(&mut self.overlay, collection.id(), index.id, |state| state.multikey = true);
+            rows += 1 + rows_in(version.body.as_ref().map_or(0, |body| body.len()));
+            documents.push((key, version));
         }
-        for entry in entries {
-            let live = IndexEntry::Live.encode().into();
-            self.overlay.put(Table::Indexes, entry.bytes().clone(), live, Secrecy::UntilCommitted);
+        Ok(Stretch { documents, following: scan.next()?.map(|(key, _)| key) })
+    })
+}
+
+/// Returns the build's new state, if it moved.
+fn build_step(
+    env: &mut Env,
+    log: &mut Log,
+    data: &mut Data,
+    txns: &Transactions,
+    store: &dyn Store,
+    collection: &CollectionState,
+    index: &Index,
+    since: Timestamp,
+    Stretch { documents, following }: Stretch,
+) -> Result<Option<Build>, StoreError> {
+    let effort_before = env.effort();
+    for (done, (key, version)) in documents.iter().enumerate() {
+        let stop_here = || (done > 0).then(|| Build::Running { since, next: key.bytes().clone(), takeovers: 0 });
+        if env.has_had_turn(effort_before) {
+            return Ok(stop_here());
         }
-        Ok(())
+        // An orphan is never shown again, and may break a unique key that the real documents keep.
+        let is_kept = |body: &&Document| collection.shows(body, Timestamp::MAX) || collection.is_arriving(body);
+        let Some(body) = version.body.as_ref().filter(is_kept) else { continue };
+        match env.metered(|env, _| index_document(env, log, data, txns, store, collection, index, key, body)) {
+            Ok(()) => {}
+            Err(Halt::Fail(Failure::Error(error))) => return Ok(Some(Build::Failed(error))),
+            Err(Halt::Store(error)) => return Err(error),
+            Err(Halt::Wait(_) | Halt::Fail(_)) => return Ok(stop_here()),
+        }
     }
+    Ok(Some(match following {
+        Some(key) => Build::Running { since, next: key.bytes().clone(), takeovers: 0 },
+        None => Build::Ready(log.tick(env)),
+    }))
+}
+
+fn index_document(
+    env: &mut Env,
+    log: &mut Log,
+    data: &mut Data,
+    txns: &Transactions,
+    store: &dyn Store,
+    collection: &CollectionState,
+    index: &Index,
+    key: &DocumentKey,
+    body: &[u8],
+) -> Result<()> {
+    let is_copy = collection.is_arriving(body);
+    let keys = match index_keys(index, key, body) {
+        // Either the donor's build fails in the same way, or the copy is stale and will be replaced.
+        Err(_) if is_copy => return Ok(()),
+        keys => keys?,
+    };
+    // A document whose entries are more than a write may make could never be moved, deleted or restored.
+    let meter = WorkMeter::start();
+    let mut entry_bytes = EntryBytes::new(key.encoded_id());
+    entry_bytes.add(&keys)?;
+    for other in collection.maintained_indexes().filter(|other| other.id != index.id) {
+        index_keys(other, key, body).iter().try_for_each(|keys| entry_bytes.add(keys))?;
+        meter.check()?;
+    }
+    env.charge(keys.keys.len() + rows_in(entry_bytes.total()));
+    let entries: Vec<_> = keys.keys.iter().map(|index_key| EntryKey::new(index.id, index_key, key)).collect();
+    for entry in entries.iter().filter(|_| index.spec.is_unique() && !is_copy) {
+        // A transaction that is taking this key checked it before this document had an entry.
+        txns.locks().check_free(LockKey::unique(entry), None)?;
+        if other_holder(log.view(store), entry, None, Timestamp::MAX)?.document.is_some() {
+            return Err(index.spec.duplicate_key_error(&collection.definition.namespace, trusted(body)).into());
+        }
+    }
+    if keys.multikey
+        && data
+            .collections()
+            .live(collection.id())
+            .and_then(|held| held.index(index.id))
+            .is_some_and(|held| !held.state.multikey)
+    {
+        data.change_index(log, collection.id(), index.id, |state| state.multikey = true);
+    }
+    for entry in entries {
+        let live = IndexEntry::Live.encode().into();
+        log.put(Table::Indexes, entry.bytes().clone(), live, Secrecy::UntilCommitted);
+    }
+    Ok(())
 }

@@ -14,10 +14,12 @@ use waybill_protocol::{
 };
 use waybill_storage::{Scan, Store, StoreError, Table};
 
-use crate::env::halt::{damaged, decode_row};
-use crate::ledger::sessions::count_namesake;
-use crate::log::keys;
-use crate::log::overlay::{Overlay, View};
+use crate::base::halt::{Result, damaged, decode_row};
+use crate::base::keys::{self};
+use crate::env::Env;
+use crate::ledger::namesakes::count_namesake;
+use crate::log::Log;
+use crate::log::overlay::View;
 
 pub(crate) struct ClaimReplicas {
     /// Only those that have moved to or from this group.
@@ -43,7 +45,7 @@ impl ClaimReplicas {
     pub(crate) fn rule(
         &self,
         store: &dyn Store,
-        overlay: &mut Overlay,
+        log: &mut Log,
         claim: &Claim,
     ) -> Result<[Option<ClaimResult>; CLAIM_REPLICAS_PER_BUCKET], StoreError> {
         let (mut claim_results, mut changes) = ([None; CLAIM_REPLICAS_PER_BUCKET], Vec::new());
@@ -52,33 +54,33 @@ impl ClaimReplicas {
         {
             if self.orphan_ranges(claim_replica).is_open {
                 let key = keys::claim(claim_replica, claim.id.session);
-                let before: Option<ClaimRow> = overlay.view(store).record(&key)?;
+                let before: Option<ClaimRow> = log.view(store).record(&key)?;
                 let (verdict, after) = claim.rule(before);
                 *claim_result = Some(verdict);
                 changes.extend((before != Some(after)).then_some((key, after)));
             }
         }
         if !changes.is_empty() {
-            overlay.count_operation();
+            log.count_operation();
         }
-        changes.into_iter().for_each(|(key, row)| overlay.put_record(key, &row));
+        changes.into_iter().for_each(|(key, row)| log.put_record(key, &row));
         Ok(claim_results)
     }
 
-    pub(crate) fn close(&mut self, overlay: &mut Overlay, version: u64, claim_replicas: &[ClaimReplica]) {
+    pub(crate) fn close(&mut self, log: &mut Log, version: u64, claim_replicas: &[ClaimReplica]) {
         if Rule::CloseClaimReplicas.holds() {
-            self.change(overlay, claim_replicas, OrphanRanges { version, is_open: false });
+            self.change(log, claim_replicas, OrphanRanges { version, is_open: false });
         }
     }
 
-    pub(crate) fn open(&mut self, overlay: &mut Overlay, version: u64, claim_replicas: &[ClaimReplica]) {
-        self.change(overlay, claim_replicas, OrphanRanges { version, is_open: true });
+    pub(crate) fn open(&mut self, log: &mut Log, version: u64, claim_replicas: &[ClaimReplica]) {
+        self.change(log, claim_replicas, OrphanRanges { version, is_open: true });
     }
 
-    pub(crate) fn import(&self, overlay: &mut Overlay, version: u64, rows: &ClaimRows) {
+    pub(crate) fn import(&self, log: &mut Log, version: u64, rows: &ClaimRows) {
         for (claim_replica, session, row) in rows.iter().filter(|_| Rule::CarryClaims.holds()) {
             if version > self.orphan_ranges(*claim_replica).version {
-                overlay.put_record(keys::claim(*claim_replica, *session), row);
+                log.put_record(keys::claim(*claim_replica, *session), row);
             }
         }
     }
@@ -87,13 +89,13 @@ impl ClaimReplicas {
         self.moved.get(&claim_replica).copied().unwrap_or(OrphanRanges { version: 0, is_open: self.is_first_home })
     }
 
-    fn change(&mut self, overlay: &mut Overlay, claim_replicas: &[ClaimReplica], next: OrphanRanges) {
+    fn change(&mut self, log: &mut Log, claim_replicas: &[ClaimReplica], next: OrphanRanges) {
         let is_news = |held: OrphanRanges| next.version > held.version && !(next.is_open && held.is_open);
         let changed: Vec<_> =
             claim_replicas.iter().filter(|&&claim_replica| is_news(self.orphan_ranges(claim_replica))).collect();
         if !changed.is_empty() {
             self.moved.extend(changed.into_iter().map(|&claim_replica| (claim_replica, next)));
-            overlay.log_record(keys::CLAIM_REPLICAS, &self.moved);
+            log.append_record(keys::CLAIM_REPLICAS, &self.moved);
         }
     }
 }
@@ -105,7 +107,7 @@ pub(crate) fn claims_of(view: View<'_>, session: SessionId) -> Result<Vec<ClaimR
 }
 
 /// Those that have begun a transaction, though it may have written nothing. Claim replicas that have moved away count too.
-pub(crate) fn claiming_namesakes(view: View<'_>, of: SessionId) -> crate::env::halt::Result<Vec<SessionId>> {
+pub(crate) fn claiming_namesakes(view: View<'_>, of: SessionId) -> Result<Vec<SessionId>> {
     let mut found = Vec::new();
     for claim_replica in ClaimReplica::bucket_of(of) {
         let [start, mut end] = of.namesakes().map(|session| keys::claim(claim_replica, session));
@@ -151,3 +153,17 @@ pub(crate) fn list_claims(
     }
     Ok(Records::Claims { rows, resume: None })
 }
+
+pub(crate) fn claims_page(
+    env: &mut Env,
+    log: &Log,
+    store: &dyn Store,
+    claim_replicas: &[ClaimReplica],
+    resume: Option<(ClaimReplica, SessionId)>,
+) -> Result<Records, StoreError> {
+    let rows = env.config().rows_per_turn as usize;
+    env.charge(rows);
+    list_claims(log.view(store), claim_replicas, resume, CLAIMS_PER_ROW * rows)
+}
+/// Copying this many of a claim replica's rows takes about as long as examining a document.
+pub(crate) const CLAIMS_PER_ROW: usize = 4;

@@ -2,13 +2,15 @@
 //!
 //! Invariant: nothing is written beneath the start of that epoch any more, and every reply names it.
 
-use waybill_protocol::{Now, Rule, Timestamp};
+use waybill_protocol::{Rule, Timestamp};
 use waybill_storage::{Store, StoreError};
 
-use crate::log::keys;
+use crate::base::keys;
+use crate::env::Env;
+use crate::ledger::Ledger;
+use crate::log::Log;
 use crate::log::outbox::Gate;
 use crate::log::overlay::{EntryNumber, Overlay};
-use crate::log::timeline::Timeline;
 
 pub(crate) struct Epoch {
     began: Option<Timestamp>,
@@ -24,19 +26,21 @@ impl Epoch {
         self.began
     }
 
-    pub(crate) fn join(&mut self, overlay: &mut Overlay, timeline: &mut Timeline, now: Now, began: Timestamp) {
-        if Some(began) > self.began {
-            if Rule::EpochRaisesClocks.holds() {
-                timeline.observe(began);
-                timeline.cover(overlay, now, began);
-            }
-            overlay.log_record(keys::EPOCH, &began);
-            (self.began, self.logged_in) = (Some(began), overlay.latest());
-        }
-    }
-
     /// A router that heard of an epoch which was then rolled back might take the next for no news.
     pub(crate) fn hold_back(&self, gate: Gate) -> Gate {
-        Gate { entry: gate.entry.max(self.logged_in), ..gate }
+        gate.not_before(self.logged_in)
+    }
+}
+
+impl Ledger {
+    pub(crate) fn join_epoch(&mut self, env: &Env, log: &mut Log, began: Timestamp) {
+        if Some(began) > self.epoch.began {
+            if Rule::EpochRaisesClocks.holds() {
+                log.observe(began);
+                log.cover(env, began);
+            }
+            log.append_record(keys::EPOCH, &began);
+            (self.epoch.began, self.epoch.logged_in) = (Some(began), log.latest());
+        }
     }
 }

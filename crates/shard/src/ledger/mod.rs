@@ -1,8 +1,118 @@
-//! What became of each session's transactions and writes.
+//! What became of each session's transactions and retryable writes, and who has claimed their numbers.
+//!
+//! Invariant: a number that has been committed or refused stays so, for ever; see `sessions`. `Block::change` asserts it.
+//!
+//! It knows nothing of a transaction that is only prepared, so `txn` looks for one of those first.
 
+pub(crate) mod block;
 pub(crate) mod claim_replicas;
-pub(crate) mod epoch;
+mod epoch;
+mod fates;
+pub(crate) mod kept;
 pub(crate) mod live_sessions;
+pub(crate) mod namesakes;
 pub(crate) mod outcomes;
-pub(crate) mod receipts;
+pub(crate) mod passed_on;
+mod receipts;
 pub(crate) mod sessions;
+
+use waybill_protocol::{
+    CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimReplica, ClaimResult, ClaimRows, Recipient, SessionId, Timestamp,
+};
+use waybill_storage::{Store, StoreError};
+
+use crate::base::cache::Cache;
+use crate::env::Env;
+use crate::ledger::claim_replicas::ClaimReplicas;
+use crate::ledger::epoch::Epoch;
+use crate::ledger::fates::LARGE_SESSIONS_BYTES_MAX;
+use crate::ledger::live_sessions::Retirement;
+use crate::ledger::passed_on::{FeedPlace, PassedOn};
+use crate::ledger::sessions::Session;
+use crate::log::Log;
+use crate::log::overlay::View;
+
+pub(crate) struct Ledger {
+    cache: Cache<SessionId, Session>,
+    /// Those with a long batch's receipts. In a small cache they would push out all the others and then themselves,
+    /// and be read again at each of the batch's turns.
+    large: Cache<SessionId, Session>,
+    /// Counts changes to any session's `anyones`, so that the others need not look for that row at every write.
+    common_changes: u64,
+    /// The effort of reading sessions that were not cached. Only long batches' receipts and large documents come to any.
+    uncounted_rows: usize,
+    passed_on: PassedOn,
+    retirement: Retirement,
+    claim_replicas: ClaimReplicas,
+    epoch: Epoch,
+}
+
+impl Ledger {
+    pub(crate) fn load(env: &Env, store: &dyn Store) -> Result<Self, StoreError> {
+        Ok(Self {
+            cache: Cache::new(env.config().cache_bytes / 8),
+            large: Cache::new(LARGE_SESSIONS_BYTES_MAX),
+            common_changes: 0,
+            uncounted_rows: 0,
+            passed_on: PassedOn::load(store)?,
+            retirement: Retirement::default(),
+            claim_replicas: ClaimReplicas::load(store, env.group())?,
+            epoch: Epoch::load(store)?,
+        })
+    }
+
+    pub(crate) fn passed_on(&self) -> &PassedOn {
+        &self.passed_on
+    }
+
+    pub(crate) fn epoch(&self) -> &Epoch {
+        &self.epoch
+    }
+
+    /// Begins the feed, if there is none.
+    pub(crate) fn feed_place(&mut self, log: &mut Log, recipient: Recipient, now: Timestamp) -> FeedPlace {
+        self.passed_on.place_of(log, recipient, now)
+    }
+
+    /// The sessions in at most `limit` rows, from that one on.
+    pub(crate) fn read_feed(&mut self, view: View<'_>, from: u64, limit: usize) -> Result<Vec<SessionId>, StoreError> {
+        self.passed_on.read(view, from, limit)
+    }
+
+    /// The recipient has stored all that comes before `place`.
+    pub(crate) fn advance_feed(&mut self, log: &mut Log, recipient: Recipient, place: FeedPlace) {
+        self.passed_on.advance(log, recipient, place)
+    }
+
+    /// Ends the feeds that are no longer worth their log, and returns their recipients.
+    pub(crate) fn end_unused_feeds(
+        &mut self,
+        log: &mut Log,
+        now: Timestamp,
+        may_be_awaited: impl Fn(Recipient) -> bool,
+    ) -> Vec<Recipient> {
+        self.passed_on.end_unused(log, now, may_be_awaited)
+    }
+
+    /// It changes nothing before its last read, so `store` may miss.
+    pub(crate) fn rule_on_claim(
+        &self,
+        store: &dyn Store,
+        log: &mut Log,
+        claim: &Claim,
+    ) -> Result<[Option<ClaimResult>; CLAIM_REPLICAS_PER_BUCKET], StoreError> {
+        self.claim_replicas.rule(store, log, claim)
+    }
+
+    pub(crate) fn close_claim_replicas(&mut self, log: &mut Log, version: u64, claim_replicas: &[ClaimReplica]) {
+        self.claim_replicas.close(log, version, claim_replicas)
+    }
+
+    pub(crate) fn open_claim_replicas(&mut self, log: &mut Log, version: u64, claim_replicas: &[ClaimReplica]) {
+        self.claim_replicas.open(log, version, claim_replicas)
+    }
+
+    pub(crate) fn import_claims(&self, log: &mut Log, version: u64, rows: &ClaimRows) {
+        self.claim_replicas.import(log, version, rows)
+    }
+}

@@ -13,20 +13,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{
-    LiveSession, NameFilter, Outcomes, SessionCursor, SessionId, StatementResult, Timestamp, TransactionId,
-};
+use waybill_protocol::{LiveSession, NameFilter, SessionCursor, SessionId, StatementResult, Timestamp};
 use waybill_storage::{Scan, Store, StoreError, Table};
 
-use crate::env::cache::Cache;
-use crate::env::effort::{KEYS_PER_ROW, rows_in};
-use crate::env::halt::{damaged, decode_row};
+use crate::base::halt::{damaged, decode_row};
+use crate::base::keys;
+use crate::env::budget::{KEYS_PER_ROW, rows_in};
+use crate::ledger::block::{BLOCK_NUMBERS, Block};
 use crate::ledger::receipts::ReceiptBytes;
-use crate::log::keys;
-use crate::log::overlay::{Overlay, View};
-use crate::migration::passed_on::PassedOn;
+use crate::log::Log;
+use crate::log::overlay::View;
 
-const BLOCK_NUMBERS: u64 = 512;
 /// How many of a session's refusals since its last commit are passed on to another group.
 const REFUSALS_PASSED_MAX: usize = 512;
 
@@ -42,270 +39,39 @@ pub(crate) enum Fate {
     Refused,
 }
 
-/// A session's record, taken out of the cache. Give it back with `Sessions::put_back`.
+/// A session's record, taken out of the cache. Give it back with `Ledger::put_back`.
 pub(crate) struct Session {
-    id: SessionId,
-    head: Head,
+    pub(super) id: SessionId,
+    pub(super) head: Head,
     /// The receipts of `head.highest` that no longer share its row.
-    earlier_receipts: BTreeMap<u32, StatementResult>,
-    earlier_bytes: ReceiptBytes,
+    pub(super) earlier_receipts: BTreeMap<u32, StatementResult>,
+    pub(super) earlier_bytes: ReceiptBytes,
     /// Its number or its receipts have changed since it was taken out.
-    is_changed: bool,
-    /// Whether its `anyones` has a row, and the count of `Sessions::common_changes` at which that was so.
-    has_common_row: Option<(bool, u64)>,
+    pub(super) is_changed: bool,
+    /// Whether its `anyones` has a row, and the count of `Ledger::common_changes` at which that was so.
+    pub(super) has_common_row: Option<(bool, u64)>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct Head {
+pub(super) struct Head {
     /// The highest number that has committed here, has left a receipt, or has been prepared with its receipt elsewhere.
-    highest: u64,
+    pub(super) highest: u64,
     /// The block that `highest` is in.
-    block: Block,
-    receipts: Receipts,
-    earlier_receipt_rows: u32,
+    pub(super) block: Block,
+    pub(super) receipts: Receipts,
+    pub(super) earlier_receipt_rows: u32,
     /// `highest` had receipts, and they went when the session fell idle.
-    receipts_expired: bool,
+    pub(super) receipts_expired: bool,
     /// The highest number that has been refused here.
-    highest_refused: u64,
-    used_at: Timestamp,
+    pub(super) highest_refused: u64,
+    pub(super) used_at: Timestamp,
     /// Here or in a group that passed it on. They go when it falls idle, unless it has an `expired` number.
-    names: NameFilter,
-}
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Block {
-    committed: Bits,
-    /// Those of `committed` that only a retryable write has.
-    written: Bits,
-    refused: Bits,
-    /// Refused by a voter on its participant list. Other refusals are left by status queries, even of a number that committed elsewhere.
-    vetoed: Bits,
-    /// Refused only because the groups that had its writes were lost.
-    abstained: Bits,
-}
-
-impl Block {
-    /// A write never hides a transaction, whichever comes first.
-    fn commit(&mut self, number: u64, is_transaction: bool) {
-        if is_transaction {
-            self.written.remove(number);
-        } else if !self.committed.contains(number) {
-            self.written.insert(number);
-        }
-        self.committed.insert(number);
-    }
-
-    fn is_empty(&self) -> bool {
-        [&self.committed, &self.refused, &self.vetoed, &self.abstained].iter().all(|bits| bits.0.is_empty())
-    }
-}
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Bits(#[serde(with = "serde_bytes")] Vec<u8>);
-
-impl Bits {
-    fn place(number: u64) -> (usize, u8) {
-        ((number % BLOCK_NUMBERS / 8) as usize, 1 << (number % 8))
-    }
-
-    fn contains(&self, number: u64) -> bool {
-        let (byte, bit) = Self::place(number);
-        self.0.get(byte).is_some_and(|byte| byte & bit != 0)
-    }
-
-    /// In order, given which block these are of.
-    fn numbers(&self, block: u64) -> impl Iterator<Item = u64> {
-        let places = 0..8 * self.0.len() as u64;
-        places.filter(|&place| self.contains(place)).map(move |place| block * BLOCK_NUMBERS + place)
-    }
-
-    fn insert(&mut self, number: u64) {
-        let (byte, bit) = Self::place(number);
-        self.0.resize(self.0.len().max(byte + 1), 0);
-        self.0[byte] |= bit;
-    }
-
-    fn remove(&mut self, number: u64) {
-        let (byte, bit) = Self::place(number);
-        if let Some(byte) = self.0.get_mut(byte) {
-            *byte &= !bit;
-        }
-    }
-}
-
-pub(crate) fn sample_bits(numbers: &[u64]) -> Vec<u8> {
-    let mut bits = Bits::default();
-    numbers.iter().for_each(|number| bits.insert(*number));
-    bits.0
-}
-
-const LARGE_SESSION_BYTES: usize = 256 << 10;
-/// Enough for several of the longest batches.
-const LARGE_SESSIONS_BYTES_MAX: usize = 64 << 20;
-
-pub(crate) struct Sessions {
-    cache: Cache<SessionId, Session>,
-    /// Those with a long batch's receipts. In a small cache they would push out all the others and then themselves,
-    /// and be read again at each of the batch's turns.
-    large: Cache<SessionId, Session>,
-    /// Counts changes to any session's `anyones`, so that the others need not look for that row at every write.
-    common_changes: u64,
-    /// The effort of reading sessions that were not cached. Only long batches' receipts and large documents come to any.
-    uncounted_rows: usize,
-    pub(crate) passed_on: PassedOn,
-}
-
-impl Sessions {
-    pub(crate) fn new(cache_bytes: usize, passed_on: PassedOn) -> Self {
-        Self {
-            cache: Cache::new(cache_bytes),
-            large: Cache::new(LARGE_SESSIONS_BYTES_MAX),
-            common_changes: 0,
-            uncounted_rows: 0,
-            passed_on,
-        }
-    }
-
-    pub(crate) fn take(&mut self, view: View<'_>, id: SessionId) -> Result<Session, StoreError> {
-        let cached = self.cache.take(&id).or_else(|| self.large.take(&id));
-        let mut session = cached.map_or_else(|| Session::load(view, id, &mut self.uncounted_rows), Ok)?;
-        if session.has_common_row.is_none_or(|(_, changes)| changes != self.common_changes) {
-            session.has_common_row = Some((stored_head(view, id.anyones())?.is_some(), self.common_changes));
-        }
-        Ok(session)
-    }
-
-    /// Since the last call. The smallest request can have a session's 100,000 receipts read.
-    pub(crate) fn take_effort(&mut self) -> usize {
-        std::mem::take(&mut self.uncounted_rows)
-    }
-
-    /// For one that may have changed, in the entry that has the change.
-    pub(crate) fn put_back_changed(&mut self, overlay: &mut Overlay, mut session: Session) {
-        if std::mem::take(&mut session.is_changed) {
-            self.passed_on.note_change(overlay, session.id);
-            self.common_changes += u64::from(session.id == session.id.anyones());
-        }
-        self.put_back(session);
-    }
-
-    pub(crate) fn put_back(&mut self, session: Session) {
-        assert!(!session.is_changed, "no move would send this change to a session: use put_back_changed");
-        let bytes = session.bytes();
-        let cache = if bytes > LARGE_SESSION_BYTES { &mut self.large } else { &mut self.cache };
-        cache.insert(session.id, session, bytes);
-    }
-
-    pub(crate) fn fate(&mut self, view: View<'_>, id: TransactionId) -> Result<Fate, StoreError> {
-        let session = self.take(view, id.session)?;
-        let fate = session.fate(view, id.number);
-        self.put_back(session);
-        fate
-    }
-
-    pub(crate) fn commit(
-        &mut self,
-        store: &dyn Store,
-        overlay: &mut Overlay,
-        id: TransactionId,
-        receipts: Receipts,
-        names: NameFilter,
-        time: Timestamp,
-    ) -> Result<(), StoreError> {
-        let mut session = self.take(overlay.view(store), id.session)?;
-        session.commit(store, overlay, id.number, receipts, names, time)?;
-        self.put_back_changed(overlay, session);
-        Ok(())
-    }
-
-    /// Makes the number the session's highest, unless it has a higher, and gives it no fate. A retry makes an idle session
-    /// live again, so that the number follows its write in a move.
-    pub(crate) fn reach(
-        &mut self,
-        store: &dyn Store,
-        overlay: &mut Overlay,
-        id: TransactionId,
-        names: NameFilter,
-        time: Timestamp,
-    ) -> Result<(), StoreError> {
-        let mut session = self.take(overlay.view(store), id.session)?;
-        session.add_names(overlay, names, time);
-        if id.number > session.head.highest {
-            session.move_to(store, overlay, id.number)?;
-        }
-        if id.number == session.head.highest {
-            (session.head.used_at, session.is_changed) = (session.head.used_at.max(time), true);
-            overlay.put_record(keys::session(id.session), &session.head);
-        }
-        self.put_back_changed(overlay, session);
-        Ok(())
-    }
-
-    /// For a number that is refused here.
-    pub(crate) fn veto(
-        &mut self,
-        store: &dyn Store,
-        overlay: &mut Overlay,
-        id: TransactionId,
-    ) -> Result<(), StoreError> {
-        let mut session = self.take(overlay.view(store), id.session)?;
-        if !session.block(overlay.view(store), id.number)?.vetoed.contains(id.number) {
-            session.change_block(store, overlay, id.number, |block| block.vetoed.insert(id.number))?;
-        }
-        self.put_back(session);
-        Ok(())
-    }
-
-    pub(crate) fn has_vetoed(&mut self, view: View<'_>, id: TransactionId) -> Result<bool, StoreError> {
-        let session = self.take(view, id.session)?;
-        let has_vetoed = session.block(view, id.number)?.vetoed.contains(id.number);
-        self.put_back(session);
-        Ok(has_vetoed)
-    }
-
-    /// For a number that is about to be refused here.
-    pub(crate) fn abstain(
-        &mut self,
-        store: &dyn Store,
-        overlay: &mut Overlay,
-        id: TransactionId,
-    ) -> Result<(), StoreError> {
-        let mut session = self.take(overlay.view(store), id.session)?;
-        session.change_block(store, overlay, id.number, |block| block.abstained.insert(id.number))?;
-        self.put_back(session);
-        Ok(())
-    }
-
-    pub(crate) fn has_abstained(&mut self, view: View<'_>, id: TransactionId) -> Result<bool, StoreError> {
-        let session = self.take(view, id.session)?;
-        let has_abstained = session.block(view, id.number)?.abstained.contains(id.number);
-        self.put_back(session);
-        Ok(has_abstained)
-    }
-
-    /// Does nothing to a number that already has a fate, and returns whether it had none.
-    pub(crate) fn refuse(
-        &mut self,
-        store: &dyn Store,
-        overlay: &mut Overlay,
-        id: TransactionId,
-        time: Timestamp,
-    ) -> Result<bool, StoreError> {
-        let mut session = self.take(overlay.view(store), id.session)?;
-        let is_new = session.refuse(store, overlay, id.number, time)?;
-        if is_new {
-            // What it wrote to may have been lost with a primary.
-            session.add_names(overlay, NameFilter::ALL, time);
-            overlay.count_operation();
-        }
-        self.put_back_changed(overlay, session);
-        Ok(is_new)
-    }
+    pub(super) names: NameFilter,
 }
 
 impl Session {
     /// Adds to `effort` also if it fails, as it does at a row that must come from the disk.
-    fn load(view: View<'_>, id: SessionId, effort: &mut usize) -> Result<Self, StoreError> {
+    pub(super) fn load(view: View<'_>, id: SessionId, effort: &mut usize) -> Result<Self, StoreError> {
         let mut session = Self {
             id,
             head: stored_head(view, id)?.unwrap_or_default(),
@@ -340,7 +106,7 @@ impl Session {
         Ok(Self::load(view, self.id.anyones(), &mut 0)?.block(view, number)?.refused.contains(number))
     }
 
-    fn block(&self, view: View<'_>, number: u64) -> Result<Cow<'_, Block>, StoreError> {
+    pub(super) fn block(&self, view: View<'_>, number: u64) -> Result<Cow<'_, Block>, StoreError> {
         Ok(if self.heads(number) {
             Cow::Borrowed(&self.head.block)
         } else {
@@ -408,7 +174,7 @@ impl Session {
     pub(crate) fn commit(
         &mut self,
         store: &dyn Store,
-        overlay: &mut Overlay,
+        log: &mut Log,
         number: u64,
         receipts: Receipts,
         names: NameFilter,
@@ -417,9 +183,9 @@ impl Session {
         let (is_transaction, is_applied) = (receipts.is_empty(), any_applied(&receipts));
         // With no receipt to lift it, a refusal was adopted after this statement was prepared, and has been no vote here.
         let is_lifted = self.has_applied(number);
-        self.add_names(overlay, names, time);
-        self.record(store, overlay, number, receipts, time)?;
-        self.change_block(store, overlay, number, |block| {
+        self.add_names(log, names, time);
+        self.record(store, log, number, receipts, time)?;
+        self.change_block(store, log, number, |block| {
             if is_transaction || is_applied && !(is_lifted && block.refused.contains(number)) {
                 block.commit(number, is_transaction);
             }
@@ -427,21 +193,21 @@ impl Session {
     }
 
     /// Whether the number had no fate until now.
-    fn refuse(
+    pub(super) fn refuse(
         &mut self,
         store: &dyn Store,
-        overlay: &mut Overlay,
+        log: &mut Log,
         number: u64,
         time: Timestamp,
     ) -> Result<bool, StoreError> {
-        if self.fate(overlay.view(store), number)? != Fate::Undecided {
+        if self.fate(log.view(store), number)? != Fate::Undecided {
             return Ok(false);
         }
         self.head.highest_refused = self.head.highest_refused.max(number);
         (self.head.used_at, self.is_changed) = (self.head.used_at.max(time), true);
-        self.change_block(store, overlay, number, |block| block.refused.insert(number))?;
+        self.change_block(store, log, number, |block| block.refused.insert(number))?;
         if !self.heads(number) {
-            overlay.put_record(keys::session(self.id), &self.head);
+            log.put_record(keys::session(self.id), &self.head);
         }
         Ok(true)
     }
@@ -505,43 +271,33 @@ impl Session {
     }
 
     /// Whether there was anything new.
-    pub(crate) fn adopt(
-        &mut self,
-        store: &dyn Store,
-        overlay: &mut Overlay,
-        other: &LiveSession,
-    ) -> Result<bool, StoreError> {
-        let mut has_news = self.add_names(overlay, other.names, other.used_at);
-        has_news |= self.adopt_highest(store, overlay, other)?;
+    pub(crate) fn adopt(&mut self, store: &dyn Store, log: &mut Log, other: &LiveSession) -> Result<bool, StoreError> {
+        let mut has_news = self.add_names(log, other.names, other.used_at);
+        has_news |= self.adopt_highest(store, log, other)?;
         for &number in &other.refused {
-            has_news |= self.refuse(store, overlay, number, other.used_at)?;
+            has_news |= self.refuse(store, log, number, other.used_at)?;
         }
         Ok(has_news)
     }
 
-    fn adopt_highest(
-        &mut self,
-        store: &dyn Store,
-        overlay: &mut Overlay,
-        other: &LiveSession,
-    ) -> Result<bool, StoreError> {
+    fn adopt_highest(&mut self, store: &dyn Store, log: &mut Log, other: &LiveSession) -> Result<bool, StoreError> {
         let number = other.highest;
         let is_news = |(statement, result): &&(u32, StatementResult)| {
             self.receipt(number, *statement).is_none_or(|own| result.outranks(own))
         };
         let news: Receipts = other.receipts.iter().filter(is_news).cloned().collect();
         let committed =
-            (other.is_spent || any_applied(&news)) && self.fate(overlay.view(store), number)? == Fate::Undecided;
+            (other.is_spent || any_applied(&news)) && self.fate(log.view(store), number)? == Fate::Undecided;
         if self.has_passed(number) || number == self.head.highest && news.is_empty() && !committed && !other.has_expired
         {
             return Ok(false);
         }
-        self.record(store, overlay, number, news, other.used_at)?;
+        self.record(store, log, number, news, other.used_at)?;
         if other.has_expired {
             // Any that are here are of the same write, whose other statements can no longer be answered.
-            self.expire_receipts(overlay);
+            self.expire_receipts(log);
         }
-        self.change_block(store, overlay, number, |block| {
+        self.change_block(store, log, number, |block| {
             if committed {
                 block.commit(number, other.is_transaction);
             }
@@ -550,31 +306,31 @@ impl Session {
     }
 
     /// Lets the receipts go, and takes the session off the list of live ones. Every number keeps its fate.
-    pub(crate) fn retire(mut self, overlay: &mut Overlay, publishes: bool) {
+    pub(crate) fn retire(mut self, log: &mut Log, publishes: bool) {
         self.head.receipts_expired |= !self.head.receipts.is_empty() || self.head.earlier_receipt_rows > 0;
-        self.drop_receipts(overlay);
+        self.drop_receipts(log);
         if self.head.expired().is_none() {
             self.head.names = NameFilter::default();
         } else if publishes {
-            overlay.put_record(keys::unpublished(self.id), &self.head);
+            log.put_record(keys::unpublished(self.id), &self.head);
         }
-        overlay.put_record(keys::idle_session(self.id), &self.head);
-        overlay.delete_record(keys::session(self.id));
+        log.put_record(keys::idle_session(self.id), &self.head);
+        log.delete_record(keys::session(self.id));
     }
 
     /// For a write whose receipts have expired in another group. A session that is not live stays so.
-    pub(crate) fn bar(mut self, store: &dyn Store, overlay: &mut Overlay, number: u64) -> Result<(), StoreError> {
+    pub(crate) fn bar(mut self, store: &dyn Store, log: &mut Log, number: u64) -> Result<(), StoreError> {
         if !self.has_passed(number) {
-            let is_live = overlay.view(store).record::<Head>(&keys::session(self.id))?.is_some();
-            self.record(store, overlay, number, Receipts::new(), Timestamp::ZERO)?;
-            self.expire_receipts(overlay);
-            overlay.put_record(if is_live { keys::session(self.id) } else { keys::idle_session(self.id) }, &self.head);
+            let is_live = log.view(store).record::<Head>(&keys::session(self.id))?.is_some();
+            self.record(store, log, number, Receipts::new(), Timestamp::ZERO)?;
+            self.expire_receipts(log);
+            log.put_record(if is_live { keys::session(self.id) } else { keys::idle_session(self.id) }, &self.head);
         }
         Ok(())
     }
 
-    fn expire_receipts(&mut self, overlay: &mut Overlay) {
-        self.drop_receipts(overlay);
+    fn expire_receipts(&mut self, log: &mut Log) {
+        self.drop_receipts(log);
         self.head.receipts_expired = true;
     }
 
@@ -590,12 +346,12 @@ impl Session {
     }
 
     /// Whether any is new.
-    fn add_names(&mut self, overlay: &mut Overlay, names: NameFilter, time: Timestamp) -> bool {
+    pub(super) fn add_names(&mut self, log: &mut Log, names: NameFilter, time: Timestamp) -> bool {
         let is_new = !self.head.names.includes(names);
         if is_new {
             (self.head.names, self.head.used_at) = (self.head.names.and(names), self.head.used_at.max(time));
             self.is_changed = true;
-            overlay.put_record(keys::session(self.id), &self.head);
+            log.put_record(keys::session(self.id), &self.head);
         }
         is_new
     }
@@ -604,20 +360,20 @@ impl Session {
     fn record(
         &mut self,
         store: &dyn Store,
-        overlay: &mut Overlay,
+        log: &mut Log,
         number: u64,
         receipts: Receipts,
         time: Timestamp,
     ) -> Result<(), StoreError> {
         if number > self.head.highest {
-            self.move_to(store, overlay, number)?;
+            self.move_to(store, log, number)?;
         }
         if number == self.head.highest {
             (self.head.used_at, self.is_changed) = (self.head.used_at.max(time), true);
             let earlier = std::mem::replace(&mut self.head.receipts, receipts);
             if !earlier.is_empty() {
                 // Rewriting a large batch's receipts with each part of it would take quadratic time.
-                overlay.put_record(keys::receipts(self.id, self.head.earlier_receipt_rows), &earlier);
+                log.put_record(keys::receipts(self.id, self.head.earlier_receipt_rows), &earlier);
                 self.head.earlier_receipt_rows += 1;
                 self.keep_earlier(earlier);
             }
@@ -625,41 +381,41 @@ impl Session {
         Ok(())
     }
 
-    fn move_to(&mut self, store: &dyn Store, overlay: &mut Overlay, number: u64) -> Result<(), StoreError> {
+    pub(super) fn move_to(&mut self, store: &dyn Store, log: &mut Log, number: u64) -> Result<(), StoreError> {
         if !self.heads(number) {
-            let next = self.stored_block(overlay.view(store), number)?;
+            let next = self.stored_block(log.view(store), number)?;
             let last = std::mem::replace(&mut self.head.block, next);
             if !last.is_empty() {
-                overlay.put_record(keys::ledger(self.id, self.head.highest / BLOCK_NUMBERS), &last);
+                log.put_record(keys::ledger(self.id, self.head.highest / BLOCK_NUMBERS), &last);
             }
         }
-        self.drop_receipts(overlay);
+        self.drop_receipts(log);
         (self.head.highest, self.head.receipts_expired) = (number, false);
         Ok(())
     }
 
-    fn drop_receipts(&mut self, overlay: &mut Overlay) {
+    fn drop_receipts(&mut self, log: &mut Log) {
         for row in 0..std::mem::take(&mut self.head.earlier_receipt_rows) {
-            overlay.delete_record(keys::receipts(self.id, row));
+            log.delete_record(keys::receipts(self.id, row));
         }
         (self.earlier_receipts, self.earlier_bytes) = Default::default();
         self.head.receipts.clear();
     }
 
-    fn change_block(
+    pub(super) fn change_block(
         &mut self,
         store: &dyn Store,
-        overlay: &mut Overlay,
+        log: &mut Log,
         number: u64,
         change: impl FnOnce(&mut Block),
     ) -> Result<(), StoreError> {
         if self.heads(number) {
-            change(&mut self.head.block);
-            overlay.put_record(keys::session(self.id), &self.head);
+            self.head.block.change(number, change);
+            log.put_record(keys::session(self.id), &self.head);
         } else {
-            let mut block = self.stored_block(overlay.view(store), number)?;
-            change(&mut block);
-            overlay.put_record(keys::ledger(self.id, number / BLOCK_NUMBERS), &block);
+            let mut block = self.stored_block(log.view(store), number)?;
+            block.change(number, change);
+            log.put_record(keys::ledger(self.id, number / BLOCK_NUMBERS), &block);
         }
         Ok(())
     }
@@ -678,57 +434,8 @@ impl Session {
     }
 }
 
-fn stored_head(view: View<'_>, id: SessionId) -> Result<Option<Head>, StoreError> {
+pub(super) fn stored_head(view: View<'_>, id: SessionId) -> Result<Option<Head>, StoreError> {
     view.record(&keys::session(id))?.map_or_else(|| view.record(&keys::idle_session(id)), |head| Ok(Some(head)))
-}
-
-/// Drivers make IDs at random, so there are many only by design. They cannot be gone through in turns.
-pub(crate) fn count_namesake(passed: &mut usize) -> crate::env::halt::Result<()> {
-    const NAMESAKES_MAX: usize = 1000;
-    *passed += 1;
-    if *passed <= NAMESAKES_MAX {
-        return Ok(());
-    }
-    let message = format!("over {NAMESAKES_MAX} users have used this session's ID; say whose is meant, with `user`");
-    Err(crate::env::halt::fail(waybill_document::Code::Unauthorized, message))
-}
-
-/// Those that have committed a number here. A refusal does not count, since anyone who asks for a status leaves one.
-pub(crate) fn committed_namesakes(view: View<'_>, of: SessionId) -> crate::env::halt::Result<BTreeSet<SessionId>> {
-    let (mut found, mut passed) = (BTreeSet::new(), 0);
-    for key_of in [keys::session, keys::idle_session] {
-        let [start, mut end] = of.namesakes().map(key_of);
-        end.push(0);
-        let mut rows =
-            view.scan(Scan { table: Table::Records, start: &start, end: &end, reverse: false, one_document: false });
-        while rows.advance()? {
-            count_namesake(&mut passed)?;
-            let head: Head = decode_row(rows.value())?;
-            if head.highest > 0 || head.block.committed.contains(0) {
-                found.insert(keys::session_of(rows.key()).ok_or_else(|| damaged("a session's key"))?);
-            }
-        }
-    }
-    Ok(found)
-}
-
-/// Of a session's row, or of one of its blocks.
-pub(crate) fn committed_in_row(key: &[u8], row: &[u8]) -> Result<Outcomes, StoreError> {
-    let (session, place, block) = match keys::session_of(key) {
-        Some(session) => decode_row::<Head>(row).map(|head| (session, head.highest / BLOCK_NUMBERS, head.block))?,
-        None => {
-            let named = key.get(..17).and_then(keys::session_of).zip(keys::block_of(key));
-            let (session, place) = named.ok_or_else(|| damaged("a ledger's key"))?;
-            (session, place, decode_row(row)?)
-        }
-    };
-    let (bits, written) = (block.committed.0.into(), block.written.0.into());
-    Ok(Outcomes { session, first: place.saturating_mul(BLOCK_NUMBERS), bits, written })
-}
-
-/// Of a session's row, live or idle.
-pub(crate) fn highest_in_row(key: &[u8], row: &[u8]) -> Result<(SessionId, u64), StoreError> {
-    Ok((keys::session_of(key).ok_or_else(|| damaged("a session's key"))?, decode_row::<Head>(row)?.highest))
 }
 
 pub(crate) struct Usage {

@@ -7,22 +7,25 @@ use std::collections::{BTreeMap, VecDeque};
 
 use waybill_protocol::{LinkId, NodeMessage};
 
+use crate::base::wait::Round;
 use crate::log::overlay::EntryNumber;
-
-/// Counts one primary's checks that it still leads, from 1.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Round(pub u64);
 
 /// What a reply waits for.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Gate {
-    pub(crate) entry: EntryNumber,
-    pub(crate) round: Round,
+    pub(super) entry: EntryNumber,
+    pub(super) round: Round,
     /// No client is waiting, so the entry may linger until other traffic carries it.
-    pub(crate) patient: bool,
+    pub(super) patient: bool,
 }
 
-type Addressed = (LinkId, NodeMessage);
+impl Gate {
+    pub(crate) fn not_before(self, entry: EntryNumber) -> Self {
+        Self { entry: self.entry.max(entry), ..self }
+    }
+}
+
+pub(super) type Addressed = (LinkId, NodeMessage);
 
 #[derive(Default)]
 pub(crate) struct Outbox {

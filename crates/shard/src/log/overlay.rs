@@ -14,9 +14,9 @@ use serde::de::DeserializeOwned;
 use waybill_protocol::encode;
 use waybill_storage::{Batch, Mutation, Rows, Scan, Store, StoreError, Table};
 
-use crate::env::halt::decode_row;
+use crate::base::halt::decode_row;
 use crate::log::dead_runs::DeadRuns;
-use crate::migration::SizeChanges;
+use crate::log::size_changes::SizeChanges;
 
 /// Counts the log entries of one term's primary, from 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,7 +69,7 @@ struct Entry {
 
 impl Overlay {
     pub(crate) fn put(&mut self, table: Table, key: Bytes, value: Bytes, secrecy: Secrecy) {
-        self.log(Mutation::Put { table, key: &key, value: &value });
+        self.append(Mutation::Put { table, key: &key, value: &value });
         self.remember(table, key, Some(value), secrecy);
     }
 
@@ -79,12 +79,12 @@ impl Overlay {
 
     pub(crate) fn delete_record(&mut self, key: impl Into<Bytes>) {
         let key = key.into();
-        self.log(Mutation::Delete { table: Table::Records, key: &key });
+        self.append(Mutation::Delete { table: Table::Records, key: &key });
         self.remember(Table::Records, key, None, Secrecy::UntilCommitted);
     }
 
     /// Logs a change that views will not show, to rows that this primary does not read until it is applied.
-    pub(crate) fn log(&mut self, mutation: Mutation<'_>) {
+    pub(crate) fn append(&mut self, mutation: Mutation<'_>) {
         let entry = self.open_entry();
         let batch = entry.batch.get_or_insert_default();
         batch.push(mutation);
@@ -93,8 +93,8 @@ impl Overlay {
         self.bytes += grown;
     }
 
-    pub(crate) fn log_record(&mut self, key: &[u8], record: &impl Serialize) {
-        self.log(Mutation::Put { table: Table::Records, key, value: &encode(record) });
+    pub(crate) fn append_record(&mut self, key: &[u8], record: &impl Serialize) {
+        self.append(Mutation::Put { table: Table::Records, key, value: &encode(record) });
     }
 
     /// Logged at the end of the entry that is being filled.

@@ -13,8 +13,8 @@ use std::time::Duration;
 use waybill_protocol::{Clock, Coasting, Instant, Now, Rule, Timestamp};
 use waybill_storage::{HORIZON_KEY, Mutation, Store, StoreError, Table};
 
-use crate::env::halt::{damaged, decode_row};
-use crate::log::keys;
+use crate::base::halt::{damaged, decode_row};
+use crate::base::keys;
 use crate::log::overlay::{EntryNumber, Overlay};
 
 pub(crate) struct Timeline {
@@ -94,7 +94,7 @@ impl Timeline {
         }
         if self.ceilings.back().is_none_or(|&(ceiling, _)| ceiling < time.after(self.lead / 2)) {
             let ceiling = time.max(now.wall).after(self.lead);
-            overlay.log_record(keys::CEILING, &ceiling);
+            overlay.append_record(keys::CEILING, &ceiling);
             self.ceilings.push_back((ceiling, overlay.latest()));
         }
         self.ceilings.iter().find(|&&(ceiling, _)| ceiling >= time).expect("the last ceiling covers it").1
@@ -146,7 +146,7 @@ impl Timeline {
             // The clock may have seen times that no ceiling covers, and a successor must not start beneath the horizon.
             self.cover(overlay, now, horizon);
             self.horizon = horizon;
-            overlay.log(Mutation::Put { table: Table::Records, key: HORIZON_KEY, value: &horizon.0.to_be_bytes() });
+            overlay.append(Mutation::Put { table: Table::Records, key: HORIZON_KEY, value: &horizon.0.to_be_bytes() });
         }
     }
 }

@@ -7,7 +7,8 @@ use waybill_document::{Code, Error};
 use waybill_protocol::GroupIncarnation;
 use waybill_storage::{Store, StoreError};
 
-use crate::log::keys;
+use crate::base::keys;
+use crate::log::Log;
 use crate::log::overlay::Overlay;
 
 /// The incarnation of that catalog.
@@ -22,11 +23,11 @@ impl Enrolment {
         self.0
     }
 
-    pub(crate) fn enrol(&mut self, overlay: &mut Overlay, cluster: GroupIncarnation) -> Result<(), Error> {
+    pub(crate) fn enrol(&mut self, log: &mut Log, cluster: GroupIncarnation) -> Result<(), Error> {
         match self.0 {
             None => {
                 self.0 = Some(cluster);
-                overlay.put_record(keys::ENROLMENT, &cluster);
+                log.put_record(keys::ENROLMENT, &cluster);
                 Ok(())
             }
             Some(own) if own == cluster => Ok(()),

@@ -6,21 +6,21 @@ use std::time::Duration;
 
 use waybill_document::Code;
 use waybill_protocol::{
-    Backlog, CollectionId, Document, KeySpan, MigrationAttempt, MigrationBatch, Recipient, RouterId, Rule, Step,
-    Timestamp, Transferred,
+    Backlog, Document, KeySpan, MigrationAttempt, MigrationBatch, Recipient, RouterId, Rule, Step, Transferred,
 };
 use waybill_storage::Store;
 
-use super::outbound::{Carrier, Outbound};
-use super::walk::{Limits, Walk, relist};
+use crate::base::halt::{Halt, Result, fail};
+use crate::data::Data;
 use crate::data::collections::CollectionState;
-use crate::data::twins::Places;
-use crate::env::halt::{Halt, Result, fail};
+use crate::data::walk::{Limits, Walk};
+use crate::env::Env;
+use crate::ledger::Ledger;
 use crate::ledger::live_sessions::PAGE_BYTES;
-use crate::log::keys::DocumentKey;
-use crate::serve::statement::key_of;
-use crate::shard::Shard;
-use crate::txn::prepared::Ending;
+use crate::log::Log;
+use crate::migration::outbound::{Carrier, Outbound};
+use crate::migration::{Migrations, feeding};
+use crate::schedule::Scheduler;
 
 /// During the first pass, one batch in this many carries changes. More would send busy documents over and over.
 const CHANGES_EVERY: u64 = 8;
@@ -32,89 +32,36 @@ const MIGRATION_BATCH_BYTES_PER_ROW: usize = 4 << 10;
 /// For a move whose sessions another is sending.
 const FEED_PAUSE: Duration = Duration::from_millis(20);
 
-impl Shard {
-    pub(super) fn offer_range(
+impl Migrations {
+    pub(crate) fn offer_range(
         &mut self,
+        env: &Env,
+        log: &mut Log,
+        data: &Data,
         migration_attempt: MigrationAttempt,
         keys: &KeySpan,
         mover: RouterId,
         recipient: Recipient,
     ) -> Result<Transferred> {
-        let (collection, name, now) =
-            (self.moving(migration_attempt)?, (migration_attempt.collection, migration_attempt.of), self.now.instant);
-        let outbound = self.moves.outbound.entry(name).or_insert_with(|| {
-            Outbound::begin(&mut self.overlay, name, keys.clone(), Walk::over(&collection, keys), now)
-        });
+        let (collection, name, now) = (
+            super::moving(data, migration_attempt)?,
+            (migration_attempt.collection, migration_attempt.of),
+            env.now().instant,
+        );
+        let outbound = self
+            .outbound
+            .entry(name)
+            .or_insert_with(|| Outbound::begin(log, name, keys.clone(), Walk::over(&collection, keys), now));
         match &mut outbound.carrier {
             Some(carrier) if carrier.migration_attempt > migration_attempt.number => return Err(cut_short()),
             Some(carrier) if carrier.migration_attempt == migration_attempt.number => carrier.asked_at = now,
             _ => outbound.change_carrier(Some(Carrier::new(migration_attempt.number, mover, recipient, now))),
         }
-        Ok(Transferred::Offered(self.term))
-    }
-
-    /// Called for every new version of a document.
-    pub(crate) fn note_version(
-        &mut self,
-        key: &DocumentKey,
-        before: Option<&Document>,
-        after: Option<&Document>,
-        time: Timestamp,
-    ) {
-        let Some(collection) = self.collections.known(key.collection()) else { return };
-        let tally = self.moves.growth.is_kept(self.now.instant).then(|| self.tally(key.collection()));
-        self.moves.sizes.note(&mut self.overlay, collection, before, after, time);
-        if let Some(tally) = tally {
-            self.moves.growth.note(key.collection(), time, tally, self.moves.sizes.of_owned(key.collection()));
-        }
-        if let Some(shard_key) = collection.required_key() {
-            relist(&mut self.overlay, shard_key, key, [before, after], time);
-        }
-        if self.moves.outbound_of(key.collection()).next().is_none() || !Rule::CatchUp.holds() {
-            return;
-        }
-        for body in before.into_iter().chain(after) {
-            let shard_key = collection.shard_key_of(body);
-            let outbound = self.moves.outbound_of(key.collection()).find(|it| it.keys().contains(&shard_key));
-            if let Some(outbound) = outbound
-                && let Ok(first) = key_of(collection, body)
-            {
-                outbound.note_change(&mut self.overlay, (first, shard_key));
-            }
-        }
-    }
-
-    /// Called whenever a write to the collection leaves a receipt.
-    pub(crate) fn note_receipt(&mut self, collection: CollectionId) {
-        require_latest_sessions(self.moves.outbound_of(collection));
-    }
-
-    /// Called once a transaction's edits are staged. Its number follows them, in the moves that have them to send.
-    pub(crate) fn note_commit(&mut self) {
-        self.moves.outbound.values_mut().for_each(Outbound::note_writer);
-    }
-
-    /// As `note_commit`, if some of the edits were staged in earlier turns, so that any move of their collections may have
-    /// sent them. No other move may wait for it, since its pause does not stop such commits.
-    pub(crate) fn note_late_commit(&mut self, ending: &Ending) {
-        ending.collections.iter().for_each(|&collection| self.note_receipt(collection));
-    }
-
-    /// A move that is ending does not wait for refusals, since they need never stop coming.
-    pub(crate) fn note_refusal(&mut self) {
-        let now = self.now.instant;
-        let copying = self.moves.outbound.values_mut().filter(|it| it.pause.is_none_or(|(_, until)| until <= now));
-        require_latest_sessions(copying);
-    }
-
-    /// A move to this group may bring it a share of the keyless writes, which a move from it then passes on.
-    pub(crate) fn note_adoption(&mut self) {
-        require_latest_sessions(self.moves.outbound.values_mut());
+        Ok(Transferred::Offered(env.term()))
     }
 
     pub(crate) fn note_given_up(&mut self, migration_attempt: MigrationAttempt) {
         let carrier = self
-            .moves
             .outbound
             .get_mut(&(migration_attempt.collection, migration_attempt.of))
             .and_then(|it| it.carrier.as_mut());
@@ -124,23 +71,34 @@ impl Shard {
     }
 
     /// The export that `step` belongs to, if this primary has had its migration attempt from the start.
-    pub(super) fn outbound(&mut self, step: Step) -> Result<&mut Outbound> {
+    pub(super) fn outbound(&mut self, env: &Env, step: Step) -> Result<&mut Outbound> {
         let outbound = self
-            .moves
             .outbound
             .get_mut(&(step.migration_attempt.collection, step.migration_attempt.of))
             .ok_or_else(cut_short)?;
         let is_current = |it: &&mut Carrier| {
             it.migration_attempt == step.migration_attempt.number && step.sequence <= it.migration_batches
         };
-        let carrier = outbound.carrier.as_mut().filter(is_current).filter(|_| step.term == self.term);
-        carrier.ok_or_else(cut_short)?.asked_at = self.now.instant;
+        let carrier = outbound.carrier.as_mut().filter(is_current).filter(|_| step.term == env.term());
+        carrier.ok_or_else(cut_short)?.asked_at = env.now().instant;
         Ok(outbound)
     }
 
-    pub(super) fn export(&mut self, store: &dyn Store, step: Step, first_pass_rows: usize) -> Result<Transferred> {
-        let collection = self.moving(step.migration_attempt)?;
-        if let Some(carrier) = self.outbound(step)?.carrier.as_ref().filter(|it| step.sequence < it.migration_batches) {
+    pub(crate) fn export(
+        &mut self,
+        env: &mut Env,
+        log: &mut Log,
+        data: &mut Data,
+        ledger: &mut Ledger,
+        scheduler: &mut Scheduler,
+        store: &dyn Store,
+        step: Step,
+        first_pass_rows: usize,
+    ) -> Result<Transferred> {
+        let collection = super::moving(data, step.migration_attempt)?;
+        if let Some(carrier) =
+            self.outbound(env, step)?.carrier.as_ref().filter(|it| step.sequence < it.migration_batches)
+        {
             return carrier
                 .last
                 .clone()
@@ -148,14 +106,18 @@ impl Shard {
                 .ok_or_else(cut_short);
         }
         let name = (step.migration_attempt.collection, step.migration_attempt.of);
-        let mut outbound = self.moves.outbound.remove(&name).expect("it was just found");
-        outbound.acknowledge(&mut self.overlay);
-        outbound.carrier.iter().for_each(|carrier| self.advance_feed(carrier.recipient, &carrier.feeding));
-        let packed =
-            self.pack(store, &collection, &mut outbound, step.sequence, first_pass_rows).map_err(Halt::contained);
+        let mut outbound = self.outbound.remove(&name).expect("it was just found");
+        outbound.acknowledge(log);
+        outbound
+            .carrier
+            .iter()
+            .for_each(|carrier| feeding::advance_feed(log, ledger, carrier.recipient, &carrier.feeding));
+        let packed = self
+            .pack(env, log, data, ledger, scheduler, store, &collection, &mut outbound, step.sequence, first_pass_rows)
+            .map_err(Halt::contained);
         let wait = outbound.carrier.as_ref().is_some_and(|it| it.feeding.is_waiting()).then_some(FEED_PAUSE);
         let answer = packed.map(|migration_batch| {
-            let rest = self.rest_after(&migration_batch).max(wait);
+            let rest = self.rest_after(env, &migration_batch).max(wait);
             Transferred::MigrationBatch { rest, migration_batch, left: outbound.left() }
         });
         match (&answer, &mut outbound.carrier) {
@@ -165,12 +127,17 @@ impl Shard {
             (Err(Halt::Wait(_)), _) => {}
             _ => outbound.change_carrier(None),
         }
-        self.moves.outbound.insert(name, outbound);
+        self.outbound.insert(name, outbound);
         answer
     }
 
     fn pack(
         &mut self,
+        env: &mut Env,
+        log: &mut Log,
+        data: &mut Data,
+        ledger: &mut Ledger,
+        scheduler: &mut Scheduler,
         store: &dyn Store,
         collection: &CollectionState,
         outbound: &mut Outbound,
@@ -179,64 +146,62 @@ impl Shard {
     ) -> Result<MigrationBatch> {
         let is_first_pass = outbound.left() == Backlog::FirstPass;
         let rows = if is_first_pass { first_pass_rows } else { CATCH_UP_HASTE * first_pass_rows };
-        let rows = rows.min(self.config.rows_per_turn as usize).max(1);
+        let rows = rows.min(env.config().rows_per_turn as usize).max(1);
         let limits = Limits { rows, bytes: (rows * MIGRATION_BATCH_BYTES_PER_ROW).min(2 * PAGE_BYTES) };
         let changes_every = if outbound.changes() > CHANGES_AMPLE { 2 } else { CHANGES_EVERY };
         let mut migration_batch = MigrationBatch::default();
         if !is_first_pass || sequence % changes_every == changes_every - 1 && outbound.changes() >= rows {
-            self.pack_changes(store, collection, outbound, limits, &mut migration_batch)?;
+            pack_changes(env, log, data, store, collection, outbound, limits, &mut migration_batch)?;
         } else if let Some(walk) = outbound.first_pass() {
-            let stretch = self.stretch(store, walk, limits, |_| true)?;
+            let stretch = super::stretch(env, log, data, scheduler, store, walk, limits, |_| true)?;
             outbound.send_up_to(stretch.rest);
             migration_batch.documents = stretch.documents.into_iter().map(|visit| visit.body).collect();
         }
         if outbound.first_pass().is_none()
             && let Some(carrier) = &mut outbound.carrier
         {
-            self.pack_sessions(store, carrier, rows, &mut migration_batch)?;
+            self.pack_sessions(env, log, ledger, store, carrier, rows, &mut migration_batch)?;
         }
         if !Rule::CarryReceipts.holds() {
             migration_batch.sessions.clear();
         }
-        self.moves.sent.note(self.now.instant, migration_batch.documents.iter().map(Document::len).sum());
+        self.sent.note(env.now().instant, migration_batch.documents.iter().map(Document::len).sum());
         Ok(migration_batch)
-    }
-
-    fn pack_changes(
-        &mut self,
-        store: &dyn Store,
-        collection: &CollectionState,
-        outbound: &mut Outbound,
-        limits: Limits,
-        migration_batch: &mut MigrationBatch,
-    ) -> Result<()> {
-        let mut bytes = 0;
-        while migration_batch.documents.len() + migration_batch.departed.len() < limits.rows
-            && bytes < limits.bytes
-            && (bytes == 0 || !self.break_is_overdue())
-            && let Some((first, shard_key)) = outbound.send_change()
-        {
-            let view = self.overlay.view(store);
-            let places = Places::load(view, &mut self.documents, collection, first.clone(), shard_key)?;
-            self.effort += places.effort();
-            match places.holding().and_then(|(_, latest)| latest.body) {
-                Some(body) => {
-                    bytes += body.len();
-                    migration_batch.documents.push(body);
-                }
-                None => {
-                    bytes += first.bytes().len() + shard_key.len();
-                    migration_batch.departed.push((first.bytes().clone(), shard_key.clone().into()));
-                }
-            }
-        }
-        self.effort += migration_batch.documents.len() + migration_batch.departed.len();
-        Ok(())
     }
 }
 
-fn require_latest_sessions<'a>(moves: impl Iterator<Item = &'a mut Outbound>) {
-    moves.filter_map(|outbound| outbound.carrier.as_mut()).for_each(|carrier| carrier.feeding.require_latest());
+fn pack_changes(
+    env: &mut Env,
+    log: &Log,
+    data: &mut Data,
+    store: &dyn Store,
+    collection: &CollectionState,
+    outbound: &mut Outbound,
+    limits: Limits,
+    migration_batch: &mut MigrationBatch,
+) -> Result<()> {
+    let mut bytes = 0;
+    while migration_batch.documents.len() + migration_batch.departed.len() < limits.rows
+        && bytes < limits.bytes
+        && (bytes == 0 || !env.break_is_overdue())
+        && let Some((first, shard_key)) = outbound.send_change()
+    {
+        let view = log.view(store);
+        let places = data.places(view, collection, first.clone(), shard_key)?;
+        env.charge(places.effort());
+        match places.holding().and_then(|(_, latest)| latest.body) {
+            Some(body) => {
+                bytes += body.len();
+                migration_batch.documents.push(body);
+            }
+            None => {
+                bytes += first.bytes().len() + shard_key.len();
+                migration_batch.departed.push((first.bytes().clone(), shard_key.clone().into()));
+            }
+        }
+    }
+    env.charge(migration_batch.documents.len() + migration_batch.departed.len());
+    Ok(())
 }
 
 pub(super) fn cut_short() -> Halt {

@@ -8,11 +8,14 @@ use std::time::Duration;
 use waybill_protocol::{Backlog, Instant, MigrationBatch, Recipient, SessionCursor};
 use waybill_storage::Store;
 
-use super::outbound::Carrier;
-use crate::env::halt::Result;
+use crate::base::halt::Result;
+use crate::env::Env;
+use crate::ledger::Ledger;
 use crate::ledger::live_sessions::PAGE_BYTES;
-use crate::migration::passed_on::FeedPlace;
-use crate::shard::Shard;
+use crate::ledger::passed_on::FeedPlace;
+use crate::log::Log;
+use crate::migration::Migrations;
+use crate::migration::outbound::Carrier;
 
 /// Longer than a router rests between batches. After this, another move sends the same page.
 const PAGE_OVERDUE: Duration = Duration::from_secs(3);
@@ -62,27 +65,31 @@ impl Feeding {
     }
 }
 
-impl Shard {
-    /// The recipient has stored all that the carrier has been given.
-    pub(super) fn advance_feed(&mut self, recipient: Recipient, feeding: &Feeding) {
-        if let Some(place) = feeding.reached {
-            self.sessions.passed_on.advance(&mut self.overlay, recipient, place);
-        }
+/// The recipient has stored all that the carrier has been given.
+pub(super) fn advance_feed(log: &mut Log, ledger: &mut Ledger, recipient: Recipient, feeding: &Feeding) {
+    if let Some(place) = feeding.reached {
+        ledger.advance_feed(log, recipient, place);
     }
+}
 
+impl Migrations {
     pub(super) fn pack_sessions(
-        &mut self,
+        &self,
+        env: &mut Env,
+        log: &mut Log,
+        ledger: &mut Ledger,
         store: &dyn Store,
         Carrier { recipient, feeding, .. }: &mut Carrier,
         rows: usize,
         migration_batch: &mut MigrationBatch,
     ) -> Result<()> {
-        let place = self.sessions.passed_on.place_of(&mut self.overlay, *recipient, self.now.wall);
-        let end = self.sessions.passed_on.end();
+        let place = ledger.feed_place(log, *recipient, env.now().wall);
+        let end = ledger.passed_on().end();
         let needed = *feeding.needed.get_or_insert(end);
         let is_near = |place: FeedPlace| place.lag(needed).is_some_and(|lag| lag <= rows);
-        let waits = feeding.phase != Phase::Level && !is_near(place) && self.is_being_fed(*recipient, self.now.instant);
-        let reached = if waits { place } else { self.pack_from(store, place, rows, migration_batch)? };
+        let waits =
+            feeding.phase != Phase::Level && !is_near(place) && self.is_being_fed(*recipient, env.now().instant);
+        let reached = if waits { place } else { pack_from(env, log, ledger, store, place, rows, migration_batch)? };
         feeding.reached = Some(reached);
         if feeding.phase != Phase::Level && is_near(reached) {
             (feeding.phase, feeding.needed) = (Phase::Level, Some(end));
@@ -94,54 +101,56 @@ impl Shard {
 
     /// By a move other than the one that is being packed.
     fn is_being_fed(&self, recipient: Recipient, now: Instant) -> bool {
-        let mut carriers = self.moves.outbound.values().filter_map(|outbound| outbound.carrier.as_ref());
+        let mut carriers = self.outbound.values().filter_map(|outbound| outbound.carrier.as_ref());
         carriers.any(|it| {
             it.recipient == recipient && it.feeding.phase == Phase::Sending && now - it.asked_at < PAGE_OVERDUE
         })
     }
 
-    /// Returns the place after those that it packs.
-    fn pack_from(
-        &mut self,
-        store: &dyn Store,
-        place: FeedPlace,
-        rows: usize,
-        migration_batch: &mut MigrationBatch,
-    ) -> Result<FeedPlace> {
-        let (mut row, mut rest) = match place {
-            FeedPlace::Log { row, rest } => (row, rest),
-            FeedPlace::Pass { next, row } => {
-                let page = self.long_session_page(store, next)?;
-                migration_batch.sessions = page.sessions;
-                return Ok(page.next.map_or(FeedPlace::Log { row, rest: None }, |next| FeedPlace::Pass { next, row }));
-            }
-        };
-        let mut room = PAGE_BYTES;
-        for id in self.sessions.passed_on.read(self.overlay.view(store), row, rows)? {
-            let session = self.sessions.take(self.overlay.view(store), id)?;
-            let from = rest.unwrap_or(SessionCursor::start_of(id));
-            let summary;
-            (summary, rest) = session.summary(self.overlay.view(store), from, &mut room)?;
-            migration_batch.sessions.push(summary);
-            self.sessions.put_back(session);
-            row += u64::from(rest.is_none());
-            if room == 0 {
-                break;
-            }
-        }
-        self.effort += migration_batch.sessions.len();
-        Ok(FeedPlace::Log { row, rest })
-    }
-
-    pub(crate) fn end_unused_feeds(&mut self) {
-        let outbounds = &mut self.moves.outbound;
+    pub(crate) fn end_unused_feeds(&mut self, env: &Env, log: &mut Log, ledger: &mut Ledger) {
+        let outbounds = &mut self.outbound;
         // A move that has not been offered since an election may be to any group.
         let may_be_awaited =
             |recipient| outbounds.values().any(|it| it.carrier.as_ref().is_none_or(|it| it.recipient == recipient));
-        for recipient in self.sessions.passed_on.end_unused(&mut self.overlay, self.now.wall, may_be_awaited) {
+        for recipient in ledger.end_unused_feeds(log, env.now().wall, may_be_awaited) {
             let has_place_in_it = |it: &Carrier| it.recipient == recipient && it.feeding.reached.is_some();
             let stranded = outbounds.values_mut().filter(|it| it.carrier.as_ref().is_some_and(has_place_in_it));
             stranded.for_each(|outbound| outbound.change_carrier(None));
         }
     }
+}
+
+/// Returns the place after those that it packs.
+fn pack_from(
+    env: &mut Env,
+    log: &Log,
+    ledger: &mut Ledger,
+    store: &dyn Store,
+    place: FeedPlace,
+    rows: usize,
+    migration_batch: &mut MigrationBatch,
+) -> Result<FeedPlace> {
+    let (mut row, mut rest) = match place {
+        FeedPlace::Log { row, rest } => (row, rest),
+        FeedPlace::Pass { next, row } => {
+            let page = ledger.long_session_page(env, log, store, next)?;
+            migration_batch.sessions = page.sessions;
+            return Ok(page.next.map_or(FeedPlace::Log { row, rest: None }, |next| FeedPlace::Pass { next, row }));
+        }
+    };
+    let mut room = PAGE_BYTES;
+    for id in ledger.read_feed(log.view(store), row, rows)? {
+        let session = ledger.take(log.view(store), id)?;
+        let from = rest.unwrap_or(SessionCursor::start_of(id));
+        let summary;
+        (summary, rest) = session.summary(log.view(store), from, &mut room)?;
+        migration_batch.sessions.push(summary);
+        ledger.put_back(session);
+        row += u64::from(rest.is_none());
+        if room == 0 {
+            break;
+        }
+    }
+    env.charge(migration_batch.sessions.len());
+    Ok(FeedPlace::Log { row, rest })
 }

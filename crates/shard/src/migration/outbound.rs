@@ -13,11 +13,11 @@ use waybill_protocol::{
 };
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
 
-use super::feeding::Feeding;
-use super::walk::Walk;
-use crate::env::halt::{damaged, decode_row};
-use crate::log::keys::{self, DocumentKey, prefix_end};
-use crate::log::overlay::Overlay;
+use crate::base::halt::{damaged, decode_row};
+use crate::base::keys::{self, DocumentKey, prefix_end};
+use crate::data::walk::Walk;
+use crate::log::Log;
+use crate::migration::feeding::Feeding;
 
 /// A mover that has asked for nothing in this long has given up.
 const IDLE_MAX: Duration = Duration::from_secs(15);
@@ -107,14 +107,14 @@ impl Outbound {
     }
 
     pub(super) fn begin(
-        overlay: &mut Overlay,
+        log: &mut Log,
         (collection, id): (CollectionId, MoveId),
         keys: KeySpan,
         first_pass: Walk,
         now: Instant,
     ) -> Self {
         let outbound = Self::of(Stored { collection, id, keys, first_pass: Some(first_pass) }, now);
-        overlay.log_record(&outbound.row(), &outbound.stored);
+        log.append_record(&outbound.row(), &outbound.stored);
         outbound
     }
 
@@ -134,10 +134,10 @@ impl Outbound {
         &self.stored.keys
     }
 
-    pub(super) fn note_change(&mut self, overlay: &mut Overlay, changed: Changed) {
+    pub(super) fn note_change(&mut self, log: &mut Log, changed: Changed) {
         self.is_newly_written = true;
         if !self.changed.contains(&changed) {
-            overlay.log(Mutation::Put { table: Table::Records, key: &self.row_of(&changed), value: &[] });
+            log.append(Mutation::Put { table: Table::Records, key: &self.row_of(&changed), value: &[] });
             self.changed.insert(changed);
         }
     }
@@ -169,14 +169,14 @@ impl Outbound {
     }
 
     /// The recipient has stored all that has been sent.
-    pub(super) fn acknowledge(&mut self, overlay: &mut Overlay) {
+    pub(super) fn acknowledge(&mut self, log: &mut Log) {
         let InFlight { changed, first_pass } = std::mem::take(&mut self.in_flight);
         for sent in changed.iter().filter(|sent| !self.changed.contains(sent)) {
-            overlay.log(Mutation::Delete { table: Table::Records, key: &self.row_of(sent) });
+            log.append(Mutation::Delete { table: Table::Records, key: &self.row_of(sent) });
         }
         if let Some(first_pass) = first_pass {
             self.stored.first_pass = first_pass;
-            overlay.log_record(&self.row(), &self.stored);
+            log.append_record(&self.row(), &self.stored);
         }
     }
 
@@ -206,15 +206,15 @@ impl Outbound {
         Sending { id: self.stored.id, left: self.left(), elapsed: now - self.began, is_carried }
     }
 
-    pub(super) fn end(self, overlay: &mut Overlay) {
+    pub(super) fn end(self, log: &mut Log) {
         let (table, start) = (Table::Records, self.row());
         if self.changed.len() >= RANGE_DELETION_FROM {
-            return overlay.log(Mutation::DeleteRange { table, start: &start, end: &prefix_end(&start) });
+            return log.append(Mutation::DeleteRange { table, start: &start, end: &prefix_end(&start) });
         }
         for changed in self.changed.iter().chain(&self.in_flight.changed) {
-            overlay.log(Mutation::Delete { table, key: &self.row_of(changed) });
+            log.append(Mutation::Delete { table, key: &self.row_of(changed) });
         }
-        overlay.log(Mutation::Delete { table, key: &start });
+        log.append(Mutation::Delete { table, key: &start });
     }
 
     fn row(&self) -> Vec<u8> {

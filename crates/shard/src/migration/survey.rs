@@ -9,81 +9,92 @@ use waybill_document::trusted;
 use waybill_protocol::{CollectionId, CollectionRef, KeySpan, Sample, Timestamp, Transferred};
 use waybill_storage::Store;
 
-use super::walk::{Limits, Walk, relist};
-use crate::env::halt::Result;
-use crate::schedule::waiting::Wait;
-use crate::shard::Shard;
+use crate::base::halt::Result;
+use crate::base::wait::Wait;
+use crate::data::Data;
+use crate::data::edit::rows_to_stage;
+use crate::data::walk::{Limits, Walk, relist};
+use crate::env::Env;
+use crate::log::Log;
+use crate::schedule::Scheduler;
+use crate::txn::Transactions;
 use crate::txn::escrow::Pool;
-use crate::txn::recovery_cost::rows_to_stage;
 
 const PAGE_BYTES_MAX: usize = 4 << 20;
 const PREPARED_PAUSE: Duration = Duration::from_millis(500);
 
-impl Shard {
-    /// Each sample stands for as many documents as were passed over for it, so the weights are right on average.
-    pub(super) fn survey(
-        &mut self,
-        store: &dyn Store,
-        collection: CollectionId,
-        keys: &KeySpan,
-        bytes_per_sample: u64,
-        rows: usize,
-        resume: Option<&Bytes>,
-    ) -> Result<Transferred> {
-        let (held, size) = (self.collections.live(collection).cloned(), self.moves.sizes.of(collection));
-        let Some((held, key)) = held.as_ref().and_then(|held| Some((held, held.shard_key.as_ref()?))) else {
-            return Ok(Transferred::Samples { samples: Vec::new(), bytes: 0, resume: None, busy: false });
-        };
-        let mean_bytes = (size.bytes / size.documents.max(1)).max(1);
-        let one_in = (bytes_per_sample / mean_bytes).max(1);
-        let walk = Walk::over(held, keys).resumed_at(resume.unwrap_or(&Bytes::new()));
-        let stretch = self.stretch(store, &walk, Limits { rows, bytes: PAGE_BYTES_MAX }, |id| {
+/// Each sample stands for as many documents as were passed over for it, so the weights are right on average.
+pub(crate) fn survey(
+    env: &mut Env,
+    log: &Log,
+    data: &mut Data,
+    scheduler: &mut Scheduler,
+    store: &dyn Store,
+    collection: CollectionId,
+    keys: &KeySpan,
+    bytes_per_sample: u64,
+    rows: usize,
+    resume: Option<&Bytes>,
+) -> Result<Transferred> {
+    let (held, size) = (data.collections().live(collection).cloned(), data.sizes().of(collection));
+    let Some((held, key)) = held.as_ref().and_then(|held| Some((held, held.shard_key.as_ref()?))) else {
+        return Ok(Transferred::Samples { samples: Vec::new(), bytes: 0, resume: None, busy: false });
+    };
+    let mean_bytes = (size.bytes / size.documents.max(1)).max(1);
+    let one_in = (bytes_per_sample / mean_bytes).max(1);
+    let walk = Walk::over(held, keys).resumed_at(resume.unwrap_or(&Bytes::new()));
+    let stretch =
+        super::stretch(env, log, data, scheduler, store, &walk, Limits { rows, bytes: PAGE_BYTES_MAX }, |id| {
             scramble(FxBuildHasher.hash_one(id)).is_multiple_of(one_in)
         })?;
-        let mut samples = Vec::new();
-        for visit in &stretch.documents {
-            let bound = key.bound_of(trusted(&visit.body))?.into_bytes().into();
-            samples.push(Sample { bound, bytes: one_in.saturating_mul(visit.body.len() as u64) });
-        }
-        let (bytes, resume) = (stretch.passed.saturating_mul(mean_bytes), stretch.rest.map(Walk::position));
-        Ok(Transferred::Samples { samples, bytes, resume, busy: self.is_busy() })
+    let mut samples = Vec::new();
+    for visit in &stretch.documents {
+        let bound = key.bound_of(trusted(&visit.body))?.into_bytes().into();
+        samples.push(Sample { bound, bytes: one_in.saturating_mul(visit.body.len() as u64) });
     }
+    let (bytes, resume) = (stretch.passed.saturating_mul(mean_bytes), stretch.rest.map(Walk::position));
+    Ok(Transferred::Samples { samples, bytes, resume, busy: env.is_busy() })
+}
 
-    /// Fails on a document that cannot have the key.
-    pub(super) fn list_by_key(
-        &mut self,
-        store: &dyn Store,
-        collection: CollectionRef,
-        rows: usize,
-        resume: Option<&Bytes>,
-        arrived: Timestamp,
-    ) -> Result<Transferred> {
-        let held = self.collections.routed(&self.overlay, collection)?;
-        let Some(key) = held.required_key() else { return Ok(Transferred::Listed { busy: false, resume: None }) };
-        // A transaction that was prepared before the key was announced may still commit. If such writes are too many to
-        // check without a break, it waits until they are documents, which it can list in turns.
-        let prepared = resume.is_none().then(|| self.prepared.edits_in(collection.id)).into_iter().flatten();
-        let effort_before = self.effort;
-        for (edit, _) in prepared.filter(|&(_, prepared_at)| prepared_at <= arrived) {
-            self.effort += rows_to_stage(&self.collections, &edit.stored.key, [None, edit.after.as_ref()], &[]);
-            if !self.fits_between_breaks(self.effort - effort_before) {
-                return Err(Wait::Until(self.now.instant + PREPARED_PAUSE).into());
-            }
-            edit.after.iter().try_for_each(|after| key.shard_key(trusted(after)).map(drop))?;
+/// Fails on a document that cannot have the key.
+pub(crate) fn list_by_key(
+    env: &mut Env,
+    log: &mut Log,
+    data: &mut Data,
+    txns: &Transactions,
+    scheduler: &mut Scheduler,
+    store: &dyn Store,
+    collection: CollectionRef,
+    rows: usize,
+    resume: Option<&Bytes>,
+    arrived: Timestamp,
+) -> Result<Transferred> {
+    let held = data.collections().routed(log, collection)?;
+    let Some(key) = held.required_key() else { return Ok(Transferred::Listed { busy: false, resume: None }) };
+    // A transaction that was prepared before the key was announced may still commit. If such writes are too many to
+    // check without a break, it waits until they are documents, which it can list in turns.
+    let prepared = resume.is_none().then(|| txns.prepared().edits_in(collection.id)).into_iter().flatten();
+    let effort_before = env.effort();
+    for (edit, _) in prepared.filter(|&(_, prepared_at)| prepared_at <= arrived) {
+        env.charge(rows_to_stage(data.collections(), &edit.stored.key, [None, edit.after.as_ref()], &[]));
+        if !env.fits_between_breaks(env.effort() - effort_before) {
+            return Err(Wait::Until(env.now().instant + PREPARED_PAUSE).into());
         }
-        // What an increment makes of the key is not known until its turn. No more such are shared, so these will end.
-        let may_rekey = |pool: &Pool| pool.first_prepared().is_some() && pool.may_change(key);
-        if resume.is_none() && self.escrow.pools_in(collection.id).any(|(_, pool)| may_rekey(pool)) {
-            return Err(Wait::Until(self.now.instant + PREPARED_PAUSE).into());
-        }
-        let walk = Walk::over_all(collection.id).resumed_at(resume.unwrap_or(&Bytes::new()));
-        let stretch = self.stretch(store, &walk, Limits { rows, bytes: PAGE_BYTES_MAX }, |_| true)?;
-        for visit in &stretch.documents {
-            key.shard_key(trusted(&visit.body))?;
-            relist(&mut self.overlay, key, &visit.key, [None, Some(&visit.body)], Timestamp::ZERO);
-        }
-        Ok(Transferred::Listed { resume: stretch.rest.map(Walk::position), busy: self.is_busy() })
+        edit.after.iter().try_for_each(|after| key.shard_key(trusted(after)).map(drop))?;
     }
+    // What an increment makes of the key is not known until its turn. No more such are shared, so these will end.
+    let may_rekey = |pool: &Pool| pool.first_prepared().is_some() && pool.may_change(key);
+    if resume.is_none() && txns.escrow().pools_in(collection.id).any(|(_, pool)| may_rekey(pool)) {
+        return Err(Wait::Until(env.now().instant + PREPARED_PAUSE).into());
+    }
+    let walk = Walk::over_all(collection.id).resumed_at(resume.unwrap_or(&Bytes::new()));
+    let stretch =
+        super::stretch(env, log, data, scheduler, store, &walk, Limits { rows, bytes: PAGE_BYTES_MAX }, |_| true)?;
+    for visit in &stretch.documents {
+        key.shard_key(trusted(&visit.body))?;
+        relist(log, key, &visit.key, [None, Some(&visit.body)], Timestamp::ZERO);
+    }
+    Ok(Transferred::Listed { resume: stretch.rest.map(Walk::position), busy: env.is_busy() })
 }
 
 /// SplitMix64's last steps.

@@ -12,41 +12,55 @@ use waybill_document::WorkMeter;
 use waybill_protocol::{Failure, Timestamp};
 use waybill_storage::{Store, StoreError};
 
-use super::orphan_ranges::Sweep;
-use super::walk::{Limits, Visit, Walk};
+use crate::base::halt::{Halt, Result};
+use crate::base::wait::LockKey;
+use crate::data::Data;
 use crate::data::collections::CollectionState;
-use crate::env::effort::STEP_WORK_MAX;
-use crate::env::halt::{Halt, Result};
-use crate::shard::Shard;
-use crate::txn::locks::LockKey;
+use crate::data::documents::Version;
+use crate::data::orphan_ranges::Sweep;
+use crate::data::walk::{Limits, Visit, Walk};
+use crate::env::Env;
+use crate::env::budget::STEP_WORK_MAX;
+use crate::log::Log;
+use crate::migration::Migrations;
+use crate::schedule::Scheduler;
+use crate::txn::Transactions;
 
 const PAUSE: Duration = Duration::from_millis(1);
 /// Nobody is waiting for a sweep, so beside live traffic it takes a few hundredths of the thread.
 const BUSY_PAUSE: Duration = Duration::from_millis(8);
 const STEP_BYTES_MAX: usize = 1 << 20;
 
-impl Shard {
-    pub(crate) fn continue_sweeps(&mut self, store: &dyn Store) -> Result<(), StoreError> {
-        if self.moves.poll_timeout().is_none_or(|due| self.now.instant < due) {
+impl Migrations {
+    pub(crate) fn continue_sweeps(
+        &mut self,
+        env: &mut Env,
+        log: &mut Log,
+        data: &mut Data,
+        txns: &Transactions,
+        scheduler: &mut Scheduler,
+        store: &dyn Store,
+    ) -> Result<(), StoreError> {
+        if self.poll_timeout(data).is_none_or(|due| env.now().instant < due) {
             return Ok(());
         }
-        self.moves.sweep_due = self.now.instant + if self.is_busy() { BUSY_PAUSE } else { PAUSE };
-        let mark_bytes = self.config.overlay_bytes_max / 16;
-        if self.disk_full || !self.moves.sweeps_defer.may_step(&self.overlay, mark_bytes, self.now.instant) {
-            self.moves.sweep_due = self.now.instant + BUSY_PAUSE;
+        self.sweep_due = env.now().instant + if env.is_busy() { BUSY_PAUSE } else { PAUSE };
+        let mark_bytes = env.config().overlay_bytes_max / 16;
+        if env.disk_full() || !self.sweeps_defer.may_step(log, mark_bytes, env.now().instant) {
+            self.sweep_due = env.now().instant + BUSY_PAUSE;
             return Ok(());
         }
         let meter = WorkMeter::start();
-        for id in self.moves.sweeps.round() {
+        for id in data.sweeps().round() {
             if meter.read() >= STEP_WORK_MAX {
                 break;
             }
-            self.moves.sweeps.take(id);
-            let Some(collection) = self.collections.live(id).cloned() else { continue };
+            data.take_sweep(id);
+            let Some(collection) = data.collections().live(id).cloned() else { continue };
             let Some(sweep) = collection.orphan_ranges.sweeps.first() else { continue };
-            self.config.activity.begin("deleting orphans", Some(collection.clone()), None);
-            let next = self.sweep_step(store, &collection, sweep);
-            self.config.activity.end();
+            env.config().activity.begin("deleting orphans", Some(collection.clone()), None);
+            let next = self.sweep_step(env, log, data, txns, scheduler, store, &collection, sweep);
+            env.config().activity.end();
             let next = match next.map_err(Halt::contained) {
                 Ok(next) => next,
                 Err(Halt::Store(error)) => return Err(error),
@@ -58,9 +72,9 @@ impl Shard {
                 }
                 Err(Halt::Wait(_) | Halt::Fail(_)) => Some(sweep.rest.clone()),
             };
-            let (time, next) = (self.tick(), next.map(|rest| Sweep { rest, ..sweep.clone() }));
+            let (time, next) = (log.tick(env), next.map(|rest| Sweep { rest, ..sweep.clone() }));
             // They take turns, so that a small range need not wait for a large one before it can come back.
-            self.change_orphan_ranges(id, |orphan_ranges| {
+            data.change_orphan_ranges(env, log, id, |orphan_ranges| {
                 orphan_ranges.sweeps.remove(0);
                 orphan_ranges.sweeps.extend(next);
                 orphan_ranges.tidy_since = time;
@@ -70,25 +84,36 @@ impl Shard {
     }
 
     /// Returns what is left, if anything is.
-    fn sweep_step(&mut self, store: &dyn Store, collection: &CollectionState, sweep: &Sweep) -> Result<Option<Walk>> {
+    fn sweep_step(
+        &mut self,
+        env: &mut Env,
+        log: &mut Log,
+        data: &mut Data,
+        txns: &Transactions,
+        scheduler: &mut Scheduler,
+        store: &dyn Store,
+        collection: &CollectionState,
+        sweep: &Sweep,
+    ) -> Result<Option<Walk>> {
         let walk = &sweep.rest;
         if !collection.compile(false, &WorkMeter::start()) {
             return Ok(Some(walk.clone()));
         }
-        let rows = self.rows_per_step(false, Duration::ZERO).min(self.config.rows_per_turn as usize / 4);
-        let stretch = self.stretch(store, walk, Limits { rows, bytes: STEP_BYTES_MAX }, |_| true)?;
+        let rows = super::rows_per_step(env, false, Duration::ZERO).min(env.config().rows_per_turn as usize / 4);
+        let stretch =
+            super::stretch(env, log, data, scheduler, store, walk, Limits { rows, bytes: STEP_BYTES_MAX }, |_| true)?;
         let meter = WorkMeter::start();
         for Visit { key, body, position } in stretch.documents {
             if collection.shows(&body, Timestamp::MAX) || !sweep.keys.contains(&collection.shard_key_of(&body)) {
                 continue;
             }
             // A transaction may be writing another document under this `_id`.
-            if !self.locks.holders(&LockKey::Document(key.clone())).is_empty() {
+            if !txns.locks().holders(&LockKey::Document(key.clone())).is_empty() {
                 return Ok(Some(walk.resumed_at(&position)));
             }
-            let before = crate::data::documents::Version { body: Some(body), ..Default::default() };
-            self.write_unseen(collection, key, before, None)?;
-            self.counters.orphans_deleted += 1;
+            let before = Version { body: Some(body), ..Default::default() };
+            data.write_unseen(env, log, self, collection, key, before, None)?;
+            env.counters_mut().orphans_deleted += 1;
             if meter.read() >= STEP_WORK_MAX {
                 return Ok(Some(walk.resumed_at(&position)));
             }

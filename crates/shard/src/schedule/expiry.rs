@@ -11,7 +11,7 @@ use std::time::Duration;
 use waybill_protocol::{Change, CollectionId, Expiry, Instant, Request};
 
 use crate::data::collections::Collections;
-use crate::env::effort::STEP_WORK_MAX;
+use crate::env::budget::STEP_WORK_MAX;
 
 /// How long a lane takes to pay for a unit of work, which takes about one.
 const NANOSECONDS_PER_WORK: u64 = 5;

@@ -4,8 +4,8 @@ use bson::RawBsonRef;
 use waybill_document::{field, trusted};
 use waybill_protocol::{Change, CollectionId, Document, Request, Statement};
 
+use crate::base::keys::DocumentKey;
 use crate::data::documents::Documents;
-use crate::log::keys::DocumentKey;
 
 /// The rest of a longer batch waits for later turns.
 const STATEMENTS_MAX: usize = 8;

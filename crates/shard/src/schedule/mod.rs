@@ -1,10 +1,178 @@
-//! Requests that cannot run yet.
+//! Requests that cannot run yet, and the routers that they come from.
+//!
+//! Invariant: a parked request is filed, once, under something that will wake it: a lock that is held, a time, a
+//! prefetch, a check of the lead that is still to end, or a place in a queue. `Scheduler::park` asserts it.
 
-pub(crate) mod expiry;
+mod backlog;
+mod dating;
+pub(crate) mod deadlock;
+mod expiry;
 pub(crate) mod foresight;
-pub(crate) mod load;
+mod load;
 pub(crate) mod prefetch;
-pub(crate) mod routers;
-pub(crate) mod shedding;
+mod routers;
+mod shedding;
+pub(crate) mod task;
 pub(crate) mod waiting;
-pub(crate) mod windows;
+mod windows;
+
+use std::time::Duration;
+
+use waybill_protocol::{Instant, LinkId, NodeMessage, Request, RequestId, RouterId, Timestamp};
+use waybill_storage::{Store, StoreError};
+
+use crate::base::wait::{Round, Ticket};
+use crate::data::Data;
+use crate::env::Env;
+use crate::log::Log;
+use crate::schedule::expiry::ExpiryShare;
+use crate::schedule::load::Load;
+use crate::schedule::prefetch::{Prefetch, PrefetchId, Prefetches};
+use crate::schedule::routers::Routers;
+use crate::schedule::task::Task;
+use crate::schedule::waiting::Waiting;
+use crate::txn::{Transactions, Waiters};
+
+pub(crate) struct Scheduler {
+    waiting: Waiting,
+    prefetches: Prefetches,
+    expiry: ExpiryShare,
+    routers: Routers,
+    load: Load,
+}
+
+impl Waiters for Scheduler {
+    fn is_parked(&self, ticket: Ticket) -> bool {
+        self.waiting.is_parked(ticket)
+    }
+
+    fn review(&mut self, ticket: Ticket, at: Instant) {
+        self.waiting.review(ticket, at);
+    }
+
+    fn interrupt(&mut self, txns: &mut Transactions, ticket: Ticket, now: Instant) {
+        self.waiting.interrupt(txns, ticket, now);
+    }
+}
+
+impl Scheduler {
+    pub(crate) fn new(env: &Env) -> Self {
+        Self {
+            waiting: Waiting::default(),
+            prefetches: Prefetches::new(env.term()),
+            expiry: ExpiryShare::default(),
+            routers: Routers::default(),
+            load: Load::new(env.now().instant),
+        }
+    }
+
+    pub(crate) fn load(&self) -> &Load {
+        &self.load
+    }
+
+    pub(crate) fn waiting(&self) -> &Waiting {
+        &self.waiting
+    }
+
+    pub(crate) fn routers(&self) -> &Routers {
+        &self.routers
+    }
+
+    pub(crate) fn poll_timeout(&self, env: &Env) -> Option<Instant> {
+        let may_run = self.waiting.has_backlog() || self.waiting.windows.first_with_room().is_some();
+        may_run.then_some(env.now().instant).into_iter().chain(self.waiting.next_review()).min()
+    }
+
+    pub(crate) fn set_links_unsent(&mut self, unsent: impl Iterator<Item = (LinkId, usize)>) {
+        self.waiting.windows.set_unsent(unsent);
+    }
+
+    /// The first that there is now room for on its link.
+    pub(crate) fn take_with_room(&mut self, txns: &mut Transactions) -> Option<Task> {
+        let ticket = self.waiting.windows.first_with_room()?;
+        Some(self.waiting.take(txns, ticket).expect("only a parked request waits for its link"))
+    }
+
+    /// Expiry pays for its work; see `expiry`.
+    pub(crate) fn charge_expiry(&mut self, env: &Env, data: &Data, request: &Request, work: usize) {
+        self.expiry.charge(request, data.collections(), work, env.now().instant);
+    }
+
+    pub(crate) fn poll_message(&mut self, log: &mut Log) -> Option<(LinkId, NodeMessage)> {
+        let (link, message) = log.poll_message()?;
+        if let NodeMessage::Reply { id, .. } = message {
+            self.waiting.windows.release(link, id);
+        }
+        Some((link, message))
+    }
+
+    pub(crate) fn is_prefetching(&self) -> bool {
+        !self.prefetches.is_idle()
+    }
+
+    pub(crate) fn take(&mut self, txns: &mut Transactions, ticket: Ticket) -> Option<Task> {
+        self.waiting.take(txns, ticket)
+    }
+
+    pub(crate) fn take_backlogged(&mut self, txns: &mut Transactions) -> Option<Task> {
+        self.waiting.take_backlogged(txns)
+    }
+
+    pub(crate) fn cancel(&mut self, txns: &mut Transactions, link: LinkId, id: RequestId) {
+        self.waiting.cancel(txns, link, id)
+    }
+
+    pub(crate) fn cancel_link(&mut self, txns: &mut Transactions, link: LinkId) {
+        self.waiting.cancel_link(txns, link)
+    }
+
+    pub(crate) fn handle_confirmed(&mut self, through: Round, now: Instant) {
+        self.waiting.handle_confirmed(through, now)
+    }
+
+    /// Reads about `rows` rows for a step of long work that goes by a timer. `None` means that they are on their way
+    /// from disk, and that the step should be tried again at the same `position`.
+    pub(crate) fn read_step<T>(
+        &mut self,
+        store: &dyn Store,
+        position: &[u8],
+        rows: usize,
+        now: Instant,
+        read: impl FnOnce(&dyn Store) -> Result<T, StoreError>,
+    ) -> Result<Option<T>, StoreError> {
+        self.prefetches.read_step(store, position, rows, now, read)
+    }
+
+    pub(crate) fn poll_prefetch(&mut self) -> Option<Prefetch> {
+        self.prefetches.poll()
+    }
+
+    /// Returns the request that was parked for it.
+    pub(crate) fn end_prefetch(&mut self, id: PrefetchId) -> Option<Ticket> {
+        self.prefetches.end(id)
+    }
+
+    pub(crate) fn hear_router(&mut self, link: LinkId, now: Instant) {
+        self.routers.hear(link, now)
+    }
+
+    pub(crate) fn identify_router(&mut self, link: LinkId, router: RouterId, now: Instant) {
+        self.routers.identify(link, router, now)
+    }
+
+    pub(crate) fn pin_snapshot(&mut self, link: LinkId, oldest_snapshot: Option<Timestamp>) {
+        self.routers.pin(link, oldest_snapshot)
+    }
+
+    pub(crate) fn close_link(&mut self, link: LinkId) {
+        self.routers.close(link)
+    }
+
+    pub(crate) fn close_silent_links(&mut self, now: Instant, silence_max: Duration) {
+        self.routers.close_silent(now, silence_max)
+    }
+
+    pub(crate) fn close_load_window(&mut self, now: Instant) {
+        self.load.close_window_if_due(now)
+    }
+}

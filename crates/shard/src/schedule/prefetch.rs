@@ -16,11 +16,9 @@ use std::collections::{BTreeMap, VecDeque};
 use waybill_protocol::{CommitRequest, Instant, Request, Term};
 use waybill_storage::{Miss, Rows, Scan, Store, StoreError, Table};
 
-use crate::schedule::waiting::Ticket;
+use crate::base::wait::Ticket;
+use crate::data::scan::READ_AHEAD;
 
-/// After a miss, this many times as much is fetched as the request had read. So it runs again only a few times,
-/// however long its scan, and one that wants a single document fetches no other.
-pub(crate) const READ_AHEAD: usize = 3;
 /// How often a read, or each statement of a batch, may be parked for a miss.
 const PARKS_MAX: usize = 16;
 const CROWD: usize = 64;
@@ -93,7 +91,8 @@ impl Prefetches {
     pub(crate) fn read_step<T>(
         &mut self,
         store: &dyn Store,
-        (position, rows): (&[u8], usize),
+        position: &[u8],
+        rows: usize,
         now: Instant,
         read: impl FnOnce(&dyn Store) -> Result<T, StoreError>,
     ) -> Result<Option<T>, StoreError> {

@@ -4,7 +4,12 @@ use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::time::Duration;
 
-use waybill_protocol::{Instant, LinkId, RouterId, Timestamp};
+use waybill_protocol::{InDoubt, Instant, LinkId, NodeMessage, RouterId, Timestamp};
+
+use crate::env::Env;
+use crate::log::Log;
+use crate::schedule::Scheduler;
+use crate::txn::Transactions;
 
 #[derive(Default)]
 pub(crate) struct Routers {
@@ -69,5 +74,32 @@ impl Routers {
             .filter(|(_, link)| link.router == router)
             .max_by_key(|(_, link)| link.heard)
             .map(|(&id, _)| id)
+    }
+}
+const TRANSACTIONS_PER_MESSAGE: usize = 1000;
+
+impl Scheduler {
+    pub(crate) fn query_open(&self, env: &Env, log: &mut Log, txns: &mut Transactions) {
+        let by_router = txns.take_due_queries(env, self);
+        for (router, attempts) in by_router {
+            if let Some(link) = self.routers.link_to(router) {
+                for attempts in attempts.chunks(TRANSACTIONS_PER_MESSAGE) {
+                    log.notify(link, NodeMessage::StillOpen(attempts.to_vec()));
+                }
+            }
+        }
+    }
+
+    pub(crate) fn report_doubts(&mut self, env: &mut Env, log: &mut Log, txns: &mut Transactions) {
+        let alive = self.routers.alive();
+        if alive.is_empty() {
+            return;
+        }
+        let participant_lists = txns.take_doubts(env, &alive);
+        for participant_lists in participant_lists.chunks(TRANSACTIONS_PER_MESSAGE) {
+            if let Some(link) = self.routers.next_link() {
+                log.notify(link, NodeMessage::InDoubt(InDoubt { participant_lists: participant_lists.to_vec() }));
+            }
+        }
     }
 }

@@ -6,22 +6,24 @@ use std::time::Duration;
 
 use waybill_protocol::{Failure, GlobalRequest, Request, Write, WriteScope};
 
-use crate::shard::Shard;
+use crate::env::Env;
+use crate::log::Log;
+use crate::schedule::Scheduler;
 
 /// Requests that are parked, or have their replies held.
 const REQUESTS_MAX: usize = 100_000;
 /// How far the thread or the disk may be behind. A burst stays well within this, and is only queued.
 const LATENESS_MAX: Duration = Duration::from_secs(1);
 
-impl Shard {
+impl Scheduler {
     /// Routers do not wait for a group whose claim replicas they can do without, so nothing else would hold their claims back.
-    pub(crate) fn is_short_of_room(&self) -> bool {
-        self.disk_full
-            || self.waiting.len() + self.outbox.held() >= REQUESTS_MAX
-            || self.overlay.bytes() >= self.config.overlay_bytes_max
+    pub(crate) fn is_short_of_room(&self, env: &Env, log: &Log) -> bool {
+        env.disk_full()
+            || self.waiting.len() + log.held_replies() >= REQUESTS_MAX
+            || log.pending_bytes() >= env.config().overlay_bytes_max
     }
 
-    pub(crate) fn reason_to_shed(&self, request: &Request) -> Option<Failure> {
+    pub(crate) fn reason_to_shed(&self, env: &Env, log: &Log, request: &Request) -> Option<Failure> {
         let (is_new, is_write) = match request {
             Request::Read(read) => (read.resume.is_none() && read.transaction.is_none_or(|it| it.sequence == 0), false),
             Request::Write(write) => match write.scope {
@@ -34,12 +36,12 @@ impl Shard {
         let overlay_bytes_max = match request {
             // Transactions are spared, since they may hold locks.
             Request::Write(Write { collection, scope: WriteScope::Alone { .. }, .. }) => {
-                self.headroom.bytes_max(collection.id, self.now.instant)
+                log.headroom().bytes_max(collection.id, env.now().instant)
             }
-            _ => self.config.overlay_bytes_max,
+            _ => env.config().overlay_bytes_max,
         };
-        if self.waiting.len() + self.outbox.held() >= REQUESTS_MAX
-            || is_write && self.overlay.bytes() >= overlay_bytes_max
+        if self.waiting.len() + log.held_replies() >= REQUESTS_MAX
+            || is_write && log.pending_bytes() >= overlay_bytes_max
         {
             return Some(Failure::Overloaded);
         }
@@ -47,7 +49,7 @@ impl Shard {
         let is_late = [self.waiting.backlog_due(), self.prefetches.backlog_began()]
             .into_iter()
             .flatten()
-            .any(|due| due + LATENESS_MAX <= self.now.instant);
+            .any(|due| due + LATENESS_MAX <= env.now().instant);
         (is_new && is_late).then_some(Failure::Congested)
     }
 }

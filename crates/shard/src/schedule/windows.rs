@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashMap;
 use waybill_protocol::{Instant, LARGE_MESSAGE_BYTES, LinkId, RequestId};
 
-use crate::schedule::waiting::Ticket;
+use crate::base::wait::{Need, Ticket};
 
 /// Enough to keep a link busy while the next page is read and confirmed.
 const BUSY_BYTES: usize = 16 << 20;
@@ -21,13 +21,6 @@ const FULL_BYTES: usize = 64 << 20;
 const COUNTED_BYTES_MIN: usize = 16 << 10;
 /// Of one read.
 const DROPPED_PAGES_MAX: u8 = 2;
-
-/// What a request needs room for.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Need {
-    LargePage,
-    Run,
-}
 
 /// Only of the links that owe something, or are waited for.
 #[derive(Default)]

@@ -1,214 +1,324 @@
-//! Installing a collection's definition.
+//! Installing a collection's definition, and telling of it.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use waybill_document::KeyPattern;
+use waybill_document::{Code, KeyPattern};
 use waybill_protocol::{
-    AbortReason, Collection, CollectionId, CollectionRef, EntryCopy, Install, NameHash, Occupancy, Placement, Probe,
-    Rule, Survivors, Timestamp,
+    AbortReason, Collection, CollectionId, CollectionRef, DefinitionRequest, EntryCopy, Failure, Footprint, IndexId,
+    Install, NameHash, Occupancy, Placement, Probe, Reply, Rule, Survivors, Timestamp, request,
 };
-use waybill_storage::{Mutation, Store, StoreError, Table};
+use waybill_storage::{Store, StoreError};
 
+use crate::base::halt::{Result, fail};
+use crate::base::keys::{self, collection_prefix, prefix_end};
+use crate::base::wait::{Progress, Wait};
+use crate::data::Data;
 use crate::data::collections::{Build, CollectionState, IndexState};
 use crate::data::documents::DocumentScan;
-use crate::data::global::index_shard;
-use crate::env::halt::Result;
-use crate::log::keys::{self, collection_prefix, index_prefix, prefix_end};
-use crate::shard::Shard;
+use crate::env::Env;
+use crate::jobs::Jobs;
+use crate::jobs::index_build::BUILD_PAUSE;
+use crate::log::Log;
+use crate::log::safety::Safety;
+use crate::migration::Migrations;
 use crate::txn::replaced::admits_more_matches;
+use crate::txn::{Transactions, Waiters};
 
 /// A collection with more deleted documents than this awaiting removal is not searched further, and counts as in use.
 const DELETED_EXAMINED_MAX: usize = 100_000;
 /// Bounds one request. Any more wait for the next.
 const DROPS_AT_ONCE_MAX: usize = 1000;
 
-impl Shard {
-    pub(crate) fn install(&mut self, store: &dyn Store, install: &Install) -> Result<Placement> {
-        let placement = self.install_definition(store, install)?;
-        let id = install.collection.id;
-        if let Some(copy) = install.copy.as_ref().filter(|_| self.collections.live(id).is_some()) {
-            let kept = self.overlay.view(store).record::<EntryCopy>(&keys::copy(id))?;
-            let rank = |copy: &EntryCopy| (copy.version, copy.revision, copy.restored_batches, copy.known_in);
-            if kept.is_none_or(|kept| rank(&kept) < rank(copy)) {
-                self.overlay.put_record(keys::copy(id), copy);
-            }
+pub(super) fn serve_definition(
+    env: &mut Env,
+    log: &mut Log,
+    data: &mut Data,
+    txns: &mut Transactions,
+    waiters: &mut impl Waiters,
+    migrations: &mut Migrations,
+    jobs: &mut Jobs,
+    store: &dyn Store,
+    request: &DefinitionRequest,
+    progress: &mut Progress,
+) -> Result<(Reply, Safety)> {
+    Ok(match request {
+        DefinitionRequest::Install(request) => (
+            Reply::Placement(install(env, log, data, txns, waiters, migrations, jobs, store, request)?),
+            Safety::Logged,
+        ),
+        DefinitionRequest::FetchCopy(request::FetchCopy { name, known }) => {
+            (Reply::Copy(fetch_copy(log, data, store, *name, *known)?), Safety::Logged)
         }
-        Ok(placement)
-    }
+        DefinitionRequest::Probe(request) => (
+            Reply::Occupancy(probe(env, log, data, txns, waiters, migrations, jobs, store, request)?, env.term()),
+            Safety::Fresh,
+        ),
+        DefinitionRequest::DropAllBut(request::DropAllBut(survivors)) => {
+            drop_all_but(env, log, data, txns, waiters, migrations, jobs, survivors)?;
+            (Reply::Done, Safety::Logged)
+        }
+        DefinitionRequest::LastCollection(_) => (Reply::LastCollection(data.collections().last_id()), Safety::Fresh),
+        DefinitionRequest::Measure(request::Measure(id)) => {
+            (Reply::Footprint(data.measure(env, log, store, *id)?), Safety::Fresh)
+        }
+        DefinitionRequest::TallyNow(request::TallyNow(collection)) => {
+            let id = data.collections().routed(log, *collection)?.id();
+            data.keep_growth(env, log);
+            txns.await_whole_commits(env, id, *progress.arrival_time.get_or_insert(log.clock()))?;
+            (Reply::Footprint(data.measure(env, log, store, id)?), Safety::Fresh)
+        }
+        DefinitionRequest::TallyAt(request::TallyAt { collection, time }) => {
+            let id = data.collections().routed(log, *collection)?.id();
+            log.read_at(env, *time);
+            txns.await_whole_commits(env, id, *time)?;
+            let footprint = Footprint { tally: data.tally_at(env, id, *time)?, ..data.measure(env, log, store, id)? };
+            (Reply::Footprint(footprint), Safety::Fresh)
+        }
+        DefinitionRequest::AwaitIndex(request::AwaitIndex { collection, index }) => {
+            await_index(env, data, *collection, *index)?;
+            (Reply::Done, Safety::Logged)
+        }
+    })
+}
 
-    /// A group that has given a collection away may not have heard of its drop, so several can have one name.
-    /// So can one that the catalog has forgotten, whose revision may be the highest.
-    pub(crate) fn fetch_copy(
-        &self,
-        store: &dyn Store,
-        name: NameHash,
-        known: Option<CollectionRef>,
-    ) -> Result<Option<EntryCopy>> {
-        let mut copies = Vec::<EntryCopy>::new();
-        for held in self.collections.all_live().filter(|held| held.name == name) {
-            if known.is_some_and(|known| known.id == held.id() && known.version >= held.definition.version) {
-                continue;
-            }
-            copies.extend(self.overlay.view(store).record(&keys::copy(held.id()))?);
+fn install(
+    env: &Env,
+    log: &mut Log,
+    data: &mut Data,
+    txns: &mut Transactions,
+    waiters: &mut impl Waiters,
+    migrations: &mut Migrations,
+    jobs: &mut Jobs,
+    store: &dyn Store,
+    install: &Install,
+) -> Result<Placement> {
+    let placement = install_definition(env, log, data, txns, waiters, migrations, jobs, store, install)?;
+    let id = install.collection.id;
+    if let Some(copy) = install.copy.as_ref().filter(|_| data.collections().live(id).is_some()) {
+        let kept = log.view(store).record::<EntryCopy>(&keys::copy(id))?;
+        let rank = |copy: &EntryCopy| (copy.version, copy.revision, copy.restored_batches, copy.known_in);
+        if kept.is_none_or(|kept| rank(&kept) < rank(copy)) {
+            log.put_record(keys::copy(id), copy);
         }
-        let term = copies.iter().map(|copy| copy.known_in).max().unwrap_or_default();
-        Ok(copies.into_iter().filter(|copy| !term.was_vouched_since(copy.known_in)).max_by_key(|copy| copy.revision))
     }
+    Ok(placement)
+}
 
-    fn install_definition(&mut self, store: &dyn Store, install: &Install) -> Result<Placement> {
-        let id = install.collection.id;
-        self.timeline.observe(install.floor);
-        if self.collections.known(id).is_none() && !install.collection.dropped {
-            // Nor may a successor date the first write beneath a snapshot that found no such collection.
-            self.timeline.cover(&mut self.overlay, self.now, install.floor);
+/// A group that has given a collection away may not have heard of its drop, so several can have one name.
+/// So can one that the catalog has forgotten, whose revision may be the highest.
+fn fetch_copy(
+    log: &Log,
+    data: &Data,
+    store: &dyn Store,
+    name: NameHash,
+    known: Option<CollectionRef>,
+) -> Result<Option<EntryCopy>> {
+    let mut copies = Vec::<EntryCopy>::new();
+    for held in data.collections().all_live().filter(|held| held.name == name) {
+        if known.is_some_and(|known| known.id == held.id() && known.version >= held.definition.version) {
+            continue;
         }
-        if self.collections.was_dropped(id) {
-            return Ok(self.placement(Collection { dropped: true, ..install.collection.clone() }));
-        }
-        if let Some(held) = self.collections.known(id)
+        copies.extend(log.view(store).record(&keys::copy(held.id()))?);
+    }
+    let term = copies.iter().map(|copy| copy.known_in).max().unwrap_or_default();
+    Ok(copies.into_iter().filter(|copy| !term.was_vouched_since(copy.known_in)).max_by_key(|copy| copy.revision))
+}
+
+fn install_definition(
+    env: &Env,
+    log: &mut Log,
+    data: &mut Data,
+    txns: &mut Transactions,
+    waiters: &mut impl Waiters,
+    migrations: &mut Migrations,
+    jobs: &mut Jobs,
+    store: &dyn Store,
+    install: &Install,
+) -> Result<Placement> {
+    let id = install.collection.id;
+    log.observe(install.floor);
+    if data.collections().known(id).is_none() && !install.collection.dropped {
+        // Nor may a successor date the first write beneath a snapshot that found no such collection.
+        log.cover(env, install.floor);
+    }
+    if data.collections().was_dropped(id) {
+        return Ok(placement(log, Collection { dropped: true, ..install.collection.clone() }));
+    }
+    if let Some(held) = data.collections().known(id)
             && held.definition.version >= install.collection.version
             // A donor may be a version ahead of the entry that was dropped.
             && !install.collection.dropped
-        {
-            return Ok(self.placement(held.definition.clone()));
-        }
-        let is_renamed = |held: &Arc<CollectionState>| held.definition.namespace != install.collection.namespace;
-        if install.collection.dropped || self.collections.known(id).is_some_and(is_renamed) {
-            self.await_pins(id)?;
-            self.await_leases(id)?;
-            self.end_locks_in(id);
-        }
-        let collection = match &install.unless_empty {
-            None => install.collection.clone(),
-            Some(fallback) if !self.is_empty(store, id)? => fallback.clone(),
-            Some(_) => {
-                self.await_pins(id)?;
-                Collection { placed_at: self.tick(), ..install.collection.clone() }
-            }
-        };
-        if self.collections.known(id).is_some_and(|held| admits_more_matches(held, &collection)) {
-            self.await_leases(id)?;
-            self.end_locks_in(id);
-        }
-        self.redefine(collection.clone())?;
-        Ok(self.placement(collection))
+    {
+        return Ok(placement(log, held.definition.clone()));
     }
-
-    pub(crate) fn probe(&mut self, store: &dyn Store, probe: &Probe) -> Result<Occupancy> {
-        let CollectionRef { id, version } = probe.collection;
-        self.timeline.read_at(&mut self.overlay, self.now, probe.time);
-        if self.collections.live(id).is_some_and(|held| held.definition.is_suspended()) {
-            self.await_whole_commits(id, Timestamp::MAX)?;
-        }
-        let is_redefined = self.collections.live(id).is_some_and(|held| held.definition.version > version);
-        if !is_redefined && self.is_written_only_after(id, probe.time) {
-            return Ok(Occupancy::UsedLater);
-        } else if is_redefined || self.has_been_written(id) {
-            return Ok(Occupancy::Used);
-        }
-        self.await_whole_commits(id, Timestamp::MAX)?;
-        if self.collections.was_dropped(id) {
-            return Ok(Occupancy::Dropped);
-        } else if self.moves.closed {
-            return Ok(Occupancy::Closed);
-        } else if !probe.evicts {
-            return Ok(Occupancy::Unused);
-        }
-        let collection = Collection { version: version + 1, dropped: true, ..Collection::blank(id) };
-        self.install(store, &Install { floor: probe.time, ..Install::of(collection) })?;
-        Ok(Occupancy::Dropped)
+    let is_renamed = |held: &Arc<CollectionState>| held.definition.namespace != install.collection.namespace;
+    if install.collection.dropped || data.collections().known(id).is_some_and(is_renamed) {
+        txns.await_pins(env, id)?;
+        txns.await_leases(env, log, id)?;
+        txns.end_locks_in(env, log, waiters, id);
     }
-
-    /// A group that had given all its ranges away was not told of the drop, and still has the definition.
-    pub(crate) fn drop_all_but(&mut self, survivors: &Survivors) -> Result<()> {
-        let gone = self.collections.all_live().filter(|held| survivors.rules_out(held.id())).take(DROPS_AT_ONCE_MAX);
-        for definition in gone.map(|held| held.definition.clone()).collect::<Vec<_>>() {
-            self.redefine(Collection { dropped: true, ..definition })?;
+    let collection = match &install.unless_empty {
+        None => install.collection.clone(),
+        Some(fallback) if !is_empty(log, txns, store, id)? => fallback.clone(),
+        Some(_) => {
+            txns.await_pins(env, id)?;
+            Collection { placed_at: log.tick(env), ..install.collection.clone() }
         }
-        self.collections.condense_dropped(&mut self.overlay, survivors);
-        Ok(())
+    };
+    if data.collections().known(id).is_some_and(|held| admits_more_matches(held, &collection)) {
+        txns.await_leases(env, log, id)?;
+        txns.end_locks_in(env, log, waiters, id);
     }
+    redefine(env, log, data, txns, waiters, migrations, jobs, collection.clone())?;
+    Ok(placement(log, collection))
+}
 
-    pub(crate) fn placement(&self, collection: Collection) -> Placement {
-        Placement { collection, sessions_complete_from: self.marks.sessions_complete_from }
+fn probe(
+    env: &mut Env,
+    log: &mut Log,
+    data: &mut Data,
+    txns: &mut Transactions,
+    waiters: &mut impl Waiters,
+    migrations: &mut Migrations,
+    jobs: &mut Jobs,
+    store: &dyn Store,
+    probe: &Probe,
+) -> Result<Occupancy> {
+    let CollectionRef { id, version } = probe.collection;
+    log.read_at(env, probe.time);
+    if data.collections().live(id).is_some_and(|held| held.definition.is_suspended()) {
+        txns.await_whole_commits(env, id, Timestamp::MAX)?;
     }
-
-    pub(crate) fn redefine(&mut self, mut definition: Collection) -> Result<()> {
-        let id = definition.id;
-        self.timeline.observe(definition.placed_at);
-        if definition.dropped {
-            definition.indexes.clear();
-            definition.global_indexes.clear();
-        }
-        let held = self.collections.known(id).cloned();
-        let held_index = |index| held.as_ref().and_then(|held| held.index(index));
-        let held_global = |generation| held.as_ref().and_then(|held| held.global_index(generation));
-        let gains_index = definition.indexes.iter().any(|index| held_index(index.id).is_none())
-            || Rule::AbortForNewGeneration.holds()
-                && definition.global_indexes.iter().any(|global| held_global(global.generation).is_none());
-        let build = match held {
-            Some(_) => Build::Running {
-                since: self.tick(),
-                next: Bytes::copy_from_slice(&collection_prefix(id)),
-                takeovers: 0,
-            },
-            None => Build::Ready(Timestamp::ZERO),
-        };
-        let unbuilt = IndexState { multikey: false, build };
-        let states = definition.indexes.iter().map(|index| held_index(index.id).map_or(&unbuilt, |held| &held.state));
-        let states = states.cloned().collect();
-        let mut state = CollectionState::new(definition, states, &self.collections.filters)?;
-        self.end_moves(&state);
-        state.orphan_ranges = self.collections.known(id).map(|held| held.orphan_ranges.clone()).unwrap_or_default();
-
-        let is_altered = held.as_ref().is_some_and(|held| {
-            held.definition.namespace != state.definition.namespace
-                || held.definition.options != state.definition.options
-                || held.required_key().map(KeyPattern::as_document) != state.required_key().map(KeyPattern::as_document)
-        });
-        if state.definition.dropped || gains_index || is_altered {
-            // Their edits were planned against the old name, validator, shard key and indexes.
-            for attempt in self.open.writing_to(id) {
-                self.abort_open(attempt, AbortReason::CollectionAltered);
-            }
-        }
-        if state.definition.dropped {
-            self.index_uses.forget(id);
-            let time = self.tick();
-            self.timeline.note_write(time);
-            self.collections.lingering.insert(&mut self.overlay, id, time);
-        }
-        for index in held.iter().flat_map(|held| &held.indexes).filter(|index| state.index(index.id).is_none()) {
-            let start = index_prefix(id, index.id);
-            self.overlay.log(Mutation::DeleteRange { table: Table::Indexes, start: &start, end: &prefix_end(&start) });
-        }
-        for global in held.iter().flat_map(|held| &held.definition.global_indexes) {
-            if state.global_index_stored_as(global.stored_as).is_none() {
-                index_shard::remove(&mut self.overlay, id, global.stored_as);
-            }
-        }
-        self.collections.save(&mut self.overlay, state);
-        self.overlay.count_operation();
-        let builds = self.collections.unbuilt_indexes().filter(|(collection, _)| *collection == id);
-        builds.for_each(|build| self.builds.insert(build));
-        Ok(())
+    let is_redefined = data.collections().live(id).is_some_and(|held| held.definition.version > version);
+    if !is_redefined && data.is_written_only_after(id, probe.time) {
+        return Ok(Occupancy::UsedLater);
+    } else if is_redefined || data.has_been_written(id) {
+        return Ok(Occupancy::Used);
     }
+    txns.await_whole_commits(env, id, Timestamp::MAX)?;
+    if data.collections().was_dropped(id) {
+        return Ok(Occupancy::Dropped);
+    } else if data.closed() {
+        return Ok(Occupancy::Closed);
+    } else if !probe.evicts {
+        return Ok(Occupancy::Unused);
+    }
+    let collection = Collection { version: version + 1, dropped: true, ..Collection::blank(id) };
+    install(
+        env,
+        log,
+        data,
+        txns,
+        waiters,
+        migrations,
+        jobs,
+        store,
+        &Install { floor: probe.time, ..Install::of(collection) },
+    )?;
+    Ok(Occupancy::Dropped)
+}
 
-    fn is_empty(&self, store: &dyn Store, id: CollectionId) -> Result<bool, StoreError> {
-        if !self.open.writing_to(id).is_empty() || self.prepared.edits_in(id).next().is_some() {
-            return Ok(false);
+/// A group that had given all its ranges away was not told of the drop, and still has the definition.
+fn drop_all_but(
+    env: &Env,
+    log: &mut Log,
+    data: &mut Data,
+    txns: &mut Transactions,
+    waiters: &mut impl Waiters,
+    migrations: &mut Migrations,
+    jobs: &mut Jobs,
+    survivors: &Survivors,
+) -> Result<()> {
+    let gone = data.collections().all_live().filter(|held| survivors.rules_out(held.id())).take(DROPS_AT_ONCE_MAX);
+    for definition in gone.map(|held| held.definition.clone()).collect::<Vec<_>>() {
+        redefine(env, log, data, txns, waiters, migrations, jobs, Collection { dropped: true, ..definition })?;
+    }
+    data.condense_dropped(log, survivors);
+    Ok(())
+}
+
+pub(super) fn placement(log: &Log, collection: Collection) -> Placement {
+    Placement { collection, sessions_complete_from: log.marks().sessions_complete_from }
+}
+
+pub(super) fn redefine(
+    env: &Env,
+    log: &mut Log,
+    data: &mut Data,
+    txns: &mut Transactions,
+    waiters: &mut impl Waiters,
+    migrations: &mut Migrations,
+    jobs: &mut Jobs,
+    mut definition: Collection,
+) -> Result<()> {
+    let id = definition.id;
+    log.observe(definition.placed_at);
+    if definition.dropped {
+        definition.indexes.clear();
+        definition.global_indexes.clear();
+    }
+    let held = data.collections().known(id).cloned();
+    let held_index = |index| held.as_ref().and_then(|held| held.index(index));
+    let held_global = |generation| held.as_ref().and_then(|held| held.global_index(generation));
+    let gains_index = definition.indexes.iter().any(|index| held_index(index.id).is_none())
+        || Rule::AbortForNewGeneration.holds()
+            && definition.global_indexes.iter().any(|global| held_global(global.generation).is_none());
+    let build = match held {
+        Some(_) => {
+            Build::Running { since: log.tick(env), next: Bytes::copy_from_slice(&collection_prefix(id)), takeovers: 0 }
         }
-        let prefix = collection_prefix(id);
-        let mut scan =
-            DocumentScan::new(self.overlay.view(store), prefix.to_vec(), prefix_end(&prefix), false, Timestamp::MAX);
-        for _ in 0..DELETED_EXAMINED_MAX {
-            match scan.next()? {
-                None => return Ok(true),
-                Some((_, version)) if version.body.is_some() => break,
-                Some(_) => {}
-            }
+        None => Build::Ready(Timestamp::ZERO),
+    };
+    let unbuilt = IndexState { multikey: false, build };
+    let states = definition.indexes.iter().map(|index| held_index(index.id).map_or(&unbuilt, |held| &held.state));
+    let states = states.cloned().collect();
+    let mut state = CollectionState::new(definition, states, &data.collections().filters)?;
+    migrations.end_moves(log, &state);
+    data.settle_orphan_ranges(env, log, &state);
+    state.orphan_ranges = data.collections().known(id).map(|held| held.orphan_ranges.clone()).unwrap_or_default();
+
+    let is_altered = held.as_ref().is_some_and(|held| {
+        held.definition.namespace != state.definition.namespace
+            || held.definition.options != state.definition.options
+            || held.required_key().map(KeyPattern::as_document) != state.required_key().map(KeyPattern::as_document)
+    });
+    if state.definition.dropped || gains_index || is_altered {
+        // Their edits were planned against the old name, validator, shard key and indexes.
+        for attempt in txns.open().writing_to(id) {
+            txns.abort_open(env, log, waiters, attempt, AbortReason::CollectionAltered);
         }
-        Ok(false)
+    }
+    data.replace_collection(env, log, state);
+    jobs.begin_builds(data, id);
+    Ok(())
+}
+
+fn is_empty(log: &Log, txns: &Transactions, store: &dyn Store, id: CollectionId) -> Result<bool, StoreError> {
+    if !txns.open().writing_to(id).is_empty() || txns.prepared().edits_in(id).next().is_some() {
+        return Ok(false);
+    }
+    let prefix = collection_prefix(id);
+    let mut scan = DocumentScan::new(log.view(store), prefix.to_vec(), prefix_end(&prefix), false, Timestamp::MAX);
+    for _ in 0..DELETED_EXAMINED_MAX {
+        match scan.next()? {
+            None => return Ok(true),
+            Some((_, version)) if version.body.is_some() => break,
+            Some(_) => {}
+        }
+    }
+    Ok(false)
+}
+
+fn await_index(env: &Env, data: &Data, collection: CollectionId, index: IndexId) -> Result<()> {
+    let held = data.collections().known(collection);
+    if held.is_none() && !data.collections().was_dropped(collection) {
+        return Err(Failure::UnknownCollection.into());
+    }
+    match held.and_then(|held| held.index(index)).map(|index| &index.state.build) {
+        Some(Build::Ready(_)) => Ok(()),
+        Some(Build::Running { .. }) => Err(Wait::Until(env.now().instant + BUILD_PAUSE).into()),
+        Some(Build::Failed(error)) => Err(error.clone().into()),
+        None => Err(fail(Code::IndexNotFound, "the index was dropped before it was built")),
     }
 }

@@ -1,11 +1,19 @@
-//! The handlers of requests.
+//! The handlers of requests, starting at `dispatch`. They have no state.
+//!
+//! Each is a function that borrows the parts that it needs, in their order, so its signature says what it may change. One
+//! that takes `Waiters` or `Observer` only reports to the scheduler or the migrations. It returns its reply with a `Safety`.
 
-pub(crate) mod define;
-pub(crate) mod describe;
-pub(crate) mod read;
-pub(crate) mod read_locks;
-pub(crate) mod reserve;
-pub(crate) mod statement;
-pub(crate) mod status;
-pub(crate) mod successor;
+mod cluster;
+mod define;
+pub(crate) mod dispatch;
+mod explain;
+pub(crate) mod hot;
+mod insert;
+mod locking_read;
+mod read;
+mod sessions;
+mod share;
+mod statement;
+mod transfer;
+mod voting;
 pub(crate) mod write;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use waybill_protocol::Instant;
 
-use crate::log::keys::DocumentKey;
+use crate::base::keys::DocumentKey;
 
 const MEMORY: Duration = Duration::from_secs(3);
 const DOCUMENTS_MAX: usize = 10_000;

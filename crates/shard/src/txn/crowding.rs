@@ -10,23 +10,25 @@ use std::time::Duration;
 
 use waybill_protocol::{AbortReason, Attempt, Instant};
 
-use crate::env::effort::KEYS_PER_ROW;
-use crate::shard::Shard;
+use crate::env::Env;
+use crate::env::budget::KEYS_PER_ROW;
+use crate::log::Log;
 use crate::txn::open::OpenTransactions;
+use crate::txn::{Transactions, Waiters};
 
 const ORDINARY_BYTES_MAX: usize = 128 << 10;
 /// One whose client has been quiet for this long goes first, so that those left open cannot keep new ones out.
 const IDLE: Duration = Duration::from_secs(1);
 
-impl Shard {
+impl Transactions {
     /// Not while a request runs, which may be about to wait for one of their locks.
-    pub(crate) fn make_room_among_open(&mut self) {
-        let bytes_max = self.config.open_bytes_max;
+    pub(crate) fn make_room_among_open(&mut self, env: &mut Env, log: &Log, waiters: &mut impl Waiters) {
+        let bytes_max = env.config().open_bytes_max;
         if self.open.bytes() > bytes_max {
-            self.effort += self.open.len() / KEYS_PER_ROW;
+            env.charge(self.open.len() / KEYS_PER_ROW);
             // More than is needed, so that they are not all looked at again for the next request.
-            for attempt in victims(&self.open, bytes_max - bytes_max / 16, self.now.instant) {
-                self.abort_open(attempt, AbortReason::CrowdedOut);
+            for attempt in victims(&self.open, bytes_max - bytes_max / 16, env.now().instant) {
+                self.abort_open(env, log, waiters, attempt, AbortReason::CrowdedOut);
             }
         }
     }

@@ -17,29 +17,29 @@
 //! lately happened several times. A quiet document never pays for it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{ControlFlow, RangeFrom};
-use std::sync::Arc;
+use std::ops::RangeFrom;
 
 use waybill_document::{Code, Error, Filter, KeyPattern, check_stored, field, trusted};
-use waybill_protocol::{Attempt, Change, CollectionId, Document, Instant, Rule, Target, Timestamp};
+use waybill_protocol::{Attempt, CollectionId, Document, Rule, Timestamp};
 use waybill_storage::{Store, StoreError};
 
+use crate::base::halt::{Result, conflict, damaged, fail};
+use crate::base::keys::{self, DocumentKey};
+use crate::base::wait::{LockKey, Wait};
+use crate::data::Data;
 use crate::data::collections::CollectionState;
 use crate::data::edit::{Edit, FinishedEdit, ROW_OVERHEAD_BYTES};
 use crate::data::increment::{Increment, Roles, Terms, Totals};
-use crate::data::search::{Searched, Source};
-use crate::env::effort::rows_in;
-use crate::env::halt::{Halt, Result, damaged, fail};
-use crate::log::keys::DocumentKey;
-use crate::schedule::waiting::Wait;
-use crate::serve::statement::{Context, Executed, conflict};
-use crate::shard::Shard;
-use crate::txn::locks::{LONE_WRITE_PATIENCE, LockKey, Mode};
+use crate::data::scan::Searched;
+use crate::env::Env;
+use crate::env::budget::rows_in;
+use crate::log::Log;
+use crate::txn::Transactions;
+use crate::txn::context::Context;
+use crate::txn::locks::Mode;
 
 /// After this many, the first increment shares too. If it took the document to itself, the next would have to wait.
 const MEETINGS_OF_A_BUSY_DOCUMENT: u32 = 3;
-/// In one transaction and group. Its statements look through the list, and its decision applies them all at once.
-const SHARES_MAX: usize = 1024;
 
 const ONLY_ITS_OWN: &str = "a transaction lists only its own shares";
 
@@ -95,7 +95,7 @@ impl Pool {
     }
 
     /// Whether every increment would still match, and hold, after this edit.
-    fn tolerates(&self, edit: &Edit) -> bool {
+    pub(crate) fn tolerates(&self, edit: &Edit) -> bool {
         let (Some(before), Some(after)) = (&edit.before.body, &edit.after) else { return false };
         !Rule::SpareShares.holds()
             || self.roles.allow_change(before, after) && self.roles.all_hold(after, &self.totals, &Terms::default())
@@ -140,7 +140,7 @@ impl Escrow {
     }
 
     pub(crate) fn pools_in(&self, collection: CollectionId) -> impl Iterator<Item = (&DocumentKey, &Pool)> {
-        crate::log::keys::in_collection(&self.pools, collection)
+        keys::in_collection(&self.pools, collection)
     }
 
     /// Of an increment that is waiting for its turn.
@@ -220,12 +220,12 @@ impl Escrow {
     }
 }
 
-impl Shard {
+impl Transactions {
     /// Fails a search that met a document that its own transaction shares, whose value is not known until the others
     /// are decided. That document is not shared for a while, so the transaction will do better when it is run again.
-    pub(crate) fn check_unshared(&mut self, searched: &Searched) -> Result<()> {
+    pub(crate) fn check_unshared(&mut self, env: &Env, searched: &Searched) -> Result<()> {
         let Some(key) = &searched.own_share else { return Ok(()) };
-        self.shared_in_vain.note(key, self.now.instant);
+        self.shared_in_vain.note(key, env.now().instant);
         Err(fail(Code::WriteConflict, "Write conflict: this transaction needs a document that others are incrementing"))
     }
 
@@ -233,25 +233,145 @@ impl Shard {
         self.often_shared.count(key) >= MEETINGS_OF_A_BUSY_DOCUMENT
     }
 
-    /// Takes the statement as a share of its document, if it can be. `met` says that another was in its way.
-    pub(crate) fn try_share(
+    /// Fails unless each of the transaction's shared increments would have matched at this snapshot too.
+    pub(crate) fn check_guards_at(
         &mut self,
+        env: &mut Env,
+        log: &Log,
+        data: &mut Data,
+        store: &dyn Store,
+        attempt: Attempt,
+        snapshot: Timestamp,
+    ) -> Result<()> {
+        for key in self.open.get(attempt).into_iter().flat_map(|open| &open.writes.shares) {
+            let Share { increment, holds_at: (checked_at, since), .. } = self.escrow.share_mut(key, attempt);
+            if *checked_at == snapshot || since.contains(&snapshot) {
+                continue;
+            }
+            let body = data.version_at(log.view(store), key, snapshot, true)?.body;
+            env.charge(1 + rows_in(increment.filter.len() + body.as_ref().map_or(0, Document::len)));
+            let filter = Filter::parse(trusted(&increment.filter))?;
+            if !body.is_some_and(|body| filter.matches(trusted(&body)) == Ok(true)) {
+                return Err(conflict());
+            }
+            *checked_at = snapshot;
+        }
+        Ok(())
+    }
+
+    /// An increment is prepared only once the write that it follows has been decided, since it must commit later.
+    /// Returns false if that is taking too long: the transaction's other groups may have prepared it already.
+    pub(crate) fn await_followed(
+        &mut self,
+        env: &mut Env,
+        log: &Log,
+        data: &mut Data,
+        store: &dyn Store,
+        attempt: Attempt,
+    ) -> Result<bool> {
+        for key in self.open.get(attempt).into_iter().flat_map(|open| &open.writes.shares) {
+            let lock = LockKey::Document(key.clone());
+            if self.locks.is_follower(&lock, attempt) {
+                env.counters_mut().votes_behind_writes += 1;
+                return if self.is_stuck(env, &lock) { Ok(false) } else { Err(Wait::ToRead(lock).into()) };
+            }
+            let body = data.latest(log.view(store), key)?.body;
+            self.escrow.pools.get_mut(key).into_iter().zip(body).for_each(|(pool, body)| pool.body = body);
+        }
+        Ok(true)
+    }
+
+    fn rank_of(&self, attempt: Attempt) -> Timestamp {
+        self.open.get(attempt).map_or(Timestamp::MAX, |open| open.rank)
+    }
+
+    /// Whether these documents can be held as they were at `snapshot`. A prepare never queues for an open transaction, so it is now or never.
+    pub(crate) fn may_pin(
+        &self,
+        log: &Log,
+        data: &mut Data,
+        store: &dyn Store,
+        attempt: Attempt,
+        pins: &[DocumentKey],
+        snapshot: Timestamp,
+    ) -> Result<bool, StoreError> {
+        for key in pins.iter().filter(|_| Rule::PinReads.holds()) {
+            let lock = LockKey::Document(key.clone());
+            if data.collections().known(key.collection()).is_some_and(|held| !held.can_pin(key)) {
+                return Ok(false);
+            }
+            // Taking an exclusive lock showed the document unchanged.
+            if self.locks.mode_held_by(&lock, attempt) == Some(Mode::Exclusive) {
+                continue;
+            }
+            let changed_at = data.latest(log.view(store), key)?.time.max(log.horizon());
+            if changed_at > snapshot
+                || !self.locks.may_share(&lock, Mode::Pin, attempt, self.rank_of(attempt).min(snapshot))
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    pub(super) fn await_turn(
+        &mut self,
+        env: &mut Env,
+        attempt: Attempt,
+        shares: &[DocumentKey],
+        time: Timestamp,
+    ) -> Result<(), Wait> {
+        for key in shares {
+            if self.escrow.share_mut(key, attempt).commits_at != Some(time) {
+                self.escrow.retime(key, attempt, |share| share.commits_at = Some(time));
+                self.locks.wake_readers(&LockKey::Turn(attempt));
+            }
+        }
+        // Waiting on the document would wake every decided transaction each time that one went.
+        match shares.iter().filter_map(|key| self.escrow.previous(key, attempt, time)).max() {
+            Some((_, previous)) => {
+                env.counters_mut().increments_out_of_turn += 1;
+                Err(Wait::ToRead(LockKey::Turn(previous)))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Runs an increment whose turn has come. Returns nothing if its collection's documents are gone.
+    pub(super) fn redeem(
+        &mut self,
+        env: &Env,
+        log: &Log,
+        data: &mut Data,
+        store: &dyn Store,
+        key: DocumentKey,
+        attempt: Attempt,
+        time: Timestamp,
+    ) -> Result<Option<FinishedEdit>, StoreError> {
+        let increment = self.escrow.withdraw(&key, attempt);
+        let Some(increment) = increment.filter(|_| data.collections().has_documents(key.collection())) else {
+            return Ok(None);
+        };
+        let before = data.latest(log.view(store), &key)?;
+        let after = before.body.as_ref().and_then(|body| increment.apply(body).ok());
+        assert!(after.is_some(), "an increment that was admitted does not apply to {key:?}");
+        // Two groups can give out the same time. A whole version sorts before a delta, and so replaces it.
+        let deltas_max = if before.time == time { 0 } else { env.config().deltas_max };
+        Ok(Some(Edit { key, before, after, entries: Vec::new(), follows_deletion: false }.finish(deltas_max)))
+    }
+
+    /// Admits an increment to the document that its filter has matched, if it can be. `met` says that another was in its way.
+    pub(crate) fn share(
+        &mut self,
+        env: &mut Env,
+        log: &Log,
+        data: &mut Data,
         context: Context<'_>,
         attempt: Attempt,
-        change: &Change,
+        (key, filter, increment): (DocumentKey, &Filter, Increment),
         rank: Timestamp,
         met: bool,
     ) -> Result<bool> {
-        let Change::Update { target, update, image: None, .. } = change else { return Ok(false) };
-        let increment = Increment { filter: target.query.filter.clone(), update: update.clone() };
-        if self.escrow.stuck || target.query.sort.is_some() || increment.terms(&mut Roles::default()).is_none() {
-            return Ok(false);
-        }
-        let is_full = self.open.get(attempt).is_some_and(|open| open.writes.shares.len() >= SHARES_MAX);
-        if is_full || context.collection.has_moved_under(change, context.snapshot) {
-            return Ok(false);
-        }
-        let Some((key, filter)) = self.latest_match(context, target)? else { return Ok(false) };
         let lock = LockKey::Document(key.clone());
         if context.has_read(&key)
             || self.shared_in_vain.contains(&key)
@@ -259,18 +379,18 @@ impl Shard {
         {
             return Ok(false);
         }
-        let latest = self.documents.latest(self.overlay.view(context.store), &key)?;
+        let latest = data.latest(log.view(context.store), &key)?;
         let (Some(body), holds_at) = (latest.body, (context.snapshot, latest.time..)) else { return Ok(false) };
         // Behind a prepared write, it must hold whether or not that commits.
         let followed_body = match self.prepared.prepared_body(&key) {
-            _ if self.locks.is_held_alone(&lock) && self.is_stuck(&lock) => return Ok(false),
+            _ if self.locks.is_held_alone(&lock) && self.is_stuck(env, &lock) => return Ok(false),
             Some(_) if !Rule::FollowEitherOutcome.holds() => None,
             Some(body) if filter.matches(trusted(body)) == Ok(true) && increment.apply(body).is_ok() => Some(body),
             None if self.prepared.edit_of(&key).is_none() => None,
             _ => return Ok(false),
         };
         // Even a transaction that goes on to abort must be told only what was true at its snapshot.
-        let at_snapshot = self.documents.at(self.overlay.view(context.store), &key, context.snapshot, true)?.body;
+        let at_snapshot = data.version_at(log.view(context.store), &key, context.snapshot, true)?.body;
         if !at_snapshot.is_some_and(|body| filter.matches(trusted(&body)) == Ok(true)) {
             return Ok(false);
         }
@@ -292,7 +412,7 @@ impl Shard {
         }
 
         if met {
-            self.often_shared.note(&key, self.now.instant);
+            self.often_shared.note(&key, env.now().instant);
         }
         let pool = self.escrow.pools.entry(key.clone()).or_default();
         if !pool.shares.is_empty() {
@@ -309,159 +429,8 @@ impl Shard {
         open.locks.push(lock);
         open.writes.shares.push(key);
         open.writes.bytes += bytes;
-        self.counters.shared_increments += 1;
+        env.counters_mut().shared_increments += 1;
         Ok(true)
-    }
-
-    /// Fails unless each of the transaction's shared increments would have matched at this snapshot too.
-    pub(crate) fn check_guards_at(&mut self, store: &dyn Store, attempt: Attempt, snapshot: Timestamp) -> Result<()> {
-        for key in self.open.get(attempt).into_iter().flat_map(|open| &open.writes.shares) {
-            let Share { increment, holds_at: (checked_at, since), .. } = self.escrow.share_mut(key, attempt);
-            if *checked_at == snapshot || since.contains(&snapshot) {
-                continue;
-            }
-            let body = self.documents.at(self.overlay.view(store), key, snapshot, true)?.body;
-            self.effort += 1 + rows_in(increment.filter.len() + body.as_ref().map_or(0, Document::len));
-            let filter = Filter::parse(trusted(&increment.filter))?;
-            if !body.is_some_and(|body| filter.matches(trusted(&body)) == Ok(true)) {
-                return Err(conflict());
-            }
-            *checked_at = snapshot;
-        }
-        Ok(())
-    }
-
-    /// An increment is prepared only once the write that it follows has been decided, since it must commit later.
-    /// Returns false if that is taking too long: the transaction's other groups may have prepared it already.
-    pub(crate) fn await_followed(&mut self, store: &dyn Store, attempt: Attempt) -> Result<bool> {
-        for key in self.open.get(attempt).into_iter().flat_map(|open| &open.writes.shares) {
-            let lock = LockKey::Document(key.clone());
-            if self.locks.is_follower(&lock, attempt) {
-                self.counters.votes_behind_writes += 1;
-                return if self.is_stuck(&lock) { Ok(false) } else { Err(Wait::ToRead(lock).into()) };
-            }
-            let body = self.documents.latest(self.overlay.view(store), key)?.body;
-            self.escrow.pools.get_mut(key).into_iter().zip(body).for_each(|(pool, body)| pool.body = body);
-        }
-        Ok(true)
-    }
-
-    /// Runs a statement outside any transaction. It takes no time, so it needs only a moment at which no transaction is
-    /// prepared on its document, and for a while it waits for one outside the queue. In the queue it would hold up everyone
-    /// behind it until the document was free.
-    pub(crate) fn execute_alone(
-        &mut self,
-        context: Context<'_>,
-        change: &Change,
-        first_blocked: &mut Option<Instant>,
-    ) -> Result<Executed> {
-        let key = match self.execute(context, change) {
-            Err(Halt::Wait(Wait::ToWrite(LockKey::Document(key)))) => key,
-            executed => return executed,
-        };
-        let (lock, pool) = (LockKey::Document(key.clone()), self.escrow.pool(&key));
-        let is_patient = self.now.instant - *first_blocked.get_or_insert(self.now.instant) < LONE_WRITE_PATIENCE;
-        if self.locks.is_prepared(&lock) || pool.is_some_and(|pool| pool.first_prepared().is_some()) {
-            return Err(if is_patient { Wait::ToRead(lock) } else { Wait::ToWrite(lock) }.into());
-        }
-        if pool.is_some() {
-            let executed = self.execute(Context { passes_shares: Some(&key), ..context }, change)?;
-            let is_harmless = |edit: &Edit| edit.key == key && self.escrow.pools[&key].tolerates(edit);
-            if executed.edit.as_ref().is_some_and(is_harmless) {
-                self.counters.writes_between_shares += 1;
-                return Ok(executed);
-            }
-        }
-        Err(Wait::ToWrite(lock).into())
-    }
-
-    fn rank_of(&self, attempt: Attempt) -> Timestamp {
-        self.open.get(attempt).map_or(Timestamp::MAX, |open| open.rank)
-    }
-
-    /// No prepared write is waited for. Any match will do, and the caller checks that nothing else holds this one.
-    fn latest_match(&mut self, context: Context<'_>, target: &Target) -> Result<Option<(DocumentKey, Arc<Filter>)>> {
-        let search = self.search_for(context.at(Timestamp::MAX), target)?;
-        if search.may_have_twins {
-            return Ok(None);
-        }
-        let source = Source {
-            view: self.overlay.view(context.store),
-            documents: &mut self.documents,
-            own: context.attempt.and_then(|attempt| self.open.get(attempt)).map(|open| &open.writes),
-            time: Timestamp::MAX,
-            rows_max: self.config.rows_per_turn,
-        };
-        let mut found = None;
-        search.run(source, None, &mut |key, _| {
-            found = Some(key);
-            Ok(ControlFlow::Break(()))
-        })?;
-        Ok(found.map(|key| (key, search.filter)))
-    }
-
-    /// Whether these documents can be held as they were at `snapshot`. A prepare never queues for an open transaction, so it is now or never.
-    pub(crate) fn may_pin(
-        &mut self,
-        store: &dyn Store,
-        attempt: Attempt,
-        pins: &[DocumentKey],
-        snapshot: Timestamp,
-    ) -> Result<bool, StoreError> {
-        for key in pins.iter().filter(|_| Rule::PinReads.holds()) {
-            let lock = LockKey::Document(key.clone());
-            if self.collections.known(key.collection()).is_some_and(|held| !held.can_pin(key)) {
-                return Ok(false);
-            }
-            // Taking an exclusive lock showed the document unchanged.
-            if self.locks.mode_held_by(&lock, attempt) == Some(Mode::Exclusive) {
-                continue;
-            }
-            let changed_at = self.documents.latest(self.overlay.view(store), key)?.time.max(self.timeline.horizon());
-            if changed_at > snapshot
-                || !self.locks.may_share(&lock, Mode::Pin, attempt, self.rank_of(attempt).min(snapshot))
-            {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
-    pub(crate) fn await_turn(&mut self, attempt: Attempt, shares: &[DocumentKey], time: Timestamp) -> Result<(), Wait> {
-        for key in shares {
-            if self.escrow.share_mut(key, attempt).commits_at != Some(time) {
-                self.escrow.retime(key, attempt, |share| share.commits_at = Some(time));
-                self.locks.wake_readers(&LockKey::Turn(attempt));
-            }
-        }
-        // Waiting on the document would wake every decided transaction each time that one went.
-        match shares.iter().filter_map(|key| self.escrow.previous(key, attempt, time)).max() {
-            Some((_, previous)) => {
-                self.counters.increments_out_of_turn += 1;
-                Err(Wait::ToRead(LockKey::Turn(previous)))
-            }
-            None => Ok(()),
-        }
-    }
-
-    /// Runs an increment whose turn has come. Returns nothing if its collection's documents are gone.
-    pub(crate) fn redeem(
-        &mut self,
-        store: &dyn Store,
-        key: DocumentKey,
-        attempt: Attempt,
-        time: Timestamp,
-    ) -> Result<Option<FinishedEdit>, StoreError> {
-        let increment = self.escrow.withdraw(&key, attempt);
-        let Some(increment) = increment.filter(|_| self.collections.has_documents(key.collection())) else {
-            return Ok(None);
-        };
-        let before = self.documents.latest(self.overlay.view(store), &key)?;
-        let after = before.body.as_ref().and_then(|body| increment.apply(body).ok());
-        assert!(after.is_some(), "an increment that was admitted does not apply to {key:?}");
-        // Two groups can give out the same time. A whole version sorts before a delta, and so replaces it.
-        let deltas_max = if before.time == time { 0 } else { self.config.deltas_max };
-        Ok(Some(Edit { key, before, after, entries: Vec::new(), follows_deletion: false }.finish(deltas_max)))
     }
 }
 

@@ -10,9 +10,11 @@ use std::collections::BTreeMap;
 
 use waybill_protocol::{Attempt, CollectionId, Instant, Rule, Timestamp};
 
-use crate::schedule::waiting::Wait;
-use crate::shard::Shard;
-use crate::txn::locks::{LockKey, documents_in};
+use crate::base::wait::{LockKey, Wait};
+use crate::env::Env;
+use crate::log::Log;
+use crate::txn::Transactions;
+use crate::txn::locks::documents_in;
 
 /// A transaction with more than this is not worth the search for contended ones.
 const LOCKS_MAX: usize = 16;
@@ -43,9 +45,9 @@ impl Leases {
     }
 }
 
-impl Shard {
+impl Transactions {
     /// For `Written::locked_until`. The transaction has just read at `snapshot`.
-    pub(crate) fn grant_lease(&mut self, attempt: Attempt, snapshot: Timestamp) -> Timestamp {
+    pub(super) fn grant_lease(&mut self, env: &Env, log: &Log, attempt: Attempt, snapshot: Timestamp) -> Timestamp {
         let Some(open) = self.open.get(attempt).filter(|open| !open.read_locks.have_lapsed()) else {
             return Timestamp::ZERO;
         };
@@ -55,16 +57,16 @@ impl Shard {
             }
             _ => true,
         };
-        if self.now.instant < self.leases.suspended_until
+        if env.now().instant < self.leases.suspended_until
             || open.locks.len() > LOCKS_MAX
             || !open.writes.shares.is_empty()
             || !open.locks.iter().all(is_quiet)
         {
             return snapshot;
         }
-        let wanted = self.timeline.clock().max(self.now.wall).after(self.config.lock_lease);
-        let until = wanted.min(self.timeline.ceiling_over(snapshot));
-        let lease = Lease { until, expires: self.now.instant + self.config.lock_lease };
+        let wanted = log.clock().max(env.now().wall).after(env.config().lock_lease);
+        let until = wanted.min(log.ceiling_over(snapshot));
+        let lease = Lease { until, expires: env.now().instant + env.config().lock_lease };
         self.open.get_mut(attempt).into_iter().for_each(|open| open.lease = Some(lease));
         until
     }
@@ -72,49 +74,55 @@ impl Shard {
     /// For a collection that is losing its name. Whatever takes the name must come after the snapshots at which
     /// transactions may still see the old documents. Raising the clock would spare the wait, but while it was ahead of the
     /// routers' clocks, their transactions would miss what other routers had just written.
-    pub(crate) fn await_leases(&mut self, collection: CollectionId) -> Result<(), Wait> {
+    pub(crate) fn await_leases(&mut self, env: &Env, log: &mut Log, collection: CollectionId) -> Result<(), Wait> {
         let open = self.open.iter().filter_map(|(_, open)| Some((open.lease?, &open.locks)));
         let all = open.chain(self.leases.lost.values().map(|(lease, locks)| (*lease, locks)));
         let leases: Vec<_> = all.filter(|(_, locks)| any_in(locks, collection)).map(|(lease, _)| lease).collect();
-        if let Some(expires) = leases.iter().map(|lease| lease.expires).max().filter(|&at| at > self.now.instant) {
-            self.leases.suspended_until = expires + self.config.lock_lease;
+        if let Some(expires) = leases.iter().map(|lease| lease.expires).max().filter(|&at| at > env.now().instant) {
+            self.leases.suspended_until = expires + env.config().lock_lease;
             return Err(Wait::Until(expires));
         }
-        leases.iter().for_each(|lease| self.timeline.observe(lease.until));
+        leases.iter().for_each(|lease| log.observe(lease.until));
         Ok(())
     }
 
     /// Whether an open transaction's locks may be given to others now.
-    pub(crate) fn end_lease_if_expired(&mut self, attempt: Attempt) -> bool {
+    pub(super) fn end_lease_if_expired(&mut self, env: &Env, log: &mut Log, attempt: Attempt) -> bool {
         let Some(open) = self.open.get_mut(attempt).filter(|_| Rule::HonourLeases.holds()) else { return true };
-        if let Some(lease) = open.lease.take_if(|lease| lease.expires <= self.now.instant) {
-            self.timeline.observe(lease.until);
+        if let Some(lease) = open.lease.take_if(|lease| lease.expires <= env.now().instant) {
+            log.observe(lease.until);
         }
         open.lease.is_none()
     }
 
     /// For a transaction that has been aborted.
-    pub(crate) fn release_after_lease(&mut self, attempt: Attempt, lease: Option<Lease>, locks: Vec<LockKey>) {
-        match lease.filter(|lease| lease.until > self.timeline.clock() && Rule::HonourLeases.holds()) {
+    pub(super) fn release_after_lease(
+        &mut self,
+        log: &Log,
+        attempt: Attempt,
+        lease: Option<Lease>,
+        locks: Vec<LockKey>,
+    ) {
+        match lease.filter(|lease| lease.until > log.clock() && Rule::HonourLeases.holds()) {
             Some(lease) => self.leases.lost.entry(attempt).or_insert((lease, Vec::new())).1.extend(locks),
             None => self.locks.release(locks, attempt),
         }
     }
 
     /// Its router has relied on the lease up to `floor` at most, and will do so no more.
-    pub(crate) fn surrender_lease(&mut self, attempt: Attempt, floor: Timestamp) {
-        self.timeline.observe(floor);
+    pub(crate) fn surrender_lease(&mut self, log: &mut Log, attempt: Attempt, floor: Timestamp) {
+        log.observe(floor);
         self.open.get_mut(attempt).into_iter().for_each(|open| open.lease = None);
         if let Some((_, locks)) = self.leases.lost.remove(&attempt) {
             self.locks.release(locks, attempt);
         }
     }
 
-    pub(crate) fn expire_leases(&mut self) {
+    pub(crate) fn expire_leases(&mut self, env: &Env, log: &mut Log) {
         for (attempt, (lease, locks)) in
-            self.leases.lost.extract_if(.., |_, (lease, _)| lease.expires <= self.now.instant)
+            self.leases.lost.extract_if(.., |_, (lease, _)| lease.expires <= env.now().instant)
         {
-            self.timeline.observe(lease.until);
+            log.observe(lease.until);
             self.locks.release(locks, attempt);
         }
     }

@@ -5,26 +5,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use waybill_protocol::{Attempt, CollectionId, Timestamp, TransactionId};
+use waybill_protocol::{Attempt, CollectionId, Timestamp};
 
+use crate::base::keys::{DocumentKey, EntryKey};
+use crate::base::wait::{LockKey, Ticket, Wait};
 use crate::data::edit::EntryChange;
-use crate::log::keys::{DocumentKey, EntryKey};
-use crate::schedule::waiting::{Ticket, Wait};
 use crate::txn::rank::behind;
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum LockKey {
-    Document(DocumentKey),
-    /// One key of a unique index.
-    Unique(Bytes),
-    /// One statement of a retryable write, which a prepared transaction is carrying out.
-    Receipt(TransactionId, u32),
-    /// A prepared transaction's place in the order of increments. The next in that order waits on it.
-    Turn(Attempt),
-}
 
 /// Holders in the same mode share a lock, unless that mode is `Exclusive`. See `escrow` for the other two.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -14,11 +14,18 @@ use waybill_protocol::{
 };
 use waybill_storage::{Store, StoreError};
 
-use crate::env::halt::Result;
-use crate::log::keys;
+use crate::base::halt::Result;
+use crate::base::keys;
+use crate::base::wait::Progress;
+use crate::data::Data;
+use crate::data::observer::Observer;
+use crate::env::Env;
+use crate::ledger::Ledger;
+use crate::log::Log;
 use crate::log::overlay::Overlay;
-use crate::shard::{Progress, Shard};
+use crate::txn::{Transactions, Waiters};
 
+#[derive(Default)]
 pub(crate) struct Losses {
     row: LossesRow,
 }
@@ -49,78 +56,108 @@ impl Losses {
     }
 }
 
-impl Shard {
+impl Transactions {
     /// Returns the participant lists that name the group. A repeat changes nothing, since it may come after the successor is listed.
-    pub(crate) fn write_off(&mut self, lost: GroupId, group_incarnation: GroupIncarnation) -> Vec<ParticipantList> {
+    pub(crate) fn write_off(
+        &mut self,
+        env: &Env,
+        log: &mut Log,
+        waiters: &mut impl Waiters,
+        lost: GroupId,
+        group_incarnation: GroupIncarnation,
+    ) -> Vec<ParticipantList> {
         let naming = self.prepared.iter().filter(|it| it.is_undecided() && it.participant_list.groups.contains(&lost));
         let mut participant_lists: Vec<_> = naming.map(|prepared| prepared.participant_list.clone()).collect();
         participant_lists.sort_by_key(|participant_list| participant_list.attempt);
         if self.losses.row.written_off.insert((lost, group_incarnation)) {
             // Then every attempt that the lost group may have voted for is in doubt after a loss or refused, and the old numbers are complete.
             for attempt in self.open.iter().map(|(attempt, _)| attempt).collect::<BTreeSet<_>>() {
-                self.abort_open(attempt, AbortReason::LossAccepted);
+                self.abort_open(env, log, waiters, attempt, AbortReason::LossAccepted);
             }
             self.losses.row.in_doubt_after_loss.retain(|&attempt, _| self.prepared.get(attempt).is_some());
             for participant_list in &participant_lists {
-                self.note_in_doubt_after_loss(participant_list.attempt, &BTreeSet::from([lost]));
+                self.note_in_doubt_after_loss(env, log, participant_list.attempt, &BTreeSet::from([lost]));
             }
-            self.overlay.log_record(keys::LOSSES, &self.losses.row);
+            log.append_record(keys::LOSSES, &self.losses.row);
         }
         participant_lists
     }
 
     /// Does nothing unless the attempt is prepared here.
-    pub(crate) fn bereave(&mut self, attempt: Attempt, lost: &BTreeSet<GroupId>) {
-        if self.note_in_doubt_after_loss(attempt, lost) {
-            self.overlay.log_record(keys::LOSSES, &self.losses.row);
+    pub(crate) fn bereave(&mut self, env: &Env, log: &mut Log, attempt: Attempt, lost: &BTreeSet<GroupId>) {
+        if self.note_in_doubt_after_loss(env, log, attempt, lost) {
+            log.append_record(keys::LOSSES, &self.losses.row);
         }
     }
 
     /// Does nothing unless the attempt is prepared here, and in doubt after a loss of exactly these groups. A router that knows of a further
     /// loss may be aborting it, because none of the groups that are left had pre-committed it.
-    pub(crate) fn precommit(&mut self, attempt: Attempt, lost: &BTreeSet<GroupId>, precommit_record: PrecommitRecord) {
+    pub(crate) fn precommit(
+        &mut self,
+        log: &mut Log,
+        attempt: Attempt,
+        lost: &BTreeSet<GroupId>,
+        precommit_record: PrecommitRecord,
+    ) {
         if self.losses.row.in_doubt_after_loss.get(&attempt).map_or(lost.is_empty(), |known| known.lost == *lost) {
-            self.prepared.precommit(&mut self.overlay, attempt, precommit_record);
+            self.prepared.precommit(log, attempt, precommit_record);
         }
     }
 
     /// Aborts the attempt, and records that this proves nothing. Returns as `decide` does.
-    pub(crate) fn abstain(&mut self, store: &dyn Store, attempt: Attempt, progress: &mut Progress) -> Result<bool> {
+    pub(crate) fn abstain(
+        &mut self,
+        env: &mut Env,
+        log: &mut Log,
+        data: &mut Data,
+        ledger: &mut Ledger,
+        waiters: &mut impl Waiters,
+        observer: &mut impl Observer,
+        store: &dyn Store,
+        attempt: Attempt,
+        progress: &mut Progress,
+    ) -> Result<bool> {
         if let Some(Vote::InDoubtAfterLoss(in_doubt_after_loss)) = self.in_doubt_after_loss_vote(attempt) {
-            self.sessions.abstain(store, &mut self.overlay, in_doubt_after_loss.participant_list.id)?;
+            ledger.abstain(log, store, in_doubt_after_loss.participant_list.id)?;
         }
-        self.decide(store, attempt, Decision::Abort, progress)
+        self.decide(env, log, data, ledger, waiters, observer, store, attempt, Decision::Abort, progress)
     }
 
     /// Comes before a decision that was reached without the lost votes. Unless it was pre-committed with its time, one of those
     /// may have been the true one.
-    pub(crate) fn note_guessed_time(&mut self, attempt: Attempt, decision: Decision) {
+    pub(crate) fn note_guessed_time(&mut self, log: &mut Log, attempt: Attempt, decision: Decision) {
         let prepared = self
             .prepared
             .get(attempt)
             .filter(|it| it.is_undecided() && it.precommit_record <= PrecommitRecord::Untimed);
         let (Some(prepared), Decision::Commit(time)) = (prepared, decision) else { return };
         let (uncertain, mut is_news) = (&mut self.losses.row.uncertain, false);
-        uncertain.retain(|_, times| times.end > self.timeline.horizon());
+        uncertain.retain(|_, times| times.end > log.horizon());
         for &collection in &prepared.collections {
             let times = uncertain.entry(collection).or_insert(time..time);
             let wider = times.start.min(prepared.prepared_at)..times.end.max(time);
             is_news |= std::mem::replace(times, wider.clone()) != wider;
         }
         if is_news {
-            self.overlay.log_record(keys::LOSSES, &self.losses.row);
+            log.append_record(keys::LOSSES, &self.losses.row);
         }
     }
 
     /// Whether this is news.
-    fn note_in_doubt_after_loss(&mut self, attempt: Attempt, lost: &BTreeSet<GroupId>) -> bool {
+    fn note_in_doubt_after_loss(
+        &mut self,
+        env: &Env,
+        log: &mut Log,
+        attempt: Attempt,
+        lost: &BTreeSet<GroupId>,
+    ) -> bool {
         let Some(prepared) = self.prepared.get(attempt).filter(|prepared| prepared.is_undecided()) else {
             return false;
         };
         // A primary that hears the commit time lets earlier reads and increments pass, before it has logged that.
         let heard = prepared.shares.first().and_then(|key| self.escrow.commit_time(key, attempt));
         // Otherwise the lost vote may be later than any read so far, and that group may have answered one without the writes.
-        let time = heard.unwrap_or_else(|| self.tick());
+        let time = heard.unwrap_or_else(|| log.tick(env));
         let known =
             self.losses.row.in_doubt_after_loss.entry(attempt).or_insert(Bereavement { lost: BTreeSet::new(), time });
         let is_news = !known.lost.is_superset(lost);

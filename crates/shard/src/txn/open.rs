@@ -3,8 +3,7 @@
 //! Invariant: a transaction whose statements were lost, with a primary or to a wound, never commits without them. Each
 //! request says how many came before it and in which term, and a group that holds anything else refuses it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Bound;
+use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use waybill_document::Code;
@@ -14,18 +13,20 @@ use waybill_protocol::{
 };
 use waybill_storage::Store;
 
-use crate::data::edit::{Edit, EntryChange, ROW_OVERHEAD_BYTES};
-use crate::env::halt::{Halt, Result, fail};
-use crate::jobs::upkeep::QUERY_PERIOD;
+use crate::base::halt::{Halt, Result, fail};
+use crate::base::wait::{LockKey, Ticket};
+use crate::data::writes::Writes;
+use crate::env::Env;
+use crate::ledger::Ledger;
 use crate::ledger::sessions::Fate;
-use crate::log::keys::{DocumentKey, EntryKey};
+use crate::log::Log;
 use crate::log::overlay::EntryNumber;
-use crate::schedule::waiting::Ticket;
-use crate::serve::read_locks::ReadLocks;
-use crate::shard::Shard;
 use crate::txn::drain::Drain;
 use crate::txn::leases::Lease;
-use crate::txn::locks::LockKey;
+use crate::txn::locks::documents_in;
+use crate::txn::read_locks::ReadLocks;
+use crate::txn::upkeep::QUERY_PERIOD;
+use crate::txn::{Transactions, Waiters};
 
 pub(crate) struct Open {
     pub(crate) id: TransactionId,
@@ -92,56 +93,6 @@ impl Open {
 
     pub(crate) fn counted_bytes(&self) -> usize {
         self.counted_bytes
-    }
-}
-
-/// A transaction's own changes, arranged for its reads to merge in.
-#[derive(Default)]
-pub(crate) struct Writes {
-    pub(crate) edits: BTreeMap<DocumentKey, Edit>,
-    /// Every index entry that an edit has gained. Like stored entries, they are checked against their documents.
-    pub(crate) entries: BTreeSet<EntryKey>,
-    /// The documents that it is incrementing along with others.
-    pub(crate) shares: Vec<DocumentKey>,
-    /// One place in each collection in which it has deleted a version of its own. It has relied on that version's shard
-    /// key, which no edit shows any more, so it holds every range there.
-    pub(crate) undone: Vec<DocumentKey>,
-    pub(crate) bytes: usize,
-}
-
-impl Writes {
-    /// Those of this first place that it has edited, in order. The store and its listing may know nothing of them.
-    pub(crate) fn numbered_places(&self, first: &DocumentKey) -> Vec<DocumentKey> {
-        self.numbered_edits(first).map(|edit| edit.key.clone()).collect()
-    }
-
-    pub(crate) fn numbered_edits(&self, first: &DocumentKey) -> impl Iterator<Item = &Edit> + use<'_> {
-        let [start, end] = first.numbered_places();
-        let bounds = (Bound::Included(&start[..]), Bound::Excluded(&end[..]));
-        self.edits.range::<[u8], _>(bounds).map(|(_, edit)| edit)
-    }
-
-    pub(crate) fn has_undone_in(&self, collection: CollectionId) -> bool {
-        self.undone.iter().any(|place| place.collection() == collection)
-    }
-
-    pub(crate) fn insert(&mut self, mut edit: Edit) {
-        let last = self.edits.get(&edit.key);
-        edit.follows_deletion = last.is_some_and(|last| last.after.is_none() || last.follows_deletion);
-        if edit.after.is_none() && last.is_some() && !self.has_undone_in(edit.key.collection()) {
-            self.undone.push(edit.key.clone());
-        }
-        let entry_size = |change: &EntryChange| ROW_OVERHEAD_BYTES + change.entry.bytes().len();
-        // The version before is held too, so a deletion counts for as much as it deletes.
-        let size = |edit: &Edit| {
-            let body = edit.before.body.iter().chain(&edit.after).map(|body| body.len()).max().unwrap_or(0);
-            let lost: usize = edit.entries.iter().filter(|change| !change.gained).map(entry_size).sum();
-            ROW_OVERHEAD_BYTES + edit.key.bytes().len() + body + lost
-        };
-        let gained = edit.entries.iter().filter(|change| change.gained && self.entries.insert(change.entry.clone()));
-        self.bytes += gained.map(entry_size).sum::<usize>();
-        self.bytes += size(&edit);
-        self.bytes -= self.edits.insert(edit.key.clone(), edit).as_ref().map_or(0, size);
     }
 }
 
@@ -231,10 +182,10 @@ pub(crate) fn aborted(reason: AbortReason) -> Halt {
     fail(Code::NoSuchTransaction, format!("The transaction was aborted: {reason}"))
 }
 
-impl Shard {
+impl Transactions {
     /// Checks that this primary holds what the router thinks it does, and that the router is not ahead of it.
-    pub(crate) fn held_for(&self, participation: &Participation) -> Result<&Open, AbortReason> {
-        let same_term = participation.sequence == 0 || participation.term == Some(self.term);
+    pub(crate) fn held_for(&self, env: &Env, participation: &Participation) -> Result<&Open, AbortReason> {
+        let same_term = participation.sequence == 0 || participation.term == Some(env.term());
         let held =
             |open: &&Open| (same_term && participation.sequence <= open.sequence) || !Rule::CountStatements.holds();
         let open = self.open.get(participation.attempt).filter(held);
@@ -244,6 +195,10 @@ impl Shard {
     /// Opens the transaction if this is its first request here.
     pub(crate) fn join(
         &mut self,
+        env: &Env,
+        log: &Log,
+        ledger: &mut Ledger,
+        waiters: &mut impl Waiters,
         store: &dyn Store,
         participation: &Participation,
         snapshot: Timestamp,
@@ -251,7 +206,7 @@ impl Shard {
     ) -> Result<()> {
         let Participation { id, attempt, sequence, .. } = *participation;
         if self.open.get(attempt).is_some() || (sequence > 0 && Rule::CountStatements.holds()) {
-            return self.held_for(participation).map(drop).map_err(aborted);
+            return self.held_for(env, participation).map(drop).map_err(aborted);
         }
         if let Some(reason) = self.open.why_ended(attempt) {
             return Err(aborted(reason));
@@ -259,7 +214,7 @@ impl Shard {
         if self.open.abandoned.contains_key(&id) {
             return Err(aborted(AbortReason::AbortedByClient));
         }
-        let fate = self.sessions.fate(self.overlay.view(store), id)?;
+        let fate = ledger.fate(log.view(store), id)?;
         if self.prepared.attempt_of(id).is_some() || matches!(fate, Fate::Committed | Fate::Written) {
             let message = "This transaction number has already been used to commit";
             return Err(fail(Code::ConflictingOperationInProgress, message));
@@ -267,7 +222,7 @@ impl Shard {
         if fate == Fate::Refused && Rule::WriteOnceVote.holds() {
             return Err(aborted(AbortReason::FencedBeforeJoining));
         }
-        self.supersede_open(id);
+        self.supersede_open(env, log, waiters, id);
         if self.drain != Drain::Off {
             self.turned_away += 1;
             return Err(Failure::Overloaded.into());
@@ -280,9 +235,9 @@ impl Shard {
             age,
             rank: age,
             snapshot,
-            began: self.now.instant,
-            answered: self.now.instant,
-            query_at: self.now.instant + QUERY_PERIOD,
+            began: env.now().instant,
+            answered: env.now().instant,
+            query_at: env.now().instant + QUERY_PERIOD,
             writes: Writes::default(),
             locks: Vec::new(),
             read_locks: ReadLocks::default(),
@@ -293,7 +248,7 @@ impl Shard {
             refreshed_to: None,
             last_reply: None,
             seen: EntryNumber::NONE,
-            stall: (Stall::Running, self.now.instant),
+            stall: (Stall::Running, env.now().instant),
             stall_elsewhere: Stall::Running,
             parked: None,
             link: None,
@@ -308,43 +263,55 @@ impl Shard {
 
     /// For a first statement that queued here and is then sent elsewhere. This group is no voter, so it would not hear
     /// if the transaction were settled through another router. The transaction may join again.
-    pub(crate) fn leave_if_untouched(&mut self, attempt: Attempt) {
-        let is_waiting = |open: &Open| open.parked.is_some_and(|ticket| self.waiting.is_parked(ticket));
+    pub(crate) fn leave_if_untouched(&mut self, waiters: &impl Waiters, attempt: Attempt) {
+        let is_waiting = |open: &Open| open.parked.is_some_and(|ticket| waiters.is_parked(ticket));
         if self.open.get(attempt).is_some_and(|open| open.sequence == 0 && open.locks.is_empty() && !is_waiting(open)) {
             self.open.remove(attempt);
         }
     }
 
     /// A session that uses a higher number has given up on its open transaction.
-    pub(crate) fn supersede_open(&mut self, id: TransactionId) {
+    pub(crate) fn supersede_open(&mut self, env: &Env, log: &Log, waiters: &mut impl Waiters, id: TransactionId) {
         if let Some((attempt, _)) = self.open.of_session(id.session).filter(|&(_, number)| number < id.number) {
-            self.abort_open(attempt, AbortReason::Superseded);
+            self.abort_open(env, log, waiters, attempt, AbortReason::Superseded);
         }
     }
 
-    pub(crate) fn abandon_open(&mut self, id: TransactionId) {
+    pub(crate) fn abandon_open(&mut self, env: &Env, log: &Log, waiters: &mut impl Waiters, id: TransactionId) {
         if self.open.abandoned.len() < ABANDONED_MAX {
-            self.open.abandoned.insert(id, self.now.instant);
+            self.open.abandoned.insert(id, env.now().instant);
         }
         if let Some((attempt, _)) = self.open.of_session(id.session).filter(|&(_, number)| number == id.number) {
-            self.abort_open(attempt, AbortReason::AbortedByClient);
+            self.abort_open(env, log, waiters, attempt, AbortReason::AbortedByClient);
         }
     }
 
     /// Needs no log entry: a transaction that this group has lost cannot get its vote.
-    pub(crate) fn abort_open(&mut self, attempt: Attempt, reason: AbortReason) {
+    pub(crate) fn abort_open(
+        &mut self,
+        env: &Env,
+        log: &Log,
+        waiters: &mut impl Waiters,
+        attempt: Attempt,
+        reason: AbortReason,
+    ) {
         if let std::collections::hash_map::Entry::Vacant(vacant) = self.open.ended.entry(attempt) {
             vacant.insert(reason);
-            self.open.ended_order.push_back((self.now.instant, attempt));
+            self.open.ended_order.push_back((env.now().instant, attempt));
         }
         if let Some(open) = self.open.remove(attempt) {
             for key in &open.writes.shares {
                 self.escrow.withdraw(key, attempt);
             }
-            self.release_after_lease(attempt, open.lease, open.locks);
+            self.release_after_lease(log, attempt, open.lease, open.locks);
             if let Some(ticket) = open.parked {
-                self.waiting.interrupt(&mut self.locks, ticket, self.now.instant);
+                waiters.interrupt(self, ticket, env.now().instant);
             }
         }
+    }
+
+    pub(crate) fn has_locks_in(&self, collection: CollectionId, attempt: Option<Attempt>) -> bool {
+        let open = attempt.and_then(|attempt| self.open.get(attempt));
+        open.is_some_and(|open| documents_in(&open.locks, collection).next().is_some())
     }
 }

@@ -17,132 +17,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use waybill_protocol::{
-    Attempt, CollectionId, GroupId, Instant, ParticipantList, PrecommitRecord, Receipt, Rule, Term, Timestamp,
-    TransactionId,
+    Attempt, CollectionId, Instant, ParticipantList, PrecommitRecord, Receipt, Rule, Timestamp, TransactionId,
 };
-use waybill_storage::{Mutation, Rows, Scan, Store, StoreError, Table};
+use waybill_storage::{Mutation, Table};
 
-use crate::data::edit::{FinishedEdit, StoredEdit};
-use crate::data::increment::Increment;
-use crate::env::halt::decode_row;
-use crate::jobs::upkeep::Marks;
-use crate::log::keys::{self, DocumentKey};
-use crate::log::overlay::{Overlay, View};
-use crate::migration::PinnedKeys;
-use crate::shard::Shard;
-use crate::txn::locks::{LockKey, Locks, Mode};
+use crate::base::keys::{self, DocumentKey};
+use crate::base::wait::LockKey;
+use crate::data::edit::FinishedEdit;
+use crate::log::Log;
+use crate::txn::Transactions;
+use crate::txn::locks::{Locks, Mode};
+use crate::txn::pinned_keys::PinnedKeys;
+use crate::txn::record::{PrepareRecord, Reach, Record, Stage, Staged};
 use crate::txn::recovery_cost::RecoveryCost;
-
-/// How many prepared transactions a store holds, on any member.
-pub fn count_prepared(store: &dyn Store) -> Result<usize, StoreError> {
-    let (mut rows, mut prepared) = (rows_from(store, &first_key(&Marks::load(store)?)), 0);
-    while rows.advance()? {
-        // Only the start of a `Record`, whose writes may run to megabytes.
-        let (_, _, stage): (StoredParticipantList, Timestamp, Stage<()>) = decode_row(rows.value())?;
-        prepared += usize::from(matches!(stage, Stage::Prepared(())));
-    }
-    Ok(prepared)
-}
-
-/// What a row holds, unless its transaction has been decided.
-pub(crate) fn prepared_in(row: &[u8]) -> Result<Option<(ParticipantList, Timestamp, PrepareRecord)>, StoreError> {
-    let Record { participant_list, prepared_at, stage: Stage::Prepared(prepare) } = decode_row(row)? else {
-        return Ok(None);
-    };
-    Ok(Some((participant_list.into(), prepared_at, prepare)))
-}
-
-/// Rows are keyed by time and a scan starts at a logged mark, or it would wade through millions of deleted ones.
-pub(crate) fn first_key(marks: &Marks) -> Vec<u8> {
-    keys::prepared(marks.prepared_from)
-}
-
-pub(crate) fn rows_from<'a>(store: &'a dyn Store, start: &[u8]) -> Box<dyn Rows + 'a> {
-    store.scan(Scan { table: Table::Records, start, end: keys::PREPARED_END, reverse: false, one_document: false })
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Record {
-    pub(crate) participant_list: StoredParticipantList,
-    pub(crate) prepared_at: Timestamp,
-    pub(crate) stage: Stage<PrepareRecord>,
-}
-
-/// A `ParticipantList`, in the form that format 29 gave it.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct StoredParticipantList {
-    id: TransactionId,
-    attempt: Attempt,
-    groups: Vec<GroupId>,
-    /// Only format 29 set this.
-    unused: Option<GroupId>,
-    needs_precommitting: bool,
-}
-
-impl From<&ParticipantList> for StoredParticipantList {
-    fn from(&ParticipantList { id, attempt, ref groups, is_one_round }: &ParticipantList) -> Self {
-        Self { id, attempt, groups: groups.clone(), unused: None, needs_precommitting: !is_one_round }
-    }
-}
-
-impl From<StoredParticipantList> for ParticipantList {
-    fn from(StoredParticipantList { id, attempt, groups, needs_precommitting, .. }: StoredParticipantList) -> Self {
-        Self { id, attempt, groups, is_one_round: !needs_precommitting }
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Stage<P> {
-    Prepared(P),
-    Committed(Timestamp),
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct PrepareRecord {
-    /// Its weight; see `recovery_cost`.
-    pub(crate) rows: usize,
-    pub(crate) edits: Vec<StoredEdit>,
-    pub(crate) increments: Vec<(DocumentKey, Increment)>,
-    /// Documents that it holds without changing them, and those that it has both pinned and edited.
-    pub(crate) pins: Vec<DocumentKey>,
-    pub(crate) receipt: Option<Receipt>,
-    /// Only format 29 filled this.
-    pub(crate) unused: Vec<(GroupId, Term, Timestamp)>,
-}
-
-/// How far a commit that takes several turns has got.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Staged {
-    pub(crate) commit_time: Timestamp,
-    pub(crate) reach: Reach,
-    /// The documents within that reach that it has still to increment, in order.
-    pub(crate) passed_over: Vec<DocumentKey>,
-}
-
-#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Reach {
-    /// Its writes of this document, and of those before it, are versions now.
-    Through(DocumentKey),
-    /// All are, and it has let go of their locks and of its pins.
-    Unlocked,
-}
-
-impl Staged {
-    pub(crate) fn includes(&self, key: &DocumentKey) -> bool {
-        let is_reached = match &self.reach {
-            Reach::Through(last) => key <= last,
-            Reach::Unlocked => true,
-        };
-        is_reached && self.passed_over.binary_search(key).is_err()
-    }
-
-    pub(crate) fn load(view: View<'_>, prepared_at: Timestamp) -> Result<Option<Self>, StoreError> {
-        view.record(&keys::staged(prepared_at))
-    }
-}
 
 pub(crate) struct PreparedTransaction {
     pub(crate) participant_list: ParticipantList,
@@ -249,11 +138,11 @@ impl PreparedTransaction {
         self.locks.len() > 2
     }
 
-    fn log_staged(&mut self, overlay: &mut Overlay, commit_time: Timestamp, reach: Reach) {
+    fn log_staged(&mut self, log: &mut Log, commit_time: Timestamp, reach: Reach) {
         let reach = self.staged.take().map(|staged| staged.reach).into_iter().fold(reach, Reach::max);
         let mut staged = Staged { commit_time, reach, passed_over: Vec::new() };
         staged.passed_over = self.shares.iter().take_while(|key| staged.includes(key)).cloned().collect();
-        overlay.log_record(&keys::staged(self.prepared_at), self.staged.insert(staged));
+        log.append_record(&keys::staged(self.prepared_at), self.staged.insert(staged));
     }
 }
 
@@ -418,35 +307,29 @@ impl PreparedTransactions {
         prepared.shares.splice(..0, shares);
     }
 
-    pub(crate) fn precommit(&mut self, overlay: &mut Overlay, attempt: Attempt, precommit_record: PrecommitRecord) {
+    pub(crate) fn precommit(&mut self, log: &mut Log, attempt: Attempt, precommit_record: PrecommitRecord) {
         let is_news = |prepared: &&mut PreparedTransaction| {
             prepared.is_undecided() && prepared.precommit_record < precommit_record
         };
         if let Some(prepared) = self.by_attempt.get_mut(&attempt).filter(is_news) {
             prepared.precommit_record = precommit_record;
-            overlay.log_record(&keys::precommitted(prepared.prepared_at), &precommit_record);
-            overlay.count_operation();
+            log.append_record(&keys::precommitted(prepared.prepared_at), &precommit_record);
+            log.count_operation();
         }
     }
 
     /// Ends one turn of a commit, unless it has nothing left to write. Returns whether it did.
-    pub(crate) fn pause(
-        &mut self,
-        overlay: &mut Overlay,
-        attempt: Attempt,
-        time: Timestamp,
-        last: DocumentKey,
-    ) -> bool {
+    pub(crate) fn pause(&mut self, log: &mut Log, attempt: Attempt, time: Timestamp, last: DocumentKey) -> bool {
         let prepared = self.held(attempt);
         let has_more = !prepared.unwritten.is_empty();
         if has_more {
-            prepared.log_staged(overlay, time, Reach::Through(last));
+            prepared.log_staged(log, time, Reach::Through(last));
         }
         has_more
     }
 
     /// For a commit that has only increments left. Gives up the locks that those do not need, if it has any.
-    pub(crate) fn unlock_staged(&mut self, overlay: &mut Overlay, attempt: Attempt, time: Timestamp) -> Option<Ending> {
+    pub(crate) fn unlock_staged(&mut self, log: &mut Log, attempt: Attempt, time: Timestamp) -> Option<Ending> {
         let prepared = self.held(attempt);
         assert_eq!(prepared.unwritten.len(), prepared.shares.len(), "{attempt:?} let go with edits left");
         let is_spare = |lock: &mut LockKey| match lock {
@@ -458,7 +341,7 @@ impl PreparedTransactions {
         if locks.is_empty() {
             return None;
         }
-        prepared.log_staged(overlay, time, Reach::Unlocked);
+        prepared.log_staged(log, time, Reach::Unlocked);
         Some(Ending {
             id: prepared.participant_list.id,
             attempt,
@@ -471,7 +354,7 @@ impl PreparedTransactions {
     /// Replaces a prepare record with its outcome, or on an abort with nothing. Its writes must all have been taken.
     pub(crate) fn decide(
         &mut self,
-        overlay: &mut Overlay,
+        log: &mut Log,
         attempt: Attempt,
         committed_at: Option<Timestamp>,
         doubt_at: Instant,
@@ -485,10 +368,10 @@ impl PreparedTransactions {
             self.receipts.remove(&(receipt.id, receipt.statement));
         }
         if prepared.staged.take().is_some() {
-            overlay.log(Mutation::Delete { table: Table::Records, key: &keys::staged(prepared.prepared_at) });
+            log.append(Mutation::Delete { table: Table::Records, key: &keys::staged(prepared.prepared_at) });
         }
         if std::mem::take(&mut prepared.precommit_record) != PrecommitRecord::Absent {
-            overlay.log(Mutation::Delete { table: Table::Records, key: &keys::precommitted(prepared.prepared_at) });
+            log.append(Mutation::Delete { table: Table::Records, key: &keys::precommitted(prepared.prepared_at) });
         }
         self.prepared -= 1;
         self.recovery_cost.remove(prepared.rows);
@@ -501,30 +384,31 @@ impl PreparedTransactions {
                     prepared_at: *prepared_at,
                     stage: Stage::Committed(time),
                 };
-                overlay.log_record(&keys::prepared(*prepared_at), &record);
+                log.append_record(&keys::prepared(*prepared_at), &record);
             }
-            None => self.remove(overlay, attempt),
+            None => self.remove(log, attempt),
         }
         Ending { id, attempt, collections, receipt, locks }
     }
 
-    pub(crate) fn forget(&mut self, overlay: &mut Overlay, attempt: Attempt) {
+    pub(crate) fn forget(&mut self, log: &mut Log, attempt: Attempt) {
         if self.get(attempt).is_some_and(|prepared| prepared.committed_at.is_some()) {
-            self.remove(overlay, attempt);
+            self.remove(log, attempt);
         }
     }
 
-    fn remove(&mut self, overlay: &mut Overlay, attempt: Attempt) {
+    fn remove(&mut self, log: &mut Log, attempt: Attempt) {
         let prepared = self.by_attempt.remove(&attempt).expect("the caller found it");
         self.by_id.remove(&prepared.participant_list.id);
-        overlay.log(Mutation::Delete { table: Table::Records, key: &keys::prepared(prepared.prepared_at) });
+        log.append(Mutation::Delete { table: Table::Records, key: &keys::prepared(prepared.prepared_at) });
     }
 }
 
-impl Shard {
+impl Transactions {
     /// Logs the prepare record. `prepared` has its weight, its shares, its receipt, and the locks that the attempt holds.
-    pub(crate) fn hold_prepared(
+    pub(super) fn hold_prepared(
         &mut self,
+        log: &mut Log,
         mut prepared: PreparedTransaction,
         edits: Vec<FinishedEdit>,
         mut pinned: Vec<DocumentKey>,
@@ -554,7 +438,7 @@ impl Shard {
             prepared_at,
             stage: Stage::Prepared(prepare),
         };
-        self.overlay.log_record(&keys::prepared(prepared_at), &record);
+        log.append_record(&keys::prepared(prepared_at), &record);
         if !shares.is_empty() {
             self.locks.acquire(LockKey::Turn(attempt), Mode::Exclusive, attempt);
             prepared.locks.push(LockKey::Turn(attempt));

@@ -67,3 +67,10 @@ fn is_increment(statement: &Statement) -> bool {
     let increment = Increment { filter: target.query.filter.clone(), update: update.clone() };
     increment.filter.len() + update.len() <= STATEMENT_BYTES_MAX && increment.terms(&mut Roles::default()).is_some()
 }
+
+pub(crate) fn wounds_from(request: &Request) -> Option<Timestamp> {
+    match request {
+        Request::Write(Write { scope: WriteScope::Transaction { wounds_from, .. }, .. }) => *wounds_from,
+        _ => None,
+    }
+}

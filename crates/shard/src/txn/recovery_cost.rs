@@ -10,14 +10,15 @@
 
 use std::time::Duration;
 
-use waybill_protocol::{Document, Instant, Prepare};
+use waybill_protocol::{Instant, Prepare};
 
-use crate::data::collections::Collections;
-use crate::data::edit::EntryChange;
-use crate::env::effort::{KEYS_PER_ROW, ROWS_PER_STATEMENT, rows_in};
-use crate::log::keys::DocumentKey;
-use crate::schedule::waiting::Wait;
-use crate::shard::Shard;
+use crate::base::keys::DocumentKey;
+use crate::base::wait::Wait;
+use crate::data::Data;
+use crate::data::edit::rows_to_stage;
+use crate::env::Env;
+use crate::env::budget::{KEYS_PER_ROW, ROWS_PER_STATEMENT};
+use crate::txn::Transactions;
 
 /// A successor reads this much of a record or a document in about the time of a row.
 pub(crate) const INHERITED_BYTES_PER_ROW: usize = 512;
@@ -60,66 +61,53 @@ impl RecoveryCost {
     }
 }
 
-/// The effort of staging one write. Each field of a shard key is sought in the document, before and after.
-pub(crate) fn rows_to_stage(
-    collections: &Collections,
-    key: &DocumentKey,
-    before_and_after: [Option<&Document>; 2],
-    entries: &[EntryChange],
-) -> usize {
-    let shard_key = collections.known(key.collection()).and_then(|collection| collection.required_key());
-    let passes = 1 + 2 * shard_key.map_or(0, |shard_key| shard_key.paths().count());
-    let body_bytes: usize = before_and_after.into_iter().flatten().map(Document::len).sum();
-    let entry_bytes: usize = entries.iter().map(|change| change.entry.bytes().len()).sum();
-    1 + entries.len() + rows_in(passes * body_bytes + entry_bytes)
-}
-
-impl Shard {
+impl Transactions {
     /// Only a prepared transaction can wait for an increment's turn, or be staged over several turns.
-    pub(crate) fn must_prepare(&self, prepare: &Prepare, rows: usize) -> bool {
-        prepare.groups != [self.group]
+    pub(crate) fn must_prepare(&self, env: &Env, prepare: &Prepare, rows: usize) -> bool {
+        prepare.groups != [env.group()]
             || self.open.get(prepare.participation.attempt).is_some_and(|open| !open.writes.shares.is_empty())
-            || !self.fits_between_breaks(rows)
+            || !env.fits_between_breaks(rows)
     }
 
     /// The last to be let in may pass the limit, so that no transaction is refused for its size alone.
-    pub(crate) fn lacks_room(&self, prepare: &Prepare, rows: usize) -> bool {
-        self.prepared.recovery_cost.0[class_of(rows)].rows >= self.config.prepared_rows_max
-            && self.must_prepare(prepare, rows)
+    pub(crate) fn lacks_room(&self, env: &Env, prepare: &Prepare, rows: usize) -> bool {
+        self.prepared.recovery_cost.0[class_of(rows)].rows >= env.config().prepared_rows_max
+            && self.must_prepare(env, prepare, rows)
     }
 
     /// Returns once there is room, or waiting for it has become pointless.
-    pub(crate) fn await_room(&mut self, prepare: &Prepare) -> Result<(), Wait> {
-        if self.prepared.recovery_cost.0.iter().all(|class| class.rows < self.config.prepared_rows_max) {
+    pub(crate) fn await_room(&self, env: &mut Env, data: &Data, prepare: &Prepare) -> Result<(), Wait> {
+        if self.prepared.recovery_cost.0.iter().all(|class| class.rows < env.config().prepared_rows_max) {
             return Ok(());
         }
         // It may look many times, and needs to know only whether it is large.
         let mut rows = 0;
-        for part in self.weights(prepare) {
+        for part in self.weights(data, prepare) {
             rows += part;
-            if rows > ORDINARY_ROWS_MAX && self.must_prepare(prepare, rows) {
+            if rows > ORDINARY_ROWS_MAX && self.must_prepare(env, prepare, rows) {
                 break;
             }
         }
-        self.effort += rows.min(self.config.rows_per_turn as usize) / KEYS_PER_ROW;
-        let is_moving = self.now.instant - self.prepared.recovery_cost.0[class_of(rows)].moved_at < STANDSTILL;
-        if is_moving && self.lacks_room(prepare, rows) {
-            Err(Wait::Until(self.now.instant + LOOK_AGAIN))
+        env.charge(rows.min(env.config().rows_per_turn as usize) / KEYS_PER_ROW);
+        let is_moving = env.now().instant - self.prepared.recovery_cost.0[class_of(rows)].moved_at < STANDSTILL;
+        if is_moving && self.lacks_room(env, prepare, rows) {
+            Err(Wait::Until(env.now().instant + LOOK_AGAIN))
         } else {
             Ok(())
         }
     }
 
     /// The rows that each part of an open transaction would add if it were prepared.
-    pub(crate) fn weights<'a>(&'a self, prepare: &'a Prepare) -> impl Iterator<Item = usize> + 'a {
+    pub(crate) fn weights<'a>(&'a self, data: &'a Data, prepare: &'a Prepare) -> impl Iterator<Item = usize> + 'a {
         let open = self.open.get(prepare.participation.attempt).into_iter();
         let edits = open.clone().flat_map(|open| open.writes.edits.values()).map(|edit| {
             let bodies = [edit.before.body.as_ref(), edit.after.as_ref()];
-            bodies[0].map_or(0, |_| ROWS_PER_FETCH) + rows_to_stage(&self.collections, &edit.key, bodies, &edit.entries)
+            bodies[0].map_or(0, |_| ROWS_PER_FETCH)
+                + rows_to_stage(data.collections(), &edit.key, bodies, &edit.entries)
         });
         let shares = open.clone().flat_map(|open| &open.writes.shares).map(|key| {
             let body = self.escrow.pool(key).map(|pool| pool.body());
-            ROWS_PER_FETCH + ROWS_PER_STATEMENT + rows_to_stage(&self.collections, key, [body, body], &[])
+            ROWS_PER_FETCH + ROWS_PER_STATEMENT + rows_to_stage(data.collections(), key, [body, body], &[])
         });
         let read_locks = open.clone().flat_map(|open| open.read_locks.documents());
         let held = read_locks.map(DocumentKey::bytes).chain(prepare.pins.iter().map(|(_, pin)| &pin.0));

@@ -13,12 +13,15 @@ use std::time::Duration;
 
 use waybill_protocol::{AbortReason, Collection, CollectionId, Instant, Prepare};
 
+use crate::base::keys::DocumentKey;
+use crate::base::wait::Wait;
+use crate::data::Data;
 use crate::data::collections::{Build, CollectionState, Index};
-use crate::log::keys::DocumentKey;
-use crate::schedule::waiting::Wait;
-use crate::shard::Shard;
+use crate::env::Env;
+use crate::log::Log;
 use crate::txn::locks::documents_in;
 use crate::txn::prepared::PreparedTransaction;
+use crate::txn::{Transactions, Waiters};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(2);
 /// It runs out, since the change may be given up.
@@ -35,10 +38,10 @@ pub(crate) fn admits_more_matches(held: &CollectionState, next: &Collection) -> 
     held.shard_key.is_none() && next.shard_key.is_some() || held.indexes.iter().filter(is_enforced).any(is_lost)
 }
 
-impl Shard {
+impl Transactions {
     /// Waits for the prepared transactions that hold a document of the collection without changing it.
-    pub(crate) fn await_pins(&mut self, collection: CollectionId) -> Result<(), Wait> {
-        let now = self.now.instant;
+    pub(crate) fn await_pins(&mut self, env: &Env, collection: CollectionId) -> Result<(), Wait> {
+        let now = env.now().instant;
         self.closing.0.retain(|&id, at| id != collection && now - *at < CLOSED_FOR);
         let has_pin = |prepared: &PreparedTransaction| {
             let is_pin = |key: &DocumentKey| self.prepared.edit_of(key).is_none() && !prepared.shares.contains(key);
@@ -52,23 +55,23 @@ impl Shard {
     }
 
     /// A lock that only a read asked for lapses, so the read is checked as any other. Any other lock ends its transaction.
-    pub(crate) fn end_locks_in(&mut self, collection: CollectionId) {
+    pub(crate) fn end_locks_in(&mut self, env: &Env, log: &Log, waiters: &mut impl Waiters, collection: CollectionId) {
         let holders = self.open.iter().filter(|(_, open)| documents_in(&open.locks, collection).next().is_some());
         for attempt in holders.map(|(attempt, _)| attempt).collect::<Vec<_>>() {
             self.release_provisional(attempt);
             self.lapse_read_locks_in(attempt, collection);
             if self.open.get(attempt).is_some_and(|open| documents_in(&open.locks, collection).next().is_some()) {
-                self.abort_open(attempt, AbortReason::CollectionReplaced);
+                self.abort_open(env, log, waiters, attempt, AbortReason::CollectionReplaced);
             }
         }
     }
 
     /// Whether the vote would rest on a collection that is no longer the one that the transaction read, or soon will not be.
-    pub(crate) fn rests_on_replaced(&self, prepare: &Prepare) -> bool {
-        let is_closing = |id| self.closing.0.get(&id).is_some_and(|&at| self.now.instant - at < CLOSED_FOR);
+    pub(crate) fn rests_on_replaced(&self, env: &Env, data: &Data, prepare: &Prepare) -> bool {
+        let is_closing = |id| self.closing.0.get(&id).is_some_and(|&at| env.now().instant - at < CLOSED_FOR);
         let mut pins = prepare.pins.iter().filter_map(|(name, pin)| Some((*name, DocumentKey::from_row(&pin.0)?)));
         let is_astray = pins.any(|(name, key)| {
-            let held = self.collections.live(key.collection());
+            let held = data.collections().live(key.collection());
             is_closing(key.collection())
                 || held.is_none_or(|held| held.name != name || held.definition.placed_at > prepare.snapshot)
         });

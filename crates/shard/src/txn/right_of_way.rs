@@ -12,9 +12,10 @@ use waybill_protocol::{
     Change, CollectionId, Instant, Request, RightOfWay, RouterId, Stall, Timestamp, Write, WriteScope,
 };
 
-use crate::schedule::waiting::{Wait, wounds_from};
-use crate::shard::Shard;
-use crate::txn::locks::LockKey;
+use crate::base::wait::{LockKey, Wait};
+use crate::env::Env;
+use crate::txn::rank::wounds_from;
+use crate::txn::{Transactions, Waiters};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 
@@ -23,7 +24,8 @@ const LOOK_AGAIN: Duration = Duration::from_millis(10);
 pub(crate) struct RightsOfWay(BTreeMap<(CollectionId, Timestamp, RouterId), Range<Instant>>);
 
 impl RightsOfWay {
-    pub(crate) fn grant(&mut self, RightOfWay { collection, age, router, lasts }: RightOfWay, now: Instant) {
+    pub(crate) fn grant(&mut self, right: RightOfWay, now: Instant) {
+        let RightOfWay { collection, age, router, lasts } = right;
         let right = self.0.entry((collection, age, router)).or_insert(now..now);
         *right = if right.contains(&now) { right.start } else { now }..now + lasts;
     }
@@ -41,12 +43,12 @@ impl RightsOfWay {
     }
 }
 
-impl Shard {
+impl Transactions {
     /// Whether a read that waits for this lock may be the search of a write with the right of way, and is behind an
     /// overdue decision. Its router must then be told, so as to give the right back.
-    pub(crate) fn holds_up_a_right_of_way(&self, request: &Request, lock: &LockKey) -> bool {
+    pub(crate) fn holds_up_a_right_of_way(&self, env: &Env, request: &Request, lock: &LockKey) -> bool {
         let Request::Read(read) = request else { return false };
-        self.rights_of_way.held_since(read.collection.id, Timestamp::MAX, self.now.instant).is_some()
+        self.rights_of_way.held_since(read.collection.id, Timestamp::MAX, env.now().instant).is_some()
             && self.first_prepared_holder(lock).is_some_and(|prepared| prepared.doubted)
     }
 
@@ -56,12 +58,18 @@ impl Shard {
         wounds_from(request).is_some() && self.first_prepared_holder(lock).is_some_and(|prepared| !prepared.doubted)
     }
 
-    pub(crate) fn give_way(&mut self, write: &Write, rank: Timestamp) -> Result<(), Wait> {
+    pub(crate) fn give_way(
+        &mut self,
+        env: &Env,
+        waiters: &mut impl Waiters,
+        write: &Write,
+        rank: Timestamp,
+    ) -> Result<(), Wait> {
         let attempt = match write.scope {
             WriteScope::Transaction { participation, .. } => Some(participation.attempt),
             WriteScope::Alone { .. } => None,
         };
-        let Some(since) = self.rights_of_way.held_since(write.collection.id, rank, self.now.instant) else {
+        let Some(since) = self.rights_of_way.held_since(write.collection.id, rank, env.now().instant) else {
             return Ok(());
         };
         let was_open = attempt.and_then(|attempt| self.open.get(attempt)).is_some_and(|open| open.began <= since);
@@ -71,7 +79,7 @@ impl Shard {
             return Ok(());
         }
         // It may hold something else that the write needs.
-        attempt.into_iter().for_each(|attempt| self.note_stall(attempt, Stall::Waiting));
-        Err(Wait::Until(self.now.instant + LOOK_AGAIN))
+        attempt.into_iter().for_each(|attempt| self.note_stall(env, waiters, attempt, Stall::Waiting));
+        Err(Wait::Until(env.now().instant + LOOK_AGAIN))
     }
 }

@@ -9,10 +9,11 @@
 use waybill_document::{Filter, trusted};
 use waybill_protocol::{Attempt, CollectionId, Document};
 
-use crate::env::halt::Result;
-use crate::log::keys::DocumentKey;
-use crate::schedule::waiting::Wait;
-use crate::txn::locks::{LockKey, Locks};
+use crate::base::halt::Result;
+use crate::base::keys::DocumentKey;
+use crate::base::wait::{LockKey, Wait};
+use crate::txn::Transactions;
+use crate::txn::locks::Locks;
 
 /// Each counts for as long as its transaction has the document's lock.
 #[derive(Default)]
@@ -43,5 +44,12 @@ impl PendingUpserts {
             Some(rival) => Err(Wait::ToWrite(LockKey::Document(rival.key.clone())).into()),
             None => Ok(()),
         }
+    }
+}
+
+impl Transactions {
+    /// For an upsert with this filter that is about to insert.
+    pub(crate) fn await_upserts(&mut self, collection: CollectionId, filter: &Filter) -> Result<()> {
+        self.pending_upserts.await_matches(&self.locks, collection, filter)
     }
 }

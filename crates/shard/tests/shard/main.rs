@@ -9,6 +9,7 @@ mod escrow;
 mod half_written;
 mod histories;
 mod kept_pages;
+mod layers;
 mod long_keys;
 mod moves;
 mod prefetch;

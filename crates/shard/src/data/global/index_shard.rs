@@ -9,11 +9,12 @@ use waybill_protocol::{
 };
 use waybill_storage::{IndexEntry, Mutation, Scan, Store, StoreError, Table};
 
-use super::Newcomers;
+use crate::base::halt::{Result, damaged, fail};
+use crate::base::keys::{self, index_prefix, prefix_end};
 use crate::data::collections::CollectionState;
-use crate::env::halt::{Result, damaged, fail};
-use crate::log::keys::{self, index_prefix, prefix_end};
-use crate::log::overlay::{Overlay, Secrecy, View};
+use crate::data::global::Newcomers;
+use crate::log::Log;
+use crate::log::overlay::{Secrecy, View};
 
 /// Only one posting in this many is counted, so that the others write one row and read none.
 const POSTINGS_PER_SAMPLE: u64 = 64;
@@ -36,7 +37,7 @@ pub(crate) fn kept(view: View<'_>, collection: CollectionId, stored_as: IndexId)
 
 /// A generation that the definition lacks has been removed, so nobody will miss its entries.
 pub(crate) fn post(
-    overlay: &mut Overlay,
+    log: &mut Log,
     store: &dyn Store,
     collection: &CollectionState,
     postings: &[Posting],
@@ -47,19 +48,19 @@ pub(crate) fn post(
         if let Some(entry) = &posting.entry {
             let row = row_of(&index_prefix(id, posting.stored_as), entry)?;
             newcomers.note(&row);
-            overlay.put(Table::Indexes, row, IndexEntry::Live.encode().into(), Secrecy::UntilCommitted);
+            log.put(Table::Indexes, row, IndexEntry::Live.encode().into(), Secrecy::UntilCommitted);
             if !posting.is_sampled(id, POSTINGS_PER_SAMPLE) {
                 continue;
             }
         }
-        let mut kept = kept(overlay.view(store), id, posting.stored_as)?;
+        let mut kept = kept(log.view(store), id, posting.stored_as)?;
         match posting.entry {
             Some(_) => kept.postings += POSTINGS_PER_SAMPLE,
             None => kept.is_irregular = true,
         }
-        overlay.put_record(keys::kept(id, posting.stored_as), &kept);
+        log.put_record(keys::kept(id, posting.stored_as), &kept);
     }
-    overlay.count_operation();
+    log.count_operation();
     Ok(())
 }
 
@@ -98,10 +99,10 @@ pub(crate) fn look_up(
     Ok(Some(Entries { entries, next: None, time }))
 }
 
-pub(crate) fn remove(overlay: &mut Overlay, collection: CollectionId, stored_as: IndexId) {
+pub(crate) fn remove(log: &mut Log, collection: CollectionId, stored_as: IndexId) {
     let start = index_prefix(collection, stored_as);
-    overlay.log(Mutation::DeleteRange { table: Table::Indexes, start: &start, end: &prefix_end(&start) });
-    overlay.delete_record(keys::kept(collection, stored_as));
+    log.append(Mutation::DeleteRange { table: Table::Indexes, start: &start, end: &prefix_end(&start) });
+    log.delete_record(keys::kept(collection, stored_as));
 }
 
 fn row_of(prefix: &[u8], GlobalEntry { key, value_bytes, shard_key }: &GlobalEntry) -> Result<Bytes> {

@@ -44,7 +44,7 @@ struct Runs {
 }
 
 #[derive(Clone)]
-struct Run {
+pub(crate) struct Run {
     /// Not included.
     end: Vec<u8>,
     dead_by: Timestamp,

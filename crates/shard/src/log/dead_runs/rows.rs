@@ -9,7 +9,7 @@ use bytes::Bytes;
 use waybill_protocol::Timestamp;
 use waybill_storage::{Scan, StoreError, Table, versions_end};
 
-use super::{Age, Run};
+use crate::log::dead_runs::{Age, Run};
 use crate::log::overlay::{EntryNumber, View, ViewRows};
 
 /// Walking fewer rows than this costs less than a seek.

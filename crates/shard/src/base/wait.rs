@@ -1,0 +1,66 @@
+//! What a request can wait for, and what it keeps while it does.
+
+use std::hash::Hash;
+
+use bytes::Bytes;
+use waybill_protocol::{Attempt, Instant, StatementResult, Timestamp, TransactionId};
+use waybill_storage::Miss;
+
+use crate::base::keys::DocumentKey;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum LockKey {
+    Document(DocumentKey),
+    /// One key of a unique index.
+    Unique(Bytes),
+    /// One statement of a retryable write, which a prepared transaction is carrying out.
+    Receipt(TransactionId, u32),
+    /// A prepared transaction's place in the order of increments. The next in that order waits on it.
+    Turn(Attempt),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Wait {
+    /// For the outcome of the prepared transaction that holds this lock.
+    ToRead(LockKey),
+    ToWrite(LockKey),
+    Until(Instant),
+    /// For the thread, with this rank; see `effort`.
+    Backlog(Instant),
+    /// For these rows to be brought into memory; see `prefetch`.
+    Disk(Vec<Miss>),
+    /// For room on its link; see `windows`.
+    Link(Need),
+    /// For a backup to have answered; see `dating`.
+    Round(Round),
+}
+
+/// Names one spell of waiting.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Ticket(pub(crate) u64);
+
+/// What a request needs room for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Need {
+    LargePage,
+    Run,
+}
+
+/// Counts one primary's checks that it still leads, from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Round(pub u64);
+
+/// What a request keeps from one run to the next.
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// When it first ran, no transaction prepared above this could have been acknowledged.
+    pub(crate) arrival_time: Option<Timestamp>,
+    pub(crate) read_time: Option<Timestamp>,
+    pub(crate) results: Vec<StatementResult>,
+    pub(crate) last_statement_logged: bool,
+    /// Of a request that lists sessions to adopt or to bar.
+    pub(crate) sessions_done: usize,
+    /// When a write outside a transaction first met a lock, or a decision began to wait for its turn.
+    pub(crate) first_blocked: Option<Instant>,
+    pub(crate) round: Option<Round>,
+}

@@ -1,0 +1,58 @@
+//! What a primary tells operators and tests of its work.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ShardStatus {
+    pub prepared: usize,
+    pub open: usize,
+    /// Commits whose time is kept until the other participants have finished.
+    pub outcomes: usize,
+    /// Locks that are held or waited for.
+    pub locks: usize,
+    /// Requests waiting for a lock, a turn or the disk.
+    pub waiting: usize,
+    pub overlay_bytes: usize,
+    pub counters: ShardCounters,
+}
+
+/// Counts since this primary took over.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ShardCounters {
+    pub pages: u64,
+    /// Those of them that needed no search.
+    pub kept_pages_served: u64,
+    pub statements: u64,
+    pub replayed_statements: u64,
+    pub transactions_committed: u64,
+    /// Prepared transactions taken over from an earlier primary.
+    pub inherited: u64,
+    /// Participant lists reported as in doubt.
+    pub doubts: u64,
+    pub lock_waits: u64,
+    pub wounds: u64,
+    pub conflicts: u64,
+    pub snapshot_advances: u64,
+    pub shared_increments: u64,
+    /// Locks taken for a read that were given up to a waiter.
+    pub read_locks_lapsed: u64,
+    pub deferred_writes: u64,
+    pub votes_behind_writes: u64,
+    pub writes_between_shares: u64,
+    pub inherited_increments: u64,
+    /// Times that a decided increment waited for one that might commit before it.
+    pub increments_out_of_turn: u64,
+    /// Times that a commit was left to go on in a later turn.
+    pub commits_paused: u64,
+    /// Times that a commit let go of its other documents while an increment waited for its turn.
+    pub commits_around_increments: u64,
+    /// Open transactions dropped with their router, or for their age.
+    pub abandoned: u64,
+    /// Requests that had to wait for the thread.
+    pub backlogged: u64,
+    /// Times that a request was parked while rows were read from disk.
+    pub disk_waits: u64,
+    pub overloaded: u64,
+    pub ranges_handed_over: u64,
+    pub orphans_deleted: u64,
+}

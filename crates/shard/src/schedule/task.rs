@@ -1,0 +1,144 @@
+//! A request, from its arrival to its reply.
+
+use waybill_protocol::{
+    Attempt, DefinitionRequest, Failure, Instant, LinkId, NodeMessage, Reply, Request, RequestId, Timestamp,
+    check_size, encoded_size,
+};
+use waybill_storage::StoreError;
+
+use crate::base::halt::{Halt, Result};
+use crate::base::wait::{Need, Progress, Wait};
+use crate::data::Data;
+use crate::env::Env;
+use crate::env::activity::Requester;
+use crate::ledger::Ledger;
+use crate::log::Log;
+use crate::log::safety::Safety;
+use crate::schedule::Scheduler;
+use crate::schedule::dating::DateCheck;
+use crate::schedule::prefetch::Parks;
+use crate::txn::Transactions;
+use crate::txn::rank::{priority_batch, rank};
+
+/// A request being served.
+pub(crate) struct Task {
+    pub(crate) link: LinkId,
+    pub(crate) id: RequestId,
+    pub(crate) request: Request,
+    pub(crate) arrived: Instant,
+    /// Its place in queues for locks.
+    pub(crate) rank: Timestamp,
+    /// The transaction that it was last seen waiting for, and since when.
+    pub(crate) behind: Option<(Attempt, Instant)>,
+    /// How many of its statements had run when its router was last told that it was getting on, and when that was.
+    pub(crate) reported: (usize, Instant),
+    pub(crate) progress: Progress,
+    pub(crate) parks: Parks,
+    date_check: DateCheck,
+    /// For want of room on its link.
+    dropped_pages: u8,
+}
+
+impl Scheduler {
+    /// Gives a request its place in the queues for locks.
+    pub(crate) fn new_task(
+        &mut self,
+        env: &Env,
+        log: &Log,
+        data: &Data,
+        link: LinkId,
+        id: RequestId,
+        request: Request,
+    ) -> Task {
+        let now = env.now();
+        request.collection().into_iter().for_each(|collection| self.load.note(collection.id));
+        let time = log.clock().max(now.wall);
+        let rank = rank(&request, time);
+        // With nobody to pass, it is not worth parsing.
+        let priority_batch = (self.waiting.len() > 0).then(|| {
+            show_activity(env, data, id, &request);
+            let priority_batch = priority_batch(&request, rank, time);
+            env.config().activity.end();
+            priority_batch
+        });
+        let rank = priority_batch.flatten().unwrap_or(rank);
+        let (arrived, progress) = (now.instant, Progress::default());
+        Task {
+            link,
+            id,
+            request,
+            rank,
+            arrived,
+            behind: None,
+            reported: (0, arrived),
+            progress,
+            parks: Parks::default(),
+            date_check: DateCheck::default(),
+            dropped_pages: 0,
+        }
+    }
+
+    /// What the request must wait for before any of it runs.
+    pub(crate) fn hold_back(&mut self, env: &Env, log: &mut Log, data: &Data, task: &mut Task) -> Option<Wait> {
+        if matches!(task.request, Request::Read(_) | Request::Write(_))
+            && !self.waiting.windows.may_run(task.link, task.arrived)
+        {
+            return Some(Wait::Link(Need::Run));
+        }
+        let wait = task.date_check.advance(&task.request, log, env.peer_clocks(), env.now().instant);
+        wait.or_else(|| self.expiry.rest_before(&task.request, data.collections(), env.now().instant).map(Wait::Until))
+    }
+
+    pub(crate) fn finish(
+        &mut self,
+        env: &mut Env,
+        log: &mut Log,
+        ledger: &Ledger,
+        txns: &mut Transactions,
+        task: Task,
+        outcome: Result<(Reply, Safety)>,
+    ) -> Result<(), StoreError> {
+        let (result, safety) = match outcome {
+            Ok((reply, safety)) => (Ok(reply), safety),
+            Err(Halt::Fail(failure @ (Failure::Overloaded | Failure::Congested | Failure::UnknownCollection))) => {
+                (Err(failure), Safety::Now)
+            }
+            Err(Halt::Fail(failure)) => (Err(failure), Safety::Logged),
+            Err(Halt::Store(error)) => return Err(error),
+            Err(Halt::Wait(wait)) => {
+                self.park(env, log, txns, task, wait);
+                return Ok(());
+            }
+        };
+        let gate = log.gate(safety);
+        let bytes = encoded_size(&result);
+        let result = check_size(bytes).map_err(Failure::Error).and(result);
+        let is_page = matches!(result, Ok(Reply::Page(_)));
+        if is_page && !self.waiting.windows.admit_page(task.link, task.arrived, bytes, task.dropped_pages) {
+            let (progress, parks, date_check) = Default::default();
+            let task = Task { progress, parks, date_check, dropped_pages: task.dropped_pages + 1, ..task };
+            self.park(env, log, txns, task, Wait::Link(Need::LargePage));
+            return Ok(());
+        }
+        self.waiting.windows.hold(task.link, task.id, bytes, is_page);
+        let reply = NodeMessage::Reply { id: task.id, clock: log.clock(), epoch: ledger.epoch().began(), result };
+        log.reply(task.link, reply, ledger.epoch().hold_back(gate));
+        Ok(())
+    }
+}
+
+/// Comes before any work on what a request holds, so that it can be named if that stops the primary.
+pub(crate) fn show_activity(env: &Env, data: &Data, id: RequestId, request: &Request) {
+    let collection = request.collection().and_then(|it| data.collections().known(it.id)).cloned();
+    let requester = Some(Requester { id, term: env.term() });
+    let (kind, requester) = match request {
+        Request::Read(_) => ("a read", requester),
+        Request::Write(_) => ("a write", requester),
+        Request::Transfer(_) | Request::Records(_) => ("a step of a move", requester),
+        Request::Definition(DefinitionRequest::Install(_)) => ("a definition", requester),
+        // These settle transactions. A successor has no open one, so it repeats none of the work of preparing it.
+        Request::Commit(_) => ("a vote or a decision", None),
+        _ => ("a request", requester),
+    };
+    env.config().activity.begin(kind, collection, requester);
+}

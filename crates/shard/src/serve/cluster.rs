@@ -1,0 +1,76 @@
+//! Serving the requests that are about no one collection's documents: global indexes, epochs, clocks and enrolment.
+
+use waybill_protocol::{ClusterRequest, EPOCH_LEAD, GlobalRequest, Reply, Rule, request};
+use waybill_storage::Store;
+
+use crate::base::halt::Result;
+use crate::data::{Data, restores};
+use crate::env::Env;
+use crate::ledger::Ledger;
+use crate::log::Log;
+use crate::log::safety::Safety;
+use crate::migration::Migrations;
+use crate::txn::{Transactions, Waiters};
+
+pub(super) fn serve_cluster(
+    env: &Env,
+    log: &mut Log,
+    ledger: &mut Ledger,
+    txns: &mut Transactions,
+    waiters: &mut impl Waiters,
+    migrations: &mut Migrations,
+    store: &dyn Store,
+    request: &ClusterRequest,
+) -> Result<(Reply, Safety)> {
+    Ok(match request {
+        ClusterRequest::Restores(request::Restores(at_least)) => {
+            let count = restores::raise(store, log, *at_least)?;
+            (Reply::Restores(count), Safety::Fresh)
+        }
+        ClusterRequest::ChooseEpoch(request::ChooseEpoch { floor }) => {
+            let began = log.tick(env).max(*floor).after(EPOCH_LEAD);
+            ledger.join_epoch(env, log, began);
+            (Reply::Done, Safety::Logged)
+        }
+        ClusterRequest::JoinEpoch(request::JoinEpoch(began)) => {
+            ledger.join_epoch(env, log, *began);
+            (Reply::Done, Safety::Logged)
+        }
+        ClusterRequest::WriteOff(request::WriteOff { lost, group_incarnation }) => {
+            (Reply::ParticipantLists(txns.write_off(env, log, waiters, *lost, *group_incarnation)), Safety::Logged)
+        }
+        ClusterRequest::Enrol(request::Enrol(cluster)) => {
+            migrations.enrol(log, *cluster)?;
+            (Reply::Done, Safety::Logged)
+        }
+        ClusterRequest::FreshnessProbe(_) => (Reply::Acknowledged(log.acknowledged().bound()), Safety::Leading),
+        ClusterRequest::ReadWallClock(_) => (Reply::WallClock(env.peer_clocks().surely_past(env.now())), Safety::Now),
+        ClusterRequest::Date(_) => (Reply::Date(env.peer_clocks().median(env.now())), Safety::Now),
+    })
+}
+
+pub(super) fn serve_global(
+    env: &mut Env,
+    log: &mut Log,
+    data: &mut Data,
+    store: &dyn Store,
+    request: &GlobalRequest,
+) -> Result<(Reply, Safety)> {
+    Ok(match request {
+        GlobalRequest::Post(post) => {
+            data.post(env, log, store, post)?;
+            (Reply::Done, if Rule::ReplicatePosting.holds() { Safety::Logged } else { Safety::Now })
+        }
+        GlobalRequest::Lookup(lookup) => {
+            let (entries, is_fresh) = (data.look_up(env, log, store, lookup)?, lookup.time.is_fresh());
+            (
+                Reply::Entries(entries),
+                if is_fresh && Rule::ConfirmIndexShard.holds() { Safety::FreshlySeen } else { Safety::Seen },
+            )
+        }
+        GlobalRequest::TakeIndexTraffic(_) => (Reply::IndexTraffic(data.take_traffic()), Safety::Now),
+        GlobalRequest::Whereabouts(request::Whereabouts(key)) => {
+            (Reply::Whereabouts(data.whereabouts(*key)), Safety::Now)
+        }
+    })
+}

@@ -1,0 +1,139 @@
+//! Which handler serves each request.
+
+use waybill_document::Code;
+use waybill_protocol::{Reply, Request, WriteScope};
+use waybill_storage::Store;
+
+use crate::base::halt::{Halt, Result, fail};
+use crate::base::wait::Wait;
+use crate::data::Data;
+use crate::env::Env;
+use crate::jobs::Jobs;
+use crate::ledger::Ledger;
+use crate::log::Log;
+use crate::log::safety::Safety;
+use crate::migration::Migrations;
+use crate::schedule::Scheduler;
+use crate::schedule::task::Task;
+use crate::serve::{cluster, define, read, sessions, transfer, voting, write};
+use crate::txn::Transactions;
+use crate::txn::context::Liberties;
+
+/// `cached` may miss, so it is only for work that can stop at any read.
+pub(crate) fn serve_metered(
+    env: &mut Env,
+    log: &mut Log,
+    data: &mut Data,
+    ledger: &mut Ledger,
+    txns: &mut Transactions,
+    scheduler: &mut Scheduler,
+    migrations: &mut Migrations,
+    jobs: &mut Jobs,
+    store: &dyn Store,
+    cached: &dyn Store,
+    task: &mut Task,
+) -> Result<(Reply, Safety)> {
+    env.metered(|env, meter| {
+        let outcome = serve(env, log, data, ledger, txns, scheduler, migrations, jobs, store, cached, task);
+        scheduler.charge_expiry(env, data, &task.request, meter.read());
+        outcome
+    })
+}
+
+/// Returns the reply, and what it must wait for.
+fn serve(
+    env: &mut Env,
+    log: &mut Log,
+    data: &mut Data,
+    ledger: &mut Ledger,
+    txns: &mut Transactions,
+    scheduler: &mut Scheduler,
+    migrations: &mut Migrations,
+    jobs: &mut Jobs,
+    store: &dyn Store,
+    cached: &dyn Store,
+    task: &mut Task,
+) -> Result<(Reply, Safety)> {
+    if !data.compile_for(&task.request) {
+        return Err(Wait::Until(env.now().instant).into());
+    }
+    if let Request::Write(write) = &task.request {
+        txns.give_way(env, scheduler, write, task.rank)?;
+    }
+    let progress = &mut task.progress;
+    Ok(match &task.request {
+        Request::Undecodable => {
+            tracing::error!("a router's request cannot be decoded, and has been refused");
+            let message = "a group could not decode this request, which is a bug; please report it";
+            return Err(fail(Code::Undecodable, message));
+        }
+        Request::Read(read) => {
+            let page = read::read(env, log, data, txns, cached, read, progress).map_err(Halt::contained)?;
+            env.counters_mut().pages += 1;
+            (Reply::Page(page), if read.time.is_fresh() { Safety::FreshlySeen } else { Safety::Seen })
+        }
+        Request::Write(write) => match write.scope {
+            WriteScope::Alone { id, floor } => {
+                let written = write::write_alone(
+                    env, log, data, ledger, txns, scheduler, migrations, store, cached, write, id, floor, progress,
+                )?;
+                // Whoever has the document next is answered only once this is majority-committed.
+                if progress.first_blocked.is_some() {
+                    log.note_contention();
+                }
+                // An entry that commits proves that we led. An answer without one is as fresh as a read.
+                (Reply::Written(written), if progress.last_statement_logged { Safety::Logged } else { Safety::Fresh })
+            }
+            WriteScope::Transaction {
+                ref participation,
+                snapshot,
+                age,
+                may_refresh,
+                may_share,
+                wants_notice,
+                ref pins,
+                ref deferred,
+                ..
+            } => {
+                let liberties = Liberties { may_refresh, may_share, wants_notice, pins, deferred, rank: task.rank };
+                scheduler.identify_router(task.link, participation.attempt.router, env.now().instant);
+                let written = write::write_in_transaction(
+                    env,
+                    log,
+                    data,
+                    ledger,
+                    txns,
+                    scheduler,
+                    migrations,
+                    cached,
+                    write,
+                    participation,
+                    snapshot,
+                    age,
+                    liberties,
+                );
+                txns.note_request(participation.attempt, task.link);
+                (Reply::Written(written.map_err(Halt::contained)?), Safety::Seen)
+            }
+        },
+        Request::Commit(request) => {
+            voting::serve_commit(env, log, data, ledger, txns, scheduler, migrations, store, cached, request, progress)?
+        }
+        Request::Ledger(request) => {
+            sessions::serve_ledger(env, log, data, ledger, txns, migrations, store, request, progress)?
+        }
+        Request::Definition(request) => {
+            define::serve_definition(env, log, data, txns, scheduler, migrations, jobs, store, request, progress)?
+        }
+        Request::Global(request) => cluster::serve_global(env, log, data, store, request)?,
+        Request::Cluster(request) => {
+            cluster::serve_cluster(env, log, ledger, txns, scheduler, migrations, store, request)?
+        }
+        Request::Transfer(transfer) => {
+            transfer::transfer(env, log, data, ledger, txns, scheduler, migrations, jobs, store, transfer, progress)?
+        }
+        Request::Records(request) => {
+            transfer::serve_records(env, log, data, ledger, txns, scheduler, migrations, store, request)?
+        }
+    })
+}

@@ -1,0 +1,313 @@
+//! The shard's inputs and outputs. Only this folder has all the parts at once.
+
+mod run;
+pub(crate) mod successor;
+
+use bytes::Bytes;
+use waybill_protocol::{
+    GroupId, GroupIncarnation, Instant, LinkId, NodeMessage, Now, PeerClocks, Request, RouterMessage, Term, Timestamp,
+};
+use waybill_storage::{Store, StoreError};
+
+use crate::base::halt::Result;
+use crate::base::keys::DocumentKey;
+use crate::base::wait::Round;
+use crate::data::Data;
+use crate::data::collections::Definitions;
+use crate::env::Env;
+use crate::env::config::ShardConfig;
+use crate::env::status::ShardStatus;
+use crate::jobs::Jobs;
+use crate::ledger::Ledger;
+use crate::log::Log;
+use crate::log::overlay::EntryNumber;
+use crate::migration::Migrations;
+use crate::schedule::prefetch::{Prefetch, PrefetchId};
+use crate::schedule::{Scheduler, foresight};
+use crate::serve::hot::{self, HotDocument};
+use crate::shard::successor::Successor;
+use crate::txn::Transactions;
+
+/// One term's primary. After any `handle_*` call, ask `take_entry`, `take_confirmation`, `poll_prefetch` and
+/// `poll_message`.
+pub struct Shard {
+    env: Env,
+    log: Log,
+    data: Data,
+    ledger: Ledger,
+    txns: Transactions,
+    scheduler: Scheduler,
+    migrations: Migrations,
+    jobs: Jobs,
+}
+
+impl Shard {
+    /// Takes all of a `Successor`'s turns at once, and waits for the disk.
+    pub fn open(
+        store: &dyn Store,
+        config: ShardConfig,
+        group: GroupId,
+        term: Term,
+        now: Now,
+    ) -> Result<Self, StoreError> {
+        let mut successor = Successor::new(config, group, term, now.instant);
+        loop {
+            if let Some(shard) = successor.take_turn(store, now)? {
+                return Ok(shard);
+            }
+            successor.poll_prefetch().into_iter().for_each(|prefetch| successor.handle_prefetched(prefetch.id));
+        }
+    }
+
+    /// It has inherited no transaction yet.
+    fn load(
+        definitions: Definitions,
+        store: &dyn Store,
+        config: ShardConfig,
+        group: GroupId,
+        term: Term,
+        now: Now,
+    ) -> Result<Self, StoreError> {
+        let env = Env::new(config, group, term, now);
+        let log = Log::load(&env, store)?;
+        let data = Data::load(&env, &log, store, definitions)?;
+        Ok(Self {
+            ledger: Ledger::load(&env, store)?,
+            txns: Transactions::load(store)?,
+            scheduler: Scheduler::new(&env),
+            migrations: Migrations::load(store, now.instant)?,
+            jobs: Jobs::resume(&data, now.instant),
+            env,
+            log,
+            data,
+        })
+    }
+
+    /// While set, ordinary statements fail. Decisions still go through, so that no lock is stranded.
+    pub fn set_disk_full(&mut self, full: bool) {
+        self.env.set_disk_full(full);
+    }
+
+    /// What the disks can take, beyond all that has been proposed. Until this is called, it is ample.
+    pub fn set_room(&mut self, room_bytes: u64) {
+        self.env.set_room(room_bytes);
+    }
+
+    /// Likewise, for claims and the refusals that a status leaves, which may have more.
+    pub fn set_room_for_claim_results(&mut self, room_bytes: u64) {
+        self.env.set_room_for_claim_results(room_bytes);
+    }
+
+    pub fn handle_message(
+        &mut self,
+        store: &dyn Store,
+        now: Now,
+        link: LinkId,
+        message: RouterMessage,
+    ) -> Result<(), StoreError> {
+        self.env.set_now(now);
+        self.scheduler.hear_router(link, now.instant);
+        match message {
+            RouterMessage::Ping { router, oldest_snapshot, .. } => {
+                self.scheduler.identify_router(link, router, now.instant);
+                self.scheduler.pin_snapshot(link, oldest_snapshot);
+            }
+            RouterMessage::Request { id, .. } if self.scheduler.waiting().contains(link, id) => {}
+            RouterMessage::Request { id, request } => {
+                let task = self.scheduler.new_task(&self.env, &self.log, &self.data, link, id, request);
+                if let Some(failure) = self.scheduler.reason_to_shed(&self.env, &self.log, &task.request) {
+                    self.env.counters_mut().overloaded += 1;
+                    self.scheduler.finish(
+                        &mut self.env,
+                        &mut self.log,
+                        &self.ledger,
+                        &mut self.txns,
+                        task,
+                        Err(failure.into()),
+                    )?;
+                } else {
+                    run::run_or_defer(self, store, task)?;
+                }
+            }
+            // The node has dealt with it.
+            RouterMessage::HandOver { .. } => {}
+            RouterMessage::Cancel { id } => self.scheduler.cancel(&mut self.txns, link, id),
+            RouterMessage::Stalled { attempt, stall } => {
+                self.txns.note_stall_elsewhere(&self.env, &mut self.scheduler, attempt, stall)
+            }
+            RouterMessage::Abandon { id } => self.txns.abandon_open(&self.env, &self.log, &mut self.scheduler, id),
+            RouterMessage::Located(location_hints) => {
+                location_hints.into_iter().for_each(|it| self.data.note_location_hint(it))
+            }
+            RouterMessage::Forget { attempt } => self.txns.forget_outcome(&mut self.log, attempt),
+            RouterMessage::Inspect { .. }
+            | RouterMessage::Unanswered { .. }
+            | RouterMessage::Relay { .. }
+            | RouterMessage::RelayBacklog { .. } => {}
+            RouterMessage::GaveUp(migration_attempt) => self.migrations.note_given_up(migration_attempt),
+            RouterMessage::RightOfWay(right) => self.txns.grant_right_of_way(right, now.instant),
+            RouterMessage::KeepLock { attempt, key } => {
+                DocumentKey::from_row(&key.0).into_iter().for_each(|key| self.txns.keep_lock(&self.env, attempt, &key));
+            }
+        }
+        run::run_woken(self, store)
+    }
+
+    /// Adds the keys of documents that this request is likely to read from the store.
+    pub fn foresee(&self, request: &Request, documents: &mut Vec<Vec<u8>>) {
+        foresight::note_uncached(self.data.documents(), request, documents);
+    }
+
+    /// The incarnation of the catalog that has enrolled this group.
+    pub fn cluster(&self) -> Option<GroupIncarnation> {
+        self.migrations.enrolment().cluster()
+    }
+
+    pub fn handle_link_closed(&mut self, store: &dyn Store, now: Now, link: LinkId) -> Result<(), StoreError> {
+        self.env.set_now(now);
+        self.scheduler.close_link(link);
+        self.scheduler.cancel_link(&mut self.txns, link);
+        let alive = self.scheduler.routers().alive();
+        self.txns.abort_abandoned(&mut self.env, &self.log, &mut self.scheduler, &alive);
+        self.scheduler.report_doubts(&mut self.env, &mut self.log, &mut self.txns);
+        run::run_woken(self, store)
+    }
+
+    pub fn handle_prefetched(&mut self, store: &dyn Store, now: Now, id: PrefetchId) -> Result<(), StoreError> {
+        self.env.set_now(now);
+        if let Some(task) =
+            self.scheduler.end_prefetch(id).and_then(|ticket| self.scheduler.take(&mut self.txns, ticket))
+        {
+            run::run_or_defer(self, store, task)?;
+        }
+        run::run_woken(self, store)
+    }
+
+    pub fn handle_timeout(&mut self, store: &dyn Store, now: Now) -> Result<(), StoreError> {
+        self.env.set_now(now);
+        self.log.handle_timeout(&self.env);
+        self.jobs.run_due_jobs(
+            &mut self.env,
+            &mut self.log,
+            &mut self.data,
+            &mut self.ledger,
+            &mut self.txns,
+            &mut self.scheduler,
+            &mut self.migrations,
+            store,
+        )?;
+        self.migrations.continue_sweeps(
+            &mut self.env,
+            &mut self.log,
+            &mut self.data,
+            &self.txns,
+            &mut self.scheduler,
+            store,
+        )?;
+        self.txns.expire_leases(&self.env, &mut self.log);
+        run::run_woken(self, store)?;
+        run::review_waiters(self, store)?;
+        run::run_backlog(self, store)
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        [
+            Some(self.jobs.poll_timeout()),
+            self.scheduler.poll_timeout(&self.env),
+            self.migrations.poll_timeout(&self.data),
+            self.log.poll_timeout(),
+            self.txns.leases().next_expiry(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
+    }
+
+    /// The next entry to propose, if it is worth a sync yet. The longer the caller waits, the more it holds.
+    pub fn take_entry(&mut self, now: Now) -> Option<(EntryNumber, Bytes)> {
+        self.log.take_entry(now)
+    }
+
+    /// Whether a busy document stays locked for as long as the next entry waits.
+    pub fn holds_up_others(&self) -> bool {
+        self.log.holds_up_others()
+    }
+
+    /// The entries up to this one are majority-committed in this term.
+    pub fn handle_committed(&mut self, through: EntryNumber) {
+        self.log.handle_committed(through);
+    }
+
+    /// They are in the store as well. It may have shown them for some time.
+    pub fn handle_applied(&mut self, through: EntryNumber) {
+        self.log.handle_applied(through);
+    }
+
+    /// A check that this primary still leads, which must start after this call.
+    pub fn take_confirmation(&mut self) -> Option<Round> {
+        self.log.start_round()
+    }
+
+    pub fn handle_confirmed(&mut self, through: Round) {
+        self.log.handle_confirmed(through);
+        self.scheduler.handle_confirmed(through, self.env.now().instant);
+    }
+
+    pub fn poll_prefetch(&mut self) -> Option<Prefetch> {
+        self.scheduler.poll_prefetch()
+    }
+
+    pub fn poll_message(&mut self) -> Option<(LinkId, NodeMessage)> {
+        self.scheduler.poll_message(&mut self.log)
+    }
+
+    /// How much each link has yet to send, of the messages that have been polled. Those that have none may be left out.
+    pub fn set_unsent(&mut self, unsent: impl Iterator<Item = (LinkId, usize)>) {
+        self.scheduler.set_links_unsent(unsent);
+    }
+
+    /// What the backups' wall clocks say.
+    pub fn set_peer_clocks(&mut self, peer_clocks: PeerClocks) {
+        self.env.set_peer_clocks(peer_clocks);
+    }
+
+    pub fn cluster_time(&self) -> Timestamp {
+        self.log.cluster_time(self.env.now().instant)
+    }
+
+    pub fn status(&self) -> ShardStatus {
+        ShardStatus {
+            prepared: self.txns.prepared().undecided(),
+            open: self.txns.open().len(),
+            outcomes: self.txns.prepared().outcomes(),
+            locks: self.txns.locks().len(),
+            waiting: self.scheduler.waiting().len(),
+            overlay_bytes: self.log.pending_bytes(),
+            counters: self.env.counters().clone(),
+        }
+    }
+
+    /// Those with the longest queues first, and then those with the most collisions.
+    pub fn hot_documents(&mut self, store: &dyn Store, now: Instant) -> Vec<HotDocument> {
+        hot::list_hot(&self.log, &mut self.data, &self.txns, &self.scheduler, store, now)
+    }
+
+    /// Everything else is still served: routers resend it to a successor, unknown to their clients.
+    pub fn set_draining(&mut self, is_draining: bool) {
+        self.txns.set_draining(is_draining);
+    }
+
+    /// What the drain has cost so far.
+    pub fn turned_away(&self) -> u32 {
+        self.txns.turned_away()
+    }
+
+    pub fn oldest_open_began(&self) -> Option<Instant> {
+        self.txns.open().first_began()
+    }
+
+    /// Whether a handover would now cost no transaction.
+    pub fn poll_drained(&mut self) -> bool {
+        self.txns.poll_drained(&self.log)
+    }
+}

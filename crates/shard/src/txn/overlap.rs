@@ -1,0 +1,82 @@
+//! Which prepared writes a read must wait for.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use waybill_document::{WorkMeter, trusted};
+use waybill_protocol::{CollectionId, Document, Rule, Timestamp};
+
+use crate::base::keys::DocumentKey;
+use crate::base::wait::{LockKey, Wait};
+use crate::data::Data;
+use crate::data::search::{Search, is_within};
+use crate::env::Env;
+use crate::env::budget::KEYS_PER_ROW;
+use crate::txn::Transactions;
+
+const LOOK_AGAIN: Duration = Duration::from_millis(5);
+
+impl Transactions {
+    /// The lock of a prepared write that could commit at or before `time` and change the answer. It covers the whole
+    /// query and not one page, and nothing else: a transaction stuck on an election must not stall unrelated reads.
+    pub(crate) fn overlapping(
+        &self,
+        env: &mut Env,
+        search: &Search,
+        sole: Option<&DocumentKey>,
+
+        time: Timestamp,
+    ) -> Option<LockKey> {
+        if !Rule::WaitForPrepared.holds() {
+            return None;
+        }
+        let key = match sole {
+            Some(key) => {
+                let edited = self.prepared.edit_of(key).is_some_and(|prepared_at| prepared_at <= time);
+                (edited || self.escrow.pool(key).is_some_and(|pool| pool.was_prepared_by(time))).then_some(key)
+            }
+            None => {
+                // A busy group has dozens prepared at any moment, and a key is far cheaper to test than a filter.
+                let (ids, keys_passed) = (search.id_ranges(), Cell::new(0));
+                let in_reach = |key: &DocumentKey| {
+                    keys_passed.set(keys_passed.get() + 1);
+                    ids.is_none_or(|ids| is_within(ids, key.encoded_id()))
+                };
+                // Waiting is always safe, and is the answer once finding out has cost too much.
+                let meter = WorkMeter::start();
+                let may_match =
+                    |body: &Document| meter.check().and_then(|()| search.filter.matches(trusted(body))).unwrap_or(true);
+                let edits = self.prepared.edits_in(search.collection.id());
+                let mut edits = edits.filter(|&(edit, prepared_at)| in_reach(&edit.stored.key) && prepared_at <= time);
+                let found = edits.find(|(edit, _)| edit.before.body.iter().chain(&edit.after).any(may_match));
+                let pools = self.escrow.pools_in(search.collection.id());
+                let mut pools = pools.filter(|(key, pool)| in_reach(key) && pool.was_prepared_by(time));
+                let mut shared = || {
+                    pools.find(|(_, pool)| meter.check().and_then(|()| pool.may_match(&search.filter)).unwrap_or(true))
+                };
+                let found = found.map(|(edit, _)| &edit.stored.key).or_else(|| shared().map(|(key, _)| key));
+                env.charge(keys_passed.get() / KEYS_PER_ROW);
+                found
+            }
+        };
+        // A search that must wait is planned again, so this planning is not counted when it runs.
+        env.charge(key.map_or(0, |_| search.planning_rows));
+        key.cloned().map(LockKey::Document)
+    }
+
+    /// See `Search::sole_document`.
+    pub(crate) fn sole_document(&self, data: &mut Data, search: &Search) -> Option<DocumentKey> {
+        data.sole_document(search, |holder| self.prepared.is_written_early(holder, &self.locks))
+    }
+
+    /// Returns once the collection's tally has all of every transaction that may have been acknowledged by the time
+    /// `arrived`, and no mere part of any other.
+    pub(crate) fn await_whole_commits(&self, env: &mut Env, id: CollectionId, arrived: Timestamp) -> Result<(), Wait> {
+        env.charge((self.prepared.undecided() + self.prepared.outcomes()) / KEYS_PER_ROW);
+        let mut writers = self.prepared.iter().filter(|prepared| prepared.is_writing_to(id));
+        if writers.any(|prepared| prepared.prepared_at <= arrived || prepared.staged.is_some()) {
+            return Err(Wait::Until(env.now().instant + LOOK_AGAIN));
+        }
+        Ok(())
+    }
+}
