@@ -407,7 +407,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         }
         let begin = || Successor::new(self.shard_config.clone(), self.group, term, now.instant);
         let mut successor = starting.filter(|successor| successor.term() == term).unwrap_or_else(begin);
-        match successor.take_turn(self.replica.store(), now)? {
+        match successor.take_slice(self.replica.store(), now)? {
             Some(shard) => self.primary = Some(Primary::new(term, shard)),
             None => self.starting = Some(successor),
         }

@@ -23,8 +23,8 @@ pub(crate) fn fail(code: Code, message: impl Into<String>) -> Halt {
 }
 
 impl Halt {
-    /// For work that can stop at any read. A row that it cannot decode would stop every primary in turn, so it fails that
-    /// work alone.
+    /// For work that can stop at any read. A row that it cannot decode would stop every primary in turn, so it fails
+    /// that work alone.
     pub(crate) fn contained(self) -> Self {
         match self {
             Halt::Store(StoreError::Undecodable(what)) => undecodable_row(&what).into(),

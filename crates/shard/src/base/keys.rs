@@ -26,9 +26,9 @@
 //!            m                                        where the live `d` and `p` rows begin
 //!            n, collection, move                      a range that is being sent, and how far its first pass has got
 //!            n, collection, move, document            a document of that range that must be sent again
-//!            o, collection                            the documents held here but not owned; see `moves`
+//!            o, collection                            the documents held here but not owned; see `orphan_ranges`
 //!            p, prepare time                          a prepared transaction, then its outcome
-//!            q, prepare time                          how far its commit has got, if that takes several turns
+//!            q, prepare time                          how far its commit has got, if that takes several slices
 //!            q, prepare time, 0                       its pre-commit, while it is prepared
 //!            r, session, n                            receipts beyond those in the `s` row
 //!            s, session                               its highest number, with that block and those receipts

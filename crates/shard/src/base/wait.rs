@@ -25,7 +25,7 @@ pub(crate) enum Wait {
     ToRead(LockKey),
     ToWrite(LockKey),
     Until(Instant),
-    /// For the thread, with this rank; see `effort`.
+    /// For the thread, with this rank; see `env::budget`.
     Backlog(Instant),
     /// For these rows to be brought into memory; see `prefetch`.
     Disk(Vec<Miss>),

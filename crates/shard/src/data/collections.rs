@@ -22,8 +22,8 @@ use crate::env::budget::STEP_WORK_MAX;
 use crate::log::Log;
 use crate::log::overlay::EntryNumber;
 
-/// For one turn of reading definitions: a thousand or two ordinary ones.
-const TURN_BYTES: usize = 256 << 10;
+/// For one slice of reading definitions: a thousand or two ordinary ones.
+const SLICE_BYTES: usize = 256 << 10;
 
 pub(crate) struct Collections {
     group: GroupId,
@@ -45,7 +45,7 @@ pub(crate) struct CollectionState {
     pub(crate) validator: Option<Arc<Validator>>,
     /// The entry with the latest change that a plan or an answer could rest on. Whoever is routed here waits for it.
     pub(crate) written_in: EntryNumber,
-    /// Rises with any change that a search could notice, and so not with each step of a move.
+    /// Rises with any change that a search could notice, and so not with each step of a migration.
     pub(crate) revision: u64,
 }
 
@@ -149,8 +149,8 @@ impl CollectionState {
 
 /// The definitions that a new primary has read so far.
 ///
-/// Clients choose how many there are, so they are read a turn at a time. A primary that fell silent for all of it would
-/// be deposed, and so would each of its successors. Their filters are not compiled.
+/// Clients choose how many there are, so they are read a slice at a time. A primary that fell silent for all of it
+/// would be deposed, and so would each of its successors. Their filters are not compiled.
 pub struct Definitions {
     filters: FilterCache,
     by_id: BTreeMap<CollectionId, Arc<CollectionState>>,
@@ -176,7 +176,7 @@ impl Definitions {
             store.scan(Scan { table: Table::Records, start: &start, end, reverse: false, one_document: false });
         let (meter, mut bytes) = (WorkMeter::start(), 0);
         while rows.advance()? {
-            if bytes >= TURN_BYTES || meter.read() >= STEP_WORK_MAX {
+            if bytes >= SLICE_BYTES || meter.read() >= STEP_WORK_MAX {
                 self.next = Some(rows.key().to_vec());
                 break;
             }
@@ -232,7 +232,8 @@ impl Collections {
         self.by_id.range(first..).map(|(_, state)| state).filter(|state| !state.definition.dropped)
     }
 
-    /// The name that a session used for this version of a collection. Another version may have had any, as may a missing collection.
+    /// The name that a session used for this version of a collection. Another version may have had any, as may a
+    /// missing collection.
     pub(crate) fn names_in(&self, collection: CollectionRef, session: SessionId) -> NameFilter {
         let held = self.known(collection.id).filter(|held| held.id() != CollectionId::NOTHING);
         let held = held.filter(|held| held.definition.version_in(self.group) == collection.version);
@@ -297,7 +298,7 @@ impl Collections {
         self.dropped.condense(log, survivors);
     }
 
-    /// A row of its own, since it changes with every step of a move.
+    /// A row of its own, since it changes with every step of a migration.
     pub(crate) fn save_orphan_ranges(&mut self, log: &mut Log, id: CollectionId, orphan_ranges: OrphanRanges) {
         log.append_record(&keys::orphan_ranges(id), &orphan_ranges);
         if let Some(state) = self.by_id.get_mut(&id).map(Arc::make_mut) {
@@ -336,7 +337,8 @@ impl Collections {
 }
 
 impl CollectionState {
-    /// Fails if a build has. Writes do not keep such an index, so it would not be unique here, whatever the catalog says of it.
+    /// Fails if a build has. Writes do not keep such an index, so it would not be unique here, whatever the catalog
+    /// says of it.
     pub(crate) fn has_built_indexes(&self) -> Result<bool> {
         if let Some(index) = self.indexes.iter().find(|index| matches!(index.state.build, Build::Failed(_))) {
             let name = index.spec.name();

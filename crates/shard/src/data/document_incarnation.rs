@@ -1,7 +1,8 @@
 //! Whether the document in some place is the one that was there at an earlier time.
 //!
-//! Invariant: a `Deleted` version lies between any two documents that a place has held in turn. If one commit both removes
-//! a document and puts another in its place, as a change of shard key may, that version lies just beneath the new one.
+//! Invariant: a `Deleted` version lies between any two documents that a place has held in turn. If one commit both
+//! removes a document and puts another in its place, as a change of shard key may, that version lies just beneath the
+//! new one.
 
 use waybill_protocol::{DocumentIncarnation, Timestamp};
 use waybill_storage::StoreError;
@@ -24,7 +25,7 @@ impl DocumentIncarnationTest {
         Self { since, has_history: since >= horizon }
     }
 
-    /// For a document's `body` from `written_at` on. The effort is added to `rows`.
+    /// For a document's `body` from `written_at` on. The cost is added to `rows`.
     pub(crate) fn passes(
         self,
         view: View<'_>,

@@ -98,7 +98,7 @@ pub(crate) fn load(view: View<'_>, key: &DocumentKey, time: Timestamp) -> Result
     if rows.advance()? { assemble(&mut rows, key) } else { Ok(Version::default()) }
 }
 
-/// After the one time, and by the other. The effort is added to `rows_read`.
+/// After the one time, and by the other. The cost is added to `rows_read`.
 pub(crate) fn may_have_been_deleted(
     view: View<'_>,
     key: &DocumentKey,

@@ -1,4 +1,5 @@
-//! The collections that have been dropped: a bit for each of the latest, and for all the older ones a list of exceptions.
+//! The collections that have been dropped: a bit for each of the latest, and for all the older ones a list of
+//! exceptions.
 //!
 //! Invariant: an id that is here stays here. A router that was paused could otherwise install the collection again from
 //! its cached route, and have writes acknowledged that nobody will ever read.

@@ -273,7 +273,7 @@ pub(crate) fn key_of(collection: &CollectionState, document: &[u8]) -> Result<Do
     DocumentKey::for_id(collection.id(), id)
 }
 
-/// The effort of staging one write. Each field of a shard key is sought in the document, before and after.
+/// The cost of staging one write. Each field of a shard key is sought in the document, before and after.
 pub(crate) fn rows_to_stage(
     collections: &Collections,
     key: &DocumentKey,

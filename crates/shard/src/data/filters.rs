@@ -19,7 +19,7 @@ const KEPT_BYTES_MIN: usize = 512;
 pub(crate) struct ParsedFilters(VecDeque<(Document, Arc<Filter>, usize)>);
 
 impl ParsedFilters {
-    /// Also returns the effort, in rows.
+    /// Also returns the cost, in rows.
     pub(crate) fn parse(&mut self, bytes: &Document) -> Result<(Arc<Filter>, usize), Error> {
         if bytes.len() < KEPT_BYTES_MIN {
             return Ok((Filter::parse(trusted(bytes))?.into(), 0));
@@ -28,7 +28,7 @@ impl ParsedFilters {
         let shared = self.0.iter().position(|(kept, ..)| std::ptr::eq(&kept[..], &bytes[..]));
         let place = shared.or_else(|| self.0.iter().position(|(kept, ..)| kept == bytes));
         let meter = PatternMeter::start();
-        let (filter, size, effort) = match place.and_then(|place| self.0.remove(place)) {
+        let (filter, size, cost) = match place.and_then(|place| self.0.remove(place)) {
             Some((_, filter, size)) => (filter, size, 0),
             None => (Filter::parse(trusted(bytes))?.into(), bytes.len() + meter.bytes(), rows_in(bytes.len())),
         };
@@ -37,6 +37,6 @@ impl ParsedFilters {
             self.0.pop_back();
         }
         self.0.push_front((bytes.clone(), filter.clone(), size));
-        Ok((filter, effort))
+        Ok((filter, cost))
     }
 }

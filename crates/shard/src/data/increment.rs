@@ -127,7 +127,8 @@ impl Roles {
         self.0.iter().any(|(name, role)| *role != Role::Fixed && name == root(path))
     }
 
-    /// Whether another write leaves alone the fields that filters test, and grows the document no more than an increment can.
+    /// Whether another write leaves alone the fields that filters test, and grows the document no more than an
+    /// increment can.
     pub(crate) fn allow_change(&self, before: &[u8], after: &[u8]) -> bool {
         let mut fixed = self.0.iter().filter(|(_, role)| *role == Role::Fixed);
         after.len() <= before.len() + STATEMENT_BYTES_MAX

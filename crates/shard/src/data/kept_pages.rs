@@ -3,10 +3,10 @@
 //! A query without the shard key comes to every group, so a popular one arrives far more often than any one group's
 //! part of its answer changes.
 //!
-//! Invariant: a kept page is what its search would find. It was read from one index, so only two things can change it: a
-//! later version of a document that it fetched, and a new entry in the part of the index that it passed. Both are
-//! listed here as they are staged, and the first of them ends the times that the page is good for. A kept page spares its
-//! read nothing else: that still raises the clock, waits for prepared writes, and has the lead confirmed.
+//! Invariant: a kept page is what its search would find. It was read from one index, so only two things can change it:
+//! a later version of a document that it fetched, and a new entry in the part of the index that it passed. Both are
+//! listed here as they are staged, and the first of them ends the times that the page is good for. A kept page spares
+//! its read nothing else: that still raises the clock, waits for prepared writes, and has the lead confirmed.
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, Hash};
@@ -108,8 +108,8 @@ impl KeptPages {
     ) -> Option<(Arc<KeptPage>, Timestamp)> {
         let Slot { kept, fetched, passed, changed_at, versions_checked, gained_checked } = self.pages.get_mut(key)?;
         if Rule::KeptPagesHeedEntries.holds() {
-            // Even one from before the page's time. A read does not wait for a prepared document that fails its filter, so
-            // it never fetched that one, and would overlook the later version that matches.
+            // Even one from before the page's time. A read does not wait for a prepared document that fails its filter,
+            // so it never fetched that one, and would overlook the later version that matches.
             let first = self.gained.first_after(Timestamp::ZERO, gained_checked, |it| passed.contains(it));
             *changed_at = first.min(*changed_at);
         }
@@ -124,8 +124,8 @@ impl KeptPages {
         (since <= time && collection.placed_as_of(time) <= since).then(|| (kept.clone(), *changed_at))
     }
 
-    /// When a search that has just run at `time` would first find something else, by the writes staged so far. It is zero if
-    /// that cannot be told.
+    /// When a search that has just run at `time` would first find something else, by the writes staged so far. It is
+    /// zero if that cannot be told.
     pub(crate) fn first_change_after(&self, time: Timestamp, search: &Search, trail: &Trail) -> Timestamp {
         let first = || {
             let (fetched, passed) = trail.extent(search)?;
@@ -201,8 +201,8 @@ impl<T> Recent<T> {
         (self.forgotten_through <= time).then_some(self.count - later as u64)
     }
 
-    /// The earliest time after `after` at which a change passes the test, leaving out the first `checked`. It is zero if
-    /// some have been forgotten. Brings `checked` up to date.
+    /// The earliest time after `after` at which a change passes the test, leaving out the first `checked`. It is zero
+    /// if some have been forgotten. Brings `checked` up to date.
     fn first_after(&self, after: Timestamp, checked: &mut u64, test: impl Fn(&T) -> bool) -> Timestamp {
         let unchecked = (self.count - std::mem::replace(checked, self.count)) as usize;
         let Some(first) = self.changes.len().checked_sub(unchecked) else { return Timestamp::ZERO };

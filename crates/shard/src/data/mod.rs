@@ -155,8 +155,8 @@ impl Data {
     }
 
     pub(crate) fn parse_filter(&mut self, env: &mut Env, bytes: &Document) -> Result<Arc<Filter>> {
-        let (filter, effort) = self.filters.parse(bytes)?;
-        env.charge(effort);
+        let (filter, cost) = self.filters.parse(bytes)?;
+        env.charge(cost);
         Ok(filter)
     }
 

@@ -16,7 +16,7 @@ use crate::log::Log;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct OrphanRanges {
-    /// This group. Absent until it first takes part in a move, and so hides nothing.
+    /// This group. Absent until it first takes part in a migration, and so hides nothing.
     index_shard: Option<GroupId>,
     /// No two of these, nor one of these and one of `sweeps`, have a key in common.
     pub(crate) inbound: Vec<Inbound>,
@@ -52,7 +52,7 @@ impl OrphanRanges {
         self.inbound.iter().map(|inbound| &inbound.keys).chain(self.sweeps.iter().map(|sweep| &sweep.keys))
     }
 
-    /// Whether it differs only in how far its moves have got. Each document's key is checked under both.
+    /// Whether it differs only in how far its migrations have got. Each document's key is checked under both.
     pub(crate) fn is_a_step_from(&self, earlier: &Self) -> bool {
         !self.is_tidy() && !earlier.is_tidy() && self.twinned == earlier.twinned
     }
@@ -98,7 +98,8 @@ impl CollectionState {
         self.orphan_ranges.inbound.iter().any(|inbound| inbound.keys.contains(&self.shard_key_of(body)))
     }
 
-    /// Whether a range that the statement could touch has moved since `snapshot`. Its versions of that time are not here.
+    /// Whether a range that the statement could touch has moved since `snapshot`. Its versions of that time are not
+    /// here.
     pub(crate) fn has_moved_under(&self, change: &Change, snapshot: Timestamp) -> bool {
         let moves = self.definition.ownership.moves_after(snapshot);
         if moves.is_empty() || !Rule::MoveConflicts.holds() {

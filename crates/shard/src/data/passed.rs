@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::base::keys::DocumentKey;
 
-/// A document that takes less effort to judge is simply judged again.
+/// A document that takes less cost to judge is simply judged again.
 const ROWS_MIN: usize = 16;
 /// So is one that there is no room for.
 const BYTES_MAX: usize = 256 << 10;
@@ -26,7 +26,7 @@ impl Passed {
         self.documents.contains(document)
     }
 
-    /// For a document that none of the entries to come can offer. `rows` is the effort that it took to find that out.
+    /// For a document that none of the entries to come can offer. `rows` is the cost that it took to find that out.
     pub(crate) fn note(&mut self, document: DocumentKey, rows: usize) {
         if rows >= ROWS_MIN && self.bytes < BYTES_MAX {
             self.bytes += document.bytes().len();

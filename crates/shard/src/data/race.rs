@@ -21,7 +21,7 @@ const ENTRIES_MAX_WITH_LIMIT: usize = 64;
 const GROWTH: usize = 4;
 
 impl Search {
-    /// Only before its first page. Returns the effort, in rows.
+    /// Only before its first page. Returns the cost, in rows.
     pub(crate) fn race(&mut self, view: View<'_>, time: Timestamp, has_limit: bool) -> Result<usize, StoreError> {
         let [leg] = self.legs() else { return Ok(0) };
         if leg.plan.rivals.is_empty() {
@@ -49,7 +49,8 @@ impl Search {
     }
 }
 
-/// Up to `most`. A dead entry counts too, and so does the seek to each range after the first. A long key counts as many.
+/// Up to `most`. A dead entry counts too, and so does the seek to each range after the first. A long key counts as
+/// many.
 fn count(
     view: View<'_>,
     prefix: &[u8],

@@ -1,5 +1,5 @@
-//! The count by which a router can tell that a restore has replaced collections, even while it is cut off from the catalog.
-//! It only rises, and is zero if none has.
+//! The count by which a router can tell that a restore has replaced collections, even while it is cut off from the
+//! catalog. It only rises, and is zero if none has.
 
 use waybill_storage::{Store, StoreError};
 

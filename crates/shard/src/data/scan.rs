@@ -25,7 +25,7 @@ use crate::log::overlay::View;
 
 /// A search that fetches more documents than this is a scan, and the rest are not worth caching.
 const CACHED_PER_SEARCH: u32 = 32;
-/// A very long list of values gets longer turns, so that it takes about this many pages.
+/// A very long list of values gets longer slices, so that it takes about this many pages.
 const PAGES_OF_RANGES_MAX: usize = 32;
 /// The most that one search asks of the disk at once.
 const MISSES_MAX: usize = 256;
@@ -63,7 +63,7 @@ pub(crate) struct Searched {
     pub(crate) documents_by_id: u32,
     /// Live index entries examined.
     pub(crate) keys: u32,
-    /// Its effort: a large document counts as many.
+    /// Its cost: a large document counts as many.
     pub(crate) rows: usize,
     /// A document examined that the transaction is incrementing along with others.
     pub(crate) own_share: Option<DocumentKey>,
@@ -304,7 +304,8 @@ impl Run<'_, '_, '_> {
     /// The entry, and the document that had the key at the search's time, if the guess at it is right.
     fn guess_holder(&mut self, unique: UniqueKey<'_>) -> Result<Option<(Bytes, DocumentKey, Version)>> {
         let guess = self.source.documents.holders.guess(unique);
-        // The transaction may have given the key to another document, or taken this one out of a partial or sparse index.
+        // The transaction may have given the key to another document, or taken this one out of a partial or sparse
+        // index.
         let is_affected =
             |key| self.source.own.is_some_and(|own| !own.entries.is_empty() || own.edits.contains_key(key));
         let Some(key) = guess.as_ref().filter(|key| !is_affected(*key) && !self.is_resumed).cloned() else {

@@ -23,7 +23,7 @@ use crate::env::budget::rows_in;
 pub(crate) struct Search {
     pub(crate) collection: Arc<CollectionState>,
     pub(crate) filter: Arc<Filter>,
-    /// The effort of parsing and planning, if that has not been counted.
+    /// The cost of parsing and planning, if that has not been counted.
     pub(crate) planning_rows: usize,
     pub(crate) sort: Option<Sort>,
     pub(super) access: Access,
@@ -63,7 +63,7 @@ pub(crate) struct Bookmark {
     index: Option<IndexId>,
     twins_spoil_order: bool,
     pub(super) stop: Stop,
-    /// The effort so far.
+    /// The cost so far.
     pub(crate) rows: usize,
 }
 
@@ -249,9 +249,9 @@ impl Search {
         UniqueKey::sought_by(self.collection.id(), plan, index)
     }
 
-    /// A document that any write must touch if it is to change the answer: the one with the `_id` that is sought, or the
-    /// one that now has the unique key, since no other can gain that unless this one gives it up. A commit that has
-    /// turns still to come may have given it the key, and not yet taken that from the last to have it.
+    /// A document that any write must touch if it is to change the answer: the one with the `_id` that is sought, or
+    /// the one that now has the unique key, since no other can gain that unless this one gives it up. A commit that has
+    /// slices still to come may have given it the key, and not yet taken that from the last to have it.
     pub(crate) fn sole_document(
         &self,
         documents: &mut Documents,

@@ -1,8 +1,9 @@
 //! Twins: documents of one collection that have the same `_id` and different shard keys.
 //!
-//! Two groups can each accept one, so a range move, a restore or a change of shard key may have to put both in one group. A document is stored
-//! under its `_id` alone, in the *first place*, unless that is taken when it arrives. It then gets a numbered place just
-//! after it, and stays there. Everything else that names a document, such as a lock or an index entry, names its place.
+//! Two groups can each accept one, so a range move, a restore or a change of shard key may have to put both in one
+//! group. A document is stored under its `_id` alone, in the *first place*, unless that is taken when it arrives. It
+//! then gets a numbered place just after it, and stays there. Everything else that names a document, such as a lock or
+//! an index entry, names its place.
 //!
 //! Invariant: no two documents in a group have both the same `_id` and the same shard key. An `_id` is in `TwinnedIds`
 //! before any of its numbered places is used, and for good, so every other `_id` still costs one lookup.
@@ -144,7 +145,8 @@ impl Places {
         Ok((self.beyond(view, None)?, Version::default()))
     }
 
-    /// As `vacant`, when the first place is taken. `own` are the numbered ones that a transaction has written, in order.
+    /// As `vacant`, when the first place is taken. `own` are the numbered ones that a transaction has written, in
+    /// order.
     pub(crate) fn vacant_beside(mut self, view: View<'_>, own: &[DocumentKey]) -> Result<DocumentKey> {
         match self.vacant.take() {
             Some((place, _)) if place != self.first && !own.contains(&place) => Ok(place),
@@ -168,7 +170,7 @@ impl Places {
         Ok(self.first.numbered_place(number))
     }
 
-    pub(crate) fn effort(&self) -> usize {
+    pub(crate) fn cost(&self) -> usize {
         rows_in(self.bytes_read)
     }
 }

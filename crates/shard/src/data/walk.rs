@@ -36,7 +36,7 @@ pub(crate) struct Stretch {
     pub(crate) rest: Option<Walk>,
     /// How many documents it passed, chosen or not.
     pub(crate) passed: u64,
-    pub(crate) effort: usize,
+    pub(crate) cost: usize,
 }
 
 pub(crate) struct Visit {
@@ -87,7 +87,7 @@ impl Walk {
         limits: Limits,
         chosen: impl Fn(&DocumentKey) -> bool,
     ) -> Result<Stretch, StoreError> {
-        let mut stretch = Stretch { documents: Vec::new(), rest: None, passed: 0, effort: 0 };
+        let mut stretch = Stretch { documents: Vec::new(), rest: None, passed: 0, cost: 0 };
         let (mut rows, mut entries, mut bytes) = (0, 0, 0);
         let (mut source, mut has_missed) = (self.source(view, limits), false);
         while let Some((position, key, found)) = source.next()? {
@@ -115,7 +115,7 @@ impl Walk {
             bytes += body.as_ref().map_or(0, Bytes::len);
             stretch.documents.extend(body.map(|body| Visit { key, body, position }));
         }
-        stretch.effort = rows + entries / KEYS_PER_ROW + rows_in(bytes);
+        stretch.cost = rows + entries / KEYS_PER_ROW + rows_in(bytes);
         if has_missed { Err(StoreError::Miss) } else { Ok(stretch) }
     }
 

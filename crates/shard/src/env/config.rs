@@ -10,13 +10,14 @@ pub struct ShardConfig {
     pub cache_bytes: usize,
     /// How long replaced versions stay readable.
     pub history: Duration,
-    /// How long a cursor or a backup can keep them for. Without this, one that is read slowly for ever would fill the disk.
+    /// How long a cursor or a backup can keep them for. Without this, one that is read slowly for ever would fill the
+    /// disk.
     pub history_max: Duration,
     /// How far the logged ceiling runs ahead of the clock. A successor's clock may jump by this much.
     pub ceiling_lead: Duration,
     /// How many deltas may follow a whole version. A cold read pays for each.
     pub deltas_max: u8,
-    /// How many rows one request may examine before others get a turn. Beside live traffic, fewer; see `turns`.
+    /// How many rows one request may examine before others get the thread. Beside live traffic, fewer; see `slices`.
     pub rows_per_turn: u32,
     /// For all the ranges that it sends and receives, while it has live traffic.
     pub move_bytes_per_second: u64,

@@ -12,7 +12,7 @@ pub(crate) mod status;
 use waybill_protocol::{GroupId, Now, PeerClocks, Term, Timestamp};
 
 use crate::env::config::ShardConfig;
-use crate::env::slices::Turns;
+use crate::env::slices::TimeSlices;
 use crate::env::status::ShardCounters;
 
 pub(crate) struct Env {
@@ -23,8 +23,8 @@ pub(crate) struct Env {
     peer_clocks: PeerClocks,
     counters: ShardCounters,
     /// Rows worked through since the last break.
-    effort: usize,
-    turns: Turns,
+    spent: usize,
+    slices: TimeSlices,
     disk_full: bool,
     /// See `txn::reserve`.
     room_bytes: u64,
@@ -39,8 +39,8 @@ impl Env {
             now,
             peer_clocks: PeerClocks::default(),
             counters: ShardCounters::default(),
-            effort: 0,
-            turns: Turns::new(config.rows_per_turn),
+            spent: 0,
+            slices: TimeSlices::new(config.rows_per_turn),
             disk_full: false,
             room_bytes: u64::MAX,
             claim_result_room_bytes: 0,
@@ -72,8 +72,8 @@ impl Env {
         &self.counters
     }
 
-    pub(crate) fn effort(&self) -> usize {
-        self.effort
+    pub(crate) fn spent(&self) -> usize {
+        self.spent
     }
 
     pub(crate) fn disk_full(&self) -> bool {

@@ -1,7 +1,7 @@
 //! Sharing the node's one thread between live requests and long work: scans, batches of statements and index builds.
 //!
-//! A move makes many trips to its groups, and each would wait out whatever turn it found under way. So beside live
-//! requests, long work takes short turns and rests after each. With none about, it runs flat out.
+//! A migration makes many trips to its groups, and each would wait out whatever slice it found under way. So beside
+//! live requests, long work takes short slices and rests after each. With none about, it runs flat out.
 
 use std::time::Duration;
 
@@ -10,48 +10,48 @@ use waybill_protocol::Instant;
 use crate::base::halt::Result;
 use crate::base::wait::Wait;
 
-/// Turns stay short for this long after a live request.
+/// Slices stay short for this long after a live request.
 const LIVE_FOR: Duration = Duration::from_millis(100);
-const SHORT_TURNS_IN_ONE: u32 = 16;
+const SHORT_SLICES_IN_ONE: u32 = 16;
 /// Several times what a document that is not cached takes, so that all long work together gets a small share.
 const REST_PER_ROW: Duration = Duration::from_micros(32);
-/// Work counts as long after this many full turns' worth of rows.
-const TURNS_WITHOUT_REST: usize = 2;
+/// Work counts as long after this many full slices' worth of rows.
+const SLICES_WITHOUT_REST: usize = 2;
 
-pub(crate) struct Turns {
+pub(crate) struct TimeSlices {
     rows_max: u32,
     live_until: Option<Instant>,
-    live_since_last_turn: bool,
+    live_since_last_slice: bool,
     resting_until: Option<Instant>,
 }
 
-impl Turns {
+impl TimeSlices {
     pub(crate) fn new(rows_max: u32) -> Self {
-        Self { rows_max, live_until: None, live_since_last_turn: false, resting_until: None }
+        Self { rows_max, live_until: None, live_since_last_slice: false, resting_until: None }
     }
 
-    /// For a request that needed only one turn.
+    /// For a request that needed only one slice.
     pub(crate) fn note_live(&mut self, now: Instant) {
-        (self.live_until, self.live_since_last_turn) = (Some(now + LIVE_FOR), true);
+        (self.live_until, self.live_since_last_slice) = (Some(now + LIVE_FOR), true);
     }
 
-    /// How many rows a turn that starts now may examine.
+    /// How many rows a slice that starts now may examine.
     pub(crate) fn rows(&self, now: Instant) -> u32 {
-        if Some(now) < self.live_until { self.rows_max.div_ceil(SHORT_TURNS_IN_ONE) } else { self.rows_max }
+        if Some(now) < self.live_until { self.rows_max.div_ceil(SHORT_SLICES_IN_ONE) } else { self.rows_max }
     }
 
-    /// Asked before each turn, of work that has examined `rows_so_far`.
+    /// Asked before each slice, of work that has examined `rows_so_far`.
     pub(crate) fn check_rested(&self, now: Instant, rows_so_far: usize) -> Result<()> {
-        let is_long = rows_so_far >= TURNS_WITHOUT_REST * self.rows_max as usize;
+        let is_long = rows_so_far >= SLICES_WITHOUT_REST * self.rows_max as usize;
         self.resting_until
             .filter(|until| is_long && now < *until)
             .map_or(Ok(()), |until| Err(Wait::Until(until).into()))
     }
 
-    /// For a turn that left work undone.
+    /// For a slice that left work undone.
     pub(crate) fn note_long(&mut self, now: Instant, rows: usize) {
-        if std::mem::take(&mut self.live_since_last_turn) {
-            // A rest under way is never made longer, or a stream of first turns could starve the later ones.
+        if std::mem::take(&mut self.live_since_last_slice) {
+            // A rest under way is never made longer, or a stream of first slices could starve the later ones.
             let rest = REST_PER_ROW * rows.min(self.rows_max as usize) as u32;
             self.resting_until = self.resting_until.filter(|until| now < *until).or(Some(now + rest));
         }
@@ -64,21 +64,21 @@ mod tests {
 
     #[test]
     fn long_work_gives_way_only_while_there_are_live_requests() {
-        let (mut turns, now) = (Turns::new(1000), Instant::default());
-        turns.note_long(now, 1000);
-        assert!(turns.check_rested(now, 5000).is_ok() && turns.rows(now) == 1000);
+        let (mut slices, now) = (TimeSlices::new(1000), Instant::default());
+        slices.note_long(now, 1000);
+        assert!(slices.check_rested(now, 5000).is_ok() && slices.rows(now) == 1000);
 
-        turns.note_live(now);
-        assert_eq!(turns.rows(now), 63);
-        turns.note_long(now, 63);
-        assert!(turns.check_rested(now, 5000).is_err() && turns.check_rested(now, 500).is_ok());
+        slices.note_live(now);
+        assert_eq!(slices.rows(now), 63);
+        slices.note_long(now, 63);
+        assert!(slices.check_rested(now, 5000).is_err() && slices.check_rested(now, 500).is_ok());
 
         let rested = now + REST_PER_ROW * 63;
-        turns.note_live(now);
-        turns.note_long(now + REST_PER_ROW, 63);
-        assert!(turns.check_rested(rested, 5000).is_ok());
-        turns.note_long(rested, 63);
-        assert!(turns.check_rested(rested, 5000).is_ok());
-        assert_eq!(turns.rows(now + LIVE_FOR), 1000);
+        slices.note_live(now);
+        slices.note_long(now + REST_PER_ROW, 63);
+        assert!(slices.check_rested(rested, 5000).is_ok());
+        slices.note_long(rested, 63);
+        assert!(slices.check_rested(rested, 5000).is_ok());
+        assert_eq!(slices.rows(now + LIVE_FOR), 1000);
     }
 }

@@ -3,8 +3,8 @@
 //! Writes keep the index from the moment that it is defined, so the build only adds entries for documents as they now
 //! stand. Its position is logged with those entries, and a new primary goes on from there.
 //!
-//! Copies that a move is bringing get entries too, so that the move need not begin again. They may be stale, so their donor's
-//! build is the judge of them, and no range is handed over until that has ended.
+//! Copies that a migration is bringing get entries too, so that the migration need not begin again. They may be stale,
+//! so their donor's build is the judge of them, and no range is handed over until that has ended.
 //!
 //! A document that stopped one primary would stop each of its successors, for ever. So a new primary logs that it is
 //! about to try the step, and waits for a majority to store that. After a few such tries the build fails.
@@ -73,9 +73,9 @@ impl Jobs {
             return Ok(());
         }
         // There may be thousands of builds. Those that get no step now go first next time.
-        let (meter, effort_before) = (WorkMeter::start(), env.effort());
+        let (meter, spent_before) = (WorkMeter::start(), env.spent());
         for (collection, index) in self.builds.round() {
-            if meter.read() >= STEP_WORK_MAX || env.effort() - effort_before >= env.config().rows_per_turn as usize {
+            if meter.read() >= STEP_WORK_MAX || env.spent() - spent_before >= env.config().rows_per_turn as usize {
                 break;
             }
             self.builds.take((collection, index));
@@ -198,10 +198,10 @@ fn build_step(
     since: Timestamp,
     Stretch { documents, following }: Stretch,
 ) -> Result<Option<Build>, StoreError> {
-    let effort_before = env.effort();
+    let spent_before = env.spent();
     for (done, (key, version)) in documents.iter().enumerate() {
         let stop_here = || (done > 0).then(|| Build::Running { since, next: key.bytes().clone(), takeovers: 0 });
-        if env.has_had_turn(effort_before) {
+        if env.has_used_slice(spent_before) {
             return Ok(stop_here());
         }
         // An orphan is never shown again, and may break a unique key that the real documents keep.

@@ -1,7 +1,8 @@
 //! What a primary does unasked: it builds indexes, and clears up.
 //!
 //! Invariant: each job resumes after an election. Its position is logged with its work, and nothing here is more than a
-//! timer or a list that `Jobs::resume` makes again from the log. `Jobs::assert_listed` checks that list after each step.
+//! timer or a list that `Jobs::resume` makes again from the log. `Jobs::assert_listed` checks that list after each
+//! step.
 
 pub(crate) mod index_build;
 mod upkeep;
@@ -29,7 +30,7 @@ pub(crate) struct Jobs {
     builds_due: Instant,
     upkeep_due: Instant,
     history_due: Instant,
-    /// Since when every turn at removing deleted documents has left some over.
+    /// Since when every pass at removing deleted documents has left some over.
     deletions_behind_since: Option<Instant>,
 }
 

@@ -10,7 +10,8 @@ pub(super) struct Block {
     /// Those of `committed` that only a retryable write has.
     pub(super) written: Bits,
     pub(super) refused: Bits,
-    /// Refused by a voter on its participant list. Other refusals are left by status queries, even of a number that committed elsewhere.
+    /// Refused by a voter on its participant list. Other refusals are left by status queries, even of a number that
+    /// committed elsewhere.
     pub(super) vetoed: Bits,
     /// Refused only because the groups that had its writes were lost.
     pub(super) abstained: Bits,

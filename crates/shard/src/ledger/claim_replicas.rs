@@ -1,8 +1,9 @@
 //! The claim replicas that this group holds: they rule on claims to transactions' IDs, and move as groups come and go.
 //!
-//! Invariant: a claim replica that is open here has every row that it has ever had anywhere, and is open nowhere else. Its donor
-//! closes it before listing a row, and it opens here only after the last. Each move has a higher version than the one
-//! before, and a step is heeded only if its version is above the claim replica's here, so a late one changes nothing.
+//! Invariant: a claim replica that is open here has every row that it has ever had anywhere, and is open nowhere else.
+//! Its donor closes it before listing a row, and it opens here only after the last. Each move has a higher version than
+//! the one before, and a step is heeded only if its version is above the claim replica's here, so a late one changes
+//! nothing.
 //!
 //! Rows are never deleted: when a claim replica comes back, its newer rows replace all that it left behind.
 
@@ -106,7 +107,8 @@ pub(crate) fn claims_of(view: View<'_>, session: SessionId) -> Result<Vec<ClaimR
     ClaimReplica::bucket_of(session).into_iter().filter_map(row_in).collect()
 }
 
-/// Those that have begun a transaction, though it may have written nothing. Claim replicas that have moved away count too.
+/// Those that have begun a transaction, though it may have written nothing. Claim replicas that have moved away count
+/// too.
 pub(crate) fn claiming_namesakes(view: View<'_>, of: SessionId) -> Result<Vec<SessionId>> {
     let mut found = Vec::new();
     for claim_replica in ClaimReplica::bucket_of(of) {

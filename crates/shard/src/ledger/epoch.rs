@@ -1,4 +1,5 @@
-//! The latest epoch that this group has joined. Accepting the loss of a group begins one; see `epochs` in the router's crate.
+//! The latest epoch that this group has joined. Accepting the loss of a group begins one; see `epochs` in the router's
+//! crate.
 //!
 //! Invariant: nothing is written beneath the start of that epoch any more, and every reply names it.
 

@@ -24,7 +24,7 @@ impl Ledger {
     }
 
     /// Since the last call. The smallest request can have a session's 100,000 receipts read.
-    pub(crate) fn take_effort(&mut self) -> usize {
+    pub(crate) fn take_cost(&mut self) -> usize {
         std::mem::take(&mut self.uncounted_rows)
     }
 
@@ -66,8 +66,8 @@ impl Ledger {
         Ok(())
     }
 
-    /// Makes the number the session's highest, unless it has a higher, and gives it no fate. A retry makes an idle session
-    /// live again, so that the number follows its write in a move.
+    /// Makes the number the session's highest, unless it has a higher, and gives it no fate. A retry makes an idle
+    /// session live again, so that the number follows its write in a migration.
     pub(crate) fn reach(
         &mut self,
         log: &mut Log,

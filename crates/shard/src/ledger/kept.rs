@@ -33,10 +33,10 @@ impl Ledger {
         let mut scan =
             view.scan(Scan { table: Table::Records, start: resume, end: &end, reverse: false, one_document: false });
         let (mut rows, mut resume) = (Vec::new(), LEDGER_KINDS.get(place + 1).map(|&kind| Bytes::from(vec![kind])));
-        let mut effort = 0;
+        let mut cost = 0;
         while scan.advance()? {
             let key = Bytes::copy_from_slice(scan.key());
-            if rows.len() == ROWS_PER_PAGE || effort >= env.config().rows_per_turn as usize {
+            if rows.len() == ROWS_PER_PAGE || cost >= env.config().rows_per_turn as usize {
                 resume = Some(key);
                 break;
             }
@@ -44,9 +44,9 @@ impl Ledger {
                 Some(id) => (keys::idle_session(id).into(), self.take(view, id)?.into_idle_row().into()),
                 None => (key, Bytes::copy_from_slice(scan.value())),
             });
-            effort += self.take_effort();
+            cost += self.take_cost();
         }
-        env.charge(effort + rows.len());
+        env.charge(cost + rows.len());
         Ok(Records::Ledger { rows, resume })
     }
 }

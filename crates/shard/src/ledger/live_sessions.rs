@@ -4,9 +4,9 @@
 //! `Marks::sessions_complete_from`. That rests on a driver retrying within `ShardConfig::session_timeout`. Idleness is
 //! judged by this primary's own stopwatch, so a clock that jumps retires nobody early.
 //!
-//! A client that was frozen can still retry its last write later than that, with a fresh time. So its number must be refused
-//! wherever the write could ever run. A router *publishes* it to every group, and until then its session is listed too,
-//! after the live ones.
+//! A client that was frozen can still retry its last write later than that, with a fresh time. So its number must be
+//! refused wherever the write could ever run. A router *publishes* it to every group, and until then its session is
+//! listed too, after the live ones.
 
 use std::collections::VecDeque;
 
@@ -27,10 +27,10 @@ use crate::ledger::sessions::{Usage, stored_usage, usage};
 use crate::log::Log;
 use crate::log::marks::Marks;
 
-/// Each costs a read and a write or two, so this many make a short turn.
-const SESSIONS_PER_TURN: usize = 200;
+/// Each costs a read and a write or two, so this many make a short slice.
+const SESSIONS_PER_SLICE: usize = 200;
 /// Passing one over costs far less.
-const ROWS_PER_TURN: usize = 10 * SESSIONS_PER_TURN;
+const ROWS_PER_SLICE: usize = 10 * SESSIONS_PER_SLICE;
 /// Of receipts, on one page of sessions or in one batch.
 pub(crate) const PAGE_BYTES: usize = 1 << 20;
 
@@ -44,7 +44,8 @@ pub(crate) struct Retirement {
 }
 
 impl Ledger {
-    /// For a copy of all of them. Each page takes two rounds of replication, so short ones would make a million take minutes.
+    /// For a copy of all of them. Each page takes two rounds of replication, so short ones would make a million take
+    /// minutes.
     pub(crate) fn long_session_page(
         &mut self,
         env: &mut Env,
@@ -130,7 +131,7 @@ impl Ledger {
         })
     }
 
-    /// Goes on from where the request's last turn ended.
+    /// Goes on from where the request's last slice ended.
     fn for_each_session<T>(
         &mut self,
         env: &mut Env,
@@ -138,20 +139,20 @@ impl Ledger {
         progress: &mut Progress,
         mut work: impl FnMut(&mut Self, &T) -> Result<(), StoreError>,
     ) -> Result<()> {
-        let effort_before = env.effort();
+        let spent_before = env.spent();
         for item in &items[progress.sessions_done..] {
             work(self, item)?;
             progress.sessions_done += 1;
-            if progress.sessions_done < items.len() && self.sessions_fill_turn(env, effort_before) {
+            if progress.sessions_done < items.len() && self.sessions_fill_slice(env, spent_before) {
                 return Err(Wait::Until(env.now().instant).into());
             }
         }
         Ok(())
     }
 
-    fn sessions_fill_turn(&mut self, env: &mut Env, effort_before: usize) -> bool {
-        env.charge(self.take_effort());
-        env.has_had_turn(effort_before)
+    fn sessions_fill_slice(&mut self, env: &mut Env, spent_before: usize) -> bool {
+        env.charge(self.take_cost());
+        env.has_used_slice(spent_before)
     }
 
     /// A session goes after two timeouts: one in which its driver may retry, and one for idle clients to catch up.
@@ -178,9 +179,9 @@ impl Ledger {
         }
         let Some((from, idle_since)) = self.retirement.sweep.filter(|_| !env.disk_full()) else { return Ok(false) };
         let (places, mut next) = sessions_from(env, log, store, from, |_, usage| usage.used_at < idle_since)?;
-        let effort_before = env.effort();
+        let spent_before = env.spent();
         for (done, place) in places.into_iter().enumerate() {
-            if done > 0 && self.sessions_fill_turn(env, effort_before) {
+            if done > 0 && self.sessions_fill_slice(env, spent_before) {
                 next = Some(place);
                 break;
             }
@@ -231,7 +232,7 @@ pub(crate) fn list_expired(log: &Log, store: &dyn Store, from: SessionId, only_u
     let (mut rows, mut ids, mut examined) = (log.view(store).scan(scan), Vec::new(), 0);
     while rows.advance()? {
         let session = keys::session_of(rows.key()).ok_or_else(|| damaged("a session's key"))?;
-        if ids.len() == SESSIONS_PER_TURN || examined == ROWS_PER_TURN {
+        if ids.len() == SESSIONS_PER_SLICE || examined == ROWS_PER_SLICE {
             return Ok(Reply::Expired { ids, next: Some(session) });
         }
         examined += 1;
@@ -251,7 +252,7 @@ pub(crate) fn note_published(log: &mut Log, store: &dyn Store, ids: &[Transactio
     Ok(())
 }
 
-/// A turn's worth of the live sessions that are `wanted`, or of the unpublished ones, and where to go on from.
+/// A slice's worth of the live sessions that are `wanted`, or of the unpublished ones, and where to go on from.
 fn sessions_from(
     env: &mut Env,
     log: &Log,
@@ -268,7 +269,7 @@ fn sessions_from(
     while rows.advance()? {
         let id = keys::session_of(rows.key()).ok_or_else(|| damaged("a session's key"))?;
         let place = SessionCursor { is_idle: from.is_idle, ..SessionCursor::start_of(id) };
-        if places.len() == SESSIONS_PER_TURN || examined >= ROWS_PER_TURN {
+        if places.len() == SESSIONS_PER_SLICE || examined >= ROWS_PER_SLICE {
             return Ok((places, Some(place)));
         }
         // The row has the session's last receipt, and so any document that `findAndModify` returned.

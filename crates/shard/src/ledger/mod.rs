@@ -1,6 +1,7 @@
 //! What became of each session's transactions and retryable writes, and who has claimed their numbers.
 //!
-//! Invariant: a number that has been committed or refused stays so, for ever; see `sessions`. `Block::change` asserts it.
+//! Invariant: a number that has been committed or refused stays so, for ever; see `sessions`. `Block::change` asserts
+//! it.
 //!
 //! It knows nothing of a transaction that is only prepared, so `txn` looks for one of those first.
 
@@ -35,11 +36,11 @@ use crate::log::overlay::View;
 pub(crate) struct Ledger {
     cache: Cache<SessionId, Session>,
     /// Those with a long batch's receipts. In a small cache they would push out all the others and then themselves,
-    /// and be read again at each of the batch's turns.
+    /// and be read again at each of the batch's slices.
     large: Cache<SessionId, Session>,
     /// Counts changes to any session's `anyones`, so that the others need not look for that row at every write.
     common_changes: u64,
-    /// The effort of reading sessions that were not cached. Only long batches' receipts and large documents come to any.
+    /// The cost of reading sessions that were not cached. Only long batches' receipts and large documents come to any.
     uncounted_rows: usize,
     passed_on: PassedOn,
     retirement: Retirement,

@@ -10,7 +10,7 @@ use crate::base::keys;
 use crate::ledger::sessions::Head;
 use crate::log::overlay::View;
 
-/// Drivers make IDs at random, so there are many only by design. They cannot be gone through in turns.
+/// Drivers make IDs at random, so there are many only by design. They cannot be gone through in slices.
 pub(crate) fn count_namesake(passed: &mut usize) -> Result<()> {
     const NAMESAKES_MAX: usize = 1000;
     *passed += 1;

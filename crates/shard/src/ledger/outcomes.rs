@@ -1,8 +1,9 @@
-//! Telling which transactions have committed here, one or all, and how far each session has got, for the loss of a group.
+//! Telling which transactions have committed here, one or all, and how far each session has got, for the loss of a
+//! group.
 //!
-//! Invariant: a listing that is made while the group works misses no number that was committed or prepared when it began.
-//! A fate moves only from a prepare record to a live session's row, from there to an idle one's, and from either to a
-//! block of its own, where it stays. So they are listed in that order.
+//! Invariant: a listing that is made while the group works misses no number that was committed or prepared when it
+//! began. A fate moves only from a prepare record to a live session's row, from there to an idle one's, and from either
+//! to a block of its own, where it stays. So they are listed in that order.
 
 use bytes::Bytes;
 use waybill_document::Code;

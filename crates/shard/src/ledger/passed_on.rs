@@ -1,10 +1,12 @@
 //! How far this group has got in passing its live sessions on to the groups that its ranges move to.
 //!
-//! All the moves to one recipient share one *feed*: a pass over the live sessions, and then a log of those that have changed.
+//! All the migrations to one recipient share one *feed*: a pass over the live sessions, and then a log of those that
+//! have changed.
 //!
-//! Invariant: a feed's recipient has each live session as it now is, unless that is ahead of the feed's pass, or is in the
-//! log at or after the feed's place. A change is logged in its own entry, and a feed advances only over what its recipient
-//! has stored. So any primary, with any router, goes on from there. To end a feed is always safe: the next begins a new pass.
+//! Invariant: a feed's recipient has each live session as it now is, unless that is ahead of the feed's pass, or is in
+//! the log at or after the feed's place. A change is logged in its own entry, and a feed advances only over what its
+//! recipient has stored. So any primary, with any router, goes on from there. To end a feed is always safe: the next
+//! begins a new pass.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,9 +20,9 @@ use crate::base::keys;
 use crate::log::Log;
 use crate::log::overlay::View;
 
-/// A feed outlasts its moves by this long, since a drain or a balancer soon begins others.
+/// A feed outlasts its migrations by this long, since a drain or a balancer soon begins others.
 const KEPT_FOR: Duration = Duration::from_secs(120);
-/// Bounds the log while a move is stalled. A new pass costs less than this many changes.
+/// Bounds the log while a migration is stalled. A new pass costs less than this many changes.
 const LAG_MAX: u64 = 2_000_000;
 /// Bounds the memory that keeps a session from being logged again before it has been sent.
 const UNREAD_MAX: usize = 100_000;

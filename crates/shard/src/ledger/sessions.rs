@@ -5,8 +5,8 @@
 //! The one exception: a transaction that was prepared before a write's receipts came turns `Written` into `Committed`.
 //!
 //! A number beneath the session's highest, and not committed, is refused: a driver uses its numbers in order. That says
-//! nothing of a transaction that is prepared, so callers look for one of those first. So is a number that has been refused
-//! to `SessionId::anyones`, which is how a session is fenced before anyone knows whose it will be.
+//! nothing of a transaction that is prepared, so callers look for one of those first. So is a number that has been
+//! refused to `SessionId::anyones`, which is how a session is fenced before anyone knows whose it will be.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -70,8 +70,8 @@ pub(super) struct Head {
 }
 
 impl Session {
-    /// Adds to `effort` also if it fails, as it does at a row that must come from the disk.
-    pub(super) fn load(view: View<'_>, id: SessionId, effort: &mut usize) -> Result<Self, StoreError> {
+    /// Adds to `cost` also if it fails, as it does at a row that must come from the disk.
+    pub(super) fn load(view: View<'_>, id: SessionId, cost: &mut usize) -> Result<Self, StoreError> {
         let mut session = Self {
             id,
             head: stored_head(view, id)?.unwrap_or_default(),
@@ -84,7 +84,7 @@ impl Session {
             let receipts = view.record(&keys::receipts(id, row))?.ok_or_else(|| damaged("a session's receipts"));
             receipts.map(|receipts| session.keep_earlier(receipts))
         });
-        *effort += session.earlier_receipts.len() / KEYS_PER_ROW + rows_in(session.bytes());
+        *cost += session.earlier_receipts.len() / KEYS_PER_ROW + rows_in(session.bytes());
         read.map(|()| session)
     }
 
@@ -116,8 +116,8 @@ impl Session {
 
     /// Whether no statement of a retryable write with this number may run here.
     ///
-    /// A status query makes every group that has no record refuse the number, even if another has applied the write. That
-    /// group's receipts, when they come, lift the bar. The refusal stays as this group's vote.
+    /// A status query makes every group that has no record refuse the number, even if another has applied the write.
+    /// That group's receipts, when they come, lift the bar. The refusal stays as this group's vote.
     pub(crate) fn bars(&self, view: View<'_>, number: u64) -> Result<bool, StoreError> {
         Ok(self.has_passed(number) || self.fate(view, number)? == Fate::Refused && !self.has_applied(number))
     }
@@ -170,7 +170,8 @@ impl Session {
         held.into_iter().filter_map(|it| Some((it, self.receipt(number, it)?.clone()))).collect()
     }
 
-    /// A retryable write whose statements have all failed, or been missed tentatively, keeps their receipts, and has no fate yet.
+    /// A retryable write whose statements have all failed, or been missed tentatively, keeps their receipts, and has no
+    /// fate yet.
     pub(crate) fn commit(
         &mut self,
         store: &dyn Store,
@@ -181,7 +182,8 @@ impl Session {
         time: Timestamp,
     ) -> Result<(), StoreError> {
         let (is_transaction, is_applied) = (receipts.is_empty(), any_applied(&receipts));
-        // With no receipt to lift it, a refusal was adopted after this statement was prepared, and has been no vote here.
+        // With no receipt to lift it, a refusal was adopted after this statement was prepared, and has been no vote
+        // here.
         let is_lifted = self.has_applied(number);
         self.add_names(log, names, time);
         self.record(store, log, number, receipts, time)?;
@@ -459,8 +461,9 @@ impl Head {
         Usage { used_at: self.used_at, names: self.names, expired: self.expired() }
     }
 
-    /// Of an idle session, the number up to which every group must refuse it: its last write, if that one's receipts have
-    /// expired. A number that was only reached may have left no receipt anywhere, but it has replaced those of earlier ones.
+    /// Of an idle session, the number up to which every group must refuse it: its last write, if that one's receipts
+    /// have expired. A number that was only reached may have left no receipt anywhere, but it has replaced those of
+    /// earlier ones.
     fn expired(&self) -> Option<u64> {
         match self.receipts_expired {
             true => Some(self.highest),

@@ -1,9 +1,9 @@
 //! How late a write can be that some client has been told of, or shown.
 //!
 //! Invariant: every such write is at or beneath `time`, or belongs to a transaction that is still prepared here at or
-//! beneath it. A reply waits until its entry is majority-committed, so the writes and votes of later entries are nobody's
-//! knowledge yet. A decision is another matter: its client was told before this group was. Its pre-commit *foretells* its
-//! time, so `bound` needs no exception for prepared transactions.
+//! beneath it. A reply waits until its entry is majority-committed, so the writes and votes of later entries are
+//! nobody's knowledge yet. A decision is another matter: its client was told before this group was. Its pre-commit
+//! *foretells* its time, so `bound` needs no exception for prepared transactions.
 
 use std::collections::VecDeque;
 

@@ -1,6 +1,7 @@
 //! Work that gives way to clients' writes while the log is behind, but not for as long as they keep coming.
 //!
-//! Invariant: above its mark, it has one step at a time on its way to the store. So it ends, and the overlay stays bounded.
+//! Invariant: above its mark, it has one step at a time on its way to the store. So it ends, and the overlay stays
+//! bounded.
 
 use std::time::Duration;
 

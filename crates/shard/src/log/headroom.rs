@@ -1,15 +1,15 @@
 //! Room in the overlay that collections with large writes leave to the others. No answer rests on it.
 //!
-//! A full overlay sheds every write, and each is sent again after a pause. A crowd that keeps it full takes nearly all the
-//! room that comes free, so a small write would be shed as often as any of theirs. Only running a write shows how much it
-//! logs, so its collection's last writes stand in for that.
+//! A full overlay sheds every write, and each is sent again after a pause. A crowd that keeps it full takes nearly all
+//! the room that comes free, so a small write would be shed as often as any of theirs. Only running a write shows how
+//! much it logs, so its collection's last writes stand in for that.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use waybill_protocol::{CollectionId, Instant};
 
-/// Logged by one request in one turn.
+/// Logged by one request in one slice.
 const LARGE_BYTES: usize = 256 << 10;
 /// Longer than a full overlay takes to empty.
 const MEMORY: Duration = Duration::from_secs(3);

@@ -1,6 +1,8 @@
-//! The donor's side of the copy: one pass over the range, then whatever has changed since. `feeding` adds the live sessions.
+//! The donor's side of the copy: one pass over the range, then whatever has changed since. `feeding` adds the live
+//! sessions.
 //!
-//! Changes are noted where every write ends up, in `stage_edit`, so shared increments and inherited prepares are among them.
+//! Changes are noted where every write ends up, in `stage_edit`, so shared increments and inherited prepares are among
+//! them.
 
 use std::time::Duration;
 
@@ -29,7 +31,7 @@ const CHANGES_AMPLE: usize = 10_000;
 /// After the first pass, batches are this much larger, so that they outrun the writes.
 const CATCH_UP_HASTE: usize = 8;
 const MIGRATION_BATCH_BYTES_PER_ROW: usize = 4 << 10;
-/// For a move whose sessions another is sending.
+/// For a migration whose sessions another is sending.
 const FEED_PAUSE: Duration = Duration::from_millis(20);
 
 impl Migrations {
@@ -44,7 +46,7 @@ impl Migrations {
         recipient: Recipient,
     ) -> Result<Transferred> {
         let (collection, name, now) = (
-            super::moving(data, migration_attempt)?,
+            super::migrating(data, migration_attempt)?,
             (migration_attempt.collection, migration_attempt.of),
             env.now().instant,
         );
@@ -95,7 +97,7 @@ impl Migrations {
         step: Step,
         first_pass_rows: usize,
     ) -> Result<Transferred> {
-        let collection = super::moving(data, step.migration_attempt)?;
+        let collection = super::migrating(data, step.migration_attempt)?;
         if let Some(carrier) =
             self.outbound(env, step)?.carrier.as_ref().filter(|it| step.sequence < it.migration_batches)
         {
@@ -188,7 +190,7 @@ fn pack_changes(
     {
         let view = log.view(store);
         let places = data.places(view, collection, first.clone(), shard_key)?;
-        env.charge(places.effort());
+        env.charge(places.cost());
         match places.holding().and_then(|(_, latest)| latest.body) {
             Some(body) => {
                 bytes += body.len();

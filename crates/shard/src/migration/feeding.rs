@@ -1,7 +1,7 @@
-//! A move's part in its recipient's feed of sessions; see `passed_on`.
+//! A migration's part in its recipient's feed of sessions; see `passed_on`.
 //!
-//! Invariant: a move is up to date only once the feed has passed every change that came before its migration attempt, and every later one
-//! that bears on its range. It need not wait for others, which may never stop coming.
+//! Invariant: a migration is up to date only once the feed has passed every change that came before its attempt, and
+//! every later one that bears on its range. It need not wait for others, which may never stop coming.
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use crate::log::Log;
 use crate::migration::Migrations;
 use crate::migration::outbound::Carrier;
 
-/// Longer than a router rests between batches. After this, another move sends the same page.
+/// Longer than a router rests between batches. After this, another migration sends the same page.
 const PAGE_OVERDUE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy)]
@@ -25,16 +25,16 @@ pub(super) struct Feeding {
     /// Where the feed is, once the last batch has been stored. Absent until the documents' first pass is over.
     reached: Option<FeedPlace>,
     phase: Phase,
-    /// The end of the log when this move last needed all of it. Absent if it does now.
+    /// The end of the log when this migration last needed all of it. Absent if it does now.
     needed: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
-    /// Far behind, at the pace of a first pass. One move at a time sends for all.
+    /// Far behind, at the pace of a first pass. One migration at a time sends for all.
     Sending,
     Waiting,
-    /// Each move sends for itself, so that a pause waits for no other.
+    /// Each migration sends for itself, so that a pause waits for no other.
     Level,
 }
 
@@ -59,7 +59,7 @@ impl Feeding {
         }
     }
 
-    /// Whether another move is sending what this one needs.
+    /// Whether another migration is sending what this one needs.
     pub(super) fn is_waiting(&self) -> bool {
         self.phase == Phase::Waiting && self.reached.is_some()
     }
@@ -99,7 +99,7 @@ impl Migrations {
         Ok(())
     }
 
-    /// By a move other than the one that is being packed.
+    /// By a migration other than the one that is being packed.
     fn is_being_fed(&self, recipient: Recipient, now: Instant) -> bool {
         let mut carriers = self.outbound.values().filter_map(|outbound| outbound.carrier.as_ref());
         carriers.any(|it| {
@@ -109,7 +109,7 @@ impl Migrations {
 
     pub(crate) fn end_unused_feeds(&mut self, env: &Env, log: &mut Log, ledger: &mut Ledger) {
         let outbounds = &mut self.outbound;
-        // A move that has not been offered since an election may be to any group.
+        // A migration that has not been offered since an election may be to any group.
         let may_be_awaited =
             |recipient| outbounds.values().any(|it| it.carrier.as_ref().is_none_or(|it| it.recipient == recipient));
         for recipient in ledger.end_unused_feeds(log, env.now().wall, may_be_awaited) {

@@ -1,8 +1,8 @@
-//! The end of a move at the donor.
+//! The end of a migration at the donor.
 //!
 //! Invariant: a range is handed over only when the recipient has stored every change to it, and no transaction holds
-//! any of its documents, or has a pin on its keys or a receipt in its collection prepared. The pause only helps that moment come. It
-//! is a lease, so a router or a recipient that dies cannot keep writes waiting.
+//! any of its documents, or has a pin on its keys or a receipt in its collection prepared. The pause only helps that
+//! moment come. It is a lease, so a router or a recipient that dies cannot keep writes waiting.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +25,7 @@ use crate::ledger::Ledger;
 use crate::log::Log;
 use crate::migration::export::cut_short;
 use crate::migration::feeding::{self, Feeding};
-use crate::migration::{Migrations, moves_of};
+use crate::migration::{Migrations, migrations_of};
 use crate::schedule::Scheduler;
 use crate::txn::Transactions;
 use crate::txn::locks::documents_in;
@@ -77,7 +77,7 @@ impl Migrations {
     }
 
     fn is_paused(&self, env: &Env, collection: CollectionId) -> bool {
-        let mut pauses = self.outbound.range(moves_of(collection)).filter_map(|(_, outbound)| outbound.pause);
+        let mut pauses = self.outbound.range(migrations_of(collection)).filter_map(|(_, outbound)| outbound.pause);
         pauses.any(|(_, until)| env.now().instant < until)
     }
 
@@ -95,7 +95,7 @@ impl Migrations {
         evict: bool,
     ) -> Result<bool> {
         let (now, grace) = (env.now().instant, lease / 2);
-        let (collection, outbound) = (super::moving(data, step.migration_attempt)?, self.outbound(env, step)?);
+        let (collection, outbound) = (super::migrating(data, step.migration_attempt)?, self.outbound(env, step)?);
         let (keys, paused) = (outbound.keys().clone(), outbound.pause.is_some_and(|(_, until)| now < until));
         let mut holders = holders(log, data, txns, store, &collection, &keys)?;
         for holder in holders.extract_if(.., |holder| evict && !holder.prepared && now - holder.since >= grace / 2) {
@@ -134,8 +134,8 @@ impl Migrations {
         step: Step,
         next: &Collection,
     ) -> Result<Option<Handover>> {
-        let (collection, outbound) = (super::moving(data, step.migration_attempt)?, self.outbound(env, step)?);
-        // Another router has ended this move's turn.
+        let (collection, outbound) = (super::migrating(data, step.migration_attempt)?, self.outbound(env, step)?);
+        // Another router has ended this migration's turn.
         if next.id != collection.id() || next.version.checked_sub(1) != Some(collection.definition.version) {
             return Err(cut_short());
         }

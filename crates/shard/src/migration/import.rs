@@ -1,7 +1,8 @@
 //! The recipient's side of the copy.
 //!
-//! Invariant: a migration attempt's batches are stored once each and in order, on a range that holds nothing else, and none after the
-//! next migration attempt has begun. Their count is logged with them, so the copy goes on across an election here.
+//! Invariant: a migration attempt's batches are stored once each and in order, on a range that holds nothing else, and
+//! none after the next migration attempt has begun. Their count is logged with them, so the copy goes on across an
+//! election here.
 //!
 //! Unique keys are not checked: a copy made over time may break them for a while, but ends as the donor's, and each
 //! begins with the shard key, so none can clash with another range.
@@ -39,7 +40,7 @@ pub(crate) fn receive(
     keys: &KeySpan,
 ) -> Result<Option<Tally>> {
     data.check_not_closed()?;
-    let held = super::moving(data, migration_attempt)?;
+    let held = super::migrating(data, migration_attempt)?;
     match held.orphan_ranges.inbound.iter().find(|inbound| inbound.id == migration_attempt.of) {
         Some(inbound) if inbound.migration_attempt > migration_attempt.number => return Err(cut_short()),
         Some(inbound) if inbound.migration_attempt == migration_attempt.number => {}
@@ -79,7 +80,7 @@ impl Migrations {
         migration_batch: &MigrationBatch,
         progress: &mut Progress,
     ) -> Result<Transferred> {
-        let held = super::moving(data, migration_attempt)?;
+        let held = super::migrating(data, migration_attempt)?;
         let is_due = |it: &&Inbound| {
             it.id == migration_attempt.of
                 && it.migration_attempt == migration_attempt.number
@@ -165,7 +166,7 @@ impl Migrations {
             return Ok(());
         }
         let places = data.places(view, &collection, first.clone(), shard_key)?;
-        env.charge(places.effort());
+        env.charge(places.cost());
         let (place, before) = match places.holding() {
             Some(held) => held,
             None if body.is_none() => return Ok(()),

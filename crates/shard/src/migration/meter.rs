@@ -1,10 +1,10 @@
-//! How fast a group is sending or receiving ranges, over all its moves, for a steady estimate of the time left.
+//! How fast a group is sending or receiving ranges, over all its migrations, for a steady estimate of the time left.
 
 use std::time::Duration;
 
 use waybill_protocol::{Instant, Pace};
 
-/// A gap this long ends a run of moves.
+/// A gap this long ends a run of migrations.
 const IDLE_AFTER: Duration = Duration::from_secs(10);
 /// At this age a run's figures are halved, so that the pace follows a change in load.
 const MEMORY: Duration = Duration::from_secs(120);

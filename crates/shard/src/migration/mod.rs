@@ -3,8 +3,9 @@
 //! Invariant: a key has one owner at any time. The donor gives a range up only in a new version of the definition, at a
 //! time above all that it has served; see `handover`. `Migrations::end_handover` asserts that this version is in force.
 //!
-//! To the store a migration is ordinary writes: the recipient inserts copies, and afterwards the donor deletes its own. So
-//! indexes, history and the removal of old versions need no special case. In between, `data::orphan_ranges` hides the spare copy.
+//! To the store a migration is ordinary writes: the recipient inserts copies, and afterwards the donor deletes its own.
+//! So indexes, history and the removal of old versions need no special case. In between, `data::orphan_ranges` hides
+//! the spare copy.
 
 mod closing;
 mod enrolment;
@@ -45,7 +46,7 @@ use crate::schedule::Scheduler;
 
 /// Beside live traffic, whatever request arrives during a step has to wait for it.
 const GENTLE_STEPS_IN_ONE: usize = 32;
-/// Where a round trip takes long for everyone, a step may be larger, or a move would all but stop. This is several
+/// Where a round trip takes long for everyone, a step may be larger, or a migration would all but stop. This is several
 /// times what a row costs, so that a step's own cost cannot make the next one grow without end.
 const MICROS_PER_ROW: u128 = 150;
 /// How soon a step looks again for documents that it has asked of the disk.
@@ -104,7 +105,11 @@ impl Migrations {
                     .iter()
                     .map(|inbound| (inbound.id, spare_bytes(&inbound.keys)))
                     .collect(),
-                sending: self.outbound.range(moves_of(held.id())).map(|(_, it)| it.progress(now, &alive)).collect(),
+                sending: self
+                    .outbound
+                    .range(migrations_of(held.id()))
+                    .map(|(_, it)| it.progress(now, &alive))
+                    .collect(),
             }
         });
         let (sent, received) = (self.sent.read(now), self.received.read(now));
@@ -118,11 +123,11 @@ impl Migrations {
             .then(|| self.throttle.charge(env.now().instant, migration_batch, env.config().move_bytes_per_second))
     }
 
-    /// Winds up the moves that the collection's next definition says have ended, one way or the other.
-    pub(crate) fn end_moves(&mut self, log: &mut Log, next: &CollectionState) {
+    /// Winds up the migrations that the collection's next definition says have ended, one way or the other.
+    pub(crate) fn end_migrations(&mut self, log: &mut Log, next: &CollectionState) {
         let next = &next.definition;
         let has_ended = |id| next.dropped || next.ownership.begun.has_ended(id);
-        for (_, outbound) in self.outbound.extract_if(moves_of(next.id), |&(_, id), _| has_ended(id)) {
+        for (_, outbound) in self.outbound.extract_if(migrations_of(next.id), |&(_, id), _| has_ended(id)) {
             outbound.end(log);
         }
     }
@@ -132,7 +137,7 @@ impl Migrations {
     }
 
     fn outbound_of(&mut self, collection: CollectionId) -> impl Iterator<Item = &mut Outbound> {
-        self.outbound.range_mut(moves_of(collection)).map(|(_, outbound)| outbound)
+        self.outbound.range_mut(migrations_of(collection)).map(|(_, outbound)| outbound)
     }
 
     pub(crate) fn enrol(&mut self, log: &mut Log, cluster: GroupIncarnation) -> Result<(), Error> {
@@ -140,12 +145,13 @@ impl Migrations {
     }
 }
 
-fn moves_of(collection: CollectionId) -> std::ops::RangeInclusive<(CollectionId, MoveId)> {
+fn migrations_of(collection: CollectionId) -> std::ops::RangeInclusive<(CollectionId, MoveId)> {
     (collection, MoveId(0))..=(collection, MoveId(u64::MAX))
 }
 
-/// The collection, unless the move has ended. The migration attempt's router has brought the group up to the version that it saw.
-pub(crate) fn moving(data: &Data, migration_attempt: MigrationAttempt) -> Result<Arc<CollectionState>> {
+/// The collection, unless the migration has ended. The attempt's router has brought the group up to the version that it
+/// saw.
+pub(crate) fn migrating(data: &Data, migration_attempt: MigrationAttempt) -> Result<Arc<CollectionState>> {
     let held = data.collections().live(migration_attempt.collection);
     held.filter(|held| !held.definition.ownership.begun.has_ended(migration_attempt.of))
         .cloned()
@@ -172,6 +178,6 @@ fn stretch(
     let read = |store: &dyn Store| data.walk(log.view(store), walk, limits, chosen);
     let stretch = scheduler.read_step(store, walk.next(), limits.rows, env.now().instant, read)?;
     let stretch = stretch.ok_or(Wait::Until(env.now().instant + DISK_PAUSE))?;
-    env.charge(stretch.effort);
+    env.charge(stretch.cost);
     Ok(stretch)
 }

@@ -38,24 +38,24 @@ impl Observer for Migrations {
         require_latest_sessions(self.outbound_of(collection));
     }
 
-    /// Its number follows them, in the moves that have them to send.
+    /// Its number follows them, in the migrations that have them to send.
     fn note_commit(&mut self) {
         self.outbound.values_mut().for_each(Outbound::note_writer);
     }
 
-    /// A move that is ending does not wait for refusals, since they need never stop coming.
+    /// A migration that is ending does not wait for refusals, since they need never stop coming.
     fn note_refusal(&mut self, env: &Env) {
         let now = env.now().instant;
         let copying = self.outbound.values_mut().filter(|it| it.pause.is_none_or(|(_, until)| until <= now));
         require_latest_sessions(copying);
     }
 
-    /// A move to this group may bring it a share of the keyless writes, which a move from it then passes on.
+    /// A migration to this group may bring it a share of the keyless writes, which a migration from it then passes on.
     fn note_adoption(&mut self) {
         require_latest_sessions(self.outbound.values_mut());
     }
 }
 
-fn require_latest_sessions<'a>(moves: impl Iterator<Item = &'a mut Outbound>) {
-    moves.filter_map(|outbound| outbound.carrier.as_mut()).for_each(|carrier| carrier.feeding.require_latest());
+fn require_latest_sessions<'a>(migrations: impl Iterator<Item = &'a mut Outbound>) {
+    migrations.filter_map(|outbound| outbound.carrier.as_mut()).for_each(|carrier| carrier.feeding.require_latest());
 }

@@ -72,12 +72,12 @@ pub(crate) fn list_by_key(
     let held = data.collections().routed(log, collection)?;
     let Some(key) = held.required_key() else { return Ok(Transferred::Listed { busy: false, resume: None }) };
     // A transaction that was prepared before the key was announced may still commit. If such writes are too many to
-    // check without a break, it waits until they are documents, which it can list in turns.
+    // check without a break, it waits until they are documents, which it can list in slices.
     let prepared = resume.is_none().then(|| txns.prepared().edits_in(collection.id)).into_iter().flatten();
-    let effort_before = env.effort();
+    let spent_before = env.spent();
     for (edit, _) in prepared.filter(|&(_, prepared_at)| prepared_at <= arrived) {
         env.charge(rows_to_stage(data.collections(), &edit.stored.key, [None, edit.after.as_ref()], &[]));
-        if !env.fits_between_breaks(env.effort() - effort_before) {
+        if !env.fits_between_breaks(env.spent() - spent_before) {
             return Err(Wait::Until(env.now().instant + PREPARED_PAUSE).into());
         }
         edit.after.iter().try_for_each(|after| key.shard_key(trusted(after)).map(drop))?;

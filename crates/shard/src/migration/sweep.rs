@@ -1,4 +1,4 @@
-//! Deleting orphans: the donor's documents after a move, and the recipient's copies after one that was called off.
+//! Deleting orphans: the donor's documents after a migration, and the recipient's copies after one that was called off.
 //!
 //! They are deleted as any document is, so reads of earlier times still find them until history lets them go. The
 //! sweep's position is logged, and a new primary goes on from there.

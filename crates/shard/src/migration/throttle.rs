@@ -1,4 +1,5 @@
-//! Holding all of a group's moves together to one pace, so that how many there are does not matter to live traffic.
+//! Holding all of a group's migrations together to one pace, so that how many there are does not matter to live
+//! traffic.
 
 use std::time::Duration;
 
@@ -6,7 +7,7 @@ use waybill_protocol::{Instant, MigrationBatch};
 
 /// A small document's index entries and log rows cost about as much as this many bytes of a large one.
 const DOCUMENT_OVERHEAD_BYTES: usize = 256;
-/// What storing a session with its receipts counts for. A move may bring ten thousand, whatever its size.
+/// What storing a session with its receipts counts for. A migration may bring ten thousand, whatever its size.
 const SESSION_BYTES: usize = 512;
 /// One with no receipts is a single small row. A status query leaves one in every group, so there may be millions.
 const BARE_SESSION_BYTES: usize = 128;

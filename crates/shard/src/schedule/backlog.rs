@@ -20,8 +20,8 @@ const HEAD_START: Duration = Duration::from_secs(1);
 const SHORT_BATCH: usize = 16;
 
 impl Scheduler {
-    /// Parks the request if it must wait for the thread, and otherwise gives it back. Votes and decisions wait for a break only
-    /// once it is overdue: others are waiting for their locks.
+    /// Parks the request if it must wait for the thread, and otherwise gives it back. Votes and decisions wait for a
+    /// break only once it is overdue: others are waiting for their locks.
     pub(crate) fn defer(&mut self, env: &mut Env, log: &mut Log, txns: &mut Transactions, task: Task) -> Option<Task> {
         let waits = match task.request {
             Request::Read(_)
@@ -41,7 +41,7 @@ impl Scheduler {
     }
 }
 
-/// Lower goes first. Work that has had a turn already takes its place behind what has come since.
+/// Lower goes first. Work that has had a slice already takes its place behind what has come since.
 fn backlog_rank(env: &Env, task: &Task) -> Instant {
     let in_transaction = match &task.request {
         Request::Write(write) => {

@@ -4,7 +4,8 @@
 //! deadlock is, while one that is running will soon release its locks anyway. A prepared holder waits for nothing
 //! here, so it is in no deadlock, and it is never wounded.
 //!
-//! The exception is for a write outside a transaction that has long been losing its document to one holder after another.
+//! The exception is for a write outside a transaction that has long been losing its document to one holder after
+//! another.
 
 use std::time::Duration;
 
@@ -24,8 +25,9 @@ use crate::txn::rank::wounds_from;
 use crate::txn::read_locks::is_read_lock;
 use crate::txn::stalls::SUSPECT_OUTAGE;
 
-/// An older waiter may wound one that has been stalled for this long. Most stalls are behind a transaction that is about
-/// to commit, and on a busy document each needless wound brings a rerun that is older still, and wounds in its turn.
+/// An older waiter may wound one that has been stalled for this long. Most stalls are behind a transaction that is
+/// about to commit, and on a busy document each needless wound brings a rerun that is older still, and wounds in its
+/// turn.
 const WOUND_AFTER: Duration = Duration::from_millis(5);
 /// If more than this share a lock, only the first writers in line look for one to wound. They have the best ranks, and
 /// after `SUSPECT_OUTAGE` any waiter will do, so no deadlock outlasts that.

@@ -1,9 +1,11 @@
 //! Expiry's share of the thread. It goes on with no client connected, and clients choose what it costs.
 //!
 //! Invariant: however many routers and collections there are, each of two *lanes* asks a fifth of the time of the query
-//! engine at most, beyond a short burst and one request. Collections that are costly have one, so that the rest do not wait for them.
+//! engine at most, beyond a short burst and one request. Collections that are costly have one, so that the rest do not
+//! wait for them.
 //!
-//! Databases that want more than a lane has get equal parts of about half of it, so one that wants little finds it free.
+//! Databases that want more than a lane has get equal parts of about half of it, so one that wants little finds it
+//! free.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -7,7 +7,7 @@ use waybill_protocol::{Change, CollectionId, Document, Request, Statement};
 use crate::base::keys::DocumentKey;
 use crate::data::documents::Documents;
 
-/// The rest of a longer batch waits for later turns.
+/// The rest of a longer batch waits for later slices.
 const STATEMENTS_MAX: usize = 8;
 const ID_BYTES_MAX: usize = 256;
 

@@ -59,8 +59,9 @@ impl Routers {
         self.links.values().filter_map(|link| link.oldest_snapshot).min()
     }
 
-    /// Picks a router as if at random, since one may be cut off from the other groups that a participant list lists. Strict turns
-    /// would not do: two participant lists reported alternately would each go to the same one of two routers for ever.
+    /// Picks a router as if at random, since one may be cut off from the other groups that a participant list lists.
+    /// Strict turns would not do: two participant lists reported alternately would each go to the same one of two
+    /// routers for ever.
     pub(crate) fn next_link(&mut self) -> Option<LinkId> {
         let alive = self.alive();
         self.turn += 1;

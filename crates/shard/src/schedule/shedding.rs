@@ -16,7 +16,8 @@ const REQUESTS_MAX: usize = 100_000;
 const LATENESS_MAX: Duration = Duration::from_secs(1);
 
 impl Scheduler {
-    /// Routers do not wait for a group whose claim replicas they can do without, so nothing else would hold their claims back.
+    /// Routers do not wait for a group whose claim replicas they can do without, so nothing else would hold their
+    /// claims back.
     pub(crate) fn is_short_of_room(&self, env: &Env, log: &Log) -> bool {
         env.disk_full()
             || self.waiting.len() + log.held_replies() >= REQUESTS_MAX

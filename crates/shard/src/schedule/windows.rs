@@ -4,8 +4,8 @@
 //! waits for a link is run in the end, in the order of arrival.
 //!
 //! Nobody knows how large a reply will be. So a read is run, and if its page proves large while the link is busy, the
-//! page is dropped and the read waits to be run again. Small reads and writes go on meanwhile. A read may lose its turn by
-//! waiting for a lock or the disk, and could do so every time, so only a few of its pages are dropped.
+//! page is dropped and the read waits to be run again. Small reads and writes go on meanwhile. A read may lose its turn
+//! by waiting for a lock or the disk, and could do so every time, so only a few of its pages are dropped.
 
 use std::collections::BTreeSet;
 

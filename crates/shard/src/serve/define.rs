@@ -274,7 +274,7 @@ pub(super) fn redefine(
     let states = definition.indexes.iter().map(|index| held_index(index.id).map_or(&unbuilt, |held| &held.state));
     let states = states.cloned().collect();
     let mut state = CollectionState::new(definition, states, &data.collections().filters)?;
-    migrations.end_moves(log, &state);
+    migrations.end_migrations(log, &state);
     data.settle_orphan_ranges(env, log, &state);
     state.orphan_ranges = data.collections().known(id).map(|held| held.orphan_ranges.clone()).unwrap_or_default();
 

@@ -31,13 +31,13 @@ fn is_taken(env: &Env, context: Context<'_>, latest: &Version) -> Result<bool> {
         context.attempt.is_some() && context.collection.has_moved_under(&Change::Insert(body.clone()), context.snapshot)
     };
     match &latest.body {
-        Some(body) if context.collection.is_arriving(body) || has_moved(body) => Err(await_move(env, context)),
+        Some(body) if context.collection.is_arriving(body) || has_moved(body) => Err(await_migration(env, context)),
         body => Ok(body.as_ref().is_some_and(|body| context.collection.shows(body, Timestamp::MAX))),
     }
 }
 
-/// For an insert that cannot go on until a move has dealt with another document with its `_id`.
-fn await_move(env: &Env, context: Context<'_>) -> Halt {
+/// For an insert that cannot go on until a migration has dealt with another document with its `_id`.
+fn await_migration(env: &Env, context: Context<'_>) -> Halt {
     match context.attempt {
         Some(_) => fail(Code::WriteConflict, "Write conflict: a document with this _id is being moved"),
         None => Wait::Until(env.now().instant + ARRIVAL_PAUSE).into(),
@@ -122,14 +122,14 @@ fn has_numbered_twin(
     if own.is_some_and(|own| own.numbered_edits(first).any(|edit| edit.after.is_some())) {
         return Ok(true);
     }
-    let (mut after, effort_before) = (first.clone(), env.effort());
+    let (mut after, spent_before) = (first.clone(), env.spent());
     while let Some(place) = next_place_in_use(log.view(context.store), first, &after, context.snapshot)? {
         if claim_place(env, log, data, txns, context, &place)?.1.is_some() {
             return Ok(true);
         }
         env.charge(1);
-        if env.effort() - effort_before > PASSED_TWINS_ROWS_MAX {
-            return Err(await_move(env, context));
+        if env.spent() - spent_before > PASSED_TWINS_ROWS_MAX {
+            return Err(await_migration(env, context));
         }
         after = place;
     }

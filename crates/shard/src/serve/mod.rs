@@ -1,7 +1,8 @@
 //! The handlers of requests, starting at `dispatch`. They have no state.
 //!
-//! Each is a function that borrows the parts that it needs, in their order, so its signature says what it may change. One
-//! that takes `Waiters` or `Observer` only reports to the scheduler or the migrations. It returns its reply with a `Safety`.
+//! Each is a function that borrows the parts that it needs, in their order, so its signature says what it may change.
+//! One that takes `Waiters` or `Observer` only reports to the scheduler or the migrations. It returns its reply with a
+//! `Safety`.
 
 mod cluster;
 mod define;

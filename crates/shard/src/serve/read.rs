@@ -241,7 +241,7 @@ fn page(
         } else if !matches!(read.yields, Yield::Count | Yield::Plan) {
             // A projection may be far larger than its document, so it is the projection that fills the page.
             let body = if top.is_some() { body } else { shape(body)? };
-            // Here its cost counts towards the turn.
+            // Here its cost counts towards the slice.
             sort_keys.extend(top.map(|sort| sort.key(trusted(&body))).transpose()?);
             bytes += body.len();
             if distinct.as_mut().is_none_or(|rows| rows.insert(body.clone())) {
@@ -290,7 +290,7 @@ fn page(
             page.unchanged_since = time;
         }
         env.note_long(searched.rows);
-        // A short turn brings the next break as near as a full one, or a crowd of scans would fill the time saved.
+        // A short slice brings the next break as near as a full one, or a crowd of scans would fill the time saved.
         env.charge((env.config().rows_per_turn - env.slice_rows()) as usize);
     } else if bookmark.is_none() {
         env.note_live();

@@ -28,7 +28,7 @@ use crate::serve::read::id_of;
 use crate::txn::Transactions;
 use crate::txn::context::{Context, Executed, done, update_context};
 
-/// How many one statement may pass in checking its unique keys, which it cannot do in turns.
+/// How many one statement may pass in checking its unique keys, which it cannot do in slices.
 const DEAD_ENTRIES_MAX: usize = 150_000;
 
 enum Located {

@@ -41,7 +41,7 @@ pub(super) fn transfer(
             Transferred::Receiving(import::receive(env, log, data, *migration_attempt, keys)?)
         }
         Transfer::CheckIndexes(request::CheckIndexes { migration_attempt }) => {
-            Transferred::Ready(migration::moving(data, *migration_attempt)?.has_built_indexes()?)
+            Transferred::Ready(migration::migrating(data, *migration_attempt)?.has_built_indexes()?)
         }
         Transfer::Export(request::Export { step, gentle, last_took }) => migrations.export(
             env,

@@ -117,10 +117,10 @@ fn run_alone(
         reads: (&[], Timestamp::MAX),
         passes_shares: None,
     };
-    let (effort_before, mut receipt_bytes) = (env.effort(), session.receipt_bytes(id.number));
+    let (spent_before, mut receipt_bytes) = (env.spent(), session.receipt_bytes(id.number));
     for statement in &write.statements[progress.results.len()..] {
-        if env.has_had_turn(effort_before) {
-            env.note_long(env.effort() - effort_before);
+        if env.has_used_slice(spent_before) {
+            env.note_long(env.spent() - spent_before);
             return Err(Wait::Until(env.now().instant).into());
         }
         // A few bytes of statements can rewrite gigabytes, so a batch is held to the pace of replication too.
@@ -207,10 +207,10 @@ fn foresee_postings(
     statements: &[Statement],
     write: &Write,
 ) -> Vec<Posting> {
-    let (mut postings, effort_max) = (Vec::new(), env.effort() + env.config().rows_per_turn as usize);
+    let (mut postings, spent_max) = (Vec::new(), env.spent() + env.config().rows_per_turn as usize);
     for statement in statements {
         let Some(Ok(executed)) =
-            (env.effort() < effort_max).then(|| statement::execute(env, log, data, txns, context, &statement.change))
+            (env.spent() < spent_max).then(|| statement::execute(env, log, data, txns, context, &statement.change))
         else {
             break;
         };
@@ -304,10 +304,10 @@ fn run_in_transaction(
     {
         return Err(fail(Code::WriteConflict, format!("Write conflict: {}", AbortReason::DeferredTooLate)));
     }
-    // Counted from here, or a request could spend every turn on its deferred writes.
-    let effort_before = env.effort();
+    // Counted from here, or a request could spend every slice on its deferred writes.
+    let spent_before = env.spent();
     for statement in write.statements.iter().skip(finished) {
-        if env.has_had_turn(effort_before) {
+        if env.has_used_slice(spent_before) {
             return Err(Wait::Until(env.now().instant).into());
         }
         let context =

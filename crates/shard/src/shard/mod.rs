@@ -42,7 +42,7 @@ pub struct Shard {
 }
 
 impl Shard {
-    /// Takes all of a `Successor`'s turns at once, and waits for the disk.
+    /// Takes all of a `Successor`'s slices at once, and waits for the disk.
     pub fn open(
         store: &dyn Store,
         config: ShardConfig,
@@ -52,7 +52,7 @@ impl Shard {
     ) -> Result<Self, StoreError> {
         let mut successor = Successor::new(config, group, term, now.instant);
         loop {
-            if let Some(shard) = successor.take_turn(store, now)? {
+            if let Some(shard) = successor.take_slice(store, now)? {
                 return Ok(shard);
             }
             successor.poll_prefetch().into_iter().for_each(|prefetch| successor.handle_prefetched(prefetch.id));

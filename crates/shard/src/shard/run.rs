@@ -28,7 +28,7 @@ fn run(shard: &mut Shard, store: &dyn Store, mut task: Task) -> Result<(), Store
     task::show_activity(&shard.env, &shard.data, task.id, &task.request);
     let cached = Cached::for_request(store, &task.request, &mut task.parks);
     let in_memory = cached.as_ref().map_or(store, |cached| cached);
-    let effort_before = shard.env.effort();
+    let spent_before = shard.env.spent();
     let mut outcome = dispatch::serve_metered(
         &mut shard.env,
         &mut shard.log,
@@ -49,9 +49,9 @@ fn run(shard: &mut Shard, store: &dyn Store, mut task: Task) -> Result<(), Store
     }
     // One decision can wake thousands, each of which may only find that it must wait again.
     if let Err(Halt::Wait(_)) = outcome {
-        shard.env.charge_at_least(effort_before, ROWS_PER_STATEMENT);
+        shard.env.charge_at_least(spent_before, ROWS_PER_STATEMENT);
     }
-    shard.env.charge(shard.ledger.take_effort());
+    shard.env.charge(shard.ledger.take_cost());
     shard.env.config().activity.end();
     shard.log.mark_boundary();
     shard.scheduler.finish(&mut shard.env, &mut shard.log, &shard.ledger, &mut shard.txns, task, outcome)?;
@@ -94,10 +94,10 @@ pub(super) fn run_woken(shard: &mut Shard, store: &dyn Store) -> Result<(), Stor
 
 pub(super) fn review_waiters(shard: &mut Shard, store: &dyn Store) -> Result<(), StoreError> {
     // Listed first, so that a request that yields again waits for the next call.
-    let (turn, effort_before) = (shard.env.config().rows_per_turn as usize, shard.env.effort());
+    let (slice, spent_before) = (shard.env.config().rows_per_turn as usize, shard.env.spent());
 
-    for ticket in shard.scheduler.due_for_review(&shard.env, turn) {
-        if shard.env.effort() - effort_before >= turn {
+    for ticket in shard.scheduler.due_for_review(&shard.env, slice) {
+        if shard.env.spent() - spent_before >= slice {
             break;
         }
         match shard.scheduler.review_waiter(&mut shard.env, &mut shard.log, &mut shard.txns, ticket) {

@@ -2,7 +2,7 @@
 //!
 //! It must first read the definitions, and take over the locks, votes and outcomes of earlier primaries. Clients choose
 //! how much there is of each. A primary that fell silent for all of it would be deposed, and so would each of its
-//! successors, so it is done a turn at a time, and documents are fetched away from the thread.
+//! successors, so it is done a slice at a time, and documents are fetched away from the thread.
 //!
 //! Invariant: nobody is given the `Shard` until it holds every lock that a prepare record lists.
 
@@ -21,7 +21,7 @@ use crate::txn::inherit::Holding;
 use crate::txn::record::{first_key, rows_from};
 use crate::txn::recovery_cost::{INHERITED_BYTES_PER_ROW, ROWS_PER_FETCH};
 
-/// Call `take_turn` until it gives the shard, and `poll_prefetch` after each.
+/// Call `take_slice` until it gives the shard, and `poll_prefetch` after each.
 pub struct Successor {
     config: ShardConfig,
     group: GroupId,
@@ -42,7 +42,7 @@ impl Successor {
         self.term
     }
 
-    pub fn take_turn(&mut self, store: &dyn Store, now: Now) -> Result<Option<Shard>, StoreError> {
+    pub fn take_slice(&mut self, store: &dyn Store, now: Now) -> Result<Option<Shard>, StoreError> {
         self.due = now.instant;
         if self.heir.is_none() {
             self.definitions.read_more(store)?;
@@ -54,13 +54,13 @@ impl Successor {
             }
         }
         if let Some(heir) = &mut self.heir {
-            heir.take_turn(store, now)?;
+            heir.take_slice(store, now)?;
         }
         let is_ready = |heir: &mut Heir| heir.next_record.is_none() && heir.holdings.is_empty();
         Ok(self.heir.take_if(is_ready).map(|heir| heir.shard))
     }
 
-    /// When the next turn is due, unless it waits for a prefetch.
+    /// When the next slice is due, unless it waits for a prefetch.
     pub fn poll_timeout(&self) -> Option<Instant> {
         self.heir.as_ref().is_none_or(|heir| !heir.shard.scheduler.is_prefetching()).then_some(self.due)
     }
@@ -92,7 +92,7 @@ struct Heir {
 }
 
 impl Heir {
-    fn take_turn(&mut self, store: &dyn Store, now: Now) -> Result<(), StoreError> {
+    fn take_slice(&mut self, store: &dyn Store, now: Now) -> Result<(), StoreError> {
         self.shard.env.set_now(now);
         if self.holdings.is_empty() {
             self.read_records(store)?;
@@ -103,7 +103,7 @@ impl Heir {
             let Shard { env, txns, .. } = &mut self.shard;
             env.metered(|env, _| txns.take_up(env, attempt, holding, version))?;
             self.taken += 1;
-            if env.has_had_turn(0) {
+            if env.has_used_slice(0) {
                 break;
             }
         }
@@ -113,20 +113,20 @@ impl Heir {
 
     fn read_records(&mut self, store: &dyn Store) -> Result<(), StoreError> {
         let Some(start) = self.next_record.take() else { return Ok(()) };
-        let (mut rows, mut effort) = (rows_from(store, &start), 0);
+        let (mut rows, mut cost) = (rows_from(store, &start), 0);
         while rows.advance()? {
-            if effort + self.holdings.len() >= self.shard.env.config().rows_per_turn as usize {
+            if cost + self.holdings.len() >= self.shard.env.config().rows_per_turn as usize {
                 self.next_record = Some(rows.key().to_vec());
                 break;
             }
-            effort += 1 + rows.value().len() / INHERITED_BYTES_PER_ROW;
+            cost += 1 + rows.value().len() / INHERITED_BYTES_PER_ROW;
             let Shard { env, log, data, txns, .. } = &mut self.shard;
             txns.inherit_record(env, log, data, store, rows.value(), &mut self.holdings)?;
         }
         Ok(())
     }
 
-    /// The latest version under each of a turn's worth of holdings. `None` while they are on their way from disk.
+    /// The latest version under each of a slice's worth of holdings. `None` while they are on their way from disk.
     fn fetch(&mut self, store: &dyn Store) -> Result<Option<Vec<Version>>, StoreError> {
         let Shard { env, log, data, ledger, scheduler, .. } = &mut self.shard;
         scheduler.read_step(store, &self.taken.to_be_bytes(), 0, env.now().instant, |store| {

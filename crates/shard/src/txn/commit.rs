@@ -1,4 +1,4 @@
-//! Carrying out the decision on a transaction, a turn at a time.
+//! Carrying out the decision on a transaction, a slice at a time.
 
 use std::time::Duration;
 
@@ -134,8 +134,8 @@ impl Transactions {
         Ok(())
     }
 
-    /// Takes one turn at the writes of a prepared transaction that has committed, and asks for another if any are left.
-    /// It passes over increments that are out of turn.
+    /// Spends one slice on the writes of a prepared transaction that has committed, and asks for another if any are
+    /// left. It passes over increments that are out of turn.
     fn stage_prepared(
         &mut self,
         env: &mut Env,
@@ -146,7 +146,7 @@ impl Transactions {
         attempt: Attempt,
         commit_time: Timestamp,
     ) -> Result<()> {
-        let effort_max = env.effort() + env.config().rows_per_turn as usize;
+        let spent_max = env.spent() + env.config().rows_per_turn as usize;
         let (mut passed_over, mut stopped_at) = (Vec::new(), None);
         while stopped_at.is_none()
             && let Some(write) = self.prepared.take_write(attempt)
@@ -165,7 +165,7 @@ impl Transactions {
             let Some(edit) = edit else { continue };
             let key = edit.stored.key.clone();
             stage_committed(env, log, data, observer, edit, commit_time, Secrecy::Decided);
-            stopped_at = (env.effort() >= effort_max).then_some(key);
+            stopped_at = (env.spent() >= spent_max).then_some(key);
         }
         env.charge(passed_over.len());
         self.prepared.put_back(attempt, passed_over);
@@ -231,8 +231,8 @@ pub(super) fn stage_committed(
     env.metered(|env, _| data.stage_edit(env, log, observer, edit, time, secrecy));
 }
 
-/// As `note_commit`, if some of the edits were staged in earlier turns, so that any move of their collections may have
-/// sent them. No other move may wait for it, since its pause does not stop such commits.
+/// As `note_commit`, if some of the edits were staged in earlier slices, so that any migration of their collections may
+/// have sent them. No other migration may wait for it, since its pause does not stop such commits.
 fn note_late_commit(observer: &mut impl Observer, ending: &Ending) {
     ending.collections.iter().for_each(|&collection| observer.note_receipt(collection));
 }

@@ -1,6 +1,7 @@
 //! Which open transactions give way when together they hold too much of a primary's memory.
 //!
-//! Invariant: between requests, open transactions hold at most `open_bytes_max`, or twice what one that is spared holds.
+//! Invariant: between requests, open transactions hold at most `open_bytes_max`, or twice what one that is spared
+//! holds.
 //!
 //! Nothing waits for room, since those that fill it may be waiting themselves. Ordinary transactions and large ones are
 //! kept apart, and whichever kind holds more gives way, so neither can crowd out the other. The oldest of each kind is

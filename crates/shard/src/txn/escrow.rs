@@ -70,7 +70,8 @@ struct Share {
     increment: Increment,
     terms: Terms,
     prepared_at: Option<Timestamp>,
-    /// Its guard holds at this snapshot, and from the version that was the latest when it was admitted. It may not between.
+    /// Its guard holds at this snapshot, and from the version that was the latest when it was admitted. It may not
+    /// between.
     holds_at: (Timestamp, RangeFrom<Timestamp>),
     /// Known, but waiting its turn.
     commits_at: Option<Timestamp>,
@@ -172,8 +173,8 @@ impl Escrow {
         increment
     }
 
-    /// The last of the document's increments that might commit before this one. Ties are broken by attempt, so that every
-    /// primary would apply them in the same order.
+    /// The last of the document's increments that might commit before this one. Ties are broken by attempt, so that
+    /// every primary would apply them in the same order.
     pub(crate) fn previous(
         &self,
         key: &DocumentKey,
@@ -285,7 +286,8 @@ impl Transactions {
         self.open.get(attempt).map_or(Timestamp::MAX, |open| open.rank)
     }
 
-    /// Whether these documents can be held as they were at `snapshot`. A prepare never queues for an open transaction, so it is now or never.
+    /// Whether these documents can be held as they were at `snapshot`. A prepare never queues for an open transaction,
+    /// so it is now or never.
     pub(crate) fn may_pin(
         &self,
         log: &Log,
@@ -360,7 +362,8 @@ impl Transactions {
         Ok(Some(Edit { key, before, after, entries: Vec::new(), follows_deletion: false }.finish(deltas_max)))
     }
 
-    /// Admits an increment to the document that its filter has matched, if it can be. `met` says that another was in its way.
+    /// Admits an increment to the document that its filter has matched, if it can be. `met` says that another was in
+    /// its way.
     pub(crate) fn share(
         &mut self,
         env: &mut Env,

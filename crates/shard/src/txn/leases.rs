@@ -1,8 +1,8 @@
 //! Leases on an open transaction's locks, which let its router move its snapshot without asking this group.
 //!
-//! Invariant: nobody else writes a leased document at or beneath the lease's time. If the transaction is aborted here, its
-//! locks stay until its router releases it or the lease expires, and the clock is then raised. A lease never passes the
-//! logged ceiling, so a new primary starts above it. Expiry rests on no clock being right.
+//! Invariant: nobody else writes a leased document at or beneath the lease's time. If the transaction is aborted here,
+//! its locks stay until its router releases it or the lease expires, and the clock is then raised. A lease never passes
+//! the logged ceiling, so a new primary starts above it. Expiry rests on no clock being right.
 //!
 //! Only locks that nobody else is likely to want are leased, since a wound would have to wait for the router.
 
@@ -72,8 +72,8 @@ impl Transactions {
     }
 
     /// For a collection that is losing its name. Whatever takes the name must come after the snapshots at which
-    /// transactions may still see the old documents. Raising the clock would spare the wait, but while it was ahead of the
-    /// routers' clocks, their transactions would miss what other routers had just written.
+    /// transactions may still see the old documents. Raising the clock would spare the wait, but while it was ahead of
+    /// the routers' clocks, their transactions would miss what other routers had just written.
     pub(crate) fn await_leases(&mut self, env: &Env, log: &mut Log, collection: CollectionId) -> Result<(), Wait> {
         let open = self.open.iter().filter_map(|(_, open)| Some((open.lease?, &open.locks)));
         let all = open.chain(self.leases.lost.values().map(|(lease, locks)| (*lease, locks)));

@@ -59,7 +59,8 @@ struct Lock {
     /// hundreds that hold nothing, and be wounded before its turn came; and so would each of those.
     /// Each comes with the last rank that may join the holders ahead of it.
     writers: BTreeMap<(Timestamp, Ticket), Timestamp>,
-    /// The rank of a writer that has left the head of the queue to fetch a later snapshot. Nobody of a later one joins the holders.
+    /// The rank of a writer that has left the head of the queue to fetch a later snapshot. Nobody of a later one joins
+    /// the holders.
     kept_for: Option<Timestamp>,
 }
 
@@ -119,7 +120,8 @@ impl Locks {
         if self.holders(&key).iter().all(|&holder| Some(holder) == asker) { Ok(()) } else { Err(Wait::ToWrite(key)) }
     }
 
-    /// Nobody joins ahead of an older waiter for long, or a writer that needs the document to itself would never get it.
+    /// Nobody joins ahead of an older waiter for long, or a writer that needs the document to itself would never get
+    /// it.
     pub(crate) fn may_share(&self, key: &LockKey, mode: Mode, attempt: Attempt, rank: Timestamp) -> bool {
         self.by_key.get(key).is_none_or(|lock| {
             let may_follow = lock.is_prepared && mode == Mode::Increment && !lock.followers.contains(&attempt);

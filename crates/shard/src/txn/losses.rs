@@ -1,8 +1,8 @@
 //! Prepared transactions that name a group which has been lost, and its vote with it.
 //!
-//! Invariant: once one is *in doubt after a loss*, it takes only a decision that was reached without exactly the groups that it is in doubt after a loss
-//! of. A router may still hold the lost vote, or take the successor's silence for one, and its decision could reach some
-//! of the other groups and not the rest.
+//! Invariant: once one is *in doubt after a loss*, it takes only a decision that was reached without exactly the groups
+//! that it is in doubt after a loss of. A router may still hold the lost vote, or take the successor's silence for one,
+//! and its decision could reach some of the other groups and not the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -57,7 +57,8 @@ impl Losses {
 }
 
 impl Transactions {
-    /// Returns the participant lists that name the group. A repeat changes nothing, since it may come after the successor is listed.
+    /// Returns the participant lists that name the group. A repeat changes nothing, since it may come after the
+    /// successor is listed.
     pub(crate) fn write_off(
         &mut self,
         env: &Env,
@@ -70,7 +71,8 @@ impl Transactions {
         let mut participant_lists: Vec<_> = naming.map(|prepared| prepared.participant_list.clone()).collect();
         participant_lists.sort_by_key(|participant_list| participant_list.attempt);
         if self.losses.row.written_off.insert((lost, group_incarnation)) {
-            // Then every attempt that the lost group may have voted for is in doubt after a loss or refused, and the old numbers are complete.
+            // Then every attempt that the lost group may have voted for is in doubt after a loss or refused, and the
+            // old numbers are complete.
             for attempt in self.open.iter().map(|(attempt, _)| attempt).collect::<BTreeSet<_>>() {
                 self.abort_open(env, log, waiters, attempt, AbortReason::LossAccepted);
             }
@@ -90,8 +92,8 @@ impl Transactions {
         }
     }
 
-    /// Does nothing unless the attempt is prepared here, and in doubt after a loss of exactly these groups. A router that knows of a further
-    /// loss may be aborting it, because none of the groups that are left had pre-committed it.
+    /// Does nothing unless the attempt is prepared here, and in doubt after a loss of exactly these groups. A router
+    /// that knows of a further loss may be aborting it, because none of the groups that are left had pre-committed it.
     pub(crate) fn precommit(
         &mut self,
         log: &mut Log,
@@ -123,8 +125,8 @@ impl Transactions {
         self.decide(env, log, data, ledger, waiters, observer, store, attempt, Decision::Abort, progress)
     }
 
-    /// Comes before a decision that was reached without the lost votes. Unless it was pre-committed with its time, one of those
-    /// may have been the true one.
+    /// Comes before a decision that was reached without the lost votes. Unless it was pre-committed with its time, one
+    /// of those may have been the true one.
     pub(crate) fn note_guessed_time(&mut self, log: &mut Log, attempt: Attempt, decision: Decision) {
         let prepared = self
             .prepared
@@ -156,7 +158,8 @@ impl Transactions {
         };
         // A primary that hears the commit time lets earlier reads and increments pass, before it has logged that.
         let heard = prepared.shares.first().and_then(|key| self.escrow.commit_time(key, attempt));
-        // Otherwise the lost vote may be later than any read so far, and that group may have answered one without the writes.
+        // Otherwise the lost vote may be later than any read so far, and that group may have answered one without the
+        // writes.
         let time = heard.unwrap_or_else(|| log.tick(env));
         let known =
             self.losses.row.in_doubt_after_loss.entry(attempt).or_insert(Bereavement { lost: BTreeSet::new(), time });

@@ -1,8 +1,8 @@
 //! Open and prepared transactions, and their locks.
 //!
-//! Invariant: this group votes once on a transaction's ID, and after a yes its locks last until the outcome is in the log.
-//! `Transactions::accept` asserts the one, and `Transactions::decide` the other. Only a commit that has logged part of its
-//! writes gives some locks up sooner; see `prepared`.
+//! Invariant: this group votes once on a transaction's ID, and after a yes its locks last until the outcome is in the
+//! log. `Transactions::accept` asserts the one, and `Transactions::decide` the other. Only a commit that has logged
+//! part of its writes gives some locks up sooner; see `prepared`.
 //!
 //! A transaction goes from `open`, where `statements` adds to it, through `votes` to `prepared`, and ends in `commit`.
 

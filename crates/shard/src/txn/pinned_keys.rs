@@ -1,7 +1,8 @@
 //! Which ranges a prepared transaction's pins keep from moving.
 //!
-//! A pin names a place, which may be empty or hold a document of any range. What it protects is the shard keys that its read
-//! covered, and only the router knows those. They are not logged, so after an election a pin holds its whole collection.
+//! A pin names a place, which may be empty or hold a document of any range. What it protects is the shard keys that its
+//! read covered, and only the router knows those. They are not logged, so after an election a pin holds its whole
+//! collection.
 
 use waybill_protocol::{CollectionId, KeySpan, Prepare};
 

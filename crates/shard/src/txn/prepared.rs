@@ -4,9 +4,10 @@
 //! the log. The vote waits for a majority to store the prepare record, any electable member has that record, and a new
 //! primary loads them all before it serves; see `successor`.
 //!
-//! A large commit is staged a turn at a time, in the order of its documents' keys. Until its last turn it stays prepared and
-//! keeps every lock, so a reader of a document that is still to be written waits, as it would for another group. Each turn
-//! logs how far it got, with the versions that it wrote, so that a successor writes none of them twice.
+//! A large commit is staged a slice at a time, in the order of its documents' keys. Until its last slice it stays
+//! prepared and keeps every lock, so a reader of a document that is still to be written waits, as it would for another
+//! group. Each slice logs how far it got, with the versions that it wrote, so that a successor writes none of them
+//! twice.
 //!
 //! A commit that has waited long for one increment's turn passes over that, stages the rest, and then keeps only the
 //! documents that it has still to increment. It logs that too, so that a successor takes back no other lock.
@@ -231,7 +232,7 @@ impl PreparedTransactions {
         self.edits.get(key).map(|&(_, prepared_at)| prepared_at)
     }
 
-    /// Whether the commit that holds this document has written it, and has turns still to come.
+    /// Whether the commit that holds this document has written it, and has slices still to come.
     pub(crate) fn is_written_early(&self, key: &DocumentKey, locks: &Locks) -> bool {
         let holder = locks.holders(&LockKey::Document(key.clone())).first();
         holder.and_then(|&holder| self.get(holder)).is_some_and(|prepared| prepared.has_staged(key))
@@ -246,7 +247,8 @@ impl PreparedTransactions {
         self.receipts.range((id, 0)..=(id, u32::MAX)).next().map(|&(id, statement)| LockKey::Receipt(id, statement))
     }
 
-    /// The lock to wait on, if a transaction that was prepared by this time is carrying out a retryable write that `matters`.
+    /// The lock to wait on, if a transaction that was prepared by this time is carrying out a retryable write that
+    /// `matters`.
     pub(crate) fn receipt_prepared_by(&self, time: Timestamp, matters: impl Fn(&Receipt) -> bool) -> Option<LockKey> {
         let carriers = self.by_attempt.values().filter(|prepared| prepared.prepared_at <= time);
         let receipt = carriers.filter_map(|prepared| prepared.receipt.as_ref()).find(|receipt| matters(receipt))?;
@@ -318,7 +320,7 @@ impl PreparedTransactions {
         }
     }
 
-    /// Ends one turn of a commit, unless it has nothing left to write. Returns whether it did.
+    /// Ends one slice of a commit, unless it has nothing left to write. Returns whether it did.
     pub(crate) fn pause(&mut self, log: &mut Log, attempt: Attempt, time: Timestamp, last: DocumentKey) -> bool {
         let prepared = self.held(attempt);
         let has_more = !prepared.unwritten.is_empty();
@@ -405,7 +407,8 @@ impl PreparedTransactions {
 }
 
 impl Transactions {
-    /// Logs the prepare record. `prepared` has its weight, its shares, its receipt, and the locks that the attempt holds.
+    /// Logs the prepare record. `prepared` has its weight, its shares, its receipt, and the locks that the attempt
+    /// holds.
     pub(super) fn hold_prepared(
         &mut self,
         log: &mut Log,

@@ -15,7 +15,8 @@ use waybill_protocol::{Change, Request, Statement, Timestamp, Write, WriteScope}
 
 use crate::data::increment::{Increment, Roles};
 
-/// Within these, twice its age. If it were ever less than a stretch, it could lose to a priority batch that was waiting for it.
+/// Within these, twice its age. If it were ever less than a stretch, it could lose to a priority batch that was waiting
+/// for it.
 const HEAD_START: RangeInclusive<Duration> = Duration::from_millis(500)..=Duration::from_secs(4);
 /// Powers of two, so that a longer stretch is made of shorter ones.
 const STRETCH_MS_MIN: u64 = 128;

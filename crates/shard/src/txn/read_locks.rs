@@ -86,8 +86,9 @@ impl Transactions {
         }
     }
 
-    /// Before any write or vote of the transaction. Those documents may have changed since its snapshot, and it must not
-    /// take its locks for proof that they have not. If it is the same read, nobody runs before that has taken them again.
+    /// Before any write or vote of the transaction. Those documents may have changed since its snapshot, and it must
+    /// not take its locks for proof that they have not. If it is the same read, nobody runs before that has taken them
+    /// again.
     pub(crate) fn release_provisional(&mut self, attempt: Attempt) {
         let Some(open) = self.open.get_mut(attempt) else { return };
         for key in std::mem::take(&mut open.read_locks.provisional) {
@@ -127,8 +128,9 @@ impl Transactions {
     }
 
     /// Frees a wanted lock that its holder has only read under, if its time is up or it would otherwise be wounded. One
-    /// that is waiting elsewhere also gives way to a transaction of an earlier `rank`: it has probably not been shown the
-    /// document, and can queue again where the other would have to be run again. Returns whether to spare the holder.
+    /// that is waiting elsewhere also gives way to a transaction of an earlier `rank`: it has probably not been shown
+    /// the document, and can queue again where the other would have to be run again. Returns whether to spare the
+    /// holder.
     pub(crate) fn lapse_read_lock(
         &mut self,
         env: &mut Env,

@@ -60,7 +60,7 @@ pub(crate) struct PrepareRecord {
     pub(crate) unused: Vec<(GroupId, Term, Timestamp)>,
 }
 
-/// How far a commit that takes several turns has got.
+/// How far a commit that takes several slices has got.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Staged {
     pub(crate) commit_time: Timestamp,

@@ -62,7 +62,7 @@ impl RecoveryCost {
 }
 
 impl Transactions {
-    /// Only a prepared transaction can wait for an increment's turn, or be staged over several turns.
+    /// Only a prepared transaction can wait for an increment's turn, or be staged over several slices.
     pub(crate) fn must_prepare(&self, env: &Env, prepare: &Prepare, rows: usize) -> bool {
         prepare.groups != [env.group()]
             || self.open.get(prepare.participation.attempt).is_some_and(|open| !open.writes.shares.is_empty())

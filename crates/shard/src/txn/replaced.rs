@@ -1,7 +1,7 @@
 //! Transactions that rely on a collection which is dropped, renamed or placed afresh.
 //!
-//! A lock or a pin names a document of one collection in one group, but a client reads by the collection's name. Once the
-//! name means something else, the lock says nothing of what the client would now be shown.
+//! A lock or a pin names a document of one collection in one group, but a client reads by the collection's name. Once
+//! the name means something else, the lock says nothing of what the client would now be shown.
 //!
 //! Invariant: no transaction relies on such a lock at a time after the change. An open one loses its locks, a pin is
 //! refused, and the change waits for those that are prepared, so that it comes after their commits.
@@ -27,7 +27,8 @@ const LOOK_AGAIN: Duration = Duration::from_millis(2);
 /// It runs out, since the change may be given up.
 const CLOSED_FOR: Duration = Duration::from_millis(100);
 
-/// The collections whose changes are waiting, each with when that was last so. A stream of prepares must not hold them up.
+/// The collections whose changes are waiting, each with when that was last so. A stream of prepares must not hold them
+/// up.
 #[derive(Default)]
 pub(crate) struct Closing(BTreeMap<CollectionId, Instant>);
 
@@ -54,7 +55,8 @@ impl Transactions {
         Ok(())
     }
 
-    /// A lock that only a read asked for lapses, so the read is checked as any other. Any other lock ends its transaction.
+    /// A lock that only a read asked for lapses, so the read is checked as any other. Any other lock ends its
+    /// transaction.
     pub(crate) fn end_locks_in(&mut self, env: &Env, log: &Log, waiters: &mut impl Waiters, collection: CollectionId) {
         let holders = self.open.iter().filter(|(_, open)| documents_in(&open.locks, collection).next().is_some());
         for attempt in holders.map(|(attempt, _)| attempt).collect::<Vec<_>>() {
@@ -66,7 +68,8 @@ impl Transactions {
         }
     }
 
-    /// Whether the vote would rest on a collection that is no longer the one that the transaction read, or soon will not be.
+    /// Whether the vote would rest on a collection that is no longer the one that the transaction read, or soon will
+    /// not be.
     pub(crate) fn rests_on_replaced(&self, env: &Env, data: &Data, prepare: &Prepare) -> bool {
         let is_closing = |id| self.closing.0.get(&id).is_some_and(|&at| env.now().instant - at < CLOSED_FOR);
         let mut pins = prepare.pins.iter().filter_map(|(name, pin)| Some((*name, DocumentKey::from_row(&pin.0)?)));

@@ -4,8 +4,9 @@
 //! reads need.
 //!
 //! Statements are refused first, at the reserve. Half of that is then *room* for transactions that are already open.
-//! The small rows that rule on an ID may take most of the rest, since no transaction can read, nor status settle, without
-//! one. So may the steps that end a change to the catalog, which reads wait for. The last of it is never promised to anything.
+//! The small rows that rule on an ID may take most of the rest, since no transaction can read, nor status settle,
+//! without one. So may the steps that end a change to the catalog, which reads wait for. The last of it is never
+//! promised to anything.
 
 use waybill_protocol::Attempt;
 

@@ -1,8 +1,8 @@
 //! A write that keeps losing the document that its search found may have the collection's later writers wait for it.
 //!
-//! No answer rests on it. Those that are older, or were open here before it was granted and have locks in the collection, go on,
-//! but they are finitely many. So do inserts, which take no document away. It ends with the write, with its router, or after the
-//! time that was asked for.
+//! No answer rests on it. Those that are older, or were open here before it was granted and have locks in the
+//! collection, go on, but they are finitely many. So do inserts, which take no document away. It ends with the write,
+//! with its router, or after the time that was asked for.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -52,8 +52,9 @@ impl Transactions {
             && self.first_prepared_holder(lock).is_some_and(|prepared| prepared.doubted)
     }
 
-    /// Whether this is a write that has long been losing, and is behind a decision that is not overdue. It then counts as
-    /// running, and keeps its right of way. Otherwise each next transaction could begin meanwhile, and be prepared in time.
+    /// Whether this is a write that has long been losing, and is behind a decision that is not overdue. It then counts
+    /// as running, and keeps its right of way. Otherwise each next transaction could begin meanwhile, and be prepared
+    /// in time.
     pub(crate) fn keeps_right_of_way(&self, request: &Request, lock: &LockKey) -> bool {
         wounds_from(request).is_some() && self.first_prepared_holder(lock).is_some_and(|prepared| !prepared.doubted)
     }

@@ -1,8 +1,8 @@
 //! The new documents of upserts whose searches were too long for one statement, and so ran as a router's transaction.
 //!
-//! Invariant: of two upserts outside transactions that would each match the other's document in this group, one waits for
-//! the other. One that is a single statement then searches again here. Any other is searched for again by its router,
-//! once its own document is listed, which shows it all that came first.
+//! Invariant: of two upserts outside transactions that would each match the other's document in this group, one waits
+//! for the other. One that is a single statement then searches again here. Any other is searched for again by its
+//! router, once its own document is listed, which shows it all that came first.
 //!
 //! A new primary has lost the open ones, and its searches wait for the prepared ones as they do for any write.
 
@@ -26,7 +26,7 @@ struct Pending {
 }
 
 impl PendingUpserts {
-    /// The caller must lock the document in the same turn.
+    /// The caller must lock the document before any other request runs.
     pub(crate) fn add(&mut self, attempt: Attempt, key: DocumentKey, document: Document) {
         self.0.push(Pending { attempt, key, document });
     }

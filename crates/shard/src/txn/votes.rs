@@ -174,8 +174,8 @@ impl Transactions {
         Ok(vote)
     }
 
-    /// For an attempt whose participant list lists this group, and which is refused here. That shows, even after a loss, that the ID
-    /// has committed nowhere.
+    /// For an attempt whose participant list lists this group, and which is refused here. That shows, even after a
+    /// loss, that the ID has committed nowhere.
     pub(crate) fn note_veto(
         &self,
         log: &mut Log,

@@ -178,7 +178,7 @@ fn a_successor_takes_over_prepared_writes_without_waiting_for_their_documents() 
     disk.reads.set(0);
 
     let mut successor = Successor::new(ShardConfig::default(), GROUP, Term(9), primary.now.instant);
-    while successor.take_turn(&store, primary.now).unwrap().is_none() {
+    while successor.take_slice(&store, primary.now).unwrap().is_none() {
         if let Some(Prefetch { id, misses }) = successor.poll_prefetch() {
             assert!(successor.poll_timeout().is_none());
             let before = disk.reads.get();

@@ -270,7 +270,7 @@ fn a_successor_takes_over_a_turns_worth_of_locks_at_a_time() {
     let config = ShardConfig { rows_per_turn: TURN as u32, ..ShardConfig::default() };
     let (mut successor, mut locks) = (Successor::new(config, GROUP, Term(2), primary.now.instant), 0);
     let shard = loop {
-        let shard = successor.take_turn(&primary.store, primary.now).unwrap();
+        let shard = successor.take_slice(&primary.store, primary.now).unwrap();
         let held = shard.as_ref().map_or(successor.locks(), |shard| shard.status().locks);
         assert!(held - locks <= TURN, "one turn went from {locks} locks to {held}");
         match shard {

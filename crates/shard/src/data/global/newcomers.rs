@@ -1,5 +1,5 @@
-//! The entries that an index shard was given a moment ago. Their documents are written afterwards, so a page that counted on
-//! them would often come up short, and a busy value's newest page always would. This is only ever a guess.
+//! The entries that an index shard was given a moment ago. Their documents are written afterwards, so a page that
+//! counted on them would often come up short, and a busy value's newest page always would. This is only ever a guess.
 
 use std::hash::BuildHasher;
 use std::time::Duration;
