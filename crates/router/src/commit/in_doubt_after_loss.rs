@@ -74,13 +74,15 @@ impl Coordinator {
             }
             let (id, attempt, precommit_record) =
                 (participant_list.id, participant_list.attempt, precommit_record_among(&votes));
-            let decision = decision_of(&votes, precommit_record)?;
+            let mut decision = decision_of(&votes, precommit_record)?;
             if let Some(Decision::Commit(time)) = decision {
                 let precommit = |_| request::Precommit { id, attempt, lost: lost.clone(), precommit_record, time };
                 let votes = votes_in(self.call_each(&left, precommit)).await?;
                 if note_further_losses(&mut lost, &votes) {
                     continue;
                 }
+                // The only group that had pre-committed it may have been lost since, and the rest have aborted it already.
+                decision = decision_of(&votes, precommit_record)?;
             }
             let decide = |_| request::DecideWithout { attempt, decision, lost: lost.clone() };
             let objections = votes_in(self.call_each(&left, decide)).await?;
