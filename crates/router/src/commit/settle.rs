@@ -40,6 +40,11 @@ impl Tally {
     pub(crate) fn refused(by: GroupId, reason: AbortReason, is_prepared: bool) -> Self {
         Self { decision: Decision::Abort, refusal: Some(Abort::Refused { by, reason }), is_prepared }
     }
+
+    /// Then the abort may be an abstention, though no successor has been listed yet.
+    pub(crate) fn is_for_loss(&self) -> bool {
+        matches!(self.refusal, Some(Abort::GroupLost))
+    }
 }
 
 impl Coordinator {
@@ -49,7 +54,7 @@ impl Coordinator {
         }
         for participant_list in doubt.participant_lists {
             self.start_chore(Chore::Settle(participant_list.attempt), async move |worker| {
-                let decision = worker.poll(&participant_list).await?;
+                let decision = worker.poll(&participant_list).await?.decision;
                 worker.process().settled.increment();
                 worker.announce(participant_list.attempt, &participant_list.groups, decision).await;
                 Ok(())
@@ -59,10 +64,11 @@ impl Coordinator {
 
     /// Returns once the decision may be reported. The groups are told afterwards.
     pub(crate) async fn settle(&self, participant_list: ParticipantList) -> Result<Decision, Cause> {
-        let decision = self.poll(&participant_list).await?;
+        let tally = self.poll(&participant_list).await?;
+        let decision = tally.decision;
         if decision == Decision::Abort {
             self.check_refusal(participant_list.id, &participant_list.groups, 0).await?;
-            if self.is_refusal_in_doubt(&participant_list, 0) {
+            if tally.is_for_loss() || self.is_refusal_in_doubt(&participant_list, 0) {
                 return self.confirm_abort(&participant_list, 0).await;
             }
         }
@@ -117,14 +123,14 @@ impl Coordinator {
         }
     }
 
-    async fn poll(&self, participant_list: &ParticipantList) -> Result<Decision, Cause> {
+    async fn poll(&self, participant_list: &ParticipantList) -> Result<Tally, Cause> {
         if participant_list.groups.is_empty() || !self.find_groups(&participant_list.groups).await? {
             return Err(Cause::new(Code::ShardNotFound, "a transaction names a group that the catalog lacks"));
         }
         let polls = self.call_each(&participant_list.groups, |_| {
             VoteRequest::new(request::Poll { id: participant_list.id, attempt: Some(participant_list.attempt) })
         });
-        Ok(self.tally(participant_list.id, participant_list.attempt, polls).await?.checked().decision)
+        Ok(self.tally(participant_list.id, participant_list.attempt, polls).await?.checked())
     }
 
     /// `votes` are the `Prepare`s, the `Poll`s or the `Precommit`s of every listed group. One refusal, or one commit record, decides.

@@ -115,7 +115,7 @@ impl Commit {
             self.park(HoldPoint::AfterFirstDecide).await;
         }
         if let Some(reason) = &tally.refusal
-            && worker.is_refusal_in_doubt(&participant_list(), prepared_after)
+            && (tally.is_for_loss() || worker.is_refusal_in_doubt(&participant_list(), prepared_after))
         {
             return report(match Box::pin(worker.confirm_abort(&participant_list(), prepared_after)).await {
                 Ok(Decision::Abort) => Outcome::Aborted(reason.clone()),
