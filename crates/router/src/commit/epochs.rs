@@ -12,6 +12,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
+use waybill_catalog::GroupEntry;
 use waybill_protocol::{EPOCH_LEAD, GroupId, Rule, Timestamp, request};
 
 use super::Coordinator;
@@ -66,11 +67,15 @@ impl Epoch {
 
 impl Coordinator {
     /// `left` must all answer, so that an acceptance which keeps failing does not raise the clocks each time.
-    pub(super) async fn begin_epoch(&self, left: &[GroupId]) -> Result<(), Cause> {
+    pub(super) async fn begin_epoch(&self, listed: &[GroupEntry], left: &[GroupId]) -> Result<(), Cause> {
         self.call_each(left, |_| request::FreshnessProbe).all().await?;
         self.call(GroupId::CATALOG, request::ChooseEpoch { floor: self.floor() }, None).await?;
         let began = self.process().epochs.current().began;
-        self.call_each(left, |_| request::JoinEpoch(began)).all().await
+        // One that is listed later still is heard of only from the catalog, in a reply that names the epoch.
+        let added = self.load_groups().await?.into_iter().map(|it| it.id);
+        let added = added.filter(|&group| listed.iter().all(|it| it.id != group));
+        let joining: Vec<_> = left.iter().copied().chain(added).collect();
+        self.call_each(&joining, |_| request::JoinEpoch(began)).all().await
     }
 
     /// Every router reads the catalog each second, so this waits only after a leap of some clock, or a long outage.

@@ -34,7 +34,7 @@ impl Coordinator {
         let is_left = |group: &GroupId| *group != lost.id && !self.is_usurped(*group);
         let left: Vec<_> = listed.iter().map(|group| group.id).filter(is_left).collect();
         // A claim that the old numbers miss is answered in the new epoch, and so is not acted on.
-        self.begin_epoch(&left).await?;
+        self.begin_epoch(&listed, &left).await?;
         self.record_loss_watermarks(&left).await?;
         let write_off = |_| request::WriteOff { lost: lost.id, group_incarnation: lost.group_incarnation };
         let mut calls = self.call_each(&left, write_off);
