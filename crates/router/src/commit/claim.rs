@@ -54,7 +54,11 @@ impl Coordinator {
         // A successor's claim replicas are empty, though their predecessors may have let another attempt commit.
         let is_old =
             claim_result < ClaimResult::Passed && Rule::RefuseOldClaims.holds() && self.may_precede_loss(id).await?;
-        Ok(if is_old { ClaimResult::Committing } else { claim_result })
+        Ok(match claim_result {
+            _ if is_old => ClaimResult::Committing,
+            ClaimResult::Granted if self.was_claimed_before_loss(id).await? => ClaimResult::Refused,
+            claim_result => claim_result,
+        })
     }
 
     pub(crate) async fn claim_for_write(&self, id: TransactionId) -> Result<(), Cause> {

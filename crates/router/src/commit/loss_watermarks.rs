@@ -19,7 +19,7 @@ use bson::{Binary, RawDocumentBuf, cstr, rawdoc};
 use serde::{Deserialize, Serialize};
 use waybill_catalog::SystemCollection;
 use waybill_document::trusted;
-use waybill_protocol::{ClaimReplica, Document, GroupId, SessionId, TransactionId, decode, encode, request};
+use waybill_protocol::{ClaimReplica, ClaimRow, Document, GroupId, SessionId, TransactionId, decode, encode, request};
 
 use super::claim::MAJORITY;
 use super::{Chore, Coordinator};
@@ -51,7 +51,8 @@ struct Page {
     numbers: Vec<(SessionId, u64)>,
     /// The claim replicas of the buckets that are blind.
     blind: Vec<ClaimReplica>,
-    /// The numbers in the rows that were left of those claim replicas.
+    /// The numbers in the rows that were left of those claim replicas. Also those that had been begun or refused, but
+    /// not let commit, in any bucket that has lost a claim replica.
     claimed: Vec<(SessionId, u64)>,
 }
 
@@ -62,6 +63,8 @@ impl Coordinator {
         let is_lost = |claim_replica: &&ClaimReplica| {
             claim_placement.places_of(**claim_replica).any(|it| it != GroupId::CATALOG && !left.contains(&it))
         };
+        let shaken: BTreeSet<_> =
+            ClaimReplica::buckets().filter(|bucket| bucket.iter().any(|it| is_lost(&it))).flatten().collect();
         let blind = ClaimReplica::buckets().filter(|bucket| bucket.iter().filter(is_lost).count() >= MAJORITY);
         let blind: Vec<_> = blind.flatten().collect();
         for &group in left.iter().chain([&GroupId::CATALOG]) {
@@ -69,7 +72,10 @@ impl Coordinator {
             while let Some(from) = next {
                 let (rows, resume) = self.transfer(group, request::ListClaims { resume: from }).await?;
                 let numbers = rows.iter().filter_map(|(_, session, row)| Some((*session, row.highest_committable()?)));
-                let claimed = rows.iter().filter(|(claim_replica, ..)| blind.contains(claim_replica));
+                let is_unspent = |row: &ClaimRow| row.highest_committable() != Some(row.number());
+                let claimed = rows.iter().filter(|(claim_replica, _, row)| {
+                    blind.contains(claim_replica) || shaken.contains(claim_replica) && is_unspent(row)
+                });
                 let claimed = claimed.map(|(_, session, row)| (*session, row.number())).collect();
                 self.store_loss_watermarks(Page { numbers: numbers.collect(), claimed, ..Page::default() }).await?;
                 next = resume.map(Some);
@@ -126,6 +132,11 @@ impl Coordinator {
 
     pub(crate) async fn may_precede_loss(&self, id: TransactionId) -> Result<bool, Cause> {
         self.consult_loss_watermarks(|old| old.by_session.get(&id.session).is_some_and(|&it| id.number <= it)).await
+    }
+
+    /// Then claim replicas that are gone may have refused it to a rival, whose client was told that it will never commit.
+    pub(super) async fn was_claimed_before_loss(&self, id: TransactionId) -> Result<bool, Cause> {
+        self.consult_loss_watermarks(|old| old.claimed.get(&id.session).is_some_and(|&it| id.number <= it)).await
     }
 
     pub(super) async fn is_blind(&self, session: SessionId) -> Result<bool, Cause> {
