@@ -13,11 +13,11 @@ use crate::losses::accept_loss_of;
 use crate::precommitted::hold_up;
 
 const MINUTE: Duration = Duration::from_secs(60);
-const FAR: Duration = EPOCH_LEAD.saturating_mul(5);
-const NEXT: Mode = Mode::Transaction { number: 1, start: false, at: None };
+pub(crate) const FAR: Duration = EPOCH_LEAD.saturating_mul(5);
+pub(crate) const NEXT: Mode = Mode::Transaction { number: 1, start: false, at: None };
 
 /// Only router 2 runs, and it has heard that G2's clock has leapt.
-fn with_clock_ahead(lead: Duration) -> Cluster {
+pub(crate) fn with_clock_ahead(lead: Duration) -> Cluster {
     let mut cluster = Cluster::with_stock();
     cluster.run(2, async |it| it.write(add(2, 0)).await).unwrap();
     cluster.awake = Some(2);
@@ -27,7 +27,7 @@ fn with_clock_ahead(lead: Duration) -> Cluster {
 }
 
 /// While router 2 is paused, G2 is lost, and then one transaction makes the count 1 at sites 0 and 2.
-fn commit_with_successor(cluster: &mut Cluster) {
+pub(crate) fn commit_with_successor(cluster: &mut Cluster) {
     (cluster.awake, cluster.paused) = (None, Some(2));
     cluster.form_again(G2);
     accept_loss_of(cluster, G2);
@@ -37,7 +37,7 @@ fn commit_with_successor(cluster: &mut Cluster) {
 }
 
 /// With the time that was read at.
-fn read(cluster: &mut Cluster, router: usize, mode: Mode, site: i32) -> Result<(Vec<i32>, Timestamp), Code> {
+pub(crate) fn read(cluster: &mut Cluster, router: usize, mode: Mode, site: i32) -> Result<(Vec<i32>, Timestamp), Code> {
     let read = async move |client: Client| {
         let mut operation = client.in_mode(id(2).session, mode).begin().await?;
         let batch = operation.find(STOCK, find(rawdoc! { "site": site }), Batching::default()).await?;

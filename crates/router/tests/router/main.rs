@@ -8,6 +8,7 @@ mod changes;
 mod claims;
 mod client;
 mod cluster;
+mod compound_losses;
 mod copies;
 mod crossings;
 mod cursors;

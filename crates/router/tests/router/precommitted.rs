@@ -152,7 +152,12 @@ fn a_successors_refusal_is_not_reported_for_a_commit() {
 }
 
 /// Rewrites the group's prepare as format 29 would have stored it, with a group to abort last and a foothold.
-fn put_in_format_29(cluster: &mut Cluster, group: GroupId, needs_precommitting: bool, is_precommitted: bool) {
+pub(crate) fn put_in_format_29(
+    cluster: &mut Cluster,
+    group: GroupId,
+    needs_precommitting: bool,
+    is_precommitted: bool,
+) {
     let (mut store, mut batch) = (cluster.store_of(group), Batch::default());
     let prepares = Scan { table: Table::Records, start: b"p", end: b"q", reverse: false, one_document: false };
     let mut rows = store.scan(prepares);

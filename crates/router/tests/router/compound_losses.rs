@@ -1,0 +1,291 @@
+//! Where the loss of a group meets a second loss, a slow acceptance, a new group, a cursor or an earlier format.
+
+use std::time::Duration;
+
+use bson::rawdoc;
+use waybill_document::Code;
+use waybill_protocol::{ClusterRequest, CommitRequest, GroupId, Request, request};
+use waybill_router::{Advice, Batching, Mode, Status};
+
+use crate::client::*;
+use crate::cluster::{Cluster, Lose, Pending, SESSION_TIMEOUT};
+use crate::epochs::{FAR, NEXT, commit_with_successor, read, with_clock_ahead};
+use crate::losses::{accept_loss_of, status_or_code};
+use crate::precommitted::{hold_up, put_in_format_29};
+
+fn start_accepting_loss_of_g2(cluster: &mut Cluster) -> Pending<waybill_router::Result<()>> {
+    cluster.start(1, async |it| it.begin().await?.add_group_again("g2", vec!["g2".into()]).await)
+}
+
+/// Only G0 has pre-committed it when G2 is lost. Router 2 learns that, and G0 is lost before G1 has been told.
+#[test]
+fn a_commit_is_not_reported_on_a_precommit_record_that_a_second_loss_has_taken() {
+    for asks_status in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        cluster.write_in(0, id(1), (0..3).map(|site| add(site, 1)).collect()).unwrap();
+        hold_up(&mut cluster, |to, it| to != G0 && matches!(it, Request::Commit(CommitRequest::Precommit(_))));
+        cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+        cluster.pass(50);
+        cluster.kill_router(0);
+        cluster.form_again(G2);
+        accept_loss_of(&mut cluster, G2);
+        let is_committed = cluster.start(2, async move |it| match asks_status {
+            true => it.worker.transaction_status(id(1), None).await == Ok(Status::Committed),
+            false => it.worker.commit_transaction(id(1), None, None).await.is_ok(),
+        });
+        cluster.pass(50);
+        cluster.paused = Some(2);
+        cluster.form_again(G0);
+        accept_loss_of(&mut cluster, G0);
+        cluster.heal();
+        cluster.pass_until(Cluster::is_quiet);
+        cluster.paused = None;
+        assert_eq!((cluster.finish(is_committed), cluster.counts()), (false, vec![0]));
+    }
+}
+
+/// It adds to site 2's counter, and G0 only pins what it read. It is open through router 0.
+fn with_transaction_that_only_g2_writes() -> (Cluster, waybill_router::RecoveryToken) {
+    let mut cluster = Cluster::with_stock();
+    // Increments meet until even the first one shares.
+    for session in 10..15 {
+        cluster.write_in(0, id(session), vec![add(1, 0)]).unwrap();
+        cluster.run(0, async |it| it.write(add(2, 1)).await).unwrap();
+        cluster.write_in(0, id(session), vec![add(2, -1)]).unwrap();
+        cluster.commit(0, id(session), None).unwrap();
+    }
+    cluster.pass_until(Cluster::is_quiet);
+    cluster.run(0, async |it| it.in_transaction(id(1)).find(find(rawdoc! { "site": 0, "_id": 0 })).await).unwrap();
+    let token = cluster.write_in(0, id(1), vec![add(2, 1)]).unwrap();
+    (cluster, token)
+}
+
+/// The acceptance is held up at each step, so G0 may abstain before any router has heard of a successor.
+#[test]
+fn a_commit_that_the_groups_left_had_only_pinned_for_is_never_called_aborted() {
+    for (steps, asks_status) in (0..60).step_by(2).flat_map(|steps| [(steps, false), (steps, true)]) {
+        let (mut cluster, token) = with_transaction_that_only_g2_writes();
+        hold_up(&mut cluster, |to, it| to == G0 && matches!(it, Request::Commit(CommitRequest::Decide(_))));
+        cluster.commit(0, id(1), Some(token.clone())).unwrap();
+        cluster.pass(5);
+        assert_eq!(cluster.statuses().map(|status| status.prepared).sum::<usize>(), 1);
+        cluster.kill_router(0);
+        cluster.form_again(G2);
+        cluster.paused = Some(2);
+        let accepting = start_accepting_loss_of_g2(&mut cluster);
+        cluster.pass(steps);
+        cluster.paused = Some(1);
+        let is_aborted = cluster.start(2, async move |it| match asks_status {
+            true => it.worker.transaction_status(id(1), Some(token)).await == Ok(Status::Aborted),
+            false => {
+                let outcome = it.worker.commit_transaction(id(1), Some(token), None).await;
+                outcome.is_err_and(|error| error.advice == Advice::RerunTransaction)
+            }
+        });
+        cluster.pass(100);
+        cluster.paused = None;
+        cluster.heal();
+        cluster.finish(accepting).unwrap();
+        assert!(!cluster.finish(is_aborted), "after {steps} steps");
+        assert_eq!(status_or_code(&mut cluster, 2, id(1)), Err(Code::OutcomeUnknown));
+    }
+}
+
+/// As above, but the one who asks is the router that prepared it, and that another has overtaken.
+#[test]
+fn nor_is_it_by_a_router_that_had_it_in_doubt() {
+    let (mut cluster, _) = with_transaction_that_only_g2_writes();
+    cluster.lose(|to, it| {
+        if to == G0 && matches!(it, Request::Commit(CommitRequest::Prepare(_))) { Lose::Reply } else { Lose::Nothing }
+    });
+    let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+    cluster.pass(20);
+    cluster.paused = Some(0);
+    hold_up(&mut cluster, |to, it| to == G0 && matches!(it, Request::Commit(CommitRequest::Decide(_))));
+    assert_eq!(cluster.status(2, id(1)), Status::Committed);
+    assert_eq!(cluster.counts(), [0, 0, 1]);
+    cluster.form_again(G2);
+    let accepting = start_accepting_loss_of_g2(&mut cluster);
+    cluster
+        .pass_until(|it| it.requests.iter().any(|(_, it)| matches!(it, Request::Cluster(ClusterRequest::WriteOff(_)))));
+    cluster.paused = Some(1);
+    cluster.heal();
+    cluster.pass(3000);
+    cluster.paused = None;
+    cluster.finish(accepting).unwrap();
+    assert_ne!(cluster.finish(committing).map_err(|it| it.advice), Err(Advice::RerunTransaction));
+}
+
+/// Two groups are lost, at any step of a commit and of its repeat, whose routers are paused meanwhile.
+#[test]
+fn two_losses_leave_one_fate_wherever_they_fall() {
+    let steps = (2..9).flat_map(|first| (0..8).map(move |second| (first, second)));
+    for ((first, second), deaf) in steps.flat_map(|steps| [None, Some(G0), Some(G1)].map(|deaf| (steps, deaf))) {
+        let mut cluster = Cluster::with_stock();
+        let token = cluster.write_in(0, id(1), (0..3).map(|site| add(site, 1)).collect()).unwrap();
+        hold_up(&mut cluster, move |to, it| {
+            Some(to) == deaf
+                && matches!(
+                    it,
+                    Request::Commit(CommitRequest::Precommit(_)) | Request::Commit(CommitRequest::Decide(_))
+                )
+        });
+        let committing = cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+        cluster.pass(first);
+        cluster.awake = Some(1);
+        cluster.form_again(G2);
+        accept_loss_of(&mut cluster, G2);
+        cluster.awake = Some(2);
+        let repeat = cluster.start(2, async |it| it.worker.commit_transaction(id(1), Some(token), None).await);
+        cluster.pass(second);
+        cluster.awake = Some(1);
+        cluster.form_again(G0);
+        accept_loss_of(&mut cluster, G0);
+        cluster.heal();
+        cluster.pass(2000);
+        cluster.awake = None;
+        let told = [committing, repeat].map(|it| cluster.finish(it).map_err(|error| (error.advice, error.cause.code)));
+        let (counts, status) = (cluster.counts(), status_or_code(&mut cluster, 1, id(1)));
+        let case = format!("{first}, {second}, {deaf:?}: {told:?}, {counts:?}, {status:?}");
+        assert_eq!(counts == [1], status == Ok(Status::Committed), "{case}");
+        assert!(!told.contains(&Ok(())) || counts == [1], "{case}");
+        assert!(!told.contains(&Err((Advice::RerunTransaction, Code::NoSuchTransaction))) || counts == [0], "{case}");
+    }
+}
+
+/// Format 29 stored no commit time, and the lost group had the latest vote.
+#[test]
+fn a_read_between_a_true_commit_time_and_a_guessed_one_fails() {
+    let mut cluster = Cluster::with_stock();
+    cluster.write_in(0, id(1), (0..3).map(|site| add(site, 1)).collect()).unwrap();
+    let before = cluster.run(1, async |it| it.begin().await?.hold_snapshot().await).unwrap();
+    cluster.set_clock_ahead(G2, Duration::from_millis(300));
+    hold_up(
+        &mut cluster,
+        |_, it| matches!(it, Request::Commit(CommitRequest::Precommit(request::Precommit { lost, .. })) if lost.is_empty()),
+    );
+    cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+    cluster.pass(50);
+    let acknowledged = cluster.worker(0).cluster_time();
+    cluster.restart_router(0);
+    [G0, G1].into_iter().for_each(|group| put_in_format_29(&mut cluster, group, false, false));
+    cluster.form_again(G2);
+    accept_loss_of(&mut cluster, G2);
+    cluster.heal();
+    assert_eq!(cluster.counts(), [1, 1]);
+    let answers = [before, acknowledged, cluster.worker(2).cluster_time()].map(|at| {
+        [0, 1].map(|site| read(&mut cluster, 2, Mode::Snapshot { at: Some(at) }, site).map(|(counts, _)| counts[0]))
+    });
+    assert_eq!(answers, [[Ok(0); 2], [Err(Code::SnapshotUnavailable); 2], [Ok(1); 2]]);
+}
+
+/// A write has taken its number in G2, whose refusal is reported while G0 can be neither polled nor told.
+#[test]
+fn a_commit_that_was_refused_for_a_write_stays_refused_whichever_group_is_lost() {
+    for lost in [G1, G2] {
+        let mut cluster = Cluster::with_stock();
+        let token = cluster.write_in(0, id(1), (0..3).map(|site| add(site, 1)).collect()).unwrap();
+        hold_up(&mut cluster, |_, it| matches!(it, Request::Commit(CommitRequest::Claim(_))));
+        let write = insert(rawdoc! { "_id": 3, "site": 2, "count": 0 });
+        cluster.run(1, async |it| it.retryable(id(1)).write(write).await).unwrap();
+        hold_up(&mut cluster, |to, it| {
+            to == G0
+                && matches!(it, Request::Commit(CommitRequest::Poll(_)) | Request::Commit(CommitRequest::Decide(_)))
+        });
+        assert_eq!(cluster.commit(0, id(1), None).unwrap_err().advice, Advice::RerunTransaction);
+        cluster.form_again(lost);
+        accept_loss_of(&mut cluster, lost);
+        cluster.heal();
+        assert_eq!(cluster.commit(2, id(1), Some(token)).unwrap_err().advice, Advice::RerunTransaction);
+        assert!(!cluster.counts().contains(&1));
+    }
+}
+
+/// The first result is site 2's document, from before the loss. The second is joined from site 0 afterwards.
+#[test]
+fn a_joins_cursor_sees_no_half_of_a_successors_transaction() {
+    for lead in [Duration::ZERO, FAR] {
+        let mut cluster = with_clock_ahead(lead);
+        let stages = [
+            rawdoc! { "$match": { "site": { "$gte": 2 } } },
+            rawdoc! { "$unionWith": { "coll": "stock", "pipeline": [{ "$match": { "site": 0 } }] } },
+        ];
+        let (stages, one) = (stages.map(bytes), Batching { size: Some(1), ..Batching::default() });
+        let first =
+            cluster.run(2, async move |it| it.begin().await?.aggregate(STOCK, &stages, None, one).await).unwrap();
+        assert_eq!(numbers(&first.documents, "count"), [0]);
+        commit_with_successor(&mut cluster);
+        cluster.paused = None;
+        let cursor = first.cursor.unwrap();
+        let rest = cluster.run(2, async move |it| it.begin().await?.get_more(STOCK, cursor, None).await);
+        let rest = rest.map(|it| numbers(&it.documents, "count")).map_err(|it| it.cause.code);
+        assert_eq!(rest, if lead == FAR { Err(Code::SnapshotUnavailable) } else { Ok(vec![0, 0]) });
+    }
+}
+
+/// The acceptance has listed the groups when G3 is added.
+#[test]
+fn a_group_that_is_added_during_an_acceptance_joins_its_epoch() {
+    let mut cluster = Cluster::with_stock();
+    cluster.start_group(GroupId(3));
+    cluster.form_again(G2);
+    hold_up(&mut cluster, |_, it| matches!(it, Request::Cluster(ClusterRequest::ChooseEpoch(_))));
+    let accepting = start_accepting_loss_of_g2(&mut cluster);
+    cluster.pass(100);
+    let adding = cluster.start(0, async |it| it.begin().await?.add_group("g3", vec!["g3".into()]).await);
+    cluster.pass(100);
+    cluster.heal();
+    cluster.finish(accepting).unwrap();
+    cluster.finish(adding).unwrap();
+    let has_joined = |(to, it): &(GroupId, Request)| {
+        *to == GroupId(3) && matches!(it, Request::Cluster(ClusterRequest::JoinEpoch(_)))
+    };
+    assert!(cluster.requests.iter().any(has_joined));
+}
+
+/// All of these go by other clocks than the one that leaps.
+#[test]
+fn the_leap_of_an_epoch_ends_no_cursor_or_receipt_and_expires_no_document() {
+    let mut cluster = Cluster::with_stock();
+    let dated = update(rawdoc! { "site": 0, "_id": 0 }, rawdoc! { "$currentDate": { "at": true } }, false, false);
+    let expiry = bytes(rawdoc! { "key": { "at": 1 }, "name": "expiry", "expireAfterSeconds": 600 });
+    cluster.run(0, async |it| it.begin().await?.create_indexes(STOCK, vec![expiry]).await).unwrap();
+    let filler = (10..400).map(|id| insert(rawdoc! { "_id": id, "site": -1, "count": 0 })).collect();
+    cluster.run(0, async |it| it.write_all(filler, true).await).unwrap();
+    let first_date = dated.clone();
+    cluster.run(0, async |it| it.write(first_date).await).unwrap();
+    let (few, filler) = (Batching { size: Some(2), ..Batching::default() }, find(rawdoc! { "site": -1 }));
+    let cursor =
+        cluster.run(2, async move |it| it.begin().await?.find(STOCK, filler, few).await).unwrap().cursor.unwrap();
+    let retry = async |it: Client| it.retryable(id(1)).write(add(1, 1)).await;
+    cluster.run(0, retry).unwrap();
+    cluster.form_again(G2);
+    accept_loss_of(&mut cluster, G2);
+    let raise = update(rawdoc! { "site": -1 }, rawdoc! { "$set": { "count": 1 } }, false, true);
+    cluster.run(0, async |it| it.write(raise).await).unwrap();
+    cluster.pass(SESSION_TIMEOUT.as_millis() as u64 / 2);
+    assert_eq!(cluster.run(2, retry).unwrap().modified, 1);
+    cluster.pass(70_000);
+    let rest = cluster.run(2, async move |it| it.begin().await?.get_more(STOCK, cursor, Some(1000)).await).unwrap();
+    assert_eq!(numbers(&rest.documents, "count"), [0; 388]);
+    assert_eq!(cluster.run(0, async |it| it.write(dated).await).unwrap().modified, 1);
+    let left = cluster.run(2, async |it| it.find(find(rawdoc! { "_id": { "$lt": 2 } })).await).unwrap();
+    assert_eq!(numbers(&left, "count"), [0, 1]);
+    let date = waybill_document::trusted(&left[0]).get_datetime("at").unwrap().timestamp_millis();
+    assert!(date / 1000 <= i64::from(cluster.tell_date(G0, Duration::ZERO).seconds()));
+}
+
+/// A second statement is refused through router 2. The first was held up on its way until the claim replicas that said so were lost.
+#[test]
+fn an_id_that_lost_claim_replicas_had_refused_does_not_begin_in_the_next_epoch() {
+    let mut cluster = Cluster::with_stock();
+    hold_up(&mut cluster, |to, it| to == GroupId::CATALOG && matches!(it, Request::Commit(CommitRequest::Claim(_))));
+    let second = async move |it: Client| it.in_mode(id(2).session, NEXT).write(add(0, 1)).await;
+    assert_eq!(cluster.run(2, second).unwrap_err().advice, Advice::RerunTransaction);
+    [G1, G2].into_iter().for_each(|group| cluster.form_again(group));
+    [G1, G2].into_iter().for_each(|group| accept_loss_of(&mut cluster, group));
+    hold_up(&mut cluster, |to, it| to == G0 && matches!(it, Request::Commit(CommitRequest::Claim(_))));
+    cluster.pass(2000);
+    let outcome = cluster.write_in(0, id(2), vec![add(0, 1)]).and_then(|_| cluster.commit(0, id(2), None));
+    assert!(outcome.is_err(), "it committed after it had been called aborted");
+}
