@@ -18,6 +18,8 @@ use waybill_protocol::{
 };
 
 use super::Coordinator;
+use super::abort::Abort;
+use super::settle::Tally;
 use crate::error::{Cause, unexpected_reply};
 use crate::runtime::Calls;
 
@@ -64,11 +66,19 @@ impl Coordinator {
     /// An abort may be an abstention, which `confirm_abort` finds out.
     pub(super) async fn settle_in_doubt_after_loss(
         &self,
-        InDoubtAfterLoss { participant_list, mut lost, .. }: InDoubtAfterLoss,
+        InDoubtAfterLoss { participant_list, lost, .. }: InDoubtAfterLoss,
+    ) -> Result<Decision, Cause> {
+        self.settle_without(&participant_list, lost).await
+    }
+
+    async fn settle_without(
+        &self,
+        participant_list: &ParticipantList,
+        mut lost: BTreeSet<GroupId>,
     ) -> Result<Decision, Cause> {
         loop {
             let left: Groups = participant_list.groups.iter().copied().filter(|group| !lost.contains(group)).collect();
-            let votes = votes_in(self.call_each(&left, |_| poll_without(&participant_list, &lost))).await?;
+            let votes = votes_in(self.call_each(&left, |_| poll_without(participant_list, &lost))).await?;
             if note_further_losses(&mut lost, &votes) {
                 continue;
             }
@@ -90,6 +100,32 @@ impl Coordinator {
                 return Ok(decision.unwrap_or(Decision::Abort));
             }
         }
+    }
+
+    /// Comes before anyone is told to abort. A group that had been formed again too is not told of a loss, and may come back on
+    /// its own disks with a commit that it has pre-committed. It would take a successor's refusal for the lost vote.
+    pub(crate) async fn overrule_successors(
+        &self,
+        participant_list: &ParticipantList,
+        tally: Tally,
+        prepared_after: u64,
+    ) -> Result<Tally, Cause> {
+        let ParticipantList { id, attempt, ref groups, is_one_round } = *participant_list;
+        let is_new = |group: &GroupId| self.group_incarnations().has_successor_since(*group, prepared_after);
+        let is_doubted = matches!(&tally.refusal, Some(Abort::Refused { by, .. }) if is_new(by));
+        if is_one_round || groups.len() == 1 || !is_doubted || !Rule::DoubtSuccessor.holds() {
+            return Ok(tally);
+        }
+        // One that really was asked, and refused, may count as lost too, since then nobody has pre-committed it.
+        let (successors, mut lost): (Groups, _) = (groups.iter().copied().filter(is_new).collect(), BTreeSet::new());
+        let mut polls = self.call_each(&successors, |_| request::Poll { id, attempt: Some(attempt) });
+        while let Some((group, answer)) = polls.next().await {
+            lost.extend(matches!(answer?, Vote::Refused { .. } | Vote::Written).then_some(group));
+        }
+        Ok(match self.settle_without(participant_list, lost).await? {
+            decision @ Decision::Commit(_) => Tally { decision, refusal: None, is_prepared: true },
+            Decision::Abort | Decision::Superseded => tally,
+        })
     }
 
     /// Whether any of the groups may have taken the place of a lost one, since `successors_listed_by` was this.

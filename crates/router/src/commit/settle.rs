@@ -130,7 +130,8 @@ impl Coordinator {
         let polls = self.call_each(&participant_list.groups, |_| {
             VoteRequest::new(request::Poll { id: participant_list.id, attempt: Some(participant_list.attempt) })
         });
-        Ok(self.tally(participant_list.id, participant_list.attempt, polls).await?.checked())
+        let tally = self.tally(participant_list.id, participant_list.attempt, polls).await?;
+        Ok(self.overrule_successors(participant_list, tally, 0).await?.checked())
     }
 
     /// `votes` are the `Prepare`s, the `Poll`s or the `Precommit`s of every listed group. One refusal, or one commit record, decides.

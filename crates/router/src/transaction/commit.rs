@@ -96,6 +96,12 @@ impl Commit {
             || ParticipantList { id: self.transaction.id, attempt, groups: self.groups.to_vec(), is_one_round: false };
         let prepared_after = worker.group_incarnations().successors_listed_by();
         let tally = match self.vote().await {
+            Ok(tally) if tally.refusal.is_some() => {
+                Box::pin(worker.overrule_successors(&participant_list(), tally, prepared_after)).await
+            }
+            tally => tally,
+        };
+        let tally = match tally {
             Ok(tally) => tally.checked(),
             Err(cause) => return report(Outcome::Unknown(participant_list(), cause)),
         };

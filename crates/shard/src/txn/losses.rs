@@ -88,6 +88,7 @@ impl Transactions {
     /// Does nothing unless the attempt is prepared here.
     pub(crate) fn bereave(&mut self, env: &Env, log: &mut Log, attempt: Attempt, lost: &BTreeSet<GroupId>) {
         if self.note_in_doubt_after_loss(env, log, attempt, lost) {
+            self.losses.row.in_doubt_after_loss.retain(|&attempt, _| self.prepared.get(attempt).is_some());
             log.append_record(keys::LOSSES, &self.losses.row);
         }
     }
