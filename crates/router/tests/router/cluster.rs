@@ -151,6 +151,19 @@ impl Cluster {
         self.workers.iter().flatten().for_each(|worker| worker.handle_link_up(self.now, node(id)));
     }
 
+    /// As `form_again`, but its old disks are kept. Gives what starts its nodes on those again.
+    pub(crate) fn form_again_by_mistake(&mut self, id: GroupId) -> impl FnOnce(&mut Self) + use<> {
+        let Group { group_incarnation, term, .. } = self.groups[&id];
+        let store = self.store_of(id);
+        self.form_again(id);
+        move |cluster| {
+            cluster.workers.iter().flatten().for_each(|worker| worker.handle_link_down(cluster.now, node(id)));
+            cluster.groups.insert(id, Group { group_incarnation, store, shard: None, term, lead: Duration::ZERO });
+            cluster.elect(id);
+            cluster.workers.iter().flatten().for_each(|worker| worker.handle_link_up(cluster.now, node(id)));
+        }
+    }
+
     pub(crate) fn identity(&self, id: GroupId) -> Identity {
         self.groups[&id].identity()
     }

@@ -289,3 +289,25 @@ fn an_id_that_lost_claim_replicas_had_refused_does_not_begin_in_the_next_epoch()
     let outcome = cluster.write_in(0, id(2), vec![add(0, 1)]).and_then(|_| cluster.commit(0, id(2), None));
     assert!(outcome.is_err(), "it committed after it had been called aborted");
 }
+
+/// G1 had been formed again too when G2's loss was accepted, so it was not told. Then its own disks turn up.
+#[test]
+fn an_acknowledged_commit_outlives_a_loss_that_its_other_group_was_never_told_of() {
+    for (sites, is_asked) in [(1..3, false), (1..3, true), (0..3, false), (0..3, true)] {
+        let mut cluster = Cluster::with_stock();
+        let token = cluster.write_in(0, id(1), sites.clone().map(|site| add(site, 1)).collect()).unwrap();
+        hold_up(&mut cluster, |to, it| to != G0 && matches!(it, Request::Commit(CommitRequest::Decide(_))));
+        cluster.commit(0, id(1), None).unwrap();
+        cluster.pass(5);
+        cluster.restart_router(0);
+        let bring_back = cluster.form_again_by_mistake(G1);
+        cluster.form_again(G2);
+        cluster.heal();
+        accept_loss_of(&mut cluster, G2);
+        cluster.lags.insert(G0, Duration::from_millis(20));
+        bring_back(&mut cluster);
+        is_asked.then(|| assert_eq!(cluster.commit(2, id(1), Some(token)), Ok(())));
+        cluster.pass_until(Cluster::is_quiet);
+        assert_eq!(cluster.counts(), [i32::from(sites.contains(&0)), 1], "{sites:?}");
+    }
+}
