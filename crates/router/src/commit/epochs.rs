@@ -60,6 +60,11 @@ impl Epochs {
 }
 
 impl Epoch {
+    /// As the catalog's documents have it.
+    pub(super) fn stored(self) -> bson::Timestamp {
+        bson::Timestamp { time: self.began.seconds(), increment: self.began.increment() }
+    }
+
     pub(crate) fn is_safe(self, time: Timestamp) -> bool {
         time <= self.catalog_time.after(EPOCH_LEAD)
     }

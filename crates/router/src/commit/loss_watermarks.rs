@@ -103,9 +103,33 @@ impl Coordinator {
         self.walk_catalog(SystemCollection::LossWatermarks, rawdoc! { "unseated": { "$exists": true } }, make_old).await
     }
 
-    pub(super) async fn store_unseated_numbers(&self, numbers: Vec<(SessionId, u64)>) -> Result<(), Cause> {
+    pub(super) async fn store_unseated_numbers(
+        &self,
+        numbers: Vec<(SessionId, u64)>,
+        epoch: bson::Timestamp,
+    ) -> Result<(), Cause> {
         let page = Binary { subtype: BinarySubtype::Generic, bytes: encode(&Page { numbers, ..Page::default() }) };
-        self.insert_numbered(SystemCollection::LossWatermarks, rawdoc! { "unseated": page }).await.map(drop)
+        self.insert_numbered(SystemCollection::LossWatermarks, rawdoc! { "unseated": page, "epoch": epoch })
+            .await
+            .map(drop)
+    }
+
+    /// Whether a router that was paused or cut off has reported it since a loss that should have made it old.
+    pub(super) async fn was_reported_late(&self, id: TransactionId) -> Result<bool, Cause> {
+        let mut is_reported = false;
+        if self.group_incarnations().has_successors() {
+            let look = async |document: Document| {
+                let page: Page =
+                    decode(trusted(&document).get_binary("unseated")?.bytes).map_err(|_| unexpected_reply())?;
+                is_reported |=
+                    page.numbers.iter().any(|&(session, highest)| session == id.session && id.number <= highest);
+                Ok(())
+            };
+            let epoch = self.process().epochs.current().stored();
+            let late = rawdoc! { "unseated": { "$exists": true }, "epoch": { "$lt": epoch } };
+            self.walk_catalog(SystemCollection::LossWatermarks, late, look).await?;
+        }
+        Ok(is_reported)
     }
 
     async fn store_loss_watermarks(&self, page: Page) -> Result<(), Cause> {

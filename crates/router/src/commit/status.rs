@@ -175,7 +175,7 @@ impl Coordinator {
     /// For an ID that no group has committed. A claim replica that has lost its rows takes any later claim for the ID's first use, so an
     /// outcome that is unknown for want of claim replicas is marked, and stays so.
     async fn check_outcome_known(&self, id: TransactionId, groups: &[GroupId]) -> Result<(), Cause> {
-        if self.may_precede_loss(id).await? {
+        if self.may_precede_loss(id).await? || Box::pin(self.was_reported_late(id)).await? {
             return if self.is_known_aborted(id, groups).await? { Ok(()) } else { Err(lost_outcome()) };
         } else if !self.is_blind(id.session).await? || self.was_called_aborted(id).await? {
             return Ok(());

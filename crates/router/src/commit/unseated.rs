@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use waybill_protocol::{SessionId, TransactionId};
 
+use super::epochs::Epoch;
 use super::{Chore, Coordinator};
 use crate::error::Cause;
 use crate::runtime::lock;
 
-/// About 50 MB. Further sessions go unreported, since their writes must be served.
+/// About 75 MB. Further sessions go unreported, since their writes must be served.
 const SESSIONS_MAX: usize = 1_000_000;
 const SESSIONS_PER_REPORT: usize = 10_000;
 /// A busy session then takes a few bytes of the catalog for each second that its claim replicas are silent.
@@ -21,17 +22,17 @@ const REPORT_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Unseated {
-    /// Each session's highest, until the catalog has it.
-    unreported: Mutex<BTreeMap<SessionId, u64>>,
+    /// Each session's highest, and the epoch of its first, until the catalog has it.
+    unreported: Mutex<BTreeMap<SessionId, (u64, Epoch)>>,
     /// Held by the one task that is reporting.
     reporting: futures::lock::Mutex<()>,
 }
 
 impl Unseated {
-    fn note(&self, id: TransactionId) {
+    fn note(&self, id: TransactionId, epoch: Epoch) {
         let mut unreported = lock(&self.unreported);
         if unreported.len() < SESSIONS_MAX || unreported.contains_key(&id.session) {
-            let highest = unreported.entry(id.session).or_default();
+            let (highest, _) = unreported.entry(id.session).or_insert((0, epoch));
             *highest = id.number.max(*highest);
         }
     }
@@ -40,14 +41,18 @@ impl Unseated {
         lock(&self.unreported).is_empty()
     }
 
-    fn list(&self) -> Vec<(SessionId, u64)> {
-        lock(&self.unreported).iter().map(|(&session, &number)| (session, number)).collect()
+    fn list_by_epoch(&self) -> BTreeMap<bson::Timestamp, Vec<(SessionId, u64)>> {
+        let mut by_epoch = BTreeMap::<_, Vec<_>>::new();
+        for (&session, &(number, epoch)) in lock(&self.unreported).iter() {
+            by_epoch.entry(epoch.stored()).or_default().push((session, number));
+        }
+        by_epoch
     }
 
     fn forget(&self, reported: &[(SessionId, u64)]) {
         let mut unreported = lock(&self.unreported);
         for (session, number) in reported {
-            if unreported.get(session) == Some(number) {
+            if unreported.get(session).is_some_and(|(highest, _)| highest == number) {
                 unreported.remove(session);
             }
         }
@@ -57,7 +62,7 @@ impl Unseated {
 impl Coordinator {
     /// Call it before the write is sent.
     pub(super) fn note_unseated(&self, id: TransactionId) {
-        self.process().unseated.note(id);
+        self.process().unseated.note(id, self.process().epochs.current());
         self.report_unseated_if_any();
     }
 
@@ -77,9 +82,11 @@ impl Coordinator {
 
     pub(super) async fn report_unseated(&self) -> Result<(), Cause> {
         let unseated = &self.process().unseated;
-        for numbers in unseated.list().chunks(SESSIONS_PER_REPORT) {
-            self.store_unseated_numbers(numbers.to_vec()).await?;
-            unseated.forget(numbers);
+        for (epoch, all) in unseated.list_by_epoch() {
+            for numbers in all.chunks(SESSIONS_PER_REPORT) {
+                self.store_unseated_numbers(numbers.to_vec(), epoch).await?;
+                unseated.forget(numbers);
+            }
         }
         Ok(())
     }
