@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_document::Code;
-use waybill_protocol::{ClusterRequest, CommitRequest, GroupId, Request, request};
+use waybill_protocol::{ClusterRequest, CommitRequest, GroupId, Request, TransactionId, request};
 use waybill_router::{Advice, Batching, Mode, Status};
 
 use crate::client::*;
@@ -310,4 +310,76 @@ fn an_acknowledged_commit_outlives_a_loss_that_its_other_group_was_never_told_of
         cluster.pass_until(Cluster::is_quiet);
         assert_eq!(cluster.counts(), [i32::from(sites.contains(&0)), 1], "{sites:?}");
     }
+}
+
+/// Router 0 is paused for the whole acceptance, and reports the write only afterwards.
+#[test]
+fn a_write_that_its_router_reports_after_the_loss_is_not_called_aborted() {
+    let mut cluster = Cluster::with_stock();
+    let others = [G0, G1, GroupId::CATALOG];
+    others.into_iter().for_each(|group| cluster.lose_primary(group));
+    hold_up(&mut cluster, |_, it| matches!(it, Request::Commit(CommitRequest::Claim(_))));
+    cluster.run(0, async |it| it.retryable(id(1)).write(add(2, 1)).await).unwrap();
+    cluster.paused = Some(0);
+    cluster.form_again(G2);
+    others.into_iter().for_each(|group| cluster.elect(group));
+    accept_loss_of(&mut cluster, G2);
+    cluster.paused = None;
+    cluster.pass(3000);
+    cluster.heal();
+    assert_eq!(status_or_code(&mut cluster, 2, id(1)), Err(Code::OutcomeUnknown));
+    assert_eq!(status_or_code(&mut cluster, 2, TransactionId { number: 2, ..id(1) }), Ok(Status::Aborted));
+}
+
+/// The catalog forgets G2's loss. The next epoch must still begin above the first.
+#[test]
+fn an_epoch_that_a_vouched_catalog_has_forgotten_is_beneath_the_next() {
+    let mut cluster = Cluster::with_stock();
+    let old = cluster.store_of(GroupId::CATALOG);
+    cluster.form_again(G2);
+    accept_loss_of(&mut cluster, G2);
+    cluster.run(1, async |it| it.write(insert(rawdoc! { "_id": 2, "site": 2, "count": 0 })).await).unwrap();
+    let (counts, time) = read(&mut cluster, 2, Mode::Snapshot { at: None }, 2).unwrap();
+    assert_eq!(counts, [0]);
+    cluster.vouch_for(GroupId::CATALOG, old);
+    (0..3).for_each(|router| cluster.restart_router(router));
+    commit_with_successor(&mut cluster);
+    assert_eq!(read(&mut cluster, 1, Mode::Snapshot { at: Some(time) }, 0), Ok((vec![0], time)));
+}
+
+/// G1 is being removed, and G2 is lost at each stage of that, with an acknowledged commit in all three.
+#[test]
+fn a_commit_outlives_a_loss_while_another_of_its_groups_drains() {
+    for wait_ms in (0..2500).step_by(100) {
+        let mut cluster = Cluster::with_balancer(3, Some(Duration::from_secs(1))).split_by_site();
+        cluster.run(0, async |it| it.begin().await?.remove_group("g1").await).unwrap();
+        cluster.pass(wait_ms);
+        hold_up(&mut cluster, |_, it| matches!(it, Request::Commit(CommitRequest::Decide(_))));
+        let inserts = (0..3).map(|site| insert(rawdoc! { "_id": site, "site": site, "count": 1 })).collect();
+        let is_committed = cluster.write_in(0, id(1), inserts).and_then(|_| cluster.commit(0, id(1), None)).is_ok();
+        cluster.restart_router(0);
+        cluster.form_again(G2);
+        accept_loss_of(&mut cluster, G2);
+        cluster.heal();
+        let counts = cluster.counts();
+        assert!(counts.iter().all(|&count| count == 1) && counts.is_empty() != is_committed, "{wait_ms}: {counts:?}");
+        let outcome = if is_committed { Status::Committed } else { Status::Aborted };
+        assert_eq!(cluster.status(2, id(1)), outcome, "{wait_ms}");
+    }
+}
+
+/// Open: journal/reviews/check-of-two-rounds-and-epochs.md. Only the lost group had heard of the ID, so nothing that is left differs.
+#[test]
+#[should_panic(expected = "it committed after it had been called aborted")]
+fn nor_does_an_id_that_only_lost_claim_replicas_had_heard_of_begin_again() {
+    let mut cluster = Cluster::new(1);
+    cluster.run(0, async |it| it.write(insert(rawdoc! {})).await).unwrap();
+    hold_up(&mut cluster, |to, it| to == GroupId::CATALOG && matches!(it, Request::Commit(CommitRequest::Claim(_))));
+    let second = async |it: Client| it.in_mode(id(2).session, NEXT).write(insert(rawdoc! {})).await;
+    assert_eq!(cluster.run(2, second).unwrap_err().advice, Advice::RerunTransaction);
+    cluster.form_again(G0);
+    accept_loss_of(&mut cluster, G0);
+    cluster.heal();
+    let outcome = cluster.write_in(0, id(2), vec![insert(rawdoc! {})]).and_then(|_| cluster.commit(0, id(2), None));
+    assert!(outcome.is_err(), "it committed after it had been called aborted");
 }
