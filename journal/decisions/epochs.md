@@ -38,8 +38,7 @@ The first design rebuilt each lost seat from the other four. That must come betw
 - A transaction is sealed only in the epoch in which it began.
 - An ID at or below its session's [old number](../bugs/lost-groups/bug-retry_applies_twice_once_its_receipt_is_lost.md) counts as committing, whatever the seats say. The epoch begins before those numbers are collected, so a claim that they miss is answered in the new epoch.
 
-**Limits.** With three of a session's seats lost there may be no old number. And an attempt whose first claim spans the whole acceptance begins in the new epoch, though a rival may have been refused in the old one.
-That takes a client which sends a second statement to another router before its first is answered, and commits though that one failed.
+**Limits.** With three of a session's seats lost there may be no old number. [An independent check](../reviews/check-of-two-rounds-and-epochs.md) says what else that leaves open.
 
 ## Tests
 

@@ -4,6 +4,12 @@
 
 Checks and hunts, and the tools that they used.
 
+## Lost groups
+
+| Page | Date | Status |
+|---|---|---|
+| [An independent check of two rounds, epochs and the outcomes that are unknown](check-of-two-rounds-and-epochs.md) | 2027-01-08 | record |
+
 ## Queries
 
 | Page | Date | Status |
