@@ -121,6 +121,7 @@ OPERATORS = {
     "dateTrunc": named(date=D, unit=U, binSize_=one_of(1, 2, 5), timezone_=Z, startOfWeek_=one_of("mon", "Friday")),
     "dateToString": named(date=D, format_=FORMAT, timezone_=Z, onNull_=S),
     "dateFromString": named(dateString=one_of(*DATE_TEXTS), format_=FORMAT, timezone_=Z, onNull_=S, onError_=S),
+    "toHashedIndexKey": anything,
     "tsSecond tsIncrement": args(one_of(Timestamp(1600000000, 2))),
 }
 OPERATORS = [("$" + name, make) for names, make in OPERATORS.items() for name in names.split()]

@@ -25,6 +25,7 @@ mod date;
 mod date_math;
 mod date_text;
 mod folding;
+mod hash;
 mod hoisting;
 mod holes;
 mod logic;
@@ -76,6 +77,7 @@ const FAMILIES: &[&[Operator]] = &[
     set::OPERATORS,
     object::OPERATORS,
     convert::OPERATORS,
+    hash::OPERATORS,
     date::OPERATORS,
     date_math::OPERATORS,
     date_text::OPERATORS,

@@ -17,7 +17,7 @@ pub(super) struct Parser {
 /// MongoDB's operators that Waybill lacks, so that they are not called misspellings.
 const UNSUPPORTED: &str = "$accumulator $bottom $bottomN $createObjectId $createUUID $currentDate $deserializeEJSON \
     $encStrContains $encStrEndsWith $encStrNormalizedEq $encStrStartsWith $function $hash $hexHash $meta $serializeEJSON \
-    $sigmoid $similarityCosine $similarityDotProduct $similarityEuclidean $subtype $toArray $toHashedIndexKey $toObject \
+    $sigmoid $similarityCosine $similarityDotProduct $similarityEuclidean $subtype $toArray $toObject \
     $top $topN";
 
 impl Parser {
