@@ -12,6 +12,7 @@ pages and of bugs' scripts, keep the old ones.
 | burden | recovery cost | The work that a new primary needs to take over prepared transactions |
 | convoy | priority batch | Waiters that are let through a hot document together |
 | custody | orphan ranges | Ranges that a group stores and does not own |
+| effort | work budget, cost | What a primary has spent since its last break, in rows; what one step adds to that |
 | forestalled | tentative no-match | A retryable write's record that it found nothing in a group, so far |
 | founding | group incarnation | Tells a group from one that was formed again under its name |
 | habits | lock predictor | Guesses which reads will be followed by a write |
@@ -33,4 +34,5 @@ pages and of bugs' scripts, keep the old ones.
 | stranger | unauthenticated client | A connection that has not logged in |
 | tenure | document incarnation | Tells a document from an earlier one with its `_id` |
 | testimony | peer clock readings | Other machines' clocks, by which a node checks its own |
+| turn (of a primary's thread) | time slice | The work that one request may do before others run |
 | turnstile | retry limiter | Lets only a few reruns of conflicting transactions start at a time |

@@ -163,3 +163,4 @@ The problem, the options that were tried, and why one was chosen.
 | [Ratifying every commit across groups](ratify-every-commit.md) | 2027-01-08 | current |
 | [Room for small writes beside a crowd on a large document](headroom.md) | 2027-01-08 | current |
 | [The order of a batch](order-of-a-batch.md) | 2027-01-08 | current |
+| [The shard is eight parts, and its handlers borrow them](shard-parts.md) | 2027-01-08 | current |
