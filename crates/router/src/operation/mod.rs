@@ -107,7 +107,7 @@ pub struct Operation {
     pub(crate) watch: Option<Watch>,
 }
 
-/// What a command's generic fields ask for. Pass its times to `Worker::observe` first.
+/// What a command's generic fields ask for. Pass its times to `Operations::observe` first.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Context {
     pub session: Option<SessionId>,
@@ -152,7 +152,7 @@ macro_rules! perform {
 pub(crate) use perform;
 
 /// As `perform`, but a transaction's snapshot may still move. Only for a body whose whole result comes from
-/// `Operation::route`, `Scan` and `send_round`; see `transaction::shown`.
+/// `Operation::route`, `Scan` and `send_round`; see `transaction::read_set`.
 macro_rules! perform_noted {
     ($operation:ident, $body:expr) => {{
         $operation.is_noted = true;
@@ -281,7 +281,7 @@ impl Operation {
         loaded.map(drop).map_err(|cause| self.fail(cause))
     }
 
-    /// In place of `check_clock`, if `$$NOW` may be stored. It takes a round trip; see `dating`.
+    /// In place of `check_clock`, if `$$NOW` may be stored. It takes a round trip; see `routing::dating`.
     pub async fn check_date(&mut self) -> Result<()> {
         self.check_clock().await?;
         let worker = self.worker.clone();

@@ -1,4 +1,4 @@
-//! The coordinator. It keeps no record: the votes are the decision, and anyone can collect them again.
+//! Preparing a transaction in its groups. The router keeps no record: the votes are the decision, and anyone can collect them again.
 //!
 //! Invariant: once a `Prepare` has been sent, the attempt is reported aborted only when a listed group has refused it, or one has
 //! been lost and none of the others has pre-committed it.

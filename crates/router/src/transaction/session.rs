@@ -1,6 +1,6 @@
 //! Each session's latest transaction on this router.
 //!
-//! Invariant: an attempt is opened, and named by its session's stage, only once it has won its ID (see `claim`). A
+//! Invariant: an attempt is opened, and named by its session's stage, only once it has won its ID (see `commit::claim`). A
 //! transaction that has lost a statement never commits, whichever router the statement was sent to.
 //! A command checks the transaction out, so its statements run one at a time, whichever threads they arrive on.
 

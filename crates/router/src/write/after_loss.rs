@@ -1,4 +1,4 @@
-//! Retryable writes whose numbers are from before a loss; see `loss_watermarks`.
+//! Retryable writes whose numbers are from before a loss; see `commit::loss_watermarks`.
 //!
 //! Invariant: none of them runs, in any group or collection. It may have run already, and its receipt may be lost. So it is
 //! answered from a receipt that is left, or else its outcome is unknown. That answer leaves no receipt.

@@ -99,3 +99,24 @@ fn no_folder_goes_round_its_handle() {
     assert_eq!(users_of(".core()"), ["handle.rs", "operation/mod.rs", "worker.rs"]);
     assert_eq!(users_of("Driver("), ["worker.rs"]);
 }
+
+/// The later folders give `Operation` methods too, which make their own handles. An import is not needed to call one.
+#[test]
+fn no_folder_calls_a_later_ones_commands() {
+    let files = files();
+    let place = |file: &str| ORDER.iter().position(|module| file.split(['/', '.']).next() == Some(module));
+    let mut checked = 0;
+    for (file, text) in files.iter().filter(|(file, _)| place(file) > place("operation")) {
+        let blocks = text.split("\nimpl Operation {").skip(1).filter_map(|rest| rest.split("\n}").next());
+        for signature in blocks.flat_map(str::lines).filter(|line| line.starts_with("    pub")) {
+            let name = signature.split_once("fn ").unwrap().1.split(['(', '<']).next().unwrap();
+            for (caller, text) in files.iter().filter(|(caller, _)| place(caller) < place(file)) {
+                let has_self = text.contains("\nimpl Operation {");
+                let calls_on = |receiver| text.contains(&format!("{receiver}.{name}("));
+                assert!(!(calls_on("operation") || has_self && calls_on("self")), "{caller} calls {name}, of {file}");
+            }
+            checked += 1;
+        }
+    }
+    assert!(checked > 30, "only {checked} methods were found");
+}

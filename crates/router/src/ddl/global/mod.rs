@@ -1,7 +1,8 @@
 //! A router's part in global secondary indexes, whose rules are in `waybill_protocol::GlobalIndex`.
 //!
-//! Writers `post` entries before their documents. Readers `narrow` a query to the groups that the entries point to. The
-//! `index_manager` decides, from each index's `account`, which are worth being global, and `build`s and removes their generations.
+//! Writers post entries before their documents (`write::post`). Readers narrow a query to the groups that the entries point to
+//! (`read::narrow`). Here, the `index_manager` decides, from each index's `account`, which are worth being global, and
+//! `build`s and removes their generations.
 
 mod account;
 mod build;

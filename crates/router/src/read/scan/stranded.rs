@@ -4,7 +4,7 @@
 //! outage a slow group counts too, if others are waiting for memory.
 //!
 //! It drops the pages that it was gathering, and reads them again once that group has answered. What its command must
-//! keep, such as half a batch or a join's other side, *stands aside* meanwhile; see `memory::transit`.
+//! keep, such as half a batch or a join's other side, *stands aside* meanwhile; see `operation::transit`.
 
 use std::cell::RefCell;
 use std::future::poll_fn;
