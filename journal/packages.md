@@ -11,6 +11,8 @@ lintian's one warning is the lack of a manual page.
 **The commit in `--version`** comes from a build script in the last crate, so a commit recompiles nothing else (6 s in a quick build). In `waybill-protocol`, beside the format, it would have
 recompiled nearly everything. So the console and the metrics have only the version. Uncommitted changes are not shown, as the script would have to run at every build.
 
+`cargo install --git` from a local clone took 62 CPU-minutes, and its program ran the main job with a clean audit.
+
 **PCRE2 was the one thing that `cargo install --git` needed from the checkout.** It ignores `.cargo/config.toml`, and `pcre2-sys` then links the system's library if pkg-config finds one.
 The trial install could not show that, as its machine had no headers; reading the crate's build script did. The crate has no feature for this.
 
