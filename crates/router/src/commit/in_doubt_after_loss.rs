@@ -35,6 +35,7 @@ impl Coordinator {
         }
         let is_left = |group: &GroupId| *group != lost.id && !self.is_usurped(*group);
         let left: Vec<_> = listed.iter().map(|group| group.id).filter(is_left).collect();
+        let ending = self.epochs().current();
         // A claim that the old numbers miss is answered in the new epoch, and so is not acted on.
         self.begin_epoch(&listed, &left).await?;
         self.record_loss_watermarks(&left).await?;
@@ -57,7 +58,7 @@ impl Coordinator {
                 .buffer_unordered(PARTICIPANT_LISTS_IN_FLIGHT_MAX)
                 .try_collect::<()>()
                 .await?;
-            self.record_numbers_reached(&left).await?;
+            self.record_numbers_reached(&left, ending).await?;
         }
         Ok(())
     }

@@ -22,6 +22,7 @@ use waybill_document::trusted;
 use waybill_protocol::{ClaimReplica, ClaimRow, Document, GroupId, SessionId, TransactionId, decode, encode, request};
 
 use super::claim::MAJORITY;
+use super::epochs::Epoch;
 use super::{Chore, Coordinator};
 use crate::error::{Cause, unexpected_reply};
 use crate::runtime::lock;
@@ -85,7 +86,7 @@ impl Coordinator {
     }
 
     /// Call it once these groups can no longer prepare anything that the lost one had voted for.
-    pub(super) async fn record_numbers_reached(&self, left: &[GroupId]) -> Result<(), Cause> {
+    pub(super) async fn record_numbers_reached(&self, left: &[GroupId], ending: Epoch) -> Result<(), Cause> {
         for &group in left {
             let mut next = Some(None);
             while let Some(from) = next {
@@ -96,11 +97,17 @@ impl Coordinator {
         }
         self.report_unseated().await?;
         let make_old = async |document: Document| {
-            let filter = rawdoc! { "_id": trusted(&document).get_i64("_id")? };
-            let change = rawdoc! { "$rename": { "unseated": "page" } };
+            let report = trusted(&document);
+            let filter = rawdoc! { "_id": report.get_i64("_id")? };
+            // Statuses heed a late one already, and must go on doing so even if this acceptance lists no successor.
+            let change = match report.get_timestamp("epoch").is_ok_and(|epoch| epoch < ending.stored()) {
+                true => rawdoc! { "$set": { "page": report.get_binary("unseated")?.to_binary() } },
+                false => rawdoc! { "$rename": { "unseated": "page" } },
+            };
             self.replace_in_catalog(SystemCollection::LossWatermarks, filter, change).await.map(drop)
         };
-        self.walk_catalog(SystemCollection::LossWatermarks, rawdoc! { "unseated": { "$exists": true } }, make_old).await
+        let waiting = rawdoc! { "unseated": { "$exists": true }, "page": { "$exists": false } };
+        self.walk_catalog(SystemCollection::LossWatermarks, waiting, make_old).await
     }
 
     pub(super) async fn store_unseated_numbers(

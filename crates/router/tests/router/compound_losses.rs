@@ -313,8 +313,7 @@ fn an_acknowledged_commit_outlives_a_loss_that_its_other_group_was_never_told_of
 }
 
 /// Router 0 is paused for the whole acceptance, and reports the write only afterwards.
-#[test]
-fn a_write_that_its_router_reports_after_the_loss_is_not_called_aborted() {
+fn with_write_that_is_reported_late() -> Cluster {
     let mut cluster = Cluster::with_stock();
     let others = [G0, G1, GroupId::CATALOG];
     others.into_iter().for_each(|group| cluster.lose_primary(group));
@@ -327,6 +326,12 @@ fn a_write_that_its_router_reports_after_the_loss_is_not_called_aborted() {
     cluster.paused = None;
     cluster.pass(3000);
     cluster.heal();
+    cluster
+}
+
+#[test]
+fn a_write_that_its_router_reports_after_the_loss_is_not_called_aborted() {
+    let mut cluster = with_write_that_is_reported_late();
     assert_eq!(status_or_code(&mut cluster, 2, id(1)), Err(Code::OutcomeUnknown));
     assert_eq!(status_or_code(&mut cluster, 2, TransactionId { number: 2, ..id(1) }), Ok(Status::Aborted));
 }
@@ -377,9 +382,65 @@ fn nor_does_an_id_that_only_lost_claim_replicas_had_heard_of_begin_again() {
     hold_up(&mut cluster, |to, it| to == GroupId::CATALOG && matches!(it, Request::Commit(CommitRequest::Claim(_))));
     let second = async |it: Client| it.in_mode(id(2).session, NEXT).write(insert(rawdoc! {})).await;
     assert_eq!(cluster.run(2, second).unwrap_err().advice, Advice::RerunTransaction);
+    cluster.restart_router(2);
     cluster.form_again(G0);
     accept_loss_of(&mut cluster, G0);
     cluster.heal();
     let outcome = cluster.write_in(0, id(2), vec![insert(rawdoc! {})]).and_then(|_| cluster.commit(0, id(2), None));
     assert!(outcome.is_err(), "it committed after it had been called aborted");
+}
+
+/// Long after G2's loss, its successor refuses a transaction whose router has died, and G1 cannot be asked.
+#[test]
+fn a_transaction_that_a_successor_refuses_holds_only_its_own_documents_and_not_for_good() {
+    let ends: [fn(&mut Cluster); 3] = [
+        |cluster| cluster.elect(G1),
+        |cluster| {
+            cluster.form_again(G1);
+            accept_loss_of(cluster, G1);
+        },
+        |cluster| {
+            [G1, G2].into_iter().for_each(|group| cluster.form_again(group));
+            [G2, G1].into_iter().for_each(|group| accept_loss_of(cluster, group));
+        },
+    ];
+    for (end, outage_ms) in ends.into_iter().flat_map(|end| [(end, 5000), (end, 70_000)]) {
+        let mut cluster = Cluster::with_stock();
+        cluster.form_again(G2);
+        accept_loss_of(&mut cluster, G2);
+        let writes = vec![add(0, 1), add(1, 1), insert(rawdoc! { "_id": 2, "site": 2, "count": 1 })];
+        cluster.write_in(0, id(1), writes).unwrap();
+        hold_up(&mut cluster, |to, it| to == G2 && matches!(it, Request::Commit(CommitRequest::Prepare(_))));
+        cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+        cluster.pass(50);
+        assert_eq!(cluster.statuses().map(|status| status.prepared).sum::<usize>(), 2);
+        cluster.restart_router(0);
+        cluster.lose_primary(G1);
+        cluster.heal();
+        cluster.pass(outage_ms);
+        let others = [0, 2].map(|site| insert(rawdoc! { "_id": 7 + site, "site": site, "count": 0 })).to_vec();
+        cluster.write_in(2, id(2), others).unwrap();
+        cluster.commit(2, id(2), None).unwrap();
+        end(&mut cluster);
+        cluster.pass_until(Cluster::is_quiet);
+        assert!(!cluster.counts().contains(&1));
+    }
+}
+
+/// G1's acceptance has made the report old, but lists no successor, since G1's own disks turn up.
+#[test]
+fn a_late_report_outlasts_an_acceptance_that_is_abandoned() {
+    for steps in (0..60).step_by(2) {
+        let mut cluster = with_write_that_is_reported_late();
+        assert_eq!(status_or_code(&mut cluster, 2, id(1)), Err(Code::OutcomeUnknown));
+        let bring_back = cluster.form_again_by_mistake(G1);
+        let accepting = cluster.start(1, async |it| it.begin().await?.add_group_again("g1", vec!["g1".into()]).await);
+        cluster.pass(steps);
+        if !accepting.is_done() {
+            cluster.restart_router(1);
+            bring_back(&mut cluster);
+        }
+        cluster.pass(2000);
+        assert_ne!(status_or_code(&mut cluster, 2, id(1)), Ok(Status::Aborted), "after {steps} steps");
+    }
 }
