@@ -16,7 +16,7 @@ use super::Admin;
 use crate::error::{Cause, Result, is_transient};
 
 /// A bulletin that has not been renewed for this long is a dead router's.
-const SECONDS_VALID: u32 = 5;
+const VALID_FOR: Duration = Duration::from_secs(5);
 /// Operators ask what is running when things are stuck, so the answer cannot wait for an election.
 const CATALOG_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -26,7 +26,7 @@ impl Admin {
         let own = rawdoc! { "_id": self.router_id().0 as i64 };
         if operations.is_empty() {
             self.delete_from_catalog(Bulletins, own).await?;
-            let abandoned = rawdoc! { "at": { "$lt": i64::from(self.tick().seconds().saturating_sub(SECONDS_VALID)) } };
+            let abandoned = rawdoc! { "at": { "$lt": self.bulletins_valid_since() } };
             while self.delete_from_catalog(Bulletins, abandoned.clone()).await? {}
             return Ok(Vec::new());
         }
@@ -50,7 +50,7 @@ impl Admin {
 
     /// What other routers have posted; `None` if the catalog does not answer soon.
     pub async fn others_operations(&self) -> Option<Vec<RawDocumentBuf>> {
-        let since = i64::from(self.tick().seconds().saturating_sub(SECONDS_VALID));
+        let since = self.bulletins_valid_since();
         let filter = rawdoc! { "_id": { "$ne": self.router_id().0 as i64 }, "at": { "$gte": since } };
         let reading = pin!(self.read_catalog(Bulletins, filter));
         let bulletins: Vec<Document> = self.until(self.now().instant + CATALOG_PATIENCE, reading).await?.ok()?;
@@ -63,5 +63,9 @@ impl Admin {
         let (posted, request) = (rawdoc! { "_id": router.0 as i64 }, rawdoc! { "$addToSet": { "kill": opid } });
         self.replace_in_catalog(Bulletins, posted, request).await?;
         Ok(())
+    }
+
+    fn bulletins_valid_since(&self) -> i64 {
+        self.epochs().time_before(self.tick(), VALID_FOR).seconds().into()
     }
 }

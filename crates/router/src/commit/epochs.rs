@@ -11,6 +11,7 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use waybill_catalog::GroupEntry;
 use waybill_protocol::{EPOCH_LEAD, GroupId, Rule, Timestamp, request};
@@ -52,6 +53,12 @@ impl Epochs {
         // In this order, or it could pair an epoch with a time that a later one had raised.
         let catalog_time = Timestamp(self.catalog_time.load(SeqCst));
         Epoch { began: Timestamp(self.latest_began.load(SeqCst)), catalog_time }
+    }
+
+    /// The cluster time `span` before `now`. The leap at the start of the latest epoch took no time, so it does not count.
+    pub(crate) fn time_before(&self, now: Timestamp, span: Duration) -> Timestamp {
+        let then = now.before(span);
+        if then < self.current().began { then.before(EPOCH_LEAD) } else { then }
     }
 
     pub(crate) fn has_ended(&self, epoch: Epoch) -> bool {

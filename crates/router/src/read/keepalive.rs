@@ -148,8 +148,8 @@ impl Reads {
             return Ok(());
         }
         if !kept.is_listed.swap(true, Relaxed) {
-            let limit = self.config().session_idle_limit.as_secs() as i64;
-            while self.delete_from_catalog(Bulletins, of_dead_router(seconds - limit)).await? {}
+            let since = self.epochs().time_before(self.tick(), self.config().session_idle_limit);
+            while self.delete_from_catalog(Bulletins, of_dead_router(since.seconds().into())).await? {}
         }
         let list = self.read_catalog(Bulletins, own()).await?;
         let refreshed: Vec<_> = list.iter().flat_map(|list| sessions_in(list, "refreshed")).collect();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bson::rawdoc;
+use bson::{RawArrayBuf, rawdoc};
 use waybill_document::Code;
 use waybill_protocol::{ClusterRequest, CommitRequest, GroupId, Request, TransactionId, request};
 use waybill_router::{Advice, Batching, Mode, Status};
@@ -443,4 +443,18 @@ fn a_late_report_outlasts_an_acceptance_that_is_abandoned() {
         cluster.pass(2000);
         assert_ne!(status_or_code(&mut cluster, 2, id(1)), Ok(Status::Aborted), "after {steps} steps");
     }
+}
+
+#[test]
+fn the_leap_of_an_epoch_hides_no_operation_and_keeps_none_for_long() {
+    let mut cluster = Cluster::with_stock();
+    let listed = |cluster: &mut Cluster| cluster.run(1, async |it| it.worker.others_operations().await).unwrap().len();
+    let operations = [rawdoc! { "opid": "long" }].into_iter().collect();
+    cluster.run(0, async |it| it.worker.post_operations(operations).await).unwrap();
+    cluster.form_again(G2);
+    accept_loss_of(&mut cluster, G2);
+    cluster.run(1, async |it| it.worker.post_operations(RawArrayBuf::new()).await).unwrap();
+    assert_eq!(listed(&mut cluster), 1);
+    cluster.pass(15_000);
+    assert_eq!(listed(&mut cluster), 0);
 }

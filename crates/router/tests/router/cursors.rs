@@ -9,6 +9,7 @@ use waybill_router::*;
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose};
+use crate::losses::accept_loss_of;
 
 const IDLE_LIMIT_MS: u64 = 30_000;
 const ONE_AT_A_TIME: Batching = Batching { size: Some(1), single_batch: false, keep_when_idle: true };
@@ -22,7 +23,11 @@ fn with_many() -> Cluster {
 }
 
 fn open(cluster: &mut Cluster, session: SessionId, time_limit: Option<Duration>) -> CursorId {
-    let batch = cluster.run(0, async move |client| {
+    open_through(cluster, 0, session, time_limit)
+}
+
+fn open_through(cluster: &mut Cluster, router: usize, session: SessionId, time_limit: Option<Duration>) -> CursorId {
+    let batch = cluster.run(router, async move |client| {
         let context = Context { session: Some(session), time_limit, ..Context::default() };
         client.worker.begin(context).await?.find(STOCK, find(rawdoc! {}), ONE_AT_A_TIME).await
     });
@@ -96,4 +101,21 @@ fn a_refresh_needs_no_catalog_and_still_counts() {
         cluster.pass(IDLE_LIMIT_MS);
         assert!(!cluster.worker(0).has_cursor(cursor), "{outage_ms}");
     }
+}
+
+/// Router 1 first lists its sessions, and so clears away dead routers' lists, just as cluster time has leapt an hour.
+#[test]
+fn a_refresh_outlasts_the_leap_of_an_epoch() {
+    let (mut cluster, session) = (with_many(), id(1).session);
+    let cursor = open(&mut cluster, session, None);
+    cluster.pass(IDLE_LIMIT_MS * 2 / 3);
+    cluster.paused = Some(0);
+    cluster.run(2, async move |client| client.worker.refresh_sessions(&[session], None).await).unwrap();
+    cluster.form_again(G2);
+    accept_loss_of(&mut cluster, G2);
+    open_through(&mut cluster, 1, id(2).session, None);
+    cluster.pass(IDLE_LIMIT_MS / 10);
+    cluster.paused = None;
+    cluster.pass(IDLE_LIMIT_MS * 2 / 3);
+    assert!(cluster.worker(0).has_cursor(cursor));
 }
