@@ -48,6 +48,8 @@ def begin(client, sharded, keys):
         sessions.append(session := client.start_session())
         session.start_transaction()
         sharded.find_one(absent, session=session)
+        # The other groups may hold counters too, and would write beneath it for a router whose clock is behind.
+        sharded.database.command("find", sharded.name, readConcern={"afterClusterTime": session.operation_time})
         return session
 
     yield start
