@@ -26,7 +26,7 @@ The first version was not under `Rule::DoubtSuccessor`, and `switching_off_any_r
 
 The fifth adds a read of the catalog to a status that is not `committed`, in a cluster that has had a loss. Not measured.
 
-**Still open.** The fourth remains if every seat that had heard of the ID is lost. What is left is then as if the ID were new, and a new one must run. It takes a client that commits though one of its statements failed.
+**Still open.** The fourth remains if every seat that had heard of the ID is lost. What is left is then as if the ID were new, and [a new one must run](#why-a-refused-id-can-still-commit). It takes a client that commits though one of its statements failed.
 
 ## What held
 
@@ -42,7 +42,7 @@ The fifth adds a read of the catalog to a status that is not `committed`, in a c
 | Shared increments, and format 29's prepares | Read, with their existing tests. An acknowledged prepare of format 29 cannot abort, except as in the first story, whose fix leaves such prepares out. A refused one can commit only as the changelog warns. |
 
 The leap does show in BSON timestamps (`$currentDate` with that type, an empty timestamp, `$$CLUSTER_TIME`), which are cluster times in MongoDB too. By reading, it also ages the catalog's bulletins: `currentOp` can miss another router's
-operations until their next renewal, and one `refreshSessions` can be dropped if a third router first lists its cursors within a minute of the leap. Neither was changed.
+operations until their next renewal, and one `refreshSessions` can be dropped if a third router first lists its cursors within a minute of the leap. Both were [fixed afterwards](#a-second-check-of-those-fixes).
 
 ## The tests that changed
 
@@ -70,3 +70,45 @@ operations until their next renewal, and one `refreshSessions` can be dropped if
   It shows that no answer keeps both promises, not that a false one is forced: with a registry of routers, `OutcomeUnknown` could be kept for clusters in which a router did not answer an acceptance. That trades promise 4 for honesty, and is a choice.
 - **An ID used again after three seats are lost.** It holds. The two histories leave the same state, and the client sends the same bytes. It could be narrowed, for a client that brings its first token, if tokens named their epoch. That was not built.
 - **A write that takes a transaction's number without its seats.** It holds, as three earlier checks found. The group and the router that must serve the write have heard nothing of the transaction.
+
+## A second check, of those fixes
+
+Someone who had not written the six fixes carried them over to the restructured router, and tried to break them. `wrecks` passed on 300 new seeds (7000 to 7299).
+
+| Fix | Tried | Verdict |
+|---|---|---|
+| 1: a successor's refusal | Long after a loss, the successor refuses a transaction whose router has died, while a third group has no primary for 5 s or 70 s. That group then elects, or is lost, or is lost with the successor. | **Holds.** Other documents are served throughout, and the locks go in all three endings. They stay only while one of the transaction's own groups has no primary, which promise 5 allows. An acceptance does not wait for them, so there is no cycle. Format 29's prepares are still left out: a successor of that time may truly have refused one. |
+| 5: a late report | The extra read comes just before the fence, which needs the catalog anyway, so nothing new waits. It scans the pages of watermarks; that was not measured. Then a second acceptance was abandoned at each step, and that group came back on its own disks. | **Broke.** The second acceptance renamed the report, and routers read renamed ones only when a successor is listed. So `OutcomeUnknown` became `aborted`. A late report is now copied, and not renamed. Statuses go on reading it for good. |
+| 2, 3, 4 and 6 | Read again, with routers that know of different losses. | **Hold.** The sets of lost groups only grow, and a decision is taken only with the whole set. |
+
+The leap did hide another router's operations and drop a refresh, once staged. Bulletins now leave the leap out of their age. Wall clocks would have been simpler, but routers' may disagree by more than a bulletin's five seconds.
+Only the latest epoch is left out, so two acceptances within those seconds can still hide an operation until its next renewal.
+
+### Why a refused ID can still commit
+
+Take a cluster of one group, and two histories.
+
+- **A.** While the catalog elects, a later statement of X reaches a router, which says `NoSuchTransaction`. That router restarts. The group is lost, and that is accepted. Then X's first statement and its commit arrive.
+- **B.** The same, without that later statement.
+
+The refusal was stored in the lost group alone, so from the loss on every disk, process and message is the same in both. Promise 4 wants X refused in A, and in B it is an ordinary transaction.
+
+**Refusing every ID that is not known to be new does not help.** None is ever known to be new. If the first number is refused and the rerun is let through, A is staged with the rerun's number. For any B in which
+anything commits after the loss, there is an A with that ID. So the rule must refuse every transaction for good, and the cluster is of no further use.
+
+**The only other way is to say no more than the catalog has stored.** It is the one group whose loss cannot be accepted. But a router also says `TransientTransactionError` of its own write conflicts, and a second copy of the
+first statement revives such an ID in the same way. So every abort would wait for the catalog, or close its connection while that elects. Promise 5 says that the catalog's election holds up no transaction, and promise 4 that three claim replicas are enough for a refusal.
+`one_group_needs_no_catalog_for_its_claims` asks for an answer to a second run while the catalog is down.
+
+Routers could tell the catalog of refusals afterwards, as they do of writes that went on without their claim replicas. That would narrow this to a router that dies first, for a write to the catalog on each refusal. It was not built.
+The expected failure now restarts the router, so that it shows the case that is forced.
+
+### Three small changes, and the guarantees
+
+| Change | Verdict |
+|---|---|
+| The gate excuses only as many lost disks as a majority needs | **Holds.** Its test loses writes without it. If the excused member restarts before it has passed the gate, the operator must vouch again, which errs on the safe side. |
+| `tests/commotion.py` takes a permit | **As strict.** It draws the same random numbers, and reaches `system.odd` and a shard key without its index again. It no longer sends a `dropIndexes` without a permit. |
+| `test_a_reader_leaves_records_slowly` names its user | **As strict.** |
+| The counters' `begin` reads the first counter's group | **Slightly weaker, and mended.** It had stopped raising the other groups' clocks, where `share_all` may keep its counters. A rival that locks them, and does not share, is too large as well. It now does both. |
+| The rearranged `docs/guarantees.md` | It promised less in two places: a new view's copies seemed to take 30 s, and a drop or sharding seemed to spare transactions that had written. Its table of waits lacked statuses. All are mended. |
