@@ -42,7 +42,7 @@ pub struct ShardCounters {
     pub inherited_increments: u64,
     /// Times that a decided increment waited for one that might commit before it.
     pub increments_out_of_turn: u64,
-    /// Times that a commit was left to go on in a later slice.
+    /// Times that a commit was left to go on in a later time slice.
     pub commits_paused: u64,
     /// Times that a commit let go of its other documents while an increment waited for its turn.
     pub commits_around_increments: u64,
