@@ -69,6 +69,12 @@ def test_a_sample_has_its_rate_in_reads_and_in_writes(things):
     assert [things.count_documents({"$sampleRate": rate}) for rate in (0, 1)] == [0, things.count_documents({})]
 
 
+def test_a_sample_has_its_rate_in_an_or_that_is_served_by_two_indexes(things):
+    things.create_index("kg")
+    branches = [{"_id": {"$gte": 0}, "$sampleRate": 0.5}, {"kg": {"$gte": 0}, "$sampleRate": 0.5}]
+    assert is_about(len(list(things.find({"$or": branches}))), 0.75)
+
+
 def test_each_document_item_and_use_draws_another_number(things):
     def check(numbers):
         assert len(set(numbers)) == len(numbers) == COUNT and 0 <= min(numbers) and max(numbers) < 1

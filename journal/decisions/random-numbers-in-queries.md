@@ -18,6 +18,7 @@ pipeline count, and stay in the router. The seed travels as `$$NOW` does, writte
 |---|---|
 | A retried write has another seed | It is marked as the time is, so receipts are looked for without that clause, and the first result is given |
 | A statement is run again, or moves its document to another group | Same seed and document, same numbers |
+| An `$or` that is scanned once for each branch | Missed at first: a second test, of which branch owns the document, drew afresh, and 872 came back where 1,500 were due. It now draws as the filter did |
 | Validators and partial indexes | They never get a seed, and `$rand` without one is refused |
 | Constant folding, and use of an index for `$expr` | It counts as reading the whole document |
 | Hoisting, probes and `$reduce`'s plans | It depends on every loop around it, and on every variable |

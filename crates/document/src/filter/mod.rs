@@ -55,8 +55,7 @@ impl Filter {
     }
 
     pub fn matches(&self, document: &RawDocument) -> Result<bool> {
-        let draws = Draws::of(document.into());
-        work::bounded(|| self.root.holds(&Scope::new(document.into(), None).drawing(&draws)))
+        work::bounded(|| self.root.matches_stored(document))
     }
 
     /// False only if the document would not match whatever it had at the paths that are `unknown`.
@@ -119,6 +118,11 @@ impl Condition {
 
     pub(crate) fn matches(&self, document: Value) -> Result<bool> {
         self.holds(&Scope::new(document, None))
+    }
+
+    /// As `matches`, but the verdict is the same each time, even if it is random.
+    pub(crate) fn matches_stored(&self, document: &RawDocument) -> Result<bool> {
+        self.holds(&Scope::new(document.into(), None).drawing(&Draws::of(document.into())))
     }
 
     pub(crate) fn holds(&self, scope: &Scope) -> Result<bool> {

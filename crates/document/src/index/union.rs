@@ -37,7 +37,7 @@ impl Union {
         work::bounded(|| {
             let Condition::Or(branches) = &filter.root.conjuncts()[self.conjunct] else { return Ok(false) };
             for (place, condition) in branches.iter().enumerate().take(branch + 1) {
-                if condition.matches(document.into())? {
+                if condition.matches_stored(document)? {
                     return Ok(place == branch);
                 }
             }
