@@ -377,12 +377,24 @@ fn a_commit_outlives_a_loss_while_another_of_its_groups_drains() {
 #[test]
 #[should_panic(expected = "it committed after it had been called aborted")]
 fn nor_does_an_id_that_only_lost_claim_replicas_had_heard_of_begin_again() {
+    commit_after_its_refusal_is_lost(|cluster| cluster.restart_router(2));
+}
+
+/// Open too, but not forced: this router could have told the catalog.
+#[test]
+#[should_panic(expected = "it committed after it had been called aborted")]
+fn nor_does_one_that_a_router_which_is_left_has_refused() {
+    commit_after_its_refusal_is_lost(|_| {});
+}
+
+/// Router 2 refuses a later statement, and only G0's claim replicas hear of it.
+fn commit_after_its_refusal_is_lost(before_the_loss: fn(&mut Cluster)) {
     let mut cluster = Cluster::new(1);
     cluster.run(0, async |it| it.write(insert(rawdoc! {})).await).unwrap();
     hold_up(&mut cluster, |to, it| to == GroupId::CATALOG && matches!(it, Request::Commit(CommitRequest::Claim(_))));
     let second = async |it: Client| it.in_mode(id(2).session, NEXT).write(insert(rawdoc! {})).await;
     assert_eq!(cluster.run(2, second).unwrap_err().advice, Advice::RerunTransaction);
-    cluster.restart_router(2);
+    before_the_loss(&mut cluster);
     cluster.form_again(G0);
     accept_loss_of(&mut cluster, G0);
     cluster.heal();
