@@ -19,26 +19,38 @@ pub struct ShardStatus {
 /// Counts since this primary took over.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ShardCounters {
+    /// Pages of results that were read.
     pub pages: u64,
-    /// Those of them that needed no search.
+    /// Pages that needed no search.
     pub kept_pages_served: u64,
+    /// Statements that were applied.
     pub statements: u64,
+    /// Retries answered from their receipts.
     pub replayed_statements: u64,
     pub transactions_committed: u64,
     /// Prepared transactions taken over from an earlier primary.
     pub inherited: u64,
-    /// Participant lists reported as in doubt.
+    /// Prepared transactions reported to a router as in doubt.
     pub doubts: u64,
+    /// Times that a request waited for a lock.
     pub lock_waits: u64,
+    /// Transactions aborted so that another could have their locks.
     pub wounds: u64,
+    /// Statements that met a write conflict.
     pub conflicts: u64,
+    /// Conflicts spared by moving a snapshot forward.
     pub snapshot_advances: u64,
+    /// Increments that shared their document.
     pub shared_increments: u64,
     /// Locks taken for a read that were given up to a waiter.
     pub read_locks_lapsed: u64,
+    /// Updates that a router answered by itself, and sent later.
     pub deferred_writes: u64,
+    /// Times that a vote waited for another transaction's write to a shared counter.
     pub votes_behind_writes: u64,
+    /// Writes outside transactions that passed pending increments.
     pub writes_between_shares: u64,
+    /// Prepared increments taken over from an earlier primary.
     pub inherited_increments: u64,
     /// Times that a decided increment waited for one that might commit before it.
     pub increments_out_of_turn: u64,
@@ -52,7 +64,9 @@ pub struct ShardCounters {
     pub backlogged: u64,
     /// Times that a request was parked while rows were read from disk.
     pub disk_waits: u64,
+    /// Requests that were turned away, to shed load.
     pub overloaded: u64,
     pub ranges_handed_over: u64,
+    /// Documents deleted because their range had moved away.
     pub orphans_deleted: u64,
 }
