@@ -126,3 +126,69 @@ def test_nothing_that_is_stored_may_be_random(db):
             db.create_collection("checked", validator=rule)
         with pytest.raises(OperationFailure):
             db.things.create_index("kg", partialFilterExpression=rule)
+
+
+@pytest.fixture
+def depots(db):
+    """A view on a view, which itself joins a view."""
+    shard(db.sites).insert_many([{"_id": n, "next": n + 1, "secret": 1} for n in range(100)])
+    db.create_collection("public", viewOn="sites", pipeline=[{"$unset": "secret"}])
+    join = {"$lookup": {"from": "public", "localField": "next", "foreignField": "_id", "as": "to"}}
+    return db.create_collection("depots", viewOn="public", pipeline=[{"$match": {"_id": {"$lt": 50}}}, join])
+
+
+def depot(n):
+    return {"_id": n, "next": n + 1, "to": [{"_id": n + 1, "next": n + 2}]}
+
+
+def test_every_kind_of_join_reads_a_view(db, depots):
+    def joined(stage, on=db.sites, **options):
+        return [it["j"] for it in on.aggregate([{"$sort": {"_id": 1}}, stage], **options)]
+
+    by_id = {"$lookup": {"from": "depots", "localField": "_id", "foreignField": "_id", "as": "j"}}
+    same = [{"$match": {"$expr": {"$eq": ["$_id", "$$id"]}}}]
+    expected = [[depot(n)] if n < 50 else [] for n in range(100)]
+    assert joined(by_id) == joined({"$lookup": {"from": "depots", "let": {"id": "$_id"}, "pipeline": same, "as": "j"}}) == expected
+    assert joined(by_id, on=depots) == expected[:50]
+    walk = {"from": "depots", "startWith": 47, "connectFromField": "next", "connectToField": "_id", "as": "j"}
+    assert sorted(joined({"$graphLookup": walk})[0], key=lambda it: it["_id"]) == [depot(n) for n in (47, 48, 49)]
+    assert len(list(db.absent.aggregate([{"$unionWith": "depots"}]))) == 50
+    db.sites.aggregate([by_id, {"$out": "copy"}])
+    assert db.copy.find_one({"_id": 3})["j"] == [depot(3)]
+    with db.client.start_session() as session, session.start_transaction():
+        db.sites.delete_one({"_id": 1}, session=session)
+        assert joined(by_id, session=session)[0] == [{**depot(0), "to": []}]
+
+
+@pytest.mark.waybill_only
+def test_a_join_goes_by_what_a_name_is_now_through_any_router(cluster, db, depots):
+    with cluster.router(0) as one, cluster.router(1) as other:
+
+        def count():
+            return len(list(one[db.name].absent.aggregate([{"$unionWith": "depots"}], batchSize=0)))
+
+        assert count() == 50
+        other[db.name].command("collMod", "depots", viewOn="sites", pipeline=[{"$limit": 3}])
+        assert count() == 3
+        other[db.name].depots.drop()
+        other[db.name].depots.insert_one({})
+        assert count() == 1
+        other[db.name].depots.drop()
+        other[db.name].create_collection("depots", viewOn="public", pipeline=[])
+        assert count() == 100
+        other[db.name].depots.drop()
+        other[db.name].depots.insert_one({})
+        assert count() == 1
+        other[db.name].depots.drop()
+        other[db.name].create_collection("depots", viewOn="public", pipeline=[])
+        assert len(list(one[db.name].public.aggregate([{"$unionWith": "depots"}]))) == 200
+
+
+@pytest.mark.waybill_only
+def test_a_view_that_joins_itself_fails_and_one_that_draws_does_so_for_each_document(db, depots):
+    db.command("collMod", "depots", viewOn="sites", pipeline=[{"$unionWith": "depots"}])
+    with fails(232):
+        depots.find_one()
+    db.command("collMod", "depots", viewOn="sites", pipeline=[{"$limit": 1}, {"$set": {"r": RAND}}])
+    found = db.sites.aggregate([{"$lookup": {"from": "depots", "pipeline": [], "as": "j"}}])
+    assert len({it["j"][0]["r"] for it in found}) == 100

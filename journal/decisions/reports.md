@@ -56,3 +56,11 @@ The same build also kept 24 bytes of each key in its entry. By itself, on a sort
 - Two filled fields came in the "wrong" order, and the guess was a hash table. It was the place that an earlier `$set` of a missing value had kept, so windows now fill holes.
 - MongoDB's R40 lacks 335, and its R80 is the odd half of the standard's, with 575 for 580. Those are copied, since they decide a report's boundaries.
 - Not copied: 8.3's `$densify` with partitions and `full` added a document that was there already, and its `$group` gives 2.2e-308 as the 100th percentile of negative numbers.
+
+## Joins to views
+
+A join opens its collection only when it first needs it, which may be in a later batch, when the pipeline can no longer start again. So
+trying it as a collection first, as a direct read does, would not work. Rewriting the stage would not either: `$graphLookup` has no
+pipeline to put the view's stages in. The router resolves each joined name before it starts, unless that is cached as a collection, and the
+pipeline puts a view's stages in front wherever it opens that name. MongoDB refuses views that join each other in a cycle when
+they are defined. Here reading one fails, at the limit on nesting.

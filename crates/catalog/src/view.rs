@@ -99,7 +99,7 @@ impl View {
     fn parse(&self, namespace: &str, stages: &RawArray, resources: Resources) -> Result<()> {
         let database = database_of(namespace).to_owned();
         let source = format!("{database}.{}", self.source);
-        let environment = Environment { database, resources, seed: 0.into(), given: Default::default() };
+        let environment = Environment { database, resources, ..Environment::default() };
         Pipeline::parse(Some(&source), stages, environment).map(drop)
     }
 

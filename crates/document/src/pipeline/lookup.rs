@@ -18,7 +18,7 @@ use super::{
 use crate::{
     Reservation, Result, Variables,
     accumulator::ENTRY_BYTES,
-    expression::Scope,
+    expression::{Scope, may_be_random},
     memory::RESULT_BYTES_MAX,
     path,
     value::{ArrayWriter, Value, ValueBuf},
@@ -142,7 +142,9 @@ impl Lookup {
             specs.insert(usize::from(self.from.is_none()), ("$match", filter.view()));
         }
         let question = ValueBuf::document(specs.iter().copied());
-        let is_random = || question.view().bytes.windows(7).any(|text| text == b"$sample");
+        let samples = |stages: &[u8]| stages.windows(7).any(|text| text == b"$sample");
+        let views = || self.context.environment.views.values().map(|view| view.1.as_bytes());
+        let is_random = || samples(question.view().bytes) || views().any(|it| samples(it) || may_be_random(it));
         if let Some((_, answer, _)) = self.last.as_ref().filter(|(last, ..)| *last == question && !is_random()) {
             return Ok(answer.clone());
         }

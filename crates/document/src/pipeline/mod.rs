@@ -39,7 +39,7 @@ use std::{
     },
 };
 
-use bson::{RawArray, RawDocumentBuf};
+use bson::{RawArray, RawArrayBuf, RawDocumentBuf};
 
 pub(crate) use self::reshape::Reshape;
 use self::{
@@ -79,6 +79,8 @@ pub struct Environment {
     pub seed: AtomicU64,
     /// Collections that the caller has made in memory, by namespace. The host is never asked for these.
     pub given: BTreeMap<String, Arc<Vec<RawDocumentBuf>>>,
+    /// For each view that a stage may join: the collection beneath it, and all of its stages with their variables bound.
+    pub views: BTreeMap<String, Arc<(String, RawArrayBuf)>>,
 }
 
 /// Reads collections for a pipeline, all at one time.
@@ -190,6 +192,13 @@ impl Pipeline {
 
     fn on_collection(namespace: Option<&str>, specs: &[Spec], context: &Context) -> Result<Self> {
         work::bounded(|| {
+            if let Some(view) = namespace.and_then(|namespace| context.environment.views.get(namespace)) {
+                // Views may join each other in a cycle, which the limit on nesting ends.
+                let (own, context) = (Value::from(&*view.1), context.nested()?);
+                let seeded = context.seeded(own)?;
+                let all = [&stages::split(seeded.as_ref().map_or(own, ValueBuf::view))?, specs].concat();
+                return Self::on_collection(Some(&view.0), &all, &context);
+            }
             let given = match (namespace, specs) {
                 (None, [("$documents", operand), rest @ ..]) => Some((Arc::new(stages::documents(*operand)?), rest)),
                 _ => namespace

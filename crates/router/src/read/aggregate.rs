@@ -18,6 +18,7 @@ use super::freshness::Confinement;
 use super::results::{Found, Results, shared};
 use crate::error::{Cause, Result, unexpected_reply};
 use crate::operation::{Operation, Scope, perform};
+use crate::routing::replaced;
 use crate::runtime::Pacer;
 use crate::transaction::Pin;
 
@@ -79,7 +80,7 @@ impl Operation {
             self,
             Box::pin(async {
                 match self.run_pipeline(namespace, stages, hint.clone(), BTreeMap::new(), batching).await {
-                    // Not if it may have written something: the view is then one that it joins or writes to.
+                    // Not if it may have written something: the view is then one that it writes to.
                     Err(cause) if cause.code == Code::CommandNotSupportedOnView && self.read_only => {
                         self.aggregate_view(namespace, stages, hint.clone(), batching).await
                     }
@@ -121,18 +122,22 @@ impl Operation {
         given: BTreeMap<String, Vec<RawDocumentBuf>>,
     ) -> Result<Started, Cause> {
         let (database, collection) = namespace.split_once('.').unwrap_or((namespace, NO_COLLECTION));
-        let (variables, mut bound) = (Variables::new(None, self.time())?, RawArrayBuf::new());
-        for stage in stages {
-            bound.push(variables.bind_stage(trusted(stage))?.as_deref().unwrap_or(trusted(stage)));
+        let variables = Variables::new(None, self.time())?;
+        let bound = bind(&variables, stages)?;
+        let others = namespaces(database, stages.iter().map(|stage| trusted(stage))).into_iter();
+        let others = others.filter(|(other, access)| *access == Access::Read && !given.contains_key(other));
+        let mut others = others.map(|(other, _)| other).collect();
+        let (resolved, mut views) = (Box::pin(self.resolve_joined_views(&mut others)).await?, BTreeMap::new());
+        for (name, view) in &resolved {
+            views.insert(name.clone(), Arc::new((view.source.clone(), bind(&variables, &view.stages)?)));
         }
-        let mut others = namespaces(database, stages.iter().map(|stage| trusted(stage)));
-        others.retain(|(other, access)| *access == Access::Read && !given.contains_key(other));
         let own = Some(namespace).filter(|_| collection != NO_COLLECTION || given.contains_key(namespace));
         let given: BTreeMap<_, _> = given.into_iter().map(|(name, documents)| (name, Arc::new(documents))).collect();
         let (resources, seed) = (self.resources(), self.worker.random());
         let parse = || {
             let (database, resources) = (database.to_owned(), resources.clone());
-            Pipeline::parse(own, &bound, Environment { database, resources, seed: seed.into(), given: given.clone() })
+            let (given, views) = (given.clone(), views.clone());
+            Pipeline::parse(own, &bound, Environment { database, resources, seed: seed.into(), given, views })
         };
         let mut pipeline = parse()?;
         let destination = pipeline.take_destination();
@@ -146,9 +151,15 @@ impl Operation {
             Scope::Snapshot(Some(at)) => Start::At(at),
             _ => {
                 let own = pipeline.source().map(|source| (namespace, shared(source.filter.clone())));
-                let others = others.iter().map(|(other, _)| (other.as_str(), shared(rawdoc! {})));
+                let others = others.iter().map(|other| (other.as_str(), shared(rawdoc! {})));
                 let searches: Vec<_> = own.into_iter().chain(others).collect();
-                Box::pin(self.start_fresh(&searches, &parse, &hint)).await?
+                let start = Box::pin(self.start_fresh(&searches, &parse, &hint)).await;
+                // What was cached as a joined collection has become a view, which the next try will know.
+                if let Some(view) = self.met_view.take_if(|view| start.is_err() && view.entry().namespace != namespace)
+                {
+                    return Err(replaced(&view.entry().namespace));
+                }
+                start?
             }
         };
         let aggregation = match start {
@@ -160,6 +171,9 @@ impl Operation {
                 Aggregation::Finished(results)
             }
         };
+        for (name, view) in &resolved {
+            Box::pin(self.check_view_held(name, view)).await?;
+        }
         Ok(Started { aggregation, destination })
     }
 
@@ -205,6 +219,14 @@ impl Operation {
             _ => Ok(()),
         }
     }
+}
+
+fn bind(variables: &Variables, stages: &[Document]) -> Result<RawArrayBuf, Cause> {
+    let mut bound = RawArrayBuf::new();
+    for stage in stages {
+        bound.push(variables.bind_stage(trusted(stage))?.as_deref().unwrap_or(trusted(stage)));
+    }
+    Ok(bound)
 }
 
 impl Aggregation {

@@ -4,10 +4,10 @@
 //!
 //! Invariant: the definitions that a read goes by are those that held at its time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bson::{RawDocumentBuf, rawdoc};
-use waybill_catalog::Route;
+use waybill_catalog::{Route, database_of};
 use waybill_document::{Code, field, trusted};
 use waybill_protocol::{Document, Query};
 
@@ -16,7 +16,7 @@ use super::cursor::{Batch, Batching};
 use super::results::shared;
 use crate::error::Cause;
 use crate::operation::Operation;
-use crate::routing::replaced;
+use crate::routing::{Resolved, replaced};
 
 impl Operation {
     pub(super) async fn aggregate_view(
@@ -26,13 +26,7 @@ impl Operation {
         hint: Option<Document>,
         batching: Batching,
     ) -> Result<Batch, Cause> {
-        let met = self.met_view.take();
-        let met = met.as_deref().map(Route::entry);
-        let resolved = self.worker.resolve_view(namespace, self.snapshot(), met).await?;
-        // No freshness probe goes to the catalog, so a change above the snapshot may have been acknowledged before it was taken.
-        if self.must_cover_earlier_writes() && self.worker.resolve_view(namespace, None, met).await? != resolved {
-            return Err(replaced(namespace));
-        }
+        let resolved = self.resolve_met_view(namespace).await?;
         let all = [&resolved.stages, stages].concat();
         let started = self.start_pipeline(&resolved.source, &all, hint, BTreeMap::new()).await;
         // What was taken for the collection beneath it may have become a view.
@@ -42,14 +36,60 @@ impl Operation {
             return Err(replaced(namespace));
         }
         let started = started?;
-        // It has only now found its time. Nothing has been shown or written, so it can start again.
+        self.check_view_held(namespace, &resolved).await?;
+        self.finish_pipeline(namespace, started, batching).await
+    }
+
+    /// Takes the views out of the namespaces that a pipeline reads, and puts in the collections that those read.
+    pub(super) async fn resolve_joined_views(
+        &mut self,
+        namespaces: &mut Vec<String>,
+    ) -> Result<BTreeMap<String, Resolved>, Cause> {
+        let (mut views, mut collections) = (BTreeMap::new(), BTreeSet::new());
+        while let Some(namespace) = namespaces.pop() {
+            if views.contains_key(&namespace) || collections.contains(&namespace) {
+                continue;
+            }
+            // Any other failure is left for the search to meet, which may never be made.
+            let is_view = self.worker.routes().get(&namespace).is_none()
+                && self.route(&namespace, false).await.is_err_and(|it| it.code == Code::CommandNotSupportedOnView);
+            if !is_view {
+                collections.insert(namespace);
+                continue;
+            }
+            let resolved = self.resolve_met_view(&namespace).await?;
+            if resolved.source == namespace {
+                return Err(replaced(&namespace));
+            }
+            let joined =
+                waybill_document::namespaces(database_of(&namespace), resolved.stages.iter().map(|it| trusted(it)));
+            namespaces.extend(joined.into_iter().map(|(joined, _)| joined).chain([resolved.source.clone()]));
+            views.insert(namespace, resolved);
+        }
+        namespaces.extend(collections);
+        Ok(views)
+    }
+
+    async fn resolve_met_view(&mut self, namespace: &str) -> Result<Resolved, Cause> {
+        let met = self.met_view.take();
+        let met = met.as_deref().map(Route::entry);
+        let resolved = self.worker.resolve_view(namespace, self.snapshot(), met).await?;
+        // No freshness probe goes to the catalog, so a change above the snapshot may have been acknowledged before it was taken.
+        if self.must_cover_earlier_writes() && self.worker.resolve_view(namespace, None, met).await? != resolved {
+            return Err(replaced(namespace));
+        }
+        Ok(resolved)
+    }
+
+    /// For a read that has only now found its time. Nothing has been shown or written, so it can start again.
+    pub(super) async fn check_view_held(&self, namespace: &str, resolved: &Resolved) -> Result<(), Cause> {
         if self.snapshot().is_none() {
             let _pin = self.worker.pins().pin(self.read_time);
-            if !self.worker.has_held_until(&resolved, self.read_time).await? {
+            if !self.worker.has_held_until(resolved, self.read_time).await? {
                 return Err(replaced(namespace));
             }
         }
-        self.finish_pipeline(namespace, started, batching).await
+        Ok(())
     }
 
     pub(super) async fn find_in_view(

@@ -415,7 +415,6 @@ pub(crate) fn check_not_view(entry: &CollectionEntry) -> Result<(), Cause> {
     if entry.view().is_none() {
         return Ok(());
     }
-    let message =
-        format!("Namespace {} is a view, not a collection: it can only be queried, and not by a join", entry.namespace);
+    let message = format!("Namespace {} is a view, not a collection: it can only be queried", entry.namespace);
     Err(Cause::new(Code::CommandNotSupportedOnView, message))
 }
