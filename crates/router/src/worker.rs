@@ -168,7 +168,7 @@ impl Worker {
         self.renew_copies_if_due();
         self.spread_primaries();
         self.tend_claim_replicas();
-        self.report_unseated_if_any();
+        self.report_unclaimed_if_any();
         self.renew_view_holders_if_due();
         self.expire_cursors();
         self.look_for_refreshes_if_due();

@@ -7,7 +7,7 @@
 //! Three claim results of any kind end the wait. A split between two routers is never waited out: both lose.
 //!
 //! A retryable write claims its number too, once, as if it were committing. But it must be served while only its own group
-//! is well, so it goes on without three claim results if the claim replicas cannot give them; see `unseated`.
+//! is well, so it goes on without three claim results if the claim replicas cannot give them; see `unclaimed`.
 
 use std::ops::RangeInclusive;
 use std::pin::pin;
@@ -67,7 +67,7 @@ impl Coordinator {
         let reason = match canvass.run_briefly().await {
             None | Some(ClaimResult::Granted) => {
                 if !canvass.has_majority() {
-                    self.note_unseated(id);
+                    self.note_unclaimed(id);
                 }
                 return Ok(());
             }

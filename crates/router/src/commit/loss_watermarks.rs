@@ -5,7 +5,7 @@
 //!
 //! A retryable write may go on without its claim replicas, so the catalog is also given the highest that each session has reached in
 //! the groups that are left. A group has that for every write that it has prepared, and passes it on with the document.
-//! So it is those that routers have reported as `unseated`, which wait in pages of their own until there is a loss.
+//! So it is those that routers have reported as `unclaimed`, which wait in pages of their own until there is a loss.
 //!
 //! If three of a bucket's claim replicas are lost at once, as with a cluster's only group, the bucket is *blind*: any of its IDs may
 //! have committed, unless a claim replica shows that it is new. That bears on statuses alone. A write that is left has its number.
@@ -95,7 +95,7 @@ impl Coordinator {
                 next = resume.map(Some);
             }
         }
-        self.report_unseated().await?;
+        self.report_unclaimed().await?;
         let make_old = async |document: Document| {
             let report = trusted(&document);
             let filter = rawdoc! { "_id": report.get_i64("_id")? };
@@ -110,7 +110,7 @@ impl Coordinator {
         self.walk_catalog(SystemCollection::LossWatermarks, waiting, make_old).await
     }
 
-    pub(super) async fn store_unseated_numbers(
+    pub(super) async fn store_unclaimed_numbers(
         &self,
         numbers: Vec<(SessionId, u64)>,
         epoch: bson::Timestamp,

@@ -14,7 +14,7 @@ mod loss_watermarks;
 mod settle;
 mod status;
 mod token;
-mod unseated;
+mod unclaimed;
 
 use waybill_protocol::{Attempt, GroupId};
 
@@ -32,7 +32,7 @@ pub(crate) use self::settle::{Tally, VoteRequest};
 pub(crate) use self::status::lost_outcome;
 pub use self::status::{Sought, Status};
 pub use self::token::RecoveryToken;
-use self::unseated::Unseated;
+use self::unclaimed::Unclaimed;
 use crate::handle::{handle, own_state};
 use crate::routing::Routing;
 use crate::runtime::Chores;
@@ -49,7 +49,7 @@ pub(crate) struct Shared {
     epochs: Epochs,
     claim_placement: KnownClaimPlacement,
     loss_watermarks: LossWatermarks,
-    unseated: Unseated,
+    unclaimed: Unclaimed,
     holds: Holds,
     settled: Counter,
 }
@@ -64,7 +64,7 @@ pub(crate) struct Local {
 enum Chore {
     LoadGroups,
     ReadLossWatermarks,
-    ReportUnseated,
+    ReportUnclaimed,
     LoadClaimPlacement,
     MoveClaimReplicas,
     RestateClaimReplicas(GroupId),

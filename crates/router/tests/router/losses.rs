@@ -1004,18 +1004,18 @@ fn nor_is_one_that_was_first_applied_by_a_late_retry() {
         let rekey = update(anywhere, rawdoc! { "$set": { "site": 1 }, "$inc": { "count": 1 } }, false, false);
         it.retryable(with_home(2, 1)).write(rekey).await
     };
-    let unseated = |it: &Request| {
+    let unclaimed = |it: &Request| {
         if matches!(it, Request::Commit(CommitRequest::Claim(_))) { Lose::Request } else { Lose::Nothing }
     };
     cluster.lose(move |to, it| {
-        if to == G0 && matches!(it, Request::Commit(CommitRequest::Prepare(_))) { Lose::Request } else { unseated(it) }
+        if to == G0 && matches!(it, Request::Commit(CommitRequest::Prepare(_))) { Lose::Request } else { unclaimed(it) }
     });
     cluster.start(0, send);
     cluster.pass(1000);
     let is_reached = |it: &Request| matches!(it, Request::Commit(CommitRequest::Prepare(prepare)) if prepare.receipt_elsewhere.is_some());
     assert!(cluster.requests.iter().any(|(to, it)| *to == G1 && is_reached(it)));
     cluster.restart_router(0);
-    cluster.lose(move |_, it| unseated(it));
+    cluster.lose(move |_, it| unclaimed(it));
     cluster.pass(4 * SESSION_TIMEOUT.as_millis() as u64);
     assert_eq!(cluster.counts(), [0, 0, 0]);
     cluster.run(0, send).unwrap();

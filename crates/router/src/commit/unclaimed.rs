@@ -21,14 +21,14 @@ const SESSIONS_PER_REPORT: usize = 10_000;
 const REPORT_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
-pub(crate) struct Unseated {
+pub(crate) struct Unclaimed {
     /// Each session's highest, and the epoch of its first, until the catalog has it.
     unreported: Mutex<BTreeMap<SessionId, (u64, Epoch)>>,
     /// Held by the one task that is reporting.
     reporting: futures::lock::Mutex<()>,
 }
 
-impl Unseated {
+impl Unclaimed {
     fn note(&self, id: TransactionId, epoch: Epoch) {
         let mut unreported = lock(&self.unreported);
         if unreported.len() < SESSIONS_MAX || unreported.contains_key(&id.session) {
@@ -61,18 +61,18 @@ impl Unseated {
 
 impl Coordinator {
     /// Call it before the write is sent.
-    pub(super) fn note_unseated(&self, id: TransactionId) {
-        self.process().unseated.note(id, self.process().epochs.current());
-        self.report_unseated_if_any();
+    pub(super) fn note_unclaimed(&self, id: TransactionId) {
+        self.process().unclaimed.note(id, self.process().epochs.current());
+        self.report_unclaimed_if_any();
     }
 
-    pub(crate) fn report_unseated_if_any(&self) {
-        if !self.process().unseated.is_empty() {
-            self.start_chore(Chore::ReportUnseated, async |worker| {
-                let unseated = &worker.process().unseated;
-                let Some(_alone) = unseated.reporting.try_lock() else { return Ok(()) };
-                while !unseated.is_empty() {
-                    worker.report_unseated().await?;
+    pub(crate) fn report_unclaimed_if_any(&self) {
+        if !self.process().unclaimed.is_empty() {
+            self.start_chore(Chore::ReportUnclaimed, async |worker| {
+                let unclaimed = &worker.process().unclaimed;
+                let Some(_alone) = unclaimed.reporting.try_lock() else { return Ok(()) };
+                while !unclaimed.is_empty() {
+                    worker.report_unclaimed().await?;
                     worker.sleep(REPORT_PAUSE).await;
                 }
                 Ok(())
@@ -80,12 +80,12 @@ impl Coordinator {
         }
     }
 
-    pub(super) async fn report_unseated(&self) -> Result<(), Cause> {
-        let unseated = &self.process().unseated;
-        for (epoch, all) in unseated.list_by_epoch() {
+    pub(super) async fn report_unclaimed(&self) -> Result<(), Cause> {
+        let unclaimed = &self.process().unclaimed;
+        for (epoch, all) in unclaimed.list_by_epoch() {
             for numbers in all.chunks(SESSIONS_PER_REPORT) {
-                self.store_unseated_numbers(numbers.to_vec(), epoch).await?;
-                unseated.forget(numbers);
+                self.store_unclaimed_numbers(numbers.to_vec(), epoch).await?;
+                unclaimed.forget(numbers);
             }
         }
         Ok(())
