@@ -4,7 +4,7 @@ CARGO := scripts/cargo
 PROFILE := $(CURDIR)/target/branches.profdata
 export WAYBILL := $(CURDIR)/target/release/waybill
 
-.PHONY: build quick dist demo test lint test-rust test-drivers test-pymongo-suite test-open-bugs fuzz differential drill bench build-tools dist-tools test-tools bench-tools
+.PHONY: build quick check dist demo test lint test-rust test-drivers test-pymongo-suite test-open-bugs fuzz differential drill bench build-tools dist-tools test-tools bench-tools
 .NOTPARALLEL:
 .DELETE_ON_ERROR:
 
@@ -27,6 +27,12 @@ dist: dist-tools $(if $(BINARY),,build)
 
 demo: build
 	$(WAYBILL) demo
+
+# A verdict in a minute or two. It leaves out Clippy, the tests on real processes, and the longest searches of seeds.
+check: test-tools
+	cargo fmt --all --check
+	scripts/lint-python
+	$(CARGO) test --locked --workspace --exclude waybill-sim --exclude waybill-model --exclude waybill-fuzz --quiet
 
 test: lint test-rust test-drivers test-pymongo-suite test-open-bugs
 
