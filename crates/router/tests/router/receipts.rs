@@ -564,6 +564,16 @@ fn a_move_carries_no_session_that_expired_long_ago_and_its_recipient_still_refus
 }
 
 #[test]
+fn a_move_carries_no_session_that_began_and_expired_since_the_last_move_to_that_group() {
+    let mut cluster = Cluster::with_sites();
+    ["g2", "g1"].into_iter().for_each(|to| empty_and_move(&mut cluster, 1, to));
+    (1..500).for_each(|n| drop(send_afresh(&mut cluster, n).unwrap()));
+    timeouts(&mut cluster, 4);
+    assert!(sessions_carried(&mut cluster, 1, "g2") < 10);
+    (1..500).for_each(|n| assert_eq!(send_afresh(&mut cluster, n).unwrap_err().cause.code, Code::TransactionTooOld));
+}
+
+#[test]
 fn a_move_carries_the_expired_sessions_that_some_group_has_not_been_told_of() {
     let mut cluster = Cluster::with_sites();
     (1..500).for_each(|n| drop(send_afresh(&mut cluster, n).unwrap()));

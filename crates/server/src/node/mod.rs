@@ -126,7 +126,12 @@ fn core_config(config: &NodeConfig, settings: &Settings) -> waybill_node::NodeCo
     core.shard.move_bytes_per_second = settings.move_mib_per_s << 20;
     core.shard.history = std::time::Duration::from_secs(settings.history_s);
     core.shard.history_max = std::time::Duration::from_secs(3600 * settings.cursor_history_hours);
-    settings.hasten([&mut core.shard.history, &mut core.shard.history_max, &mut core.shard.session_timeout]);
+    settings.hasten([
+        &mut core.shard.history,
+        &mut core.shard.history_max,
+        &mut core.shard.session_timeout,
+        &mut core.shard.feed_lifetime,
+    ]);
     core.shard.cache_bytes = 3 * settings.quarter_cache_bytes();
     core
 }
@@ -145,4 +150,20 @@ fn start_log_writer(
         }
     })?;
     Ok(jobs)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_feed_ends_before_its_sessions_expire_at_any_speed_of_expiry() {
+        let node = "cluster = 'freight'\ngroup = 'g0'\nmember = 1\nmembers = ['127.0.0.1:1']\ndata_dir = 'data'";
+        let node: NodeConfig = toml::from_str(node).unwrap();
+        for speedup in [1, 1000] {
+            let settings = toml::from_str(&format!("test_commands = true\ntest_expiry_speedup = {speedup}")).unwrap();
+            let shard = core_config(&node, &settings).shard;
+            assert!(shard.feed_lifetime < shard.session_timeout, "with a speedup of {speedup}");
+        }
+    }
 }

@@ -33,6 +33,9 @@ pub struct ShardConfig {
     pub transaction_lifetime: Duration,
     /// How long a driver may go on retrying a write. Its receipt is kept at least twice as long.
     pub session_timeout: Duration,
+    /// How long a feed of sessions outlasts its migrations, since a drain or a balancer soon begins others. Keep it well
+    /// under `session_timeout`, or the next migration sends sessions that have expired meanwhile.
+    pub feed_lifetime: Duration,
     /// How long a transaction's statement waits for any one holder of a lock.
     pub lock_wait_max: Duration,
     /// How long a commit waits for an increment's turn before it goes on with its other documents.
@@ -64,6 +67,7 @@ impl Default for ShardConfig {
             prepared_rows_max: 500_000,
             transaction_lifetime: Duration::from_secs(60),
             session_timeout: Duration::from_secs(30 * 60),
+            feed_lifetime: Duration::from_secs(120),
             lock_wait_max: Duration::from_secs(2),
             turn_wait_max: Duration::from_millis(100),
             lock_lease: Duration::from_millis(100),

@@ -88,11 +88,11 @@ impl Ledger {
     /// Ends the feeds that are no longer worth their log, and returns their recipients.
     pub(crate) fn end_unused_feeds(
         &mut self,
+        env: &Env,
         log: &mut Log,
-        now: Timestamp,
         may_be_awaited: impl Fn(Recipient) -> bool,
     ) -> Vec<Recipient> {
-        self.passed_on.end_unused(log, now, may_be_awaited)
+        self.passed_on.end_unused(log, env.now().wall, env.config().feed_lifetime, may_be_awaited)
     }
 
     /// It changes nothing before its last read, so `store` may miss.

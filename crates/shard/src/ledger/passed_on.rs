@@ -20,8 +20,6 @@ use crate::base::keys;
 use crate::log::Log;
 use crate::log::overlay::View;
 
-/// A feed outlasts its migrations by this long, since a drain or a balancer soon begins others.
-const KEPT_FOR: Duration = Duration::from_secs(120);
 /// Bounds the log while a migration is stalled. A new pass costs less than this many changes.
 const LAG_MAX: u64 = 2_000_000;
 /// Bounds the memory that keeps a session from being logged again before it has been sent.
@@ -139,11 +137,12 @@ impl PassedOn {
         &mut self,
         log: &mut Log,
         now: Timestamp,
+        kept_for: Duration,
         may_be_awaited: impl Fn(Recipient) -> bool,
     ) -> Vec<Recipient> {
         let is_unused = |_: &Recipient, feed: &mut Feed| {
             // The clock may have been put back.
-            feed.used_at.min(now) < feed.used_at.max(now).before(KEPT_FOR)
+            feed.used_at.min(now) < feed.used_at.max(now).before(kept_for)
                 && (self.end - feed.place.row() > LAG_MAX || !may_be_awaited(feed.recipient))
         };
         let ended: Vec<_> = self.feeds.extract_if(.., is_unused).map(|(recipient, _)| recipient).collect();

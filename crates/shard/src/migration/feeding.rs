@@ -112,7 +112,7 @@ impl Migrations {
         // A migration that has not been offered since an election may be to any group.
         let may_be_awaited =
             |recipient| outbounds.values().any(|it| it.carrier.as_ref().is_none_or(|it| it.recipient == recipient));
-        for recipient in ledger.end_unused_feeds(log, env.now().wall, may_be_awaited) {
+        for recipient in ledger.end_unused_feeds(env, log, may_be_awaited) {
             let has_place_in_it = |it: &Carrier| it.recipient == recipient && it.feeding.reached.is_some();
             let stranded = outbounds.values_mut().filter(|it| it.carrier.as_ref().is_some_and(has_place_in_it));
             stranded.for_each(|outbound| outbound.change_carrier(None));
