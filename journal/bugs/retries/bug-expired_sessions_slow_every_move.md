@@ -24,3 +24,5 @@ While a listed group is down or its disk is full, nothing is published, and move
 0.01 s before and after. Nothing else was measured.
 
 **An independent check** only read how a bar meets live receipts, prepared transactions and a group that is joining. It found no way to apply a write twice, or to bar one that may still be retried.
+
+**It showed again** once moves shared feeds, whose end the script's faster expiry did not hasten; see [that run](../../reviews/scripts-after-the-restructuring.md).
