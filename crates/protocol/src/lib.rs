@@ -10,6 +10,7 @@ mod clock;
 mod codec;
 mod collection;
 mod commit;
+mod effort;
 mod global;
 mod ids;
 mod membership;
@@ -41,6 +42,7 @@ pub use collection::{
 pub use commit::{
     Decision, InDoubt, InDoubtAfterLoss, ParticipantList, PrecommitRecord, Prepare, Receipt, Stall, Vote,
 };
+pub use effort::{AccessPath, Effort};
 pub use global::{
     Entries, GLOBAL_ENTRY_BYTES_MAX, GlobalEntry, GlobalIndex, IndexShards, IndexTraffic, Lookup, Post, Posting,
     PostingDigest,

@@ -93,6 +93,7 @@ pub enum NodeMessage {
         /// When the latest epoch that the group has joined began.
         epoch: Option<Timestamp>,
         result: Result<Reply, Failure>,
+        effort: crate::Effort,
     },
     /// This transaction's write is waiting for a lock, or is long and getting on. A hint, which may be lost; see `Stall`.
     Queued {

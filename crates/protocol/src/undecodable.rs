@@ -37,7 +37,8 @@ impl NodeMessage {
             Ok(NodeHeader::Reply { id, clock }) => {
                 let message = "a group's reply could not be decoded, which is a bug; please report it. If this was a \
                                write outside a transaction, it may or may not have taken effect";
-                Ok(Self::Reply { id, clock, epoch: None, result: Err(Error::new(Code::Undecodable, message).into()) })
+                let result = Err(Error::new(Code::Undecodable, message).into());
+                Ok(Self::Reply { id, clock, epoch: None, result, effort: Default::default() })
             }
             Ok(NodeHeader::Leadership) | Err(_) => Err(error),
         })
@@ -66,8 +67,8 @@ mod tests {
     fn a_reply_becomes_its_requests_error() {
         let image = Some(Document::from_static(b"\x08\0\0\0\x10a\0\0"));
         let result = StatementResult::Done { matched: true, modified: true, upserted_id: None, image };
-        let reply =
-            NodeMessage::Reply { id: ID, clock: Timestamp(9), epoch: None, result: Ok(Reply::Receipt(Some(result))) };
+        let result = Ok(Reply::Receipt(Some(result)));
+        let reply = NodeMessage::Reply { id: ID, clock: Timestamp(9), epoch: None, result, effort: Default::default() };
         assert!(matches!(
             NodeMessage::decode(&encode(&reply)),
             Ok(NodeMessage::Reply { id: ID, clock: Timestamp(9), result: Err(Failure::Error(error)), .. })

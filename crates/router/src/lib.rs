@@ -40,7 +40,7 @@ pub use ddl::{
     BalancerSettings, CollectionInfo, Contents, Ddl, GroupInfo, IndexesCreated, Loss, RangeInfo, ViewChange,
 };
 pub use error::{Advice, Error, Result};
-pub use operation::{Context, Mode, Operation, Operations, ReplyMemory};
+pub use operation::{Context, Cost, CostMeter, Mode, Operation, Operations, ReplyMemory};
 pub use read::{Batch, Batching, Find, Listing, NO_COLLECTION, Reads};
 pub use replays::{Inquiry, Replays};
 pub use reshape::{Balancer, BalancerStatus, MoveProgress, Removal, RemovalState, Share};

@@ -81,10 +81,10 @@ impl Worker {
             | NodeMessage::CatalogServes
                 if !self.driver().links().is_trusted(NodeId { member: via.unwrap_or(from.member), ..from }) => {}
             NodeMessage::InDoubt(_) if self.group_incarnations().of(from.group).is_none() => {}
-            NodeMessage::Reply { id, clock, epoch, result } => {
+            NodeMessage::Reply { id, clock, epoch, result, effort } => {
                 epoch.into_iter().for_each(|began| self.epochs().hear(began));
                 self.observe_time(clock);
-                self.driver().links().handle_reply(now.instant, from, id, result);
+                self.driver().links().handle_reply(now.instant, from, id, result, effort);
             }
             NodeMessage::Queued { id, stall } => self.driver().links().handle_queued(now.instant, from, id, stall),
             NodeMessage::Suspect { id, term } => self.driver().links().handle_suspect(from, id, term),

@@ -135,14 +135,17 @@ impl Operation {
             if group_incarnations.has_successors()
                 && !Box::pin(self.check_for_successor(entry, group, is_write)).await?
             {
-                return Ok(Answer { request, result: Err(Failure::StaleRouting), was_sent: false });
+                let (resends, effort) = Default::default();
+                return Ok(Answer { request, result: Err(Failure::StaleRouting), was_sent: false, resends, effort });
             }
             // A plain write's number follows its range, but may have been lost there, and no claim replica knows of it.
             let sent_under = group_incarnations.successors_listed_by();
             if self.turned_away_under.get().is_some_and(|first| first != sent_under) {
                 return Err(Cause::new(Code::OutcomeUnknown, RECEIPT_MAY_BE_LOST));
             }
+            self.cost.iter().for_each(|cost| cost.note_request(group));
             let answer = self.worker.await_unless_overtaken(self.call(group, request), route, group, way_out).await;
+            self.cost.iter().for_each(|cost| cost.note_answer(route, &answer));
             if is_plain_write && answer.was_sent && matches!(answer.result, Err(Failure::StaleRouting)) {
                 self.turned_away_under.update(|first| first.or(Some(sent_under)));
             }

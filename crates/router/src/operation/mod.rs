@@ -9,6 +9,7 @@
 mod ask;
 mod catalog;
 mod catch_up;
+mod cost;
 mod epoch;
 mod memory;
 mod refresh;
@@ -27,6 +28,7 @@ use waybill_catalog::Route;
 use waybill_document::{Code, Resources, UpdateContext};
 use waybill_protocol::{SessionId, Timestamp, TransactionId};
 
+pub use self::cost::{Cost, CostMeter};
 use self::memory::Shares;
 pub(crate) use self::transit::Loan;
 pub use self::transit::ReplyMemory;
@@ -95,6 +97,8 @@ pub struct Operation {
     pub may_spill: bool,
     /// Whose memory it uses. The router's own work is nobody's, and never waits for memory.
     pub tenant: Option<Tenant>,
+    /// Absent for the router's own work.
+    pub cost: Option<CostMeter>,
     pub(crate) borrower: OnceCell<Borrower>,
     /// For the documents that it has gathered for its reply.
     pub(crate) batch_loan: Loan,
@@ -239,6 +243,7 @@ impl Operations {
             write_options: WriteOptions::default(),
             may_spill: true,
             tenant: None,
+            cost: None,
             borrower: OnceCell::new(),
             batch_loan: Loan::default(),
             poster: Poster::default(),
@@ -348,6 +353,7 @@ impl Operation {
     pub(crate) fn part(&self) -> Self {
         let mut part = self.worker.operation(Scope::Plain);
         (part.may_spill, part.tenant, part.epoch) = (self.may_spill, self.tenant, self.epoch);
+        part.cost.clone_from(&self.cost);
         part.borrower = self.borrower().cloned().map(OnceCell::from).unwrap_or_default();
         part
     }

@@ -45,10 +45,16 @@ impl<Q: Ask> Call<'_, Q> {
 
     fn poll_answer(&mut self, context: &mut Context<'_>) -> Poll<Answer<Q::Reply>> {
         let id = self.id.expect("a call is not polled after it has ended");
-        let Answer { request, result, was_sent } =
+        let Answer { request, result, was_sent, resends, effort } =
             std::task::ready!(self.worker.local().links.borrow_mut().poll(id, context.waker()));
         self.id = None;
-        Poll::Ready(Answer { request, result: result.and_then(|reply| Ok(reply_to::<Q>(reply)?)), was_sent })
+        Poll::Ready(Answer {
+            request,
+            result: result.and_then(|reply| Ok(reply_to::<Q>(reply)?)),
+            was_sent,
+            resends,
+            effort,
+        })
     }
 
     /// `None` if its group lacks a primary first. It may then be awaited again.

@@ -399,7 +399,13 @@ impl Cluster {
                         Lose::Reply => self.doomed_replies.push((router, *id)),
                         Lose::ToOverload => {
                             let (id, result) = (*id, Err(Failure::Overloaded));
-                            let refusal = NodeMessage::Reply { id, clock: Timestamp::ZERO, epoch: None, result };
+                            let refusal = NodeMessage::Reply {
+                                id,
+                                clock: Timestamp::ZERO,
+                                epoch: None,
+                                result,
+                                effort: Default::default(),
+                            };
                             self.lagging.push((self.now.instant, router, to, refusal));
                             continue;
                         }

@@ -9,7 +9,7 @@ pub(crate) mod config;
 mod slices;
 pub(crate) mod status;
 
-use waybill_protocol::{GroupId, Now, PeerClocks, Term, Timestamp};
+use waybill_protocol::{Effort, GroupId, Now, PeerClocks, Term, Timestamp};
 
 use crate::env::config::ShardConfig;
 use crate::env::slices::TimeSlices;
@@ -22,6 +22,8 @@ pub(crate) struct Env {
     now: Now,
     peer_clocks: PeerClocks,
     counters: ShardCounters,
+    /// Of the request that is running.
+    effort: Effort,
     /// Rows worked through since the last break.
     spent: usize,
     slices: TimeSlices,
@@ -39,6 +41,7 @@ impl Env {
             now,
             peer_clocks: PeerClocks::default(),
             counters: ShardCounters::default(),
+            effort: Effort::default(),
             spent: 0,
             slices: TimeSlices::new(config.rows_per_turn),
             disk_full: false,
@@ -91,6 +94,14 @@ impl Env {
     /// They are for operators, and no decision reads them.
     pub(crate) fn counters_mut(&mut self) -> &mut ShardCounters {
         &mut self.counters
+    }
+
+    pub(crate) fn note_effort(&mut self, effort: Effort) {
+        self.effort.add(effort);
+    }
+
+    pub(crate) fn take_effort(&mut self) -> Effort {
+        std::mem::take(&mut self.effort)
     }
 
     pub(crate) fn set_now(&mut self, now: Now) {

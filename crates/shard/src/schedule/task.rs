@@ -1,7 +1,7 @@
 //! A request, from its arrival to its reply.
 
 use waybill_protocol::{
-    Attempt, DefinitionRequest, Failure, Instant, LinkId, NodeMessage, Reply, Request, RequestId, Timestamp,
+    Attempt, DefinitionRequest, Effort, Failure, Instant, LinkId, NodeMessage, Reply, Request, RequestId, Timestamp,
     check_size, encoded_size,
 };
 use waybill_storage::StoreError;
@@ -37,6 +37,20 @@ pub(crate) struct Task {
     date_check: DateCheck,
     /// For want of room on its link.
     dropped_pages: u8,
+    effort: Effort,
+    awaits_lock_since: Option<Instant>,
+}
+
+impl Task {
+    fn note_run(&mut self, env: &mut Env, outcome: &Result<(Reply, Safety)>) {
+        let now = env.now().instant;
+        self.effort.add(env.take_effort());
+        self.effort.lock_wait_micros += self.awaits_lock_since.take().map_or(0, |at| (now - at).as_micros() as u64);
+        if let Err(Halt::Wait(Wait::ToRead(_) | Wait::ToWrite(_))) = outcome {
+            self.effort.lock_waits += 1;
+            self.awaits_lock_since = Some(now);
+        }
+    }
 }
 
 impl Scheduler {
@@ -75,6 +89,8 @@ impl Scheduler {
             parks: Parks::default(),
             date_check: DateCheck::default(),
             dropped_pages: 0,
+            effort: Effort::default(),
+            awaits_lock_since: None,
         }
     }
 
@@ -95,9 +111,10 @@ impl Scheduler {
         log: &mut Log,
         ledger: &Ledger,
         txns: &mut Transactions,
-        task: Task,
+        mut task: Task,
         outcome: Result<(Reply, Safety)>,
     ) -> Result<(), StoreError> {
+        task.note_run(env, &outcome);
         let (result, safety) = match outcome {
             Ok((reply, safety)) => (Ok(reply), safety),
             Err(Halt::Fail(failure @ (Failure::Overloaded | Failure::Congested | Failure::UnknownCollection))) => {
@@ -121,7 +138,8 @@ impl Scheduler {
             return Ok(());
         }
         self.waiting.windows.hold(task.link, task.id, bytes, is_page);
-        let reply = NodeMessage::Reply { id: task.id, clock: log.clock(), epoch: ledger.epoch().began(), result };
+        let Task { id, effort, .. } = task;
+        let reply = NodeMessage::Reply { id, clock: log.clock(), epoch: ledger.epoch().began(), result, effort };
         log.reply(task.link, reply, ledger.epoch().hold_back(gate));
         Ok(())
     }

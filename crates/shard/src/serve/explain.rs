@@ -2,7 +2,7 @@
 
 use bson::{RawArrayBuf, RawDocumentBuf, rawdoc};
 use waybill_document::IndexSpec;
-use waybill_protocol::Document;
+use waybill_protocol::{AccessPath, Document, Effort, IndexId};
 
 use crate::data::scan::Searched;
 use crate::data::search::{Leg, Search};
@@ -23,8 +23,8 @@ pub(crate) fn plan_page(search: &Search, searched: &Searched, bytes_matched: usi
         rawdoc! { "stage": "SORT", "inputStage": stage }
     };
     // Documents are stored by `_id`, so each one that its index leads to is also a key.
-    let keys = searched.keys + if search.uses_id_index() { searched.documents_by_id } else { 0 };
-    rawdoc! { "plan": stage, "keys": i64::from(keys), "bytes": bytes_matched as i64 }.into_bytes().into()
+    let keys = effort(search, searched).keys_examined;
+    rawdoc! { "plan": stage, "keys": keys as i64, "bytes": bytes_matched as i64 }.into_bytes().into()
 }
 
 fn fetch(input: RawDocumentBuf) -> RawDocumentBuf {
@@ -53,4 +53,24 @@ fn index_scan(spec: &IndexSpec, multikey: bool, reverse: bool) -> RawDocumentBuf
 
 fn direction(reverse: bool) -> &'static str {
     if reverse { "backward" } else { "forward" }
+}
+
+/// What one run of a search adds to the statistics of its query.
+pub(crate) fn effort(search: &Search, searched: &Searched) -> Effort {
+    let uses_id_index = search.uses_id_index();
+    let access_path = match search.legs() {
+        [] => AccessPath::OneId,
+        [leg] => match &leg.index {
+            Some(index) => AccessPath::Index(index.id),
+            None if uses_id_index => AccessPath::Index(IndexId::PRIMARY),
+            None => AccessPath::CollectionScan,
+        },
+        _ => AccessPath::Union,
+    };
+    Effort {
+        keys_examined: (searched.keys + if uses_id_index { searched.documents_by_id } else { 0 }).into(),
+        documents_examined: searched.documents.into(),
+        access_path: Some(access_path),
+        ..Effort::default()
+    }
 }

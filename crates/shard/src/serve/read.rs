@@ -255,6 +255,7 @@ fn page(
         })
     })?;
     env.charge(ROWS_PER_STATEMENT + searched.rows + rows_in(bytes));
+    env.note_effort(super::explain::effort(search, &searched));
     txns.check_unshared(env, &searched)?;
     found.extend(partial.map(Partial::finish).transpose()?.into_iter().flatten().map(Document::from));
     // When any one match will do, the answer stands for as long as that document does.

@@ -97,9 +97,10 @@ fn latest_match(
     let own = context.attempt.and_then(|attempt| txns.open().get(attempt)).map(|open| &open.writes);
     let source = data.source(log.view(context.store), own, Timestamp::MAX, env.config().rows_per_turn);
     let mut found = None;
-    search.run(source, None, &mut |key, _| {
+    let searched = search.run(source, None, &mut |key, _| {
         found = Some(key);
         Ok(ControlFlow::Break(()))
     })?;
+    env.note_effort(super::explain::effort(&search, &searched));
     Ok(found.map(|key| (key, search.filter)))
 }

@@ -242,6 +242,7 @@ pub(super) fn run_search(
     let source = data.source(log.view(context.store), own, context.snapshot, rows_max);
     let searched = search.run(source, None, visit)?;
     env.charge(searched.rows);
+    env.note_effort(super::explain::effort(search, &searched));
     data.note_index_use(search);
     txns.check_unshared(env, &searched)?;
     Ok(searched)

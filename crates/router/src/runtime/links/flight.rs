@@ -3,7 +3,7 @@
 use std::task::Waker;
 use std::time::Duration;
 
-use waybill_protocol::{Attempt, Failure, GroupId, Instant, Reply, Request, RouterMessage, Stall};
+use waybill_protocol::{Attempt, Effort, Failure, GroupId, Instant, Reply, Request, RouterMessage, Stall};
 
 use super::Watch;
 use super::outbox::Outgoing;
@@ -37,6 +37,8 @@ pub(super) struct Flight {
     pub(super) has_met_outage: bool,
     /// Some copy has left this router.
     pub(super) was_sent: bool,
+    pub(super) resends: u32,
+    pub(super) effort: Effort,
 }
 
 pub(super) enum Waiter {

@@ -21,9 +21,9 @@ use rustc_hash::FxHashMap;
 use waybill_catalog::{GroupEntry, Groups};
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, ClusterRequest, CollectionId, CommitRequest, DefinitionRequest, Failure, GroupId, GroupIncarnation,
-    Instant, MemberId, Reply, Request, RequestId, RouterId, RouterMessage, Stall, Term, Timestamp, Write, WriteScope,
-    check_size, encoded_size, replaced_meanwhile,
+    Attempt, ClusterRequest, CollectionId, CommitRequest, DefinitionRequest, Effort, Failure, GroupId,
+    GroupIncarnation, Instant, MemberId, Reply, Request, RequestId, RouterId, RouterMessage, Stall, Term, Timestamp,
+    Write, WriteScope, check_size, encoded_size, replaced_meanwhile,
 };
 
 use self::flight::{Flight, STALLED_AFTER, Waiter};
@@ -55,6 +55,8 @@ pub(crate) struct Answer<R = Reply> {
     pub(crate) result: Result<R, Failure>,
     /// Some copy has left this router.
     pub(crate) was_sent: bool,
+    pub(crate) resends: u32,
+    pub(crate) effort: Effort,
 }
 
 /// The groups to tell if a request is slow, because its transaction holds locks in them.
@@ -149,6 +151,8 @@ impl Links {
             queued: Stall::Running,
             has_met_outage: false,
             was_sent: false,
+            resends: 0,
+            effort: Effort::default(),
         };
         self.sweep_by(flight.due());
         self.flights.insert(id, flight);
@@ -171,8 +175,10 @@ impl Links {
                 waiter: Waiter::Answered(result),
                 message: RouterMessage::Request { request, .. },
                 was_sent,
+                resends,
+                effort,
                 ..
-            }) => Poll::Ready(Answer { request, result, was_sent }),
+            }) => Poll::Ready(Answer { request, result, was_sent, resends, effort }),
             _ => unreachable!("request {id} was polled after it ended"),
         }
     }
@@ -247,11 +253,19 @@ impl Links {
         }
     }
 
-    pub(crate) fn handle_reply(&mut self, now: Instant, from: NodeId, id: RequestId, result: Result<Reply, Failure>) {
+    pub(crate) fn handle_reply(
+        &mut self,
+        now: Instant,
+        from: NodeId,
+        id: RequestId,
+        result: Result<Reply, Failure>,
+        effort: Effort,
+    ) {
         if let Some(group) = self.groups.get_mut(&from.group) {
             group.handle_reply(from.member);
         }
         let Some(flight) = self.flights.get_mut(id).filter(|flight| flight.group == from.group) else { return };
+        flight.effort.add(effort);
         let (patience, pauses) = match result {
             Err(Failure::Congested) => (CONGESTION_WAIT, CONGESTION_PAUSES),
             _ => (self.election_wait, OVERLOAD_PAUSES),

@@ -111,6 +111,7 @@ impl Links {
             if let Some((id, bytes)) = request
                 && let Some(flight) = self.flights.get_mut(id)
             {
+                flight.resends += u32::from(flight.was_sent);
                 flight.was_sent = true;
                 if was_holding_back || bytes >> 20 > 0 {
                     flight.resend_due = now + flight.resend_after + RESEND_AFTER_PER_MIB * (bytes >> 20) as u32;
