@@ -41,7 +41,7 @@ lint: test-tools
 	$(CARGO) clippy --locked --workspace --all-targets -- -D warnings
 	@! cargo tree --locked --package waybill --edges normal --format '{p} {f}' | grep sabotage
 	scripts/lint-python
-	for module in benchmarks/stock-driver drills/promises; do go vet -C $$module . && test -z "$$(gofmt -l $$module)" || exit; done
+	for module in benchmarks/stock-driver drills/promises; do go vet -C $$module ./... && test -z "$$(gofmt -l $$module)" || exit; done
 
 test-rust: build-tools
 	$(CARGO) test --locked --workspace
@@ -81,4 +81,4 @@ test-tools:
 
 bench-tools:
 	@scripts/install-missing bench
-	go build -C benchmarks/stock-driver -o ../../target/benchmarks/stock-driver
+	go build -C benchmarks/stock-driver -o ../../target/benchmarks/ . ./breadth

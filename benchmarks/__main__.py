@@ -11,6 +11,7 @@ freeze     the same with SIGSTOP, which closes no sockets, like a machine that f
 burst      twice the peak for ten seconds
 overload   twice what the system can do
 apart      the main job and `hot` with 1 ms round trips between replicas; needs root
+breadth    a hundred other kinds of work, once each, with the answers compared; see breadth.py
 """
 
 import argparse
@@ -19,7 +20,7 @@ import sys
 import time
 from pathlib import Path
 
-from benchmarks import plots
+from benchmarks import breadth, plots
 from benchmarks.measure import WAYBILL, System
 from benchmarks.parts import PARTS, Round
 from benchmarks.results import Results
@@ -37,7 +38,7 @@ def main() -> None:
     peaks = {name: int(rate) for name, rate in options.peak}
 
     began, troubles = time.monotonic(), []
-    for part in options.parts:
+    for part in (part for part in options.parts if part in PARTS):
         for _ in range(options.rounds):
             number = 1 + max((run["round"] for run in results.select(part=part)), default=0)
             try:
@@ -46,13 +47,18 @@ def main() -> None:
                 print(error, file=sys.stderr)
                 troubles.append(f"{part} {number}: {str(error).splitlines()[0]}")
 
-    tables = "\n".join([summarise(results), against_targets(results), gates(results)])
+    kinds = Results(options.output / breadth.RUNS)
+    if "breadth" in options.parts and options.rounds:
+        breadth.run_all(systems, kinds, breadth.Scope())
+    troubles += breadth.disagreements(kinds)
+
+    tables = "\n".join([summarise(results), against_targets(results), gates(results), breadth.summarise(kinds)])
     (options.output / "summary.md").write_text(tables)
     plots.draw(results, options.output)
     print(f"\n{tables}")
     print(f"After {(time.monotonic() - began) / 60:.0f} minutes, the runs, the tables and the plots are in {options.output}")
     if troubles:
-        sys.exit("\n".join(["These rounds did not finish:", *troubles]))
+        sys.exit("\n".join(["These went wrong:", *troubles]))
 
 
 def parse_options() -> argparse.Namespace:
@@ -61,14 +67,15 @@ def parse_options() -> argparse.Namespace:
     )
     fresh = REPOSITORY / "target/benchmarks" / time.strftime("%Y%m%d-%H%M%S")
     pairs = {"action": "append", "default": [], "type": lambda text: text.split("=", 1)}
-    parser.add_argument("--parts", nargs="+", choices=PARTS, default=PARTS, metavar="PART", help="default: all")
+    parts = [*PARTS, "breadth"]
+    parser.add_argument("--parts", nargs="+", choices=parts, default=parts, metavar="PART", help="default: all")
     parser.add_argument("--systems", nargs="+", choices=["waybill", "baseline", "mongodb"], help="default: all")
     parser.add_argument("--baseline", metavar="BINARY", help="another build of Waybill, to run in turn with this one")
     parser.add_argument("--rounds", type=int, default=3, help="default: 3; 0 only redraws what is in --output")
     parser.add_argument("--seconds", type=int, default=20, help="of each run but the gates; default: 20")
     parser.add_argument("--peak", metavar="SYSTEM=RATE", help="the peak to use, in place of a ladder's", **pairs)
     parser.add_argument("--set", metavar="KEY=VALUE", help="a setting for Waybill's clusters", **pairs)
-    parser.add_argument("--port", type=int, default=27600, help="the first of three; default: 27600")
+    parser.add_argument("--port", type=int, default=27600, help="the first of thirteen; default: 27600")
     parser.add_argument("--output", type=Path, default=fresh, help="a directory; runs already there are added to")
     options = parser.parse_args()
     options.systems = options.systems or ["waybill", *["baseline"] * bool(options.baseline), "mongodb"]
