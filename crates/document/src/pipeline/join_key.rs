@@ -73,7 +73,15 @@ impl JoinKey {
         context: &Context,
         host: &mut dyn Host,
     ) -> Result<Option<Candidates>> {
-        let filter = all_of([any_of(&self.foreign, values).view(), self.common.view()]);
+        let mut filter = any_of(&self.foreign, values);
+        // A null may stand for a missing variable, which in an expression equals undefined.
+        let takes_undefined = matches!(self.local, Local::Equals(_)) && values.contains(&ValueBuf::null());
+        if takes_undefined {
+            let undefined = test_of(&self.foreign, "$type", ValueBuf::from("undefined").view());
+            filter = ValueBuf::document([("$or", ValueBuf::array([filter.view(), undefined.view()]).view())]);
+        }
+        let filter = all_of([filter.view(), self.common.view()]);
+        let key_of = |value: Value| key::of(if takes_undefined && value.is_nullish() { Value::NULL } else { value });
         let is_null = Parser::path(&self.foreign, Value::NULL)?;
         let Ok(keys) = keys_of(values) else { return Ok(None) };
         let mut places: BTreeMap<_, _> = keys.into_iter().map(|key| (key, Vec::new())).collect();
@@ -83,7 +91,7 @@ impl JoinKey {
             let is_null = work::bounded(|| is_null.matches((&document).into()))?;
             let keys = work::bounded(|| {
                 let mut keys = Vec::from_iter(is_null.then(|| key::of(Value::NULL)));
-                path::each_value((&document).into(), Some(&self.foreign), &mut |value| keys.push(key::of(value)));
+                path::each_value((&document).into(), Some(&self.foreign), &mut |value| keys.push(key_of(value)));
                 Ok(keys)
             });
             let Ok(keys) = keys else { return Ok(None) };
@@ -146,13 +154,15 @@ pub(super) fn local_values(document: Value, path: &str) -> Vec<ValueBuf> {
 
 /// A filter for equality with any of the values.
 pub(super) fn any_of(path: &str, values: &[ValueBuf]) -> ValueBuf {
-    let test =
-        |operator, operand: Value| ValueBuf::document([(path, ValueBuf::document([(operator, operand)]).view())]);
     if values.iter().all(is_listable) {
-        return test("$in", ValueBuf::array(values.iter().map(ValueBuf::view)).view());
+        return test_of(path, "$in", ValueBuf::array(values.iter().map(ValueBuf::view)).view());
     }
-    let each: Vec<_> = values.iter().map(|value| test("$eq", value.view())).collect();
+    let each: Vec<_> = values.iter().map(|value| test_of(path, "$eq", value.view())).collect();
     ValueBuf::document([("$or", ValueBuf::array(each.iter().map(ValueBuf::view)).view())])
+}
+
+fn test_of(path: &str, operator: &str, operand: Value) -> ValueBuf {
+    ValueBuf::document([(path, ValueBuf::document([(operator, operand)]).view())])
 }
 
 pub(super) fn all_of<const N: usize>(filters: [Value; N]) -> ValueBuf {

@@ -12,6 +12,7 @@ mod kept_pages;
 mod layers;
 mod long_keys;
 mod moves;
+mod plans;
 mod prefetch;
 mod prepared;
 mod primary;
