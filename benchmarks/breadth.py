@@ -43,7 +43,7 @@ class Scope:
 def run_all(systems: list[System], results: Results, scope: Scope) -> None:
     for documents, groups, system in itertools.product(scope.documents, scope.groups, systems):
         with _cluster(system, groups) as cluster:
-            argv = [PROGRAM, f"--uri={cluster.uri}", f"--documents={documents}", f"--sharded={groups > 1}"]
+            argv = [str(PROGRAM), f"--uri={cluster.uri}", f"--documents={documents}", f"--sharded={groups > 1}"]
             argv += [f"--seed={scope.seed}", f"--only={scope.only}", f"--budget={scope.budget}"]
             subprocess.run([*argv, "--load"], check=True)
             for traffic in scope.traffic:
@@ -68,7 +68,7 @@ def _main_job(uri: str) -> Iterator[None]:
     argv = [WAYBILL, "bench", "--uri", uri, "--rate", str(MAIN_JOB_RATE), "--seconds", "36000", "--docs", "10000"]
     with subprocess.Popen(argv, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as job:
         try:
-            next((line for line in job.stderr if line.startswith("Running")), None)
+            next((line for line in job.stderr or [] if line.startswith("Running")), None)
             yield
             if job.poll() is not None:
                 raise ClusterError(f"the main job ended early, with status {job.returncode}")
@@ -79,8 +79,8 @@ def _main_job(uri: str) -> Iterator[None]:
 def _pairs(results: Results) -> Iterator[tuple[dict, dict]]:
     """The latest run of each kind on each other system, with MongoDB's."""
     latest = {(run["system"], run["setting"], run["name"]): run for run in results.runs}
-    for (system, *case), run in latest.items():
-        if system != "mongodb" and (peer := latest.get(("mongodb", *case))):
+    for (system, setting, name), run in latest.items():
+        if system != "mongodb" and (peer := latest.get(("mongodb", setting, name))):
             yield run, peer
 
 
@@ -94,7 +94,8 @@ def disagreements(results: Results) -> list[str]:
 
 def summarise(results: Results) -> str:
     """A table with the worst kind first."""
-    ratios, cells, reads = {}, {}, {run["name"] for run in results.select(is_read=True)}
+    ratios: dict[str, dict[str, float]] = {}
+    cells, reads = {}, {run["name"] for run in results.select(is_read=True)}
     for run, peer in _pairs(results):
         column, ratio = f"{run['system']}, {run['setting']}", run["ms"] / peer["ms"]
         ratios.setdefault(column, {})[run["name"]] = ratio
