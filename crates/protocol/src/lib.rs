@@ -15,6 +15,7 @@ mod global;
 mod ids;
 mod membership;
 mod message;
+mod one_round;
 mod ownership;
 mod place;
 mod read;
@@ -56,6 +57,7 @@ pub use message::{
     EPOCH_LEAD, Failure, Identity, NodeMessage, RELAY_NEWS_LIFETIME, Reply, RightOfWay, RouterMessage,
     replaced_meanwhile,
 };
+pub use one_round::{FirstWrite, HeldAttempts, OneRoundRecords};
 pub use ownership::{Handovers, KeySpan, MovesBegun, Ownership, PastMove};
 pub use place::{Lead, Place};
 pub use read::{Expiry, LocationHint, LocationHintKey, Page, Pin, Query, Read, ReadTime, Yield};

@@ -165,6 +165,7 @@ pub enum Reply {
     Glimpse(crate::Glimpse),
     /// How many batches of outcomes the catalog had counted when a restore last replaced collections.
     Restores(u64),
+    OneRoundRecords(Box<crate::OneRoundRecords>),
     Receipt(Option<StatementResult>),
     Receipts {
         receipts: Vec<(u32, StatementResult)>,

@@ -78,6 +78,8 @@ pub enum Rule {
     KeepPrecommittedTime,
     /// A successor's refusal is not taken for its predecessor's.
     DoubtSuccessor,
+    /// An attempt of format 29 that a lost donor had dropped is not presumed committed.
+    AbortDroppedByDonor,
     /// An epoch begins far above the catalog's clock, and nothing more is written beneath it.
     EpochRaisesClocks,
     /// A time that a client names, or is given to name, is served only if any later epoch would begin above it.
@@ -171,6 +173,7 @@ impl Rule {
         Rule::AbortNotPrecommitted,
         Rule::KeepPrecommittedTime,
         Rule::DoubtSuccessor,
+        Rule::AbortDroppedByDonor,
         Rule::EpochRaisesClocks,
         Rule::BoundNamedTimes,
         Rule::EndOldSnapshots,

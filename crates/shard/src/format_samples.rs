@@ -26,6 +26,7 @@ pub fn format_samples() -> Vec<(&'static str, Vec<u8>)> {
         ("dropped block's key", keys::dropped(6)),
         ("dropped collection's bit", encode(&dropped::place(collection))),
         ("feed's key", keys::feed(Recipient { group: GroupId(6), group_incarnation: GroupIncarnation(7) })),
+        ("held attempts' key", keys::held_attempts(GroupId(6), GroupIncarnation(7))),
         ("idle session's key", keys::idle_session(session)),
         ("ledger's key", keys::ledger(session, 6)),
         ("ledger's bits", block::sample_bits(&[0, 9, 515])),

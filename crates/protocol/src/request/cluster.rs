@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::pairs;
-use crate::{GroupId, GroupIncarnation, ParticipantList, Reply, Request, Timestamp};
+use crate::{GroupId, GroupIncarnation, HeldAttempts, OneRoundRecords, ParticipantList, Reply, Request, Timestamp};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ClusterRequest {
@@ -16,6 +16,8 @@ pub enum ClusterRequest {
     JoinEpoch(JoinEpoch),
     WriteOff(WriteOff),
     Restores(Restores),
+    FetchOneRound(FetchOneRound),
+    KeepHeldAttempts(KeepHeldAttempts),
 }
 
 pairs! {
@@ -28,6 +30,8 @@ pairs! {
     JoinEpoch -> () { Reply::Done => () }
     WriteOff -> Vec<ParticipantList> { Reply::ParticipantLists(it) => it }
     Restores -> u64 { Reply::Restores(it) => it }
+    FetchOneRound -> Box<OneRoundRecords> { Reply::OneRoundRecords(it) => it }
+    KeepHeldAttempts -> () { Reply::Done => () }
 }
 
 /// Makes the group part of the cluster whose catalog has this incarnation, for good. It fails if the group is part of
@@ -68,3 +72,11 @@ pub struct WriteOff {
 /// Raises the group's count of restores to this. Answered by a primary that has made sure of its lead.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Restores(pub u64);
+
+/// Answered by a primary that has made sure of its lead.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchOneRound;
+
+/// For a range's recipient, which keeps the latest list of each incarnation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeepHeldAttempts(pub Vec<HeldAttempts>);

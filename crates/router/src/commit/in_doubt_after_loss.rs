@@ -5,6 +5,7 @@
 //! case that one is lost next. But if none of them has a write of it they abstain, and its outcome is unknown for good.
 //!
 //! Format 29 acknowledged most commits after one round. Its prepares count as pre-committed, but their time must be guessed.
+//! Those that the lost group is known to have dropped are aborted first; see `one_round`.
 //!
 //! Those groups are told of the loss before its successor is listed. From then on they take no decision but one that is
 //! reached here, from votes that no longer change; see `losses` in the shard's crate.
@@ -39,6 +40,8 @@ impl Coordinator {
         // A claim that the old numbers miss is answered in the new epoch, and so is not acted on.
         self.begin_epoch(&listed, &left).await?;
         self.record_loss_watermarks(&left).await?;
+        let voter = self.lost_since_upgrade(lost.id).await?.unwrap_or(lost.group_incarnation);
+        self.abort_dropped_by((lost.id, voter), &left).await?;
         let write_off = |_| request::WriteOff { lost: lost.id, group_incarnation: lost.group_incarnation };
         let mut calls = self.call_each(&left, write_off);
         let mut participant_lists = Vec::new();
@@ -114,7 +117,7 @@ impl Coordinator {
         let ParticipantList { id, attempt, ref groups, is_one_round } = *participant_list;
         let is_new = |group: &GroupId| self.group_incarnations().has_successor_since(*group, prepared_after);
         let is_doubted = matches!(&tally.refusal, Some(Abort::Refused { by, .. }) if is_new(by));
-        if is_one_round || groups.len() == 1 || !is_doubted || !Rule::DoubtSuccessor.holds() {
+        if groups.len() == 1 || !is_doubted || !Rule::DoubtSuccessor.holds() {
             return Ok(tally);
         }
         // One that really was asked, and refused, may count as lost too, since then nobody has pre-committed it.
@@ -122,6 +125,15 @@ impl Coordinator {
         let mut polls = self.call_each(&successors, |_| request::Poll { id, attempt: Some(attempt) });
         while let Some((group, answer)) = polls.next().await {
             lost.extend(matches!(answer?, Vote::Refused { .. } | Vote::Written).then_some(group));
+        }
+        if is_one_round {
+            let listed = self.load_groups().await?;
+            let left: Groups = listed.iter().map(|it| it.id).filter(|&group| !self.is_usurped(group)).collect();
+            for &group in &lost {
+                // One from before the upgrade really was asked, and to count it as lost would commit what it refused.
+                let Some(voter) = self.lost_since_upgrade(group).await? else { return Ok(tally) };
+                self.abort_dropped_by((group, voter), &left).await?;
+            }
         }
         Ok(match self.settle_without(participant_list, lost).await? {
             decision @ Decision::Commit(_) => Tally { decision, refusal: None, is_prepared: true },

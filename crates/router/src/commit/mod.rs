@@ -11,6 +11,7 @@ mod freshness_probe;
 mod hold;
 mod in_doubt_after_loss;
 mod loss_watermarks;
+mod one_round;
 mod settle;
 mod status;
 mod token;

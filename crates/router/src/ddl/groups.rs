@@ -242,7 +242,9 @@ impl Ddl {
                 "roster_version": 0_i64,
                 "joining": true,
             };
-            self.replace_in_catalog(SystemCollection::Groups, filter, rawdoc! { "$set": fields }).await?;
+            let predecessors = rawdoc! { "predecessors": entry.group_incarnation.0.cast_signed() };
+            let change = rawdoc! { "$set": fields, "$push": predecessors };
+            self.replace_in_catalog(SystemCollection::Groups, filter, change).await?;
         }
         Ok(group_incarnation != entry.group_incarnation)
     }

@@ -61,7 +61,9 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
         Request::Ledger(LedgerRequest::HasVetoed(_)) => Ok(Reply::Vetoed(false)),
         Request::Ledger(LedgerRequest::FetchClaims(_)) => Ok(Reply::Claims(Vec::new())),
         Request::Cluster(ClusterRequest::WriteOff(_)) => Ok(Reply::ParticipantLists(Vec::new())),
+        Request::Cluster(ClusterRequest::FetchOneRound(_)) => Ok(Reply::OneRoundRecords(Box::default())),
         Request::Commit(CommitRequest::Decide(_))
+        | Request::Cluster(ClusterRequest::KeepHeldAttempts(_))
         | Request::Commit(CommitRequest::DecideWithout(_))
         | Request::Cluster(ClusterRequest::JoinEpoch(_))
         | Request::Commit(CommitRequest::Release(_))

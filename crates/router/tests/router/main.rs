@@ -33,6 +33,7 @@ mod memory;
 mod missing;
 mod moves;
 mod numbers;
+mod one_round;
 mod orders;
 mod outages;
 mod permits;

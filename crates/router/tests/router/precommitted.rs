@@ -12,8 +12,8 @@ use waybill_storage::{Batch, Mutation, Scan, Store, Table};
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose};
-use crate::epochs;
 use crate::losses::accept_loss_of;
+use crate::{epochs, one_round};
 
 #[test]
 fn switching_off_any_rule_for_losses_is_caught() {
@@ -23,6 +23,7 @@ fn switching_off_any_rule_for_losses_is_caught() {
             Rule::AbortNotPrecommitted => a_refusal_that_was_reported_outlives_its_group,
             Rule::KeepPrecommittedTime => a_read_that_a_lost_group_has_answered_misses_all_of_a_later_commit,
             Rule::DoubtSuccessor => a_successors_refusal_is_not_reported_for_a_commit,
+            Rule::AbortDroppedByDonor => one_round::one_that_its_lost_group_had_dropped_before_a_move_commits_nowhere,
             Rule::EpochRaisesClocks => epochs::a_named_time_sees_no_half_of_a_successors_transaction,
             Rule::BoundNamedTimes => epochs::nor_does_one_that_is_far_above_the_catalogs_clock,
             Rule::EndOldSnapshots => epochs::nor_does_a_transaction_that_a_lost_group_has_answered,
@@ -184,7 +185,11 @@ pub(crate) fn put_in_format_29(
 }
 
 /// These groups have prepared it, and no router has settled it.
-fn with_prepares_of_format_29(prepared: &[GroupId], needs_precommitting: bool, precommitted: &[GroupId]) -> Cluster {
+pub(crate) fn with_prepares_of_format_29(
+    prepared: &[GroupId],
+    needs_precommitting: bool,
+    precommitted: &[GroupId],
+) -> Cluster {
     let mut cluster = with_open_transaction();
     (!prepared.contains(&G2)).then(|| {
         cluster.deliver_again(G2, Request::Commit(CommitRequest::Poll(request::Poll { id: id(1), attempt: None })))

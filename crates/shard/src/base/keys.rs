@@ -14,7 +14,7 @@
 //!            d, time, document                        a deletion whose versions await removal
 //!            e, collection                            when it was dropped, while its documents await removal
 //!            f                                        the groups that have been lost, and the transactions that name them
-//!            f, 0, group, incarnation                    left by format 29, and never read
+//!            f, 0, group, incarnation                 the attempts of format 29 that it held as a donor; see `one_round`
 //!            f, 1                                     when the latest epoch began
 //!            g                                        the cluster that has enrolled the group
 //!            g, 0                                     its count of restores; see `restores`
@@ -49,7 +49,9 @@ use bson::RawBsonRef;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, de};
 use waybill_document::{Error, encode_id};
-use waybill_protocol::{ClaimReplica, CollectionId, IndexId, MoveId, Recipient, SessionId, Timestamp};
+use waybill_protocol::{
+    ClaimReplica, CollectionId, GroupId, GroupIncarnation, IndexId, MoveId, Recipient, SessionId, Timestamp,
+};
 
 pub(crate) const SURVIVORS: &[u8] = b"a";
 pub(crate) const LOSSES: &[u8] = b"f";
@@ -63,6 +65,7 @@ pub(crate) const MARKS: &[u8] = b"m";
 pub(crate) const DROPPED: [&[u8]; 2] = [b"b", b"c"];
 pub(crate) const COLLECTIONS: [&[u8]; 2] = [b"c", b"d"];
 pub(crate) const LINGERING: [&[u8]; 2] = [b"e", b"f"];
+pub(crate) const HELD_ATTEMPTS: [&[u8]; 2] = [b"f\0", EPOCH];
 pub(crate) const FEEDS: [&[u8]; 2] = [b"N\0", b"N\x01"];
 pub(crate) const CHANGED_SESSIONS: [&[u8]; 2] = [b"N\x01", b"N\x02"];
 pub(crate) const OUTBOUND: [&[u8]; 2] = [b"n", b"o"];
@@ -256,6 +259,10 @@ pub(crate) fn outbound(collection: CollectionId, id: MoveId) -> Vec<u8> {
 
 pub(crate) fn feed(Recipient { group, group_incarnation }: Recipient) -> Vec<u8> {
     [FEEDS[0], &group.0.to_be_bytes(), &group_incarnation.0.to_be_bytes()].concat()
+}
+
+pub(crate) fn held_attempts(group: GroupId, group_incarnation: GroupIncarnation) -> Vec<u8> {
+    [HELD_ATTEMPTS[0], &group.0.to_be_bytes(), &group_incarnation.0.to_be_bytes()].concat()
 }
 
 pub(crate) fn changed_session(row: u64) -> Vec<u8> {

@@ -10,7 +10,7 @@ use crate::ledger::Ledger;
 use crate::log::Log;
 use crate::log::safety::Safety;
 use crate::migration::Migrations;
-use crate::txn::{Transactions, Waiters};
+use crate::txn::{Transactions, Waiters, one_round};
 
 pub(super) fn serve_cluster(
     env: &Env,
@@ -38,6 +38,13 @@ pub(super) fn serve_cluster(
         }
         ClusterRequest::WriteOff(request::WriteOff { lost, group_incarnation }) => {
             (Reply::ParticipantLists(txns.write_off(env, log, waiters, *lost, *group_incarnation)), Safety::Logged)
+        }
+        ClusterRequest::FetchOneRound(_) => {
+            (Reply::OneRoundRecords(txns.one_round_records(env, log, store)?.into()), Safety::Fresh)
+        }
+        ClusterRequest::KeepHeldAttempts(request::KeepHeldAttempts(lists)) => {
+            lists.iter().try_for_each(|held| one_round::keep_held_attempts(log, store, held))?;
+            (Reply::Done, Safety::Logged)
         }
         ClusterRequest::Enrol(request::Enrol(cluster)) => {
             migrations.enrol(log, *cluster)?;

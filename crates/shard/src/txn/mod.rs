@@ -17,6 +17,7 @@ pub(crate) mod inherit;
 mod leases;
 pub(crate) mod locks;
 mod losses;
+pub(crate) mod one_round;
 pub(crate) mod open;
 mod overlap;
 mod pinned_keys;

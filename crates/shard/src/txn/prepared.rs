@@ -434,7 +434,7 @@ impl Transactions {
             increments: shares.iter().map(increment).collect(),
             pins: pins.collect(),
             receipt: prepared.receipt.clone(),
-            unused: Vec::new(),
+            first_writes: Vec::new(),
         };
         let record = Record {
             participant_list: (&prepared.participant_list).into(),

@@ -1,7 +1,7 @@
 //! How a prepared transaction, and then its outcome, is stored.
 
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{Attempt, GroupId, ParticipantList, Receipt, Term, Timestamp, TransactionId};
+use waybill_protocol::{Attempt, FirstWrite, GroupId, ParticipantList, Receipt, Timestamp, TransactionId};
 use waybill_storage::{Rows, Scan, Store, StoreError, Table};
 
 use crate::base::halt::decode_row;
@@ -57,7 +57,7 @@ pub(crate) struct PrepareRecord {
     pub(crate) pins: Vec<DocumentKey>,
     pub(crate) receipt: Option<Receipt>,
     /// Only format 29 filled this.
-    pub(crate) unused: Vec<(GroupId, Term, Timestamp)>,
+    pub(crate) first_writes: Vec<FirstWrite>,
 }
 
 /// How far a commit that takes several slices has got.

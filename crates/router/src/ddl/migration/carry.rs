@@ -88,6 +88,7 @@ impl Ddl {
         if self.load_groups().await?.iter().any(|group| group.joining && current.involves(group.id)) {
             return Err(Cause::new(Code::ShardNotFound, "one of the move's groups has been formed again"));
         }
+        self.pass_on_held_attempts(donor, recipient).await?;
         let carrier = Carrier {
             worker: self,
             namespace: &entry.namespace,
