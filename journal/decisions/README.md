@@ -84,6 +84,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Logins, signed times, and whose a session is](logins.md) | 2027-01-04 | current |
 | [One budget for all work on a client's input](work-budget.md) | 2027-01-04 | current |
 | [TLS, and what it costs](tls.md) | 2027-01-04 | current |
+| [Custom roles lie among the users, and are granted by id](custom-roles.md) | 2027-01-08 | current |
 
 ## Sharding
 

@@ -4,6 +4,7 @@
 //! Each change to a collection is a function from one entry to the next, which a router stores by compare-and-set on
 //! `CollectionEntry::revision`.
 
+mod access;
 mod balance;
 mod claim_replicas;
 mod collection;
@@ -21,12 +22,13 @@ mod namespace;
 mod options;
 mod packing;
 mod rename;
-mod role;
 mod route;
 mod system;
-mod user;
 mod view;
 
+pub use access::{
+    ADMIN_DATABASE, Action, CustomRole, OPERATOR, Principals, Privileges, Resource, Role, RoleName, User, UserName,
+};
 pub use balance::{Cut, Run, Shift};
 pub use claim_replicas::ClaimPlacement;
 pub use collection::{CollectionEntry, ComingKey, Relocation, Stage};
@@ -41,10 +43,8 @@ pub use moves::{Move, Moves, Turn};
 pub use namespace::{LOCAL_DATABASE, check_namespace, check_unreserved, database_of, next_spelling};
 pub use options::Modification;
 pub use rename::{Arrival, Departure, Replaced};
-pub use role::{ADMIN_DATABASE, Action, Role};
 pub use route::{Constraints, GlobalRoute, Groups, Route};
 pub use system::SystemCollection;
-pub use user::{OPERATOR, User, UserName};
 pub use view::{View, ViewHolders};
 
 /// Where a restore loads its collections. A cluster that has this database has an unfinished restore.

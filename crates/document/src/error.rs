@@ -136,6 +136,7 @@ named_codes! {
     /// The cursor was closed, was idle for ten minutes, or is another router's.
     CursorNotFound = 43,
     NamespaceExists = 48,
+    InvalidRoleModification = 49,
     /// `maxTimeMS` has passed, over all of a cursor's batches. A write may yet take effect.
     MaxTimeMSExpired = 50,
     DollarPrefixedFieldName = 52,

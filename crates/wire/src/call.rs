@@ -116,7 +116,7 @@ impl<'a> Call<'a> {
 
     /// Takes `bypassDocumentValidation`, which is for those who could as well remove the validator.
     pub(crate) fn bypasses_validation(&mut self) -> Result<bool> {
-        self.bypasses_validation_in(self.database)
+        self.bypasses_validation_in(None)
     }
 
     /// Takes `bypassEmptyTsReplacement`, which restoring tools send.
@@ -124,23 +124,22 @@ impl<'a> Call<'a> {
         Ok(!self.arguments.loose_flag("bypassEmptyTsReplacement")?)
     }
 
-    /// As `bypasses_validation`, for a command that writes to another database than its own.
-    pub(crate) fn bypasses_validation_in(&mut self, database: &str) -> Result<bool> {
+    /// As `bypasses_validation`, for a command that writes to another collection than its subject.
+    pub(crate) fn bypasses_validation_in(&mut self, namespace: Option<&str>) -> Result<bool> {
         let bypasses = self.arguments.loose_flag("bypassDocumentValidation")?;
-        self.grant_bypass(bypasses, database)
+        self.grant_bypass(bypasses, namespace)
     }
 
     /// Takes `allowTwins`, which needs the same right: it bypasses the check that an `_id` is unique in its group.
     pub(crate) fn allows_twins(&mut self) -> Result<bool> {
         let allows = self.arguments.flag("allowTwins")?;
-        self.grant_bypass(allows, self.database)
+        self.grant_bypass(allows, None)
     }
 
-    fn grant_bypass(&self, bypasses: bool, database: &str) -> Result<bool> {
-        // `bulkWrite` runs on admin, and may write to any database.
-        let is_allowed = |user: &Rights| match self.name {
-            "bulkWrite" => user.may_on_any_database(Action::Administer),
-            _ => user.may(Action::Administer, database),
+    pub(crate) fn grant_bypass(&self, bypasses: bool, namespace: Option<&str>) -> Result<bool> {
+        let is_allowed = |user: &Rights| match namespace {
+            Some(namespace) => user.may_on(Action::BypassValidation, namespace),
+            None => user.may_use(Action::BypassValidation, self.database, self.subject.get().as_str().unwrap_or("")),
         };
         if bypasses {
             self.require(|user| is_allowed(user) || user.may_on_cluster(Action::Restore))?;

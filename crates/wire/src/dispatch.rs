@@ -254,7 +254,7 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
                 operation.hold_to_quota();
             }
             if let Some(permit) = call.options.permit() {
-                call.require(|user| user.may(Action::Define, &permit.database))?;
+                call.require(|user| user.may(Action::CreateCollection, &permit.database))?;
                 operation.require_permit(permit);
             }
             handler(call, &mut operation).await?;

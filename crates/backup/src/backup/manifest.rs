@@ -29,6 +29,9 @@ pub(super) struct Manifest {
     pub(super) collections: Vec<Collection>,
     /// As `usersInfo` shows them, with their credentials.
     pub(super) users: Vec<Extended>,
+    /// The custom ones, each after those that it inherits from.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) roles: Vec<Extended>,
     pub(super) outcomes: Option<DataFile>,
     pub(super) balancer: Option<Balancer>,
 }
@@ -82,16 +85,18 @@ impl Manifest {
         time: Timestamp,
         wall_clock: bson::DateTime,
         collections: Vec<Collection>,
-        users: Vec<RawDocumentBuf>,
+        users_and_roles: Vec<RawDocumentBuf>,
         outcomes: DataFile,
         balancer: Balancer,
     ) -> Self {
+        let (users, roles) = users_and_roles.into_iter().partition(|it| it.get_str("user").is_ok());
         Self {
             format: FORMAT,
             time: (time.time, time.increment),
             wall_clock: Some(wall_clock.timestamp_millis() / 1000),
             collections,
             users: extend(users),
+            roles: extend(roles),
             outcomes: Some(outcomes),
             balancer: Some(balancer),
         }
@@ -138,7 +143,7 @@ impl Manifest {
             ensure!(is_there, "the backup has no {choice}; name a collection as DATABASE.COLLECTION");
         }
         self.collections.retain(|it| choices.iter().any(|choice| is_chosen(it, choice)));
-        (self.users, self.balancer) = (Vec::new(), None);
+        (self.users, self.roles, self.balancer) = (Vec::new(), Vec::new(), None);
         Ok(())
     }
 

@@ -9,7 +9,7 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, ensure};
 use bson::{RawDocument, RawDocumentBuf};
 use parking_lot::Mutex;
-use waybill_catalog::{Layout, SystemCollection, User, View, check_namespace};
+use waybill_catalog::{CustomRole, Layout, Role, SystemCollection, User, View, check_namespace};
 use waybill_document::{
     Digest, EntryBytes, Error, IndexSpec, KeyPattern, Origin, Resources, UpdateContext, Validator, check_stored_as,
     encode_id, field, show,
@@ -76,9 +76,15 @@ pub(super) fn rehearse(
         })
     };
     manifest.outcomes.iter().try_for_each(|file| read_file(directory, sums, file, |_| Ok(())))?;
+    let roles = plain(&manifest.roles).iter().map(|it| CustomRole::from_document(it)).collect::<Result<Vec<_>, _>>();
+    let roles = roles.map_err(plainly).context("a role cannot be restored")?;
+    for role in &roles {
+        let checked = role.check().map_err(plainly).and_then(|()| check_granted(&role.roles, &roles));
+        checked.with_context(|| format!("the role {} cannot be restored", role.name))?;
+    }
     for user in plain(&manifest.users) {
         let [name, database] = ["user", "db"].map(|field| user.get_str(field).unwrap_or_default());
-        check_user(&user).with_context(|| format!("the user {name}@{database} cannot be restored"))?;
+        check_user(&user, &roles).with_context(|| format!("the user {name}@{database} cannot be restored"))?;
     }
     progress.show_during("Verifying", || {
         manifest.collections.iter().try_for_each(|collection| {
@@ -90,9 +96,21 @@ pub(super) fn rehearse(
     Ok(digests.into_inner())
 }
 
-fn check_user(description: &RawDocument) -> Result<()> {
+fn check_granted(granted: &[Role], defined: &[CustomRole]) -> Result<()> {
+    for role in granted.iter().filter(|role| !role.is_built_in()) {
+        ensure!(
+            defined.iter().any(|it| it.name == role.name),
+            "its roles include {}, which the backup lacks",
+            role.name
+        );
+    }
+    Ok(())
+}
+
+fn check_user(description: &RawDocument, roles: &[CustomRole]) -> Result<()> {
     let user = User::from_description(description).map_err(plainly)?;
     user.name.check().map_err(plainly)?;
+    check_granted(&user.roles, roles)?;
     ensure!(user.roles.len() <= User::ROLES_MAX, "it has too many roles");
     ensure!(user.custom_data.unwrap_or_default().len() <= User::CUSTOM_DATA_BYTES_MAX, "its customData is too long");
     Ok(())

@@ -24,7 +24,7 @@ use super::misfits::set_misfits_aside;
 use super::omissions::Omissions;
 use super::outcomes::{mark_erased_outcomes, restore_outcomes};
 use super::rehearsal::rehearse;
-use super::users::{replace_user, restore_users};
+use super::users::{replace_role, replace_user, restore_roles, restore_users};
 use super::verify::read_file;
 use crate::client::{ADMIN, Batch, Client, InsertMode, Target};
 use crate::definition::{Definition, STAGING, list_names};
@@ -52,7 +52,7 @@ pub struct RestoreArgs {
     /// Replace collections that the cluster has already. All that was written to them since the backup is erased
     #[arg(long)]
     drop: bool,
-    /// Give users that the cluster has already the passwords and roles that they have in the backup
+    /// Give users that the cluster has already the passwords and roles that they have in the backup, and roles their privileges
     #[arg(long)]
     replace_users: bool,
     /// Restore this DATABASE.COLLECTION without its validator, such as one that only an earlier release accepted
@@ -295,6 +295,7 @@ impl<'a> Restore<'a> {
         if let Some(Balancer { stopped, range_mib }) = self.manifest.balancer {
             self.client.change(ADMIN, &rawdoc! {"restoreBalancer": 1, "stopped": stopped, "chunkSize": range_mib})?;
         }
+        let own_roles = restore_roles(&mut self.client, &plain(&self.manifest.roles), self.args.replace_users)?;
         let own_account = restore_users(&mut self.client, plain(&self.manifest.users), self.args.replace_users)?;
 
         let holdings = self.holdings()?;
@@ -306,6 +307,7 @@ impl<'a> Restore<'a> {
         ensure!(leftovers.contains(&marker.name), "another restore has begun");
         leftovers.sort_by_key(|name| *name == marker.name);
         leftovers.into_iter().try_for_each(|name| in_staging(name).drop(&mut self.client))?;
+        own_roles.iter().try_for_each(|role| replace_role(&mut self.client, role))?;
         own_account.map_or(Ok(()), |user| replace_user(&mut self.client, &user))
     }
 

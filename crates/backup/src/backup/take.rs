@@ -51,7 +51,7 @@ struct Snapshot {
     time: Timestamp,
     wall_clock: bson::DateTime,
     collections: Vec<Listed>,
-    users: Vec<RawDocumentBuf>,
+    users_and_roles: Vec<RawDocumentBuf>,
     balancer: Balancer,
 }
 
@@ -123,8 +123,14 @@ impl BackupArgs {
         sums.0.insert(OUTCOMES.to_owned(), sum);
         File::open(self.out.join(DATA))?.sync_all()?;
 
-        let manifest =
-            Manifest::new(snapshot.time, snapshot.wall_clock, collections, snapshot.users, outcomes, snapshot.balancer);
+        let manifest = Manifest::new(
+            snapshot.time,
+            snapshot.wall_clock,
+            collections,
+            snapshot.users_and_roles,
+            outcomes,
+            snapshot.balancer,
+        );
         sums.0.insert(MANIFEST.to_owned(), manifest.write(&self.out)?);
         let read_back = Manifest::read(&self.out, &sums)?;
         ensure!(read_back == manifest, "{MANIFEST} does not read back as it was written");
@@ -227,7 +233,8 @@ impl Snapshot {
         // A cursor does not outlive its router.
         let entries =
             (1..ATTEMPTS).fold(client.all(ADMIN, &command), |it, _| it.or_else(|_| client.all(ADMIN, &command)));
-        let (users, others): (Vec<_>, _) = entries?.into_iter().partition(|entry| entry.get_str("user").is_ok());
+        let (others, users_and_roles): (Vec<_>, _) =
+            entries?.into_iter().partition(|entry| entry.get_str("ns").is_ok());
         let mut collections = others.iter().map(Listed::read).collect::<Result<Vec<_>>>()?;
         collections.sort_by_cached_key(|listed| listed.definition.namespace());
         let is_restoring = collections.iter().any(|listed| listed.definition.database == STAGING);
@@ -238,7 +245,7 @@ impl Snapshot {
             stopped: setting("balancer")?.get_bool("stopped")?,
             range_mib: setting("chunksize")?.get_i32("value")?,
         };
-        Ok(Self { time, wall_clock, collections, users, balancer })
+        Ok(Self { time, wall_clock, collections, users_and_roles, balancer })
     }
 }
 

@@ -1,13 +1,56 @@
-//! Restoring users.
+//! Restoring users and roles.
 
 use anyhow::{Context, Result, ensure};
 use bson::raw::CStr;
-use bson::{RawDocument, RawDocumentBuf, cstr, rawdoc};
-use waybill_catalog::User;
+use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, cstr, rawdoc};
+use waybill_catalog::{CustomRole, Role, User};
 
 use crate::client::{ADMIN, Client, code_of, documents};
 
+const ROLE_EXISTS: i32 = 51002;
 const USER_EXISTS: i32 = 51003;
+
+/// Makes those that the cluster lacks. Returns those that are still to be replaced, which may end our rights.
+pub(super) fn restore_roles(client: &mut Client, roles: &[RawDocumentBuf], replaces: bool) -> Result<Vec<CustomRole>> {
+    let roles = roles.iter().map(|role| CustomRole::from_document(role)).collect::<Result<Vec<_>, _>>()?;
+    let (mut unfinished, mut own, held) = (Vec::new(), Vec::new(), own_roles(client)?);
+    for (place, role) in roles.iter().enumerate() {
+        // Only in a cycle does a role inherit from one that comes later.
+        let mut first = role.clone();
+        first.roles.retain(|inherited| roles[place..].iter().all(|later| later.name != inherited.name));
+        match send_role(client, cstr!("createRole"), &first) {
+            Err(error) if code_of(&error) != Some(ROLE_EXISTS) => return Err(error),
+            Err(_) if !replaces => eprintln!("The cluster already has the role {}, which is kept.", role.name),
+            Err(_) if held.contains(&role.as_role().to_document()) => own.push(role.clone()),
+            Ok(()) if first == *role => {}
+            _ => unfinished.push(role),
+        }
+    }
+    unfinished.into_iter().try_for_each(|role| replace_role(client, role)).map(|()| own)
+}
+
+pub(super) fn replace_role(client: &mut Client, role: &CustomRole) -> Result<()> {
+    send_role(client, cstr!("updateRole"), role)
+}
+
+fn own_roles(client: &mut Client) -> Result<Vec<RawDocumentBuf>> {
+    let status = client.run(ADMIN, &rawdoc! {"connectionStatus": 1})?;
+    Ok(documents(status.get_document("authInfo")?, "authenticatedUserRoles")?
+        .into_iter()
+        .map(ToOwned::to_owned)
+        .collect())
+}
+
+fn send_role(client: &mut Client, verb: &CStr, role: &CustomRole) -> Result<()> {
+    let mut command = RawDocumentBuf::new();
+    command.append(verb, role.name.role.as_str());
+    command.append(cstr!("privileges"), role.privileges.to_array());
+    command.append(cstr!("roles"), RawArrayBuf::from_iter(role.roles.iter().map(Role::to_document)));
+    if verb.as_str() == "updateRole" {
+        command.append(cstr!("checkCycles"), false);
+    }
+    client.change(&role.name.database, &command).with_context(|| format!("cannot restore the role {}", role.name))
+}
 
 /// Returns our own user, if that is to be replaced. It must come last, since it may end our rights.
 pub(super) fn restore_users(

@@ -117,8 +117,11 @@ impl Access {
         // Even if it knows nobody, since other routers go by whether this one could read.
         for known in known.chunks(REFRESHED_AT_ONCE).chain(known.is_empty().then_some(&[][..])) {
             let keys: RawArrayBuf = known.iter().map(|account| account.name.key()).collect();
+            let databases_of =
+                |user: &User| Vec::from_iter(user.custom_roles.iter().map(|it| it.name.database.clone()));
+            let databases = known.iter().filter_map(|account| account.with_user(databases_of)).flatten().collect();
             let read = accounts.reads.increment();
-            let found = self.read_users(rawdoc! { "_id": { "$in": keys } }).await?;
+            let found = self.read_principals(Some(rawdoc! { "_id": { "$in": keys } }), databases).await?.users();
             let mut found: FxHashMap<_, _> = found.into_iter().map(|user| (user.name.clone(), user)).collect();
             known.iter().for_each(|account| self.update_account(account, read, found.remove(&account.name)));
         }
@@ -130,16 +133,17 @@ impl Access {
         let mut current = lock(&account.user);
         let Some(old) = current.1.as_ref().filter(|_| current.0 < read) else { return };
         let new = found.filter(|new| new.id == old.id);
-        let has_lost_a_role = new
-            .as_ref()
-            .is_none_or(|new| old.roles != new.roles && old.roles.iter().any(|role| !new.roles.contains(role)));
+        let may_have_lost_a_right = new.as_ref().is_none_or(|new| {
+            old.custom_roles != new.custom_roles
+                || old.roles != new.roles && old.roles.iter().any(|role| !new.roles.contains(role))
+        });
         if new.is_none() {
             lock(&self.process().accounts.known).remove(&account.name);
         }
         *current = (read, new);
         drop(current);
-        // Only what needed that role: the owner of any database can grant one to anybody, and take it back.
-        if has_lost_a_role {
+        // Only what needed that right: the owner of any database can grant a role to anybody, and take it back.
+        if may_have_lost_a_right {
             let is_ended = |session, grounds: &Grounds| account.owner.owns(session) && !grounds.hold_for(account);
             self.end_work_where(LOST_A_RIGHT, is_ended);
         }

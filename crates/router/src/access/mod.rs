@@ -6,6 +6,7 @@
 mod accounts;
 mod grounds;
 mod owner;
+mod roles;
 mod room;
 mod stale;
 mod users;

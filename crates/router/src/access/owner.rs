@@ -78,7 +78,10 @@ impl Access {
         };
         if self.backup_speaks_for(inquiry).await? {
             return Ok(Some(used));
-        } else if !asker.settles || self.read_catalog_page(SystemCollection::Users, rawdoc! {}, 2).await?.len() > 1 {
+        } else if !asker.settles
+            || self.read_catalog_page(SystemCollection::Users, rawdoc! { "role": { "$exists": false } }, 2).await?.len()
+                > 1
+        {
             return Ok(None);
         }
         // The only user may be about to make another, and hand it the session.

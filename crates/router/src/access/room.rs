@@ -1,4 +1,4 @@
-//! How much the users of one database may take.
+//! How much the users and roles of one database may take.
 //!
 //! Routers hold every user that they have met, and read them all four times a second. Any database's owner can make
 //! users, so without a limit one could fill every router, and put off the revoking of anybody's roles.
@@ -6,7 +6,7 @@
 //! A router lets one change into a database at a time, so changes that race pass the limit by a user for each router at most.
 
 use bson::rawdoc;
-use waybill_catalog::{SystemCollection, UserName};
+use waybill_catalog::{RoleName, SystemCollection, database_of};
 use waybill_document::{Code, trusted};
 use waybill_protocol::Document;
 
@@ -17,25 +17,32 @@ use crate::runtime::DatabaseTurn;
 
 /// As they are stored: about 8,000 ordinary users.
 const DATABASE_BYTES_MAX: usize = 4 << 20;
+/// The least that a role counts for. Following each user's roles takes time by their number.
+const ROLE_BYTES_MIN: usize = 16 << 10;
+
+fn weight(key: &str, bytes: usize) -> usize {
+    if RoleName::is_key(key) { bytes.max(ROLE_BYTES_MIN) } else { bytes }
+}
 
 impl Operation {
-    /// Fails unless the user's database has room for `bytes` besides its other users. Keep the turn until the user is stored.
-    pub async fn reserve_user_room(&mut self, name: &UserName, bytes: usize) -> Result<DatabaseTurn> {
-        perform!(self, Access::of(&self.worker).reserve_user_room(name, bytes))
+    /// Fails unless the database has room for `bytes` under this user's or role's key. Keep the turn until that is stored.
+    pub async fn reserve_user_room(&mut self, key: String, bytes: usize) -> Result<DatabaseTurn> {
+        perform!(self, Access::of(&self.worker).reserve_user_room(key, bytes))
     }
 }
 
 impl Access {
-    async fn reserve_user_room(&self, name: &UserName, mut bytes: usize) -> Result<DatabaseTurn, Cause> {
-        let (database, key) = (&name.database, name.key());
+    async fn reserve_user_room(&self, key: String, bytes: usize) -> Result<DatabaseTurn, Cause> {
+        let (database, mut bytes) = (database_of(&key), weight(&key, bytes));
         let turn = self.process().accounts.growing.turn(self, database).await;
         let count = async |user: Document| {
-            bytes += if trusted(&user).get_str("_id")? == key { 0 } else { user.len() };
+            let other = trusted(&user).get_str("_id")?;
+            bytes += if other == key { 0 } else { weight(other, user.len()) };
             if bytes <= DATABASE_BYTES_MAX {
                 return Ok(());
             }
             let message = format!(
-                "the users of {database} may take {DATABASE_BYTES_MAX} bytes in all; only userAdminAnyDatabase may add more"
+                "the users and roles of {database} may take {DATABASE_BYTES_MAX} bytes in all; only userAdminAnyDatabase may add more"
             );
             Err(Cause::new(Code::BadValue, message))
         };

@@ -1,10 +1,12 @@
 //! Reading and changing the catalog's users.
 //!
-//! Invariant: a write that arrives late makes no user. An insert could, after a drop, so all that is ever inserted is a
+//! Invariant: a write that arrives late makes no user, and no role. An insert could, after a drop, so all that is ever inserted is a
 //! *vacancy*, which is no user and has a random id. A new user replaces one by compare-and-set.
 
+use std::collections::BTreeSet;
+
 use bson::{RawDocumentBuf, cstr, rawdoc};
-use waybill_catalog::{SystemCollection, User, UserName};
+use waybill_catalog::{RoleName, SystemCollection, User, UserName};
 use waybill_document::{Code, WorkMeter, trusted};
 use waybill_scram::Verifier;
 
@@ -13,7 +15,7 @@ use super::accounts::REFRESH_EVERY;
 use crate::error::{Cause, Result};
 use crate::operation::{Operation, perform};
 
-const USERS: SystemCollection = SystemCollection::Users;
+pub(super) const USERS: SystemCollection = SystemCollection::Users;
 const USER_EXISTS: Code = Code(51003);
 /// Of one password.
 const HASHING_WORK: usize = 4 << 20;
@@ -59,11 +61,15 @@ impl Operation {
 
     /// Returns how many of them existed.
     pub async fn drop_users(&mut self, names: &[UserName]) -> Result<u64> {
+        self.drop_principals(names.iter().map(UserName::key).filter(|key| !RoleName::is_key(key)).collect()).await
+    }
+
+    pub(super) async fn drop_principals(&mut self, keys: Vec<String>) -> Result<u64> {
         self.read_only = false;
         perform!(self, async {
             let mut dropped = 0;
-            for name in names {
-                let filter = without_vacancies(rawdoc! { "_id": name.key() });
+            for key in keys {
+                let filter = without_vacancies(rawdoc! { "_id": key });
                 dropped += u64::from(self.worker.delete_from_catalog(USERS, filter).await?);
             }
             if dropped > 0 {
@@ -78,7 +84,7 @@ impl Access {
     /// With no roles, and not yet stored.
     pub fn new_user(&self, name: UserName, verifier: Verifier) -> User {
         let id = *self.secret_bytes().first_chunk().expect("a key has 32 bytes");
-        User { name, id, revision: 1, verifier, roles: Vec::new(), custom_data: None }
+        User { name, id, revision: 1, verifier, roles: Vec::new(), custom_roles: Vec::new(), custom_data: None }
     }
 
     pub fn new_verifier(&self, password: &str) -> Result<Verifier, Cause> {
@@ -92,21 +98,25 @@ impl Access {
     }
 
     pub(crate) async fn read_users(&self, filter: RawDocumentBuf) -> Result<Vec<User>, Cause> {
-        let found = self.read_catalog(USERS, without_vacancies(filter)).await?;
-        found.iter().map(|found| User::from_document(trusted(found))).collect()
+        Ok(self.read_principals(Some(filter), BTreeSet::new()).await?.users())
     }
 
     pub(super) async fn insert_user(&self, user: &User) -> Result<bool, Cause> {
+        self.insert_principal(user.name.key(), user.to_document()).await
+    }
+
+    /// Whether the key was free.
+    pub(super) async fn insert_principal(&self, key: String, document: RawDocumentBuf) -> Result<bool, Cause> {
         loop {
-            match self.read_catalog(USERS, rawdoc! { "_id": user.name.key() }).await?.pop() {
+            match self.read_catalog(USERS, rawdoc! { "_id": key.as_str() }).await?.pop() {
                 Some(found) if trusted(&found).get_i64("vacancy").is_err() => return Ok(false),
                 Some(vacancy) => {
-                    if self.replace_in_catalog(USERS, trusted(&vacancy).to_owned(), user.to_document()).await? {
+                    if self.replace_in_catalog(USERS, trusted(&vacancy).to_owned(), document.clone()).await? {
                         return Ok(true);
                     }
                 }
                 None => {
-                    let vacancy = rawdoc! { "_id": user.name.key(), "vacancy": self.random() as i64 };
+                    let vacancy = rawdoc! { "_id": key.as_str(), "vacancy": self.random() as i64 };
                     self.insert_in_catalog(USERS, vacancy).await?;
                 }
             }
@@ -114,7 +124,7 @@ impl Access {
     }
 
     /// Holds a change's reply until this router has it, and every router that is well has had time to fetch it.
-    async fn let_routers_learn(&self) -> Result<(), Cause> {
+    pub(super) async fn let_routers_learn(&self) -> Result<(), Cause> {
         self.refresh_accounts().await?;
         self.sleep(3 * REFRESH_EVERY).await;
         Ok(())

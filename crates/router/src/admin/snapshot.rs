@@ -12,7 +12,7 @@ use std::time::Duration;
 use bson::{RawDocumentBuf, rawdoc};
 use bytes::Bytes;
 use futures::future::try_join_all;
-use waybill_catalog::{CollectionEntry, GroupEntry, Route, Stage, SystemCollection, User, View};
+use waybill_catalog::{CollectionEntry, GroupEntry, Principals, Route, Stage, SystemCollection, View};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Document, Read, ReadTime, Timestamp};
 
@@ -37,7 +37,7 @@ pub struct SnapshotListing {
     pub collections: Vec<CollectionInfo>,
     /// Those that are large have no definition here.
     pub views: Vec<(String, Option<View>)>,
-    pub users: Vec<User>,
+    pub principals: Principals,
 }
 
 /// Some of one group's documents.
@@ -82,9 +82,8 @@ impl Operation {
                 }
             }
             let users = without_vacancies(rawdoc! {});
-            for user in self.worker.read_catalog_at(SystemCollection::Users, users, time).await? {
-                listing.users.push(User::from_document(trusted(&user))?);
-            }
+            let principals = self.worker.read_catalog_at(SystemCollection::Users, users, time).await?;
+            listing.principals = Principals::from_documents(&principals)?;
             Ok(listing)
         })
     }

@@ -4,20 +4,19 @@ use waybill_catalog::{Action, User};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Right {
-    OnDatabase(Action, String),
-    OnAnyDatabase(Action),
+    /// On a database and a collection. An empty name stands for all.
+    OnData(Action, String, String),
     OnCluster(Action),
 }
 
-/// Each comes from one of a user's roles, which bounds their number.
+/// Each comes from one of a user's roles or privileges, which bounds their number.
 #[derive(Clone, Debug, Default)]
 pub struct Grounds(Vec<Right>);
 
 impl Right {
     pub fn is_held_by(&self, user: &User) -> bool {
         match self {
-            Self::OnDatabase(action, database) => user.may(*action, database),
-            Self::OnAnyDatabase(action) => user.may_on_any_database(*action),
+            Self::OnData(action, database, collection) => user.may(*action, database, collection),
             Self::OnCluster(action) => user.may_on_cluster(*action),
         }
     }

@@ -3,6 +3,7 @@
 //! Invariant: with authentication on, no handler runs unless `privileges` has a row for its command and the
 //! connection's user, as it is now, has what that row asks for.
 
+mod disclosure;
 mod pipelines;
 mod privileges;
 mod ration;
@@ -12,16 +13,16 @@ mod throttle;
 use std::sync::Arc;
 
 use bson::{RawBsonRef, RawDocument};
-use waybill_catalog::{Action, Role, STAGING_DATABASE, User, UserName};
+use waybill_catalog::{Action, User, UserName};
 use waybill_document::{Code, Error, Result, trusted};
 use waybill_protocol::SessionId;
-use waybill_router::{Account, Operation, Owner, Tenant};
+use waybill_router::{Account, Operation, Owner, Tenant, WriteOp};
 use waybill_scram::Challenge;
 
 use crate::call::Call;
 use crate::commands::{Command, Kind};
 use crate::connection::Connection;
-use privileges::{Need, need_of};
+use privileges::{Need, narrow_action, need_of};
 pub(crate) use ration::Ration;
 pub(crate) use rights::Rights;
 pub use throttle::LoginAttempt;
@@ -62,12 +63,13 @@ impl Connection {
 
     /// Whether it could have sent an unacknowledged write that is allowed.
     pub(crate) fn may_change_anything(&self) -> bool {
-        let changes = |role: &Role| [Action::Write, Action::Define].iter().any(|it| role.allows(*it, &role.database));
-        !self.enforces_access() || self.ask_user(|user| user.roles.iter().any(changes))
+        use Action::*;
+        let changes = [Insert, Update, Remove, CreateCollection, DropCollection, CreateIndex, DropIndex];
+        !self.enforces_access() || self.ask_user(|user| changes.iter().any(|action| user.may_somewhere(*action)))
     }
 
     pub(crate) fn has_quota(&self) -> bool {
-        self.enforces_access() && !self.ask_user(|user| user.may_on_any_database(Action::Define))
+        self.enforces_access() && !self.ask_user(|user| user.may(Action::CreateCollection, "", ""))
     }
 
     pub(crate) fn has_no_role(&self) -> bool {
@@ -121,11 +123,22 @@ impl Call<'_> {
     }
 
     /// `command` is the name in the table, never an alias.
-    pub(crate) fn authorize(&self, command: &str, body: &RawDocument) -> Result<()> {
+    pub(crate) fn authorize(&self, command: &'static str, body: &RawDocument) -> Result<()> {
         match need_of(command) {
             Some(Need::Nothing) => Ok(()),
-            need => self.require(|user| need.is_some_and(|need| self.is_met(need, body, user))),
+            need => self.require(|user| need.is_some_and(|need| self.is_met(command, need, body, user))),
         }
+    }
+
+    /// Call it before any of the command's writes runs.
+    pub(crate) fn require_for_writes(&self, namespace: &str, writes: &[WriteOp]) -> Result<()> {
+        let needs = |action, write: &WriteOp| match write {
+            WriteOp::Insert(_) => action == Action::Insert,
+            WriteOp::Update { upsert, .. } => action == Action::Update || *upsert && action == Action::Insert,
+            WriteOp::Delete { .. } => action == Action::Remove,
+        };
+        let mut needed = Action::WRITES.into_iter().filter(|action| writes.iter().any(|write| needs(*action, write)));
+        self.require(|user| needed.all(|action| user.may_on(action, namespace)))
     }
 
     /// The user, if this command needs one whose roles the router has not confirmed for too long. The end of a
@@ -137,89 +150,51 @@ impl Call<'_> {
         (!is_exempt && !self.connection.is_unauthenticated_client()).then(|| stale.clone())
     }
 
-    /// Whether a filter of the user's may be tried on the database's documents. Whatever then differs, be it a count, a
-    /// size or an error, gives a document away a bit at a time. `restore` can grant itself any role.
-    pub(crate) fn may_probe_documents(&self) -> bool {
-        self.user_may(|user| user.may(Action::Read, self.database) || user.may_on_cluster(Action::Restore))
-    }
-
-    /// A command that builds an index or moves a range goes through documents that its user may have no right to read.
-    /// A duplicate key is the one error there that quotes them.
-    pub(crate) fn hide_values(&self, command: &str, error: &mut Error) {
-        let database = match need_of(command) {
-            _ if error.code != Code::DuplicateKey => return,
-            Some(Need::Database(_)) => self.database,
-            Some(Need::Namespace(_) | Need::Cluster(_) | Need::Rename) => {
-                self.subject.get().as_str().and_then(|namespace| namespace.split('.').next()).unwrap_or_default()
-            }
-            _ => return,
-        };
-        if !self.user_may(|user| user.may(Action::Read, database)) {
-            let place = error.message.split_once(" dup key: ").map_or("E11000 duplicate key error", |(place, _)| place);
-            *error =
-                Error::new(error.code, format!("{place}; only a user who may read the collection is shown the key"));
-        }
-    }
-
     /// Looks at the command as it came. A field that is repeated must pass each time, whichever the handler takes.
-    fn is_met(&self, need: Need, body: &RawDocument, user: &Rights) -> bool {
+    fn is_met(&self, command: &'static str, need: Need, body: &RawDocument, user: &Rights) -> bool {
         let subject = body.iter().flatten().next().map(|(_, value)| value);
-        let on_namespace = |action, name: Option<RawBsonRef>| {
-            let namespace = name.and_then(|name| name.as_str()).map(|name| name.split_once('.').unwrap_or((name, "")));
-            namespace.is_some_and(|(database, collection)| may_use(user, action, database, collection))
-        };
-        let on_subject =
-            |action| may_use(user, action, self.database, subject.and_then(|it| it.as_str()).unwrap_or(""));
+        let name = subject.and_then(|it| it.as_str());
+        let on_subject = |action| user.may_use(action, self.database, name.unwrap_or(""));
         match need {
             Need::Nothing | Need::Login => true,
-            Need::Database(actions) => actions.iter().all(|action| on_subject(*action)),
-            Need::Namespace(action) => on_namespace(action, subject),
-            Need::Cluster(action) => user.may_on_cluster(action),
+            Need::Database(action) => user.may(action, self.database),
+            Need::Collection(actions) => actions.iter().copied().any(on_subject),
+            Need::Modify => on_subject(Action::Read) && [Action::Update, Action::Remove].into_iter().any(on_subject),
+            Need::Namespace(action) => name.is_some_and(|namespace| user.may_on(action, namespace)),
+            Need::Cluster(action) => user.may_run(action, narrow_action(command)),
             Need::Cursor => values(body, "collection").filter_map(|name| name.as_str()).all(|collection| {
                 // The cursor is this user's, and it was closed if the user has since lost a right that it used.
+                let opening = [Action::Read, Action::ListIndexes, Action::CollStats, Action::IndexStats];
                 collection.starts_with("$cmd.")
-                    || user.may(Action::Read, self.database)
-                    || user.may(Action::List, self.database)
+                    || opening.iter().any(|it| user.user.may(*it, self.database, collection))
             }),
             Need::Pipeline => {
                 values(body, "pipeline").all(|stages| pipelines::allows(user, self.database, subject, stages))
             }
-            Need::Explained => subject.and_then(|it| it.as_document()).is_some_and(|command| {
-                let name = command.iter().flatten().next().and_then(|(name, _)| crate::commands::named(name.as_str()));
-                let need = name.and_then(|command| need_of(command.name));
-                need.is_some_and(|need| {
-                    matches!(need, Need::Database(_) | Need::Pipeline) && self.is_met(need, command, user)
+            Need::Explained => subject.and_then(|it| it.as_document()).is_some_and(|body| {
+                let command = body.iter().flatten().next().and_then(|(name, _)| crate::commands::named(name.as_str()));
+                command.and_then(|it| Some((it.name, need_of(it.name)?))).is_some_and(|(command, need)| {
+                    matches!(need, Need::Collection(_) | Need::Modify | Need::Pipeline)
+                        && self.is_met(command, need, body, user)
                 })
             }),
             Need::EachNamespace => {
+                let may_write = |namespace: &str| Action::WRITES.iter().any(|action| user.may_on(*action, namespace));
                 let is_writable =
-                    |entry: &RawDocument| values(entry, "ns").all(|name| on_namespace(Action::Write, Some(name)));
+                    |entry: &RawDocument| values(entry, "ns").all(|it| it.as_str().is_some_and(may_write));
                 let inside = values(body, "nsInfo").filter_map(|list| list.as_array()).flatten().flatten();
                 let mut beside = self.sequences.iter().filter(|it| it.name() == "nsInfo").flat_map(|it| it.documents());
-                user.roles.iter().any(|role| role.allows(Action::Write, &role.database))
+                Action::WRITES.iter().any(|action| user.may_somewhere(*action))
                     && inside.filter_map(|entry| entry.as_document()).all(is_writable)
                     && beside.all(|entry| is_writable(trusted(&entry)))
             }
             Need::Rename => {
-                let targets = || values(body, "to").map(Some);
-                let database = |name: Option<RawBsonRef<'_>>| Some(name?.as_str()?.split('.').next()?.to_owned());
-                // Across databases it would hand the documents to the target's readers.
-                let moves = targets().any(|target| database(target) != database(subject));
-                let is_restored =
-                    database(subject).is_some_and(|it| it == STAGING_DATABASE) && user.may_on_cluster(Action::Restore);
-                let may_read = is_restored || on_namespace(Action::Read, subject);
-                targets().chain([subject]).all(|name| on_namespace(Action::Define, name))
-                    && (!moves || may_read && targets().all(|it| on_namespace(Action::Write, it)))
+                let drops = values(body, "dropTarget").any(|it| it != RawBsonRef::Boolean(false));
+                let may_rename = |(from, to)| disclosure::may_rename(user, from, to, drops);
+                values(body, "to").all(|to| name.zip(to.as_str()).is_some_and(may_rename))
             }
         }
     }
-}
-
-/// MongoDB keeps users in a `system.` collection. Waybill does not, but such names stay closed to ordinary roles.
-fn may_use(user: &Rights, action: Action, database: &str, collection: &str) -> bool {
-    let is_reserved = collection.starts_with("system.") && !matches!(collection, "system.js" | "system.views");
-    let tool = if matches!(action, Action::Read | Action::List) { Action::Backup } else { Action::Restore };
-    user.may(action, database) && (!is_reserved || user.may_on_cluster(tool))
 }
 
 fn values<'a>(document: &'a RawDocument, name: &'a str) -> impl Iterator<Item = RawBsonRef<'a>> {

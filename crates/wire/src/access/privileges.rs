@@ -8,10 +8,15 @@ pub(crate) enum Need {
     Nothing,
     /// Any user. The command touches only what is that user's, or its handler asks for more with `Call::require`.
     Login,
-    /// All of these, on the command's database.
-    Database(&'static [Action]),
-    /// This, on the database of the `database.collection` that is the command's subject.
+    /// This, on the whole of the command's database.
+    Database(Action),
+    /// Any one of these, on the collection that is the command's subject.
+    Collection(&'static [Action]),
+    /// To read that collection, and to write it somehow.
+    Modify,
+    /// This, on the `database.collection` that is the command's subject.
     Namespace(Action),
+    /// This, or MongoDB's action for the one command.
     Cluster(Action),
     /// To go on reading a cursor.
     Cursor,
@@ -19,17 +24,20 @@ pub(crate) enum Need {
     Pipeline,
     /// Whatever the command inside would need.
     Explained,
-    /// To write to each namespace in `nsInfo`.
+    /// To write somehow to each namespace in `nsInfo`.
     EachNamespace,
-    /// To define collections under both names.
+    /// To rename within the database, or else to copy and to drop.
     Rename,
 }
 
 pub(crate) fn need_of(command: &str) -> Option<Need> {
     Some(match command {
-        "find" | "distinct" | "count" => Need::Database(&[Read]),
-        "insert" | "update" | "delete" => Need::Database(&[Write]),
-        "findAndModify" => Need::Database(&[Read, Write]),
+        "find" | "distinct" | "count" => Need::Collection(&[Read]),
+        // The handlers ask for what each statement needs: see `Call::require_for_writes`.
+        "insert" => Need::Collection(&[Insert]),
+        "update" => Need::Collection(&[Update]),
+        "delete" => Need::Collection(&[Remove]),
+        "findAndModify" => Need::Modify,
         "commitTransaction" | "abortTransaction" | "transactionStatus" => Need::Login,
         "getMore" => Need::Cursor,
         "aggregate" => Need::Pipeline,
@@ -41,11 +49,19 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
         "currentOp" | "killOp" => Need::Login,
         "killAllSessions" | "killAllSessionsByPattern" | "fsync" | "flushRouterConfig" => Need::Cluster(ManageHosts),
 
-        "create" | "drop" | "createIndexes" | "dropIndexes" => Need::Database(&[Define]),
+        "create" => Need::Collection(&[CreateCollection, Insert]),
+        "drop" => Need::Collection(&[DropCollection]),
+        "createIndexes" => Need::Collection(&[CreateIndex]),
+        "dropIndexes" => Need::Collection(&[DropIndex]),
         "renameCollection" => Need::Rename,
-        "listCollections" | "listIndexes" | "locate" | "collStats" | "dbStats" => Need::Database(&[List]),
-        "dropDatabase" | "profile" | "collMod" | "validate" => Need::Database(&[Administer]),
-        "listDatabases" => Need::Login,
+        "listIndexes" => Need::Collection(&[ListIndexes]),
+        "locate" | "collStats" => Need::Collection(&[CollStats]),
+        "collMod" => Need::Collection(&[CollMod]),
+        "validate" => Need::Collection(&[Validate]),
+        "dbStats" => Need::Database(DbStats),
+        "dropDatabase" => Need::Database(DropDatabase),
+        "profile" => Need::Database(Profile),
+        "listCollections" | "listDatabases" => Need::Login,
 
         "enableSharding" | "shardCollection" => Need::Namespace(Shard),
         "addShard" | "removeShard" | "split" | "moveChunk" | "moveRange" => Need::Cluster(ManageCluster),
@@ -60,20 +76,34 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
             Need::Cluster(Monitor)
         }
 
-        "createUser" | "updateUser" | "dropUser" | "dropAllUsersFromDatabase" => Need::Login,
-        "grantRolesToUser" | "revokeRolesFromUser" | "usersInfo" => Need::Login,
-        "rolesInfo" => Need::Database(&[ViewUsers]),
-        "createRole" => Need::Database(&[ManageUsers]),
+        "createUser" => Need::Database(CreateUser),
+        "dropUser" | "dropAllUsersFromDatabase" => Need::Database(DropUser),
+        "updateUser" | "grantRolesToUser" | "revokeRolesFromUser" | "usersInfo" => Need::Login,
+        "createRole" => Need::Database(CreateRole),
+        "updateRole" => Need::Database(RevokeRole),
+        "dropRole" | "dropAllRolesFromDatabase" => Need::Database(DropRole),
+        "grantPrivilegesToRole" | "revokePrivilegesFromRole" => Need::Login,
+        "grantRolesToRole" | "revokeRolesFromRole" | "rolesInfo" => Need::Login,
 
         "holdSnapshot" | "listSnapshot" | "listOutcomes" => Need::Cluster(Backup),
         "restoreOutcomes" | "markErasedOutcomes" | "forgetUnknownOutcomes" => Need::Cluster(Restore),
         "restoreBalancer" | "listLosses" | "noteLossRestored" => Need::Cluster(Restore),
-        "readSnapshot" => Need::Database(&[Read]),
-        "getPermit" => Need::Database(&[Define]),
+        "readSnapshot" => Need::Collection(&[Read]),
+        "getPermit" => Need::Database(CreateCollection),
 
         "configureFailPoint" => Need::Cluster(Test),
         _ => return None,
     })
+}
+
+/// MongoDB's action for a command on the cluster. Most have the command's own name.
+pub(crate) fn narrow_action(command: &'static str) -> &'static str {
+    match command {
+        "killAllSessions" | "killAllSessionsByPattern" => "killAnySession",
+        "moveRange" | "movePrimary" => "moveChunk",
+        "split" => "splitChunk",
+        _ => command,
+    }
 }
 
 #[test]

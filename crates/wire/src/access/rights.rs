@@ -3,7 +3,8 @@
 use std::cell::RefCell;
 use std::ops::Deref;
 
-use waybill_catalog::{Action, User};
+use waybill_catalog::Action::{self, *};
+use waybill_catalog::User;
 use waybill_router::{Grounds, Right};
 
 use crate::commands::CONFIG_DATABASE;
@@ -14,14 +15,34 @@ pub(crate) struct Rights<'a> {
 }
 
 impl Rights<'_> {
+    /// On all of the database's collections.
     pub(crate) fn may(&self, action: Action, database: &str) -> bool {
         // The wider right first: it is one for all databases, and none of their owners can take it away.
         database != CONFIG_DATABASE && self.may_on_any_database(action)
-            || self.has(Right::OnDatabase(action, database.to_owned()))
+            || self.has(Right::OnData(action, database.to_owned(), String::new()))
+    }
+
+    /// MongoDB keeps users in a `system.` collection. Waybill does not, but such names stay closed to ordinary roles.
+    pub(crate) fn may_use(&self, action: Action, database: &str, collection: &str) -> bool {
+        let is_reserved = collection.starts_with("system.") && !matches!(collection, "system.js" | "system.views");
+        let looks = matches!(action, Read | Watch | ListIndexes | CollStats | IndexStats);
+        (self.may(action, database) || self.has(Right::OnData(action, database.to_owned(), collection.to_owned())))
+            && (!is_reserved || self.may_on_cluster(if looks { Backup } else { Restore }))
+    }
+
+    /// As `may_use`, for a `database.collection`.
+    pub(crate) fn may_on(&self, action: Action, namespace: &str) -> bool {
+        let (database, collection) = namespace.split_once('.').unwrap_or((namespace, ""));
+        self.may_use(action, database, collection)
     }
 
     pub(crate) fn may_on_any_database(&self, action: Action) -> bool {
-        self.has(Right::OnAnyDatabase(action))
+        self.has(Right::OnData(action, String::new(), String::new()))
+    }
+
+    /// By a built-in role's `wide` action on the cluster, or by the action of this name in a custom role.
+    pub(crate) fn may_run(&self, wide: Action, narrow: &'static str) -> bool {
+        self.may_on_cluster(wide) || self.may_on_cluster(Other(narrow))
     }
 
     pub(crate) fn may_on_cluster(&self, action: Action) -> bool {

@@ -42,7 +42,10 @@ pub(super) async fn list_snapshot(call: &mut Call<'_>, operation: &mut Operation
         };
         entries.push(rawdoc! { "ns": name, "options": view.to_options() })?;
     }
-    for user in listing.users {
+    for role in listing.principals.custom_roles() {
+        entries.push(role.describe())?;
+    }
+    for user in listing.principals.users() {
         let mut described = user.describe();
         described.append(cstr!("credentials"), user.credentials());
         entries.push(described)?;

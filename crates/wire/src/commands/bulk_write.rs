@@ -51,7 +51,11 @@ pub(super) async fn bulk_write(call: &mut Call<'_>, operation: &mut Operation) -
     let bound = variables::bind_to_store(call, operation, names_now, bind).await?;
     let ordered = call.arguments.optional("ordered")?.unwrap_or(true);
     let (errors_only, batching) = (call.arguments.flag("errorsOnly")?, listing_cursor_option(&mut call.arguments)?);
-    operation.write_options.unvalidated = call.bypasses_validation()?;
+    operation.write_options.unvalidated = call.arguments.loose_flag("bypassDocumentValidation")?;
+    for run in &runs {
+        call.require_for_writes(run.namespace, &run.writes)?;
+        call.grant_bypass(operation.write_options.unvalidated, Some(run.namespace))?;
+    }
     operation.write_options.fills_timestamps = call.fills_timestamps()?;
     call.finish_arguments()?;
 

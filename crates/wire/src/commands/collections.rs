@@ -20,6 +20,7 @@ pub(super) async fn create(call: &mut Call<'_>, operation: &mut Operation) -> Re
     let namespace = call.writable_namespace()?;
     let checks_nesting = call.arguments.optional("checkNesting")?.unwrap_or(true);
     if let Some(view) = take_view(call)? {
+        call.require_for_view(Action::CreateCollection, &namespace, &view)?;
         let change = if checks_nesting { ViewChange::Create } else { ViewChange::Restore };
         return operation.define_view(&namespace, view, change).await;
     }
@@ -58,6 +59,7 @@ pub(super) async fn modify(call: &mut Call<'_>, operation: &mut Operation) -> Re
             let message = "Must specify both 'viewOn' and 'pipeline' when modifying a view";
             return Err(Error::new(Code::InvalidOptions, message).into());
         }
+        call.require_for_view(Action::CollMod, &namespace, &view)?;
         return operation.define_view(&namespace, view, ViewChange::Replace).await;
     }
     let options = take_all(&mut call.arguments, &Validator::OPTIONS)?;
@@ -155,11 +157,14 @@ pub(super) async fn list_collections(call: &mut Call<'_>, operation: &mut Operat
     call.subject.ignore();
     let filter = Filter::parse(trusted(&call.arguments.document_or_empty("filter")?))?;
     let (name_only, batching) = (call.arguments.flag("nameOnly")?, listing_cursor_option(&mut call.arguments)?);
-    call.arguments.ignore::<bool>(&["authorizedCollections"])?;
+    let own_only = call.arguments.flag("authorizedCollections")? && name_only;
     call.finish_arguments()?;
+    let sees_all = call.user_may(|user| user.may(Action::ListCollections, call.database));
+    call.require(|user| sees_all || own_only && user.has_part_in(call.database))?;
+    let is_shown = |name: &str| sees_all || call.user_may(|user| user.has_privilege_on(call.database, name));
 
     let entries = loop {
-        if let Some(entries) = gather(operation, call.database, name_only, &filter).await? {
+        if let Some(entries) = gather(operation, call.database, name_only, &filter, is_shown).await? {
             break entries;
         }
     };
@@ -175,12 +180,13 @@ async fn gather(
     database: &str,
     name_only: bool,
     filter: &Filter,
+    is_shown: impl Fn(&str) -> bool,
 ) -> Result<Option<Listing>> {
     let contents = operation.list_contents(Some(database)).await?;
     let (mut entries, mut work) = (operation.begin_listing(), 0);
     let mut offer = |entry: RawDocumentBuf| {
         let meter = WorkMeter::start();
-        let matches = filter.matches(&entry)?;
+        let matches = is_shown(entry.get_str("name")?) && filter.matches(&entry)?;
         work += meter.read();
         if work > WORK_MAX {
             return Err(Error::new(Code::ExceededMemoryLimit, "the filter takes too much work to apply to this list"));
@@ -243,11 +249,7 @@ pub(super) async fn list_databases(call: &mut Call<'_>, operation: &mut Operatio
     call.require(|user| own_only != Some(false) || user.may_on_cluster(Action::ListDatabases))?;
 
     let mut names = operation.list_databases().await?;
-    names.retain(|name| {
-        call.user_may(|user| {
-            user.may_on_cluster(Action::ListDatabases) || user.roles.iter().any(|role| role.database == *name)
-        })
-    });
+    names.retain(|name| call.user_may(|user| user.may_on_cluster(Action::ListDatabases) || user.has_part_in(name)));
     let mut entries = Vec::new();
     for name in names {
         entries.push(if name_only {

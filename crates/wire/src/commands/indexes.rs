@@ -36,7 +36,7 @@ pub(super) async fn create_indexes(call: &mut Call<'_>, operation: &mut Operatio
         return Err(Error::new(Code::BadValue, "Must specify at least one index to create").into());
     }
     let is_partial = |spec: &Document| field(trusted(spec), "partialFilterExpression").is_some();
-    if specs.iter().any(is_partial) && !call.may_probe_documents() {
+    if specs.iter().any(is_partial) && !call.may_probe_documents(&namespace) {
         let message = "a partial index shows which documents match its filter, so it takes the right to read them";
         return Err(Error::new(Code::Unauthorized, message).into());
     }

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use bson::{RawArrayBuf, RawBsonRef, RawDocument, rawdoc};
-use waybill_catalog::{Role, UserName};
+use waybill_catalog::{Principals, UserName};
 use waybill_document::{Code, Error};
 use waybill_router::Result;
 use waybill_scram::{MECHANISM, Opening, to_base64};
@@ -77,14 +77,19 @@ pub(super) async fn logout(call: &mut Call<'_>) -> Result<()> {
 }
 
 pub(super) async fn connection_status(call: &mut Call<'_>) -> Result<()> {
-    let (mut users, mut roles) = (RawArrayBuf::new(), RawArrayBuf::new());
+    let (mut users, mut inherited) = (RawArrayBuf::new(), Default::default());
     if let Some(account) = &call.connection.login.borrow().account {
         account.with_user(|user| {
             users.push(rawdoc! { "user": user.name.user.as_str(), "db": user.name.database.as_str() });
-            roles = user.roles.iter().map(Role::to_document).collect();
+            inherited = Principals::inherited(&user.roles, &user.custom_roles);
         });
     }
-    call.reply.fields(&rawdoc! { "authInfo": { "authenticatedUsers": users, "authenticatedUserRoles": roles } });
+    let (roles, privileges) = inherited;
+    let mut info = rawdoc! { "authenticatedUsers": users, "authenticatedUserRoles": super::roles::listed(&roles) };
+    if call.arguments.loose_flag("showPrivileges")? {
+        info.append(bson::cstr!("authenticatedUserPrivileges"), privileges.to_array());
+    }
+    call.reply.fields(&rawdoc! { "authInfo": info });
     Ok(())
 }
 

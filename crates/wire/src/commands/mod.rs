@@ -15,6 +15,7 @@ mod indexes;
 mod login;
 mod operations;
 mod reads;
+mod roles;
 mod sessions;
 mod sharding;
 mod sources;
@@ -172,8 +173,16 @@ commands! {
     "grantRolesToUser": Other, any, operation(users::change_roles);
     "revokeRolesFromUser": Other, any, operation(users::change_roles);
     "usersInfo": Other, any, operation(users::users_info);
-    "rolesInfo": Other, any, direct(users::roles_info);
-    "createRole": Other, any, direct(users::create_role);
+
+    "createRole": Other, any, operation(roles::create_role);
+    "updateRole": Other, any, operation(roles::update_role);
+    "dropRole": Other, any, operation(roles::drop_role);
+    "dropAllRolesFromDatabase": Other, any, operation(roles::drop_all_roles);
+    "grantPrivilegesToRole": Other, any, operation(roles::change_privileges);
+    "revokePrivilegesFromRole": Other, any, operation(roles::change_privileges);
+    "grantRolesToRole": Other, any, operation(roles::change_inherited);
+    "revokeRolesFromRole": Other, any, operation(roles::change_inherited);
+    "rolesInfo": Other, any, operation(roles::roles_info);
 
     "ping": Other, any, direct(diagnostics::ping);
     "buildInfo" | "buildinfo": Other, any, direct(diagnostics::build_info);

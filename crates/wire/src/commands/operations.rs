@@ -82,7 +82,7 @@ pub(super) async fn kill_op(call: &mut Call<'_>) -> Result<()> {
         number => call.arguments.convert::<i64>("op", number).map(|_| "")?,
     };
     call.finish_arguments()?;
-    let may_kill_any = |user: &Rights| user.may_on_cluster(Action::ManageHosts);
+    let may_kill_any = |user: &Rights| user.may_run(Action::ManageHosts, "killop");
     if !call.user_may(may_kill_any)
         && !visible(call, false, true).await?.iter().any(|it| it.get_str("opid").ok() == Some(opid))
     {
@@ -138,7 +138,7 @@ pub(super) async fn kill_sessions_where(
 
 /// The sessions, anyone's, whose commands are listed with one of these for their `lsid`.
 pub(super) async fn sessions_listed_as(call: &Call<'_>, shown: &[SessionId]) -> Result<Vec<SessionId>> {
-    call.require(|user| user.may_on_cluster(Action::ManageHosts))?;
+    call.require(|user| user.may_run(Action::ManageHosts, "killAnySession"))?;
     let mut operations = all_local(&call.connection.host);
     operations.extend(call.worker().others_operations().await.into_iter().flatten());
     let listed = operations.iter().filter(|it| session_under(it, "lsid").is_some_and(|id| shown.contains(&id)));
@@ -195,7 +195,7 @@ fn opid_prefix(host: &Host) -> String {
 
 async fn visible(call: &Call<'_>, all_users: bool, everywhere: bool) -> Result<Vec<RawDocumentBuf>> {
     if all_users {
-        call.require(|user| user.may_on_cluster(Action::Monitor))?;
+        call.require(|user| user.may_run(Action::Monitor, "inprog"))?;
     }
     let mut operations = all_local(&call.connection.host);
     if everywhere {

@@ -93,9 +93,8 @@ pub(super) async fn aggregate(call: &mut Call<'_>, operation: &mut Operation) ->
     let (hint, batching) = (hint(&mut call.arguments)?, cursor_option(&mut call.arguments)?);
     operation.may_spill = call.arguments.optional("allowDiskUse")?.unwrap_or(true);
     let reached = namespaces(call.database, stages.last().map(|stage| trusted(stage)));
-    let written = reached.iter().find(|(_, access)| *access != Access::Read).and_then(|(name, _)| name.split_once('.'));
-    operation.write_options.unvalidated =
-        call.bypasses_validation_in(written.map_or(call.database, |(database, _)| database))?;
+    let written = reached.iter().find(|(_, access)| *access != Access::Read).map(|(name, _)| name.as_str());
+    operation.write_options.unvalidated = call.bypasses_validation_in(written)?;
     operation.write_options.fills_timestamps = call.fills_timestamps()?;
     call.finish_arguments()?;
     let writes = |stage: &Document| ["$out", "$merge"].iter().any(|name| field(trusted(stage), name).is_some());
@@ -185,7 +184,7 @@ pub(super) async fn kill_cursors(call: &mut Call<'_>) -> Result<()> {
     call.finish_arguments()?;
     if let Some(owner) = call.connection.owner() {
         let are_own = cursors.iter().all(|id| !call.worker().is_foreign_cursor(CursorId(*id), &owner));
-        call.require(|user| are_own || user.may_on_cluster(Action::ManageHosts))?;
+        call.require(|user| are_own || user.may_run(Action::ManageHosts, "killAnyCursor"))?;
     }
     let (killed, not_found): (Vec<_>, Vec<_>) =
         cursors.into_iter().partition(|id| call.worker().kill_cursor(CursorId(*id)));

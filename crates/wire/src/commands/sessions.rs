@@ -213,7 +213,7 @@ pub(super) async fn kill_by_pattern(call: &mut Call<'_>) -> Result<()> {
 /// The caller's sessions go by the IDs that it chose. Who may kill others' names those as `currentOp` shows them.
 async fn kill_named(call: &Call<'_>, given: &[SessionId]) -> Result<()> {
     let mut sessions: BTreeSet<_> = given.iter().map(|id| call.connection.own_session(*id)).collect();
-    if call.connection.enforces_access() && call.user_may(|user| user.may_on_cluster(Action::ManageHosts)) {
+    if call.connection.enforces_access() && call.user_may(|user| user.may_run(Action::ManageHosts, "killAnySession")) {
         sessions.extend(given.iter().chain(&sessions_listed_as(call, given).await?));
     }
     kill_sessions_where(call, Reach::All, |session| sessions.contains(&session)).await
@@ -230,7 +230,7 @@ async fn named_owners<'a>(call: &Call<'a>, users: RawBsonRef<'a>) -> Result<Vec<
     let mut owners = Vec::new();
     for (user, database) in super::users::one_or_many(call, users, "user")? {
         let name = UserName::new(user, database);
-        call.require(|user| user.name == name || user.may_on_cluster(Action::ManageHosts))?;
+        call.require(|user| user.name == name || user.may_run(Action::ManageHosts, "killAnySession"))?;
         let owner = call.worker().owner(&name).await?;
         owners.push((name, owner));
     }

@@ -161,7 +161,7 @@ pub(super) async fn validate(call: &mut Call<'_>, operation: &mut Operation) -> 
     call.arguments.ignore::<LooseBool>(&["full", "scandata", "checkBSONConformance"])?;
     let only_digests = call.arguments.flag("digest")?;
     call.finish_arguments()?;
-    let tries_validator = call.may_probe_documents();
+    let tries_validator = call.may_probe_documents(&namespace);
     if only_digests {
         // A guess at the documents can be tested against it.
         call.require(|_| tries_validator)?;

@@ -1,61 +1,81 @@
-//! MongoDB's commands about users and roles.
+//! MongoDB's commands about users.
 //!
-//! Invariant: nobody grants, revokes or takes over a role without the right to manage the users of that role's
+//! Invariant: nobody grants, revokes or takes over a role without the right to do so in that role's
 //! database. Setting a password takes over all the user's roles.
 
-use bson::{RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
-use waybill_catalog::{Action, Role, User, UserName};
+use bson::{RawBsonRef, RawDocument, cstr};
+use waybill_catalog::{Action, Principals, User, UserName};
 use waybill_document::{Code, Error, Filter, trusted};
 use waybill_protocol::Document;
 use waybill_router::{DatabaseTurn, Operation, Result};
 use waybill_scram::{MECHANISM, Verifier};
 
 use super::collections::matching;
+use super::roles::{find_roles, granting_or_revoking, listed, needs_some, require_control, role_names};
 use crate::arguments::LooseBool;
 use crate::call::{Call, check_database};
 use crate::writer::Writer;
 
 pub(super) async fn create_user(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
-    let name = managed_user(call)?;
+    let name = subject(call)?;
     name.check()?;
-    let roles = granted_roles(call)?.ok_or_else(|| call.arguments.missing("roles"))?;
+    let roles = role_names(call, Action::GrantRole)?.ok_or_else(|| call.arguments.missing("roles"))?;
     let custom_data = custom_data(call)?;
     let verifier = verifier(call)?.ok_or_else(|| bad_value("Must provide a 'pwd' field for all user documents"))?;
     call.finish_arguments()?;
+    let (roles, _) = find_roles(operation, &roles).await?;
     let user = User { roles, custom_data, ..call.worker().new_user(name, verifier) };
-    let _room = reserve_room(call, operation, &user.name, user.to_document().as_bytes().len()).await?;
+    let _room = reserve_room(call, operation, user.name.key(), user.to_document().as_bytes().len()).await?;
     operation.create_user(user).await
 }
 
 /// There is no limit for one who could become `root`, as a restore can.
-async fn reserve_room(
+pub(super) async fn reserve_room(
     call: &Call<'_>,
     operation: &mut Operation,
-    name: &UserName,
+    key: String,
     bytes: usize,
 ) -> Result<Option<DatabaseTurn>> {
-    if call.user_may(|user| user.may_on_any_database(Action::ManageUsers)) {
+    if call.user_may(|user| user.may_on_any_database(Action::GrantRole)) {
         return Ok(None);
     }
-    operation.reserve_user_room(name, bytes).await.map(Some)
+    operation.reserve_user_room(key, bytes).await.map(Some)
 }
 
 pub(super) async fn update_user(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
-    let name = managed_user(call)?;
-    let (roles, custom_data, verifier) = (granted_roles(call)?, custom_data(call)?, verifier(call)?);
+    let name = subject(call)?;
+    let changes_own = |call: &Call, action| call.user_may(|user| user.name == name && user.may(action, call.database));
+    for (field, anyones, own) in [
+        ("pwd", Action::ChangePassword, Action::ChangeOwnPassword),
+        ("credentials", Action::ChangePassword, Action::ChangeOwnPassword),
+        ("customData", Action::ChangeCustomData, Action::ChangeOwnCustomData),
+        ("unsetCustomData", Action::ChangeCustomData, Action::ChangeOwnCustomData),
+        ("roles", Action::RevokeRole, Action::RevokeRole),
+    ] {
+        if call.arguments.peek(field).is_some() && !changes_own(call, own) {
+            call.require(|user| user.may(anyones, call.database))?;
+        }
+    }
+    let (roles, custom_data, verifier) = (role_names(call, Action::GrantRole)?, custom_data(call)?, verifier(call)?);
     // Our own, for a restore: MongoDB can only empty it.
     let sets_custom_data = call.arguments.flag("unsetCustomData")? || custom_data.is_some();
     call.finish_arguments()?;
     if roles.is_none() && !sets_custom_data && verifier.is_none() {
         return Err(bad_value("Must specify at least one field to update in updateUser").into());
     }
-    let _room = match &custom_data {
-        Some(data) => reserve_room(call, operation, &name, data.len()).await?,
+    let roles = match roles {
+        Some(names) => Some(find_roles(operation, &names).await?.0),
         None => None,
     };
+    let _room = match &custom_data {
+        Some(data) => reserve_room(call, operation, name.key(), data.len()).await?,
+        None => None,
+    };
+    let takes_over = verifier.is_some() && !changes_own(call, Action::ChangeOwnPassword);
     let change = |user: &mut User| {
-        if roles.is_some() || verifier.is_some() {
-            require_control(call, &user.roles)?;
+        for (applies, action) in [(roles.is_some(), Action::RevokeRole), (takes_over, Action::GrantRole)] {
+            let held = user.roles.iter().filter(|_| applies);
+            require_control(call, action, held.map(|role| role.name.database.as_str()))?;
         }
         roles.iter().for_each(|roles| user.roles.clone_from(roles));
         verifier.iter().for_each(|verifier| user.verifier.clone_from(verifier));
@@ -69,13 +89,13 @@ pub(super) async fn update_user(call: &mut Call<'_>, operation: &mut Operation) 
 
 /// `grantRolesToUser` and `revokeRolesFromUser`, which need no right to the user's own database.
 pub(super) async fn change_roles(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
-    let name = UserName::new(call.subject()?, call.database);
-    let roles = granted_roles(call)?.filter(|roles| !roles.is_empty());
-    let roles = roles.ok_or_else(|| bad_value(format!("{} requires a non-empty 'roles' array", call.name)))?;
+    let (name, action) = (UserName::new(call.subject()?, call.database), granting_or_revoking(call));
+    let names = role_names(call, action)?.filter(|it| !it.is_empty()).ok_or_else(|| needs_some(call, "roles"))?;
     call.finish_arguments()?;
+    let (roles, _) = find_roles(operation, &names).await?;
     let change = |user: &mut User| {
-        user.roles.retain(|role| !roles.contains(role));
-        if call.name == "grantRolesToUser" {
+        user.roles.retain(|role| !names.contains(&role.name));
+        if action == Action::GrantRole {
             user.roles.extend_from_slice(&roles);
         }
         check_count(user.roles.len())
@@ -84,7 +104,7 @@ pub(super) async fn change_roles(call: &mut Call<'_>, operation: &mut Operation)
 }
 
 pub(super) async fn drop_user(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
-    let name = managed_user(call)?;
+    let name = subject(call)?;
     call.finish_arguments()?;
     match operation.drop_users(std::slice::from_ref(&name)).await? {
         0 => Err(Error::new(Code::UserNotFound, format!("User '{name}' not found")).into()),
@@ -93,7 +113,6 @@ pub(super) async fn drop_user(call: &mut Call<'_>, operation: &mut Operation) ->
 }
 
 pub(super) async fn drop_all_users(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
-    call.require(|user| user.may(Action::ManageUsers, call.database))?;
     call.finish_arguments()?;
     let names: Vec<_> = operation.list_users(Some(call.database)).await?.into_iter().map(|user| user.name).collect();
     call.reply.count("n", operation.drop_users(&names).await?);
@@ -112,17 +131,17 @@ pub(super) async fn users_info(call: &mut Call<'_>, operation: &mut Operation) -
     let mut users = Vec::new();
     match subject {
         RawBsonRef::Document(all) if all.get_bool("forAllDBs").unwrap_or(false) => {
-            call.require(|user| user.may_on_any_database(Action::ViewUsers))?;
+            call.require(|user| user.may_on_any_database(Action::ViewUser))?;
             users = operation.list_users(None).await?;
         }
         _ if call.subject::<i64>() == Ok(1) => {
-            call.require(|user| user.may(Action::ViewUsers, call.database))?;
+            call.require(|user| user.may(Action::ViewUser, call.database))?;
             users = operation.list_users(Some(call.database)).await?;
         }
         _ => {
             for (user, database) in one_or_many(call, call.subject.get(), "user")? {
                 let name = UserName::new(user, database);
-                call.require(|user| user.may(Action::ViewUsers, database) || user.name == name && !shows_credentials)?;
+                call.require(|user| user.may(Action::ViewUser, database) || user.name == name && !shows_credentials)?;
                 users.extend(operation.find_user(&name).await?);
             }
         }
@@ -134,36 +153,14 @@ pub(super) async fn users_info(call: &mut Call<'_>, operation: &mut Operation) -
             document.append(cstr!("credentials"), user.credentials());
         }
         if shows_inherited {
-            let roles: bson::RawArrayBuf = user.roles.iter().map(Role::to_document).collect();
-            document.append(cstr!("inheritedRoles"), roles);
+            let (roles, privileges) = Principals::inherited(&user.roles, &user.custom_roles);
+            document.append(cstr!("inheritedRoles"), listed(&roles));
+            document.append(cstr!("inheritedPrivileges"), privileges.to_array());
         }
         document
     });
     call.reply.array("users", matching(described, &filter)?.iter().map(|user| &user[..]), Writer::document);
     Ok(())
-}
-
-pub(super) async fn roles_info(call: &mut Call<'_>) -> Result<()> {
-    let shows_built_in = call.arguments.loose_flag("showBuiltinRoles")?;
-    call.arguments.ignore::<RawBsonRef>(&["showPrivileges", "showAuthenticationRestrictions"])?;
-    let wants_all = call.subject::<i64>() == Ok(1);
-    call.finish_arguments()?;
-    let roles: Vec<_> = if wants_all {
-        Role::all_in(call.database).filter(|_| shows_built_in).collect()
-    } else {
-        let named = one_or_many(call, call.subject.get(), "role")?.into_iter();
-        named.filter_map(|(name, database)| Role::named(name, database).ok()).collect()
-    };
-    let describe = |role: Role| {
-        rawdoc! { "role": role.name(), "db": role.database, "isBuiltin": true, "roles": [], "inheritedRoles": [] }
-    };
-    let roles: Vec<RawDocumentBuf> = roles.into_iter().map(describe).collect();
-    call.reply.array("roles", roles.iter().map(|role| role.as_bytes()), Writer::document);
-    Ok(())
-}
-
-pub(super) async fn create_role(_: &mut Call<'_>) -> Result<()> {
-    Err(Error::unsupported("roles other than the built-in ones").into())
 }
 
 /// A user or a role, given as a name in the command's database or as `{<field>: name, db}`; or an array of those.
@@ -185,29 +182,16 @@ pub(super) fn one_or_many<'a>(
     check_count(all.len()).map(|()| all)
 }
 
-fn managed_user(call: &Call) -> Result<UserName, Error> {
-    call.require(|user| user.may(Action::ManageUsers, call.database))?;
+fn subject(call: &Call) -> Result<UserName, Error> {
     check_database(call.database)?;
     Ok(UserName::new(call.subject()?, call.database))
 }
 
-fn granted_roles(call: &mut Call) -> Result<Option<Vec<Role>>, Error> {
-    let Some(given) = call.arguments.optional("roles")? else { return Ok(None) };
-    let mut roles = Vec::new();
-    for (name, database) in one_or_many(call, RawBsonRef::Array(given), "role")? {
-        let role = Role::named(name, database)?;
-        if !roles.contains(&role) {
-            roles.push(role);
-        }
+pub(super) fn refuse_restrictions(call: &mut Call) -> Result<(), Error> {
+    match call.arguments.optional::<Vec<Document>>("authenticationRestrictions")? {
+        Some(all) if !all.is_empty() => Err(Error::unsupported("authenticationRestrictions")),
+        _ => Ok(()),
     }
-    require_control(call, &roles).map(|()| Some(roles))
-}
-
-fn require_control(call: &Call, roles: &[Role]) -> Result<(), Error> {
-    call.require(|user| {
-        user.may_on_any_database(Action::ManageUsers)
-            || roles.iter().all(|role| user.may(Action::ManageUsers, &role.database))
-    })
 }
 
 /// From `pwd`, or from the `credentials` that `usersInfo` showed, as when a backup is restored.
@@ -218,9 +202,7 @@ fn verifier(call: &mut Call) -> Result<Option<Verifier>, Error> {
     if call.arguments.optional::<Vec<&str>>("mechanisms")?.is_some_and(|names| !names.contains(&MECHANISM)) {
         return Err(Error::unsupported(format_args!("any mechanism but {MECHANISM}")));
     }
-    if call.arguments.optional::<Vec<Document>>("authenticationRestrictions")?.is_some_and(|all| !all.is_empty()) {
-        return Err(Error::unsupported("authenticationRestrictions"));
-    }
+    refuse_restrictions(call)?;
     match (call.arguments.optional("pwd")?, call.arguments.optional("credentials")?) {
         (Some(password), None) => call.worker().new_verifier(password).map(Some),
         (None, credentials) => credentials.map(User::read_credentials).transpose(),

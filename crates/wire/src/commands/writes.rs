@@ -110,6 +110,7 @@ async fn write_batch(
     let bind = move |variables: &Variables, _| variables::bound_writes(variables, &writes);
     let writes = variables::bind_to_store(call, operation, names_now, bind).await?;
     let namespace = call.writable_namespace()?;
+    call.require_for_writes(&namespace, &writes)?;
     let ordered = call.arguments.optional("ordered")?.unwrap_or(true);
     operation.write_options.unvalidated = call.bypasses_validation()?;
     operation.write_options.fills_timestamps = call.fills_timestamps()?;
@@ -156,6 +157,7 @@ pub(super) async fn find_and_modify(call: &mut Call<'_>, operation: &mut Operati
     let namespace = call.writable_namespace()?;
     let names_now = call.arguments.peek("update").is_some_and(variables::names_now);
     let command = FindAndModify::read(&mut call.arguments)?;
+    call.require_for_writes(&namespace, std::slice::from_ref(&command.write))?;
     let bind = move |variables: &Variables, binding| command.bind(variables, binding);
     let (write, shown) = variables::bind_to_store(call, operation, names_now, bind).await?;
     operation.write_options.unvalidated = call.bypasses_validation()?;

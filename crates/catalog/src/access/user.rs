@@ -1,20 +1,21 @@
 //! The catalog's record of a user, in the shape of MongoDB's `system.users`.
 
 use std::fmt;
+use std::sync::Arc;
 
 use bson::{Binary, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
 use waybill_document::{Code, Error, Result, field, trusted};
 use waybill_protocol::Document;
 use waybill_scram::{MECHANISM, Verifier, from_base64, to_base64};
 
+use super::{Action, CustomRole, Resource, Role, RoleName};
 use crate::fields::{array_of, list, malformed, number, shared};
 use crate::packing::{packed, unpacked};
-use crate::{Action, Role};
 
 /// The user that a cluster's own tools log in as. It is not in the catalog, and has every privilege.
 pub const OPERATOR: &str = "__operator";
 
-const NAME_BYTES_MAX: usize = 512;
+pub(super) const NAME_BYTES_MAX: usize = 512;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct User {
@@ -25,6 +26,8 @@ pub struct User {
     pub revision: u64,
     pub verifier: Verifier,
     pub roles: Vec<Role>,
+    /// Those among `roles`, and all that they inherit from. Only a user that `Principals` gives has them.
+    pub custom_roles: Vec<Arc<CustomRole>>,
     pub custom_data: Option<Document>,
 }
 
@@ -64,26 +67,65 @@ impl User {
     pub const ROLES_MAX: usize = 1000;
     pub const CUSTOM_DATA_BYTES_MAX: usize = 64 << 10;
 
-    pub fn may(&self, action: Action, database: &str) -> bool {
-        self.roles.iter().any(|role| role.allows(action, database))
-    }
-
-    pub fn may_on_any_database(&self, action: Action) -> bool {
-        self.roles.iter().any(|role| role.allows_on_any_database(action))
+    /// An empty name asks about all databases but `config`, or all collections.
+    pub fn may(&self, action: Action, database: &str, collection: &str) -> bool {
+        self.all_roles().any(|role| role.allows(action, database))
+            || self.has_privilege(action, |resource| resource.covers(database, collection))
     }
 
     pub fn may_on_cluster(&self, action: Action) -> bool {
-        self.roles.iter().any(|role| role.allows_on_cluster(action))
+        self.all_roles().any(|role| role.allows_on_cluster(action))
+            || self.has_privilege(action, |resource| *resource == Resource::Cluster)
+    }
+
+    /// On at least one of the database's collections.
+    pub fn may_within(&self, action: Action, database: &str) -> bool {
+        self.may(action, database, "") || self.has_privilege(action, |resource| resource.reaches(database))
+    }
+
+    pub fn may_somewhere(&self, action: Action) -> bool {
+        self.all_roles().any(|role| role.allows(action, &role.name.database)) || self.has_privilege(action, |_| true)
+    }
+
+    /// Whether a role of the database, or a custom role's privilege, gives any right in it.
+    pub fn has_part_in(&self, database: &str) -> bool {
+        self.all_roles().any(|role| role.is_built_in() && role.name.database == database)
+            || self.resources().any(|resource| resource.reaches(database))
+    }
+
+    /// Whether a custom role's privilege gives any right on the collection.
+    pub fn has_privilege_on(&self, database: &str, collection: &str) -> bool {
+        self.resources().any(|resource| resource.covers(database, collection))
+    }
+
+    pub fn has_role(&self, name: &RoleName) -> bool {
+        self.all_roles().any(|role| role.name == *name)
+    }
+
+    fn all_roles(&self) -> impl Iterator<Item = &Role> {
+        self.roles.iter().chain(self.custom_roles.iter().flat_map(|role| &role.roles))
+    }
+
+    fn resources(&self) -> impl Iterator<Item = &Resource> {
+        self.custom_roles.iter().flat_map(|role| role.privileges.resources())
+    }
+
+    fn has_privilege(&self, action: Action, on: impl Fn(&Resource) -> bool) -> bool {
+        self.custom_roles.iter().any(|role| role.privileges.allow(action, &on))
     }
 
     /// All but the credentials, as `usersInfo` shows it.
     pub fn describe(&self) -> RawDocumentBuf {
+        self.with_roles(Role::to_document)
+    }
+
+    fn with_roles(&self, form: fn(&Role) -> RawDocumentBuf) -> RawDocumentBuf {
         let mut document = rawdoc! {
             "_id": self.name.key(),
             "userId": Binary::from_uuid(Uuid::from_bytes(self.id)),
             "user": self.name.user.as_str(),
             "db": self.name.database.as_str(),
-            "roles": array_of(self.roles.iter().map(Role::to_document)),
+            "roles": array_of(self.roles.iter().map(form)),
             "mechanisms": [MECHANISM],
         };
         if let Some(data) = &self.custom_data {
@@ -122,7 +164,7 @@ impl User {
     }
 
     pub fn to_document(&self) -> RawDocumentBuf {
-        let mut document = self.describe();
+        let mut document = self.with_roles(Role::to_stored);
         document.append(cstr!("credentials"), self.credentials());
         document.append(cstr!("revision"), self.revision as i64);
         packed(&document, 0)
@@ -139,10 +181,8 @@ impl User {
             id: document.get_binary("userId")?.bytes.try_into().map_err(|_| malformed("userId"))?,
             revision: 0,
             verifier: Self::read_credentials(document.get_document("credentials")?)?,
-            roles: list(document, "roles", |role| {
-                let role = role.as_document()?;
-                Role::named(role.get_str("role").ok()?, role.get_str("db").ok()?).ok()
-            })?,
+            roles: list(document, "roles", Role::read)?,
+            custom_roles: Vec::new(),
             custom_data: document.get_document("customData").ok().map(shared),
         })
     }
