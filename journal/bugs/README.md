@@ -151,6 +151,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Losses that a vouched catalog had forgotten hid the next one](lost-groups/bug-forgotten-losses-hide-the-next.md) | 2027-01-05 | fixed |
 | [Seats stayed wrong after a group had lost its disks](lost-groups/bug-seats-after-lost-disks.md) | 2027-01-05 | fixed |
 | [A prepare of format 29 met the loss of a group](lost-groups/bug-one_round_prepare_meets_a_loss.md) | 2027-01-08 | open |
+| [An ID that was called aborted begins again after a loss](lost-groups/bug-refused_id_begins_again_after_a_loss.md) | 2027-01-08 | partly fixed |
 | [Vouching as advised left the group down](lost-groups/bug-vouching_as_advised_leaves_the_group_down.md) | 2027-01-08 | fixed |
 
 ## Operations

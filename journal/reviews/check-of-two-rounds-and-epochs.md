@@ -100,7 +100,7 @@ anything commits after the loss, there is an A with that ID. So the rule must re
 first statement revives such an ID in the same way. So every abort would wait for the catalog, or close its connection while that elects. Promise 5 says that the catalog's election holds up no transaction, and promise 4 that three claim replicas are enough for a refusal.
 `one_group_needs_no_catalog_for_its_claims` asks for an answer to a second run while the catalog is down.
 
-Routers could tell the catalog of refusals afterwards, as they do of writes that went on without their claim replicas. That would narrow this to a router that dies first, for a write to the catalog on each refusal. It was not built.
+Routers could tell the catalog of refusals afterwards, as they do of writes that went on without their claim replicas. That would narrow this to a router that dies first, for a write to the catalog on each refusal. It was [built later](../bugs/lost-groups/bug-refused_id_begins_again_after_a_loss.md).
 The expected failure now restarts the router, so that it shows the case that is forced.
 
 ### Three small changes, and the guarantees

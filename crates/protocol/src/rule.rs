@@ -90,6 +90,8 @@ pub enum Rule {
     CommitInOwnEpoch,
     /// An ID that may have committed before a loss is not claimed afresh, whatever a successor's claim replicas say.
     RefuseOldClaims,
+    /// A router tells the catalog of an ID that it has called aborted, in case its claim replicas are lost.
+    ReportRefusals,
     /// An attempt runs its first statement only once three claim replicas have granted it the ID.
     ClaimToStart,
     /// It is prepared only once three have granted it again.
@@ -179,6 +181,7 @@ impl Rule {
         Rule::EndOldSnapshots,
         Rule::CommitInOwnEpoch,
         Rule::RefuseOldClaims,
+        Rule::ReportRefusals,
     ];
 
     /// All the others.

@@ -162,13 +162,14 @@ impl Worker {
 
     fn keep_house(&self) {
         self.abort_shut_out();
+        self.report_aborts_at_risk();
         self.expire_sessions();
         self.forget_dropped_if_due();
         self.publish_expired_if_due();
         self.renew_copies_if_due();
         self.spread_primaries();
         self.tend_claim_replicas();
-        self.report_unclaimed_if_any();
+        self.send_reports_if_any();
         self.renew_view_holders_if_due();
         self.expire_cursors();
         self.look_for_refreshes_if_due();

@@ -7,7 +7,7 @@
 //! Three claim results of any kind end the wait. A split between two routers is never waited out: both lose.
 //!
 //! A retryable write claims its number too, once, as if it were committing. But it must be served while only its own group
-//! is well, so it goes on without three claim results if the claim replicas cannot give them; see `unclaimed`.
+//! is well, so it goes on without three claim results if the claim replicas cannot give them; see `reports`.
 
 use std::ops::RangeInclusive;
 use std::pin::pin;
@@ -47,8 +47,27 @@ struct Canvass<'w> {
 }
 
 impl Coordinator {
-    /// Before an attempt's first statement, or for a rival that will never run one. An error promises nothing.
-    pub(crate) async fn claim(&self, id: TransactionId, attempt: Attempt) -> Result<ClaimResult, Cause> {
+    /// For an attempt's first statement. An error promises nothing.
+    pub(crate) async fn claim_to_start(&self, id: TransactionId, attempt: Attempt) -> Result<ClaimResult, Cause> {
+        let epoch = self.epochs().current();
+        let claim_result = self.claim(id, attempt).await?;
+        if claim_result == ClaimResult::Refused {
+            self.note_refused(id, epoch);
+        }
+        Ok(claim_result)
+    }
+
+    /// For an attempt that will never run a statement. An error promises nothing.
+    pub(crate) async fn claim_as_rival(&self, id: TransactionId, rival: Attempt) -> Result<ClaimResult, Cause> {
+        let epoch = self.epochs().current();
+        let claim_result = self.claim(id, rival).await?;
+        if claim_result <= ClaimResult::Refused {
+            self.note_refused(id, epoch);
+        }
+        Ok(claim_result)
+    }
+
+    async fn claim(&self, id: TransactionId, attempt: Attempt) -> Result<ClaimResult, Cause> {
         let claim = Claim { id, attempt, is_committing: false, is_contended: false, insists: false };
         let claim_result = Canvass::new(self, claim).run(&[]).await?;
         // A successor's claim replicas are empty, though their predecessors may have let another attempt commit.
@@ -56,7 +75,7 @@ impl Coordinator {
             claim_result < ClaimResult::Passed && Rule::RefuseOldClaims.holds() && self.may_precede_loss(id).await?;
         Ok(match claim_result {
             _ if is_old => ClaimResult::Committing,
-            ClaimResult::Granted if self.was_claimed_before_loss(id).await? => ClaimResult::Refused,
+            ClaimResult::Granted => self.claim_result_before_loss(id).await?,
             claim_result => claim_result,
         })
     }

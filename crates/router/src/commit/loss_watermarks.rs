@@ -5,11 +5,15 @@
 //!
 //! A retryable write may go on without its claim replicas, so the catalog is also given the highest that each session has reached in
 //! the groups that are left. A group has that for every write that it has prepared, and passes it on with the document.
-//! So it is those that routers have reported as `unclaimed`, which wait in pages of their own until there is a loss.
+//! So it is those that routers have reported as unclaimed, which wait in pages of their own until there is a loss.
+//!
+//! Routers also report the IDs that they have refused, which no successor's claim replicas may grant; see `reports`. One that
+//! comes after the loss raises a counter, and every router then reads its copy again within a second.
 //!
 //! If three of a bucket's claim replicas are lost at once, as with a cluster's only group, the bucket is *blind*: any of its IDs may
 //! have committed, unless a claim replica shows that it is new. That bears on statuses alone. A write that is left has its number.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::time::Duration;
@@ -19,7 +23,9 @@ use bson::{Binary, RawDocumentBuf, cstr, rawdoc};
 use serde::{Deserialize, Serialize};
 use waybill_catalog::SystemCollection;
 use waybill_document::trusted;
-use waybill_protocol::{ClaimReplica, ClaimRow, Document, GroupId, SessionId, TransactionId, decode, encode, request};
+use waybill_protocol::{
+    ClaimReplica, ClaimResult, ClaimRow, Document, GroupId, SessionId, TransactionId, decode, encode, request,
+};
 
 use super::claim::MAJORITY;
 use super::epochs::Epoch;
@@ -28,6 +34,7 @@ use crate::error::{Cause, unexpected_reply};
 use crate::runtime::lock;
 
 const READ_PAUSE: Duration = Duration::from_millis(10);
+const LATE_REPORTS: &str = "lateReports";
 
 /// A router's copy, which is read once it hears of each loss.
 #[derive(Default)]
@@ -41,9 +48,12 @@ pub(crate) struct LossWatermarks {
 struct Highest {
     /// As in `GroupIncarnations`, before it was read.
     successors_listed_by: u64,
+    /// The catalog's count of them, before it was read.
+    late_reports: u64,
     by_session: BTreeMap<SessionId, u64>,
     blind: BTreeSet<ClaimReplica>,
     claimed: BTreeMap<SessionId, u64>,
+    refused: BTreeMap<SessionId, u64>,
 }
 
 /// One document in the catalog.
@@ -95,7 +105,7 @@ impl Coordinator {
                 next = resume.map(Some);
             }
         }
-        self.report_unclaimed().await?;
+        self.send_reports().await?;
         let make_old = async |document: Document| {
             let report = trusted(&document);
             let filter = rawdoc! { "_id": report.get_i64("_id")? };
@@ -119,6 +129,20 @@ impl Coordinator {
         self.insert_numbered(SystemCollection::LossWatermarks, rawdoc! { "unseated": page, "epoch": epoch })
             .await
             .map(drop)
+    }
+
+    pub(super) async fn store_refused_numbers(
+        &self,
+        numbers: &[(SessionId, u64)],
+        epoch: bson::Timestamp,
+    ) -> Result<(), Cause> {
+        let numbers = Binary { subtype: BinarySubtype::Generic, bytes: encode(&numbers) };
+        self.insert_numbered(SystemCollection::LossWatermarks, rawdoc! { "refused": numbers }).await?;
+        // The catalog's reply has named any later epoch.
+        if epoch < self.epochs().current().stored() {
+            self.increment_counter(LATE_REPORTS).await?;
+        }
+        Ok(())
     }
 
     /// Whether a router that was paused or cut off has reported it since a loss that should have made it old.
@@ -165,9 +189,14 @@ impl Coordinator {
         self.consult_loss_watermarks(|old| old.by_session.get(&id.session).is_some_and(|&it| id.number <= it)).await
     }
 
-    /// Then claim replicas that are gone may have refused it to a rival, whose client was told that it will never commit.
-    pub(super) async fn was_claimed_before_loss(&self, id: TransactionId) -> Result<bool, Cause> {
-        self.consult_loss_watermarks(|old| old.claimed.get(&id.session).is_some_and(|&it| id.number <= it)).await
+    /// What claim replicas that are gone may have said of it. If they refused it, its client was told that it will never commit.
+    pub(super) async fn claim_result_before_loss(&self, id: TransactionId) -> Result<ClaimResult, Cause> {
+        let highest = |old: &Highest| old.claimed.get(&id.session).max(old.refused.get(&id.session)).copied();
+        Ok(match self.consult_loss_watermarks(highest).await?.cmp(&Some(id.number)) {
+            Ordering::Less => ClaimResult::Granted,
+            Ordering::Equal => ClaimResult::Refused,
+            Ordering::Greater => ClaimResult::Passed,
+        })
     }
 
     pub(super) async fn is_blind(&self, session: SessionId) -> Result<bool, Cause> {
@@ -198,7 +227,13 @@ impl Coordinator {
     /// Every retryable write needs them, and the first might come while the catalog is silent.
     pub(super) fn read_loss_watermarks_ahead(&self) {
         if self.group_incarnations().has_successors() {
-            self.start_chore(Chore::ReadLossWatermarks, async |worker| worker.consult_loss_watermarks(|_| ()).await);
+            self.start_chore(Chore::ReadLossWatermarks, async |worker| {
+                let heeded = worker.consult_loss_watermarks(|old| old.late_reports).await?;
+                if worker.read_counter(LATE_REPORTS).await? != heeded {
+                    worker.read_loss_watermarks(worker.group_incarnations().successors_listed_by()).await?;
+                }
+                Ok(())
+            });
         }
     }
 
@@ -223,15 +258,21 @@ impl Coordinator {
             self.sleep(READ_PAUSE).await;
             return Ok(());
         };
-        let mut old = Highest { successors_listed_by, ..Highest::default() };
+        let late_reports = self.read_counter(LATE_REPORTS).await?;
+        let mut old = Highest { successors_listed_by, late_reports, ..Highest::default() };
         let note = async |document: Document| {
+            if let Ok(refused) = trusted(&document).get_binary("refused") {
+                raise(&mut old.refused, decode(refused.bytes).map_err(|_| unexpected_reply())?);
+                return Ok(());
+            }
             let page = page_in(&document)?;
             raise(&mut old.by_session, page.numbers);
             raise(&mut old.claimed, page.claimed);
             old.blind.extend(page.blind);
             Ok(())
         };
-        self.walk_catalog(SystemCollection::LossWatermarks, only_old(), note).await?;
+        let heeded = rawdoc! { "$or": [only_old(), { "refused": { "$exists": true } }] };
+        self.walk_catalog(SystemCollection::LossWatermarks, heeded, note).await?;
         *lock(&known.copy) = old;
         Ok(())
     }

@@ -12,10 +12,10 @@ mod hold;
 mod in_doubt_after_loss;
 mod loss_watermarks;
 mod one_round;
+mod reports;
 mod settle;
 mod status;
 mod token;
-mod unclaimed;
 
 use waybill_protocol::{Attempt, GroupId};
 
@@ -29,11 +29,11 @@ pub(crate) use self::freshness_probe::Hearing;
 pub use self::hold::HoldPoint;
 use self::hold::Holds;
 use self::loss_watermarks::LossWatermarks;
+use self::reports::Reports;
 pub(crate) use self::settle::{Tally, VoteRequest};
 pub(crate) use self::status::lost_outcome;
 pub use self::status::{Sought, Status};
 pub use self::token::RecoveryToken;
-use self::unclaimed::Unclaimed;
 use crate::handle::{handle, own_state};
 use crate::routing::Routing;
 use crate::runtime::Chores;
@@ -50,7 +50,7 @@ pub(crate) struct Shared {
     epochs: Epochs,
     claim_placement: KnownClaimPlacement,
     loss_watermarks: LossWatermarks,
-    unclaimed: Unclaimed,
+    reports: Reports,
     holds: Holds,
     settled: Counter,
 }
@@ -65,7 +65,7 @@ pub(crate) struct Local {
 enum Chore {
     LoadGroups,
     ReadLossWatermarks,
-    ReportUnclaimed,
+    SendReports,
     LoadClaimPlacement,
     MoveClaimReplicas,
     RestateClaimReplicas(GroupId),

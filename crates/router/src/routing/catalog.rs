@@ -158,6 +158,16 @@ impl Routing {
         .boxed_local()
     }
 
+    pub(crate) async fn increment_counter(&self, name: &str) -> Result<(), Cause> {
+        let increment = rawdoc! { "$inc": { "count": 1_i64 } };
+        self.upsert_in_catalog(SystemCollection::Counters, rawdoc! { "_id": name }, increment).await
+    }
+
+    pub(crate) async fn read_counter(&self, name: &str) -> Result<u64, Cause> {
+        let found = self.read_catalog(SystemCollection::Counters, rawdoc! { "_id": name }).await?;
+        Ok(found.first().map(|found| trusted(found).get_i64("count")).transpose()?.unwrap_or(0) as u64)
+    }
+
     pub(crate) async fn forgotten(&self) -> Result<Forgotten, Cause> {
         let found = self.read_catalog(SystemCollection::Counters, rawdoc! { "_id": Forgotten::ID }).await?;
         Ok(found.first().map(|found| Forgotten::from_document(trusted(found))).transpose()?.unwrap_or_default())

@@ -2,10 +2,6 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use bson::rawdoc;
-use waybill_catalog::SystemCollection::Counters;
-use waybill_document::trusted;
-
 use super::Routing;
 use crate::error::Cause;
 
@@ -13,13 +9,11 @@ const COUNTER: &str = "restoredBatches";
 
 impl Routing {
     pub(crate) async fn count_restored_batch(&self) -> Result<(), Cause> {
-        self.upsert_in_catalog(Counters, rawdoc! { "_id": COUNTER }, rawdoc! { "$inc": { "count": 1_i64 } }).await
+        self.increment_counter(COUNTER).await
     }
 
     pub(crate) async fn learn_of_restores(&self) -> Result<(), Cause> {
-        if let Some(counter) = self.read_catalog(Counters, rawdoc! { "_id": COUNTER }).await?.first() {
-            self.note_restored_batches(trusted(counter).get_i64("count")? as u64);
-        }
+        self.note_restored_batches(self.read_counter(COUNTER).await?);
         Ok(())
     }
 

@@ -4,6 +4,7 @@
 //! prepare it, or its claim replicas will let no router do so, or a group on its list has durably refused it. Anything less certain is
 //! reported as unknown.
 
+mod aborts;
 mod commit;
 mod copies;
 mod finish;

@@ -13,6 +13,7 @@ use waybill_protocol::{
 };
 
 use super::Transactions;
+use super::aborts::UnreportedAbort;
 use super::grounds::Grounds;
 use super::state::Transaction;
 use crate::commit::{Hearing, aborted, defeat};
@@ -47,6 +48,7 @@ pub(crate) struct Session {
     pub(crate) used: Instant,
     /// Of its open transaction.
     grounds: Grounds,
+    pub(super) unreported_abort: UnreportedAbort,
 }
 
 pub(crate) enum Stage {
@@ -119,8 +121,8 @@ impl Sessions {
 
 impl Session {
     fn new(number: u64, stage: Stage, now: Instant) -> Self {
-        let (age, was_crowded_out, was_rerun, grounds) = Default::default();
-        Self { number, stage, age, was_crowded_out, was_rerun, shares_from: now, used: now, grounds }
+        let (age, was_crowded_out, was_rerun, grounds, unreported_abort) = Default::default();
+        Self { number, stage, age, was_crowded_out, was_rerun, shares_from: now, used: now, grounds, unreported_abort }
     }
 }
 
@@ -172,7 +174,7 @@ impl Transactions {
                     let _claimant = Claimant { worker: self, id, attempt };
                     let hearing = Hearing::new(Box::pin(self.join_freshness_probe()).await);
                     let claim_result = match Rule::ClaimToStart.holds() {
-                        true => Box::pin(self.claim(id, attempt)).await.map_err(hang_up)?,
+                        true => Box::pin(self.claim_to_start(id, attempt)).await.map_err(hang_up)?,
                         false => ClaimResult::Granted,
                     };
                     if claim_result != ClaimResult::Granted || !self.open(id, attempt, at, hearing) {
@@ -217,7 +219,7 @@ impl Transactions {
             return Ok(cause.clone());
         }
         let rival = self.new_attempt();
-        Ok(self.concede(id, rival, self.claim(id, rival).await?))
+        Ok(self.concede(id, rival, self.claim_as_rival(id, rival).await?))
     }
 
     /// For an attempt that the claim replicas have ruled on, and that will never run.
@@ -266,6 +268,7 @@ impl Transactions {
             if start {
                 let attempt = self.new_attempt();
                 session.stage = Stage::Claiming(attempt);
+                session.unreported_abort.begin(id.number, self.epochs().current());
                 return Ok(CheckOut::Claim(attempt));
             }
             session.stage = Stage::aborted(None, "this router did not see its first statement");
@@ -458,6 +461,7 @@ impl Transactions {
             return Ok(false);
         }
         self.abort_session(session, "its session started another");
+        session.unreported_abort.observe(session.number, &session.stage);
         (session.number, session.grounds) = (number, Grounds::default());
         Ok(true)
     }

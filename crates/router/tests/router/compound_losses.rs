@@ -380,11 +380,40 @@ fn nor_does_an_id_that_only_lost_claim_replicas_had_heard_of_begin_again() {
     commit_after_its_refusal_is_lost(|cluster| cluster.restart_router(2));
 }
 
-/// Open too, but not forced: this router could have told the catalog.
 #[test]
-#[should_panic(expected = "it committed after it had been called aborted")]
-fn nor_does_one_that_a_router_which_is_left_has_refused() {
+pub(crate) fn nor_does_one_that_a_router_which_is_left_has_refused() {
     commit_after_its_refusal_is_lost(|_| {});
+}
+
+/// The only group is lost after router 2 has called `id(2)` aborted, while the catalog elects. That router is still paused.
+fn with_lost_abort(ran_there: bool) -> Cluster {
+    let mut cluster = Cluster::new(1);
+    cluster.run(2, async |it| it.write(insert(rawdoc! {})).await).unwrap();
+    cluster.lose_primary(GroupId::CATALOG);
+    if ran_there {
+        cluster.write_in(2, id(2), vec![insert(rawdoc! {})]).unwrap();
+        cluster.worker(2).kill_transaction(id(2));
+    }
+    let second = async |it: Client| it.in_mode(id(2).session, NEXT).write(insert(rawdoc! {})).await;
+    assert_eq!(cluster.run(2, second).unwrap_err().advice, Advice::RerunTransaction);
+    cluster.paused = Some(2);
+    cluster.form_again(G0);
+    cluster.elect(GroupId::CATALOG);
+    accept_loss_of(&mut cluster, G0);
+    cluster.pass(2000);
+    cluster
+}
+
+#[test]
+fn nor_does_one_whose_router_reports_it_only_after_the_loss() {
+    for ran_there in [false, true] {
+        let mut cluster = with_lost_abort(ran_there);
+        cluster.paused = None;
+        cluster.pass(4000);
+        let mut begin = |id| cluster.write_in(0, id, vec![insert(rawdoc! {})]).map(drop).map_err(|it| it.advice);
+        assert_eq!(begin(id(2)), Err(Advice::RerunTransaction), "{ran_there}");
+        assert_eq!(begin(TransactionId { number: 2, ..id(2) }), Ok(()));
+    }
 }
 
 /// Router 2 refuses a later statement, and only G0's claim replicas hear of it.

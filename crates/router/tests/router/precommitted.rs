@@ -33,6 +33,7 @@ fn switching_off_any_rule_for_losses_is_caught() {
             Rule::RefuseOldClaims => {
                 epochs::an_id_that_lost_claim_replicas_have_let_commit_is_not_run_again_or_called_aborted
             }
+            Rule::ReportRefusals => crate::compound_losses::nor_does_one_that_a_router_which_is_left_has_refused,
             _ => panic!("{rule:?} has no story"),
         };
         Rule::switch_off(Some(rule));
