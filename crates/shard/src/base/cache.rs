@@ -35,8 +35,8 @@ impl<K: Hash + Eq, V> Cache<K, V> {
     }
 
     /// Does not count as a use.
-    pub(crate) fn contains(&self, key: &K) -> bool {
-        self.slots.contains_key(key)
+    pub(crate) fn peek(&self, key: &K) -> Option<&V> {
+        self.slots.peek(key).map(|slot| &slot.value)
     }
 
     pub(crate) fn get(&mut self, key: &K) -> Option<&V> {

@@ -4,6 +4,7 @@
 //! row after it. Writers hold the document's lock, and a commit raises the clock before it unlocks.
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use smallvec::SmallVec;
 use waybill_protocol::{Document, Timestamp};
 use waybill_storage::{Scan, StoreError, Table, VersionKind, split_version, version_key, versions_end};
@@ -12,10 +13,11 @@ use crate::base::cache::Cache;
 use crate::base::halt::damaged;
 use crate::base::keys::DocumentKey;
 use crate::data::delta;
-use crate::data::holders::Holders;
+use crate::data::holders::{Holders, UniqueKey};
 use crate::env::budget::{KEYS_PER_ROW, rows_in};
 use crate::log::dead_runs::LeapingRows;
-use crate::log::overlay::{EntryNumber, View, ViewRows};
+use crate::log::overlay::{EntryNumber, View};
+use crate::log::view_rows::ViewRows;
 
 /// They are passed without a break. A large one counts as many.
 const VERSIONS_PASSED_MAX: usize = 50_000;
@@ -31,47 +33,44 @@ pub(crate) struct Version {
 }
 
 /// Holds the latest version of recently used documents, so that a busy one is neither sought nor rebuilt.
+///
+/// Invariant: what it holds of a document is its latest staged version, whichever thread has put it here.
 pub(crate) struct Documents {
-    latest: Cache<DocumentKey, Version>,
-    pub(crate) holders: Holders,
+    latest: Mutex<Cache<DocumentKey, Version>>,
+    holders: Mutex<Holders>,
 }
 
 impl Documents {
     pub(crate) fn new(cache_bytes: usize) -> Self {
-        Self { latest: Cache::new(cache_bytes), holders: Holders::new() }
+        Self { latest: Cache::new(cache_bytes).into(), holders: Holders::new().into() }
     }
 
     pub(crate) fn is_cached(&self, key: &DocumentKey) -> bool {
-        self.latest.contains(key)
+        self.latest.lock().peek(key).is_some()
     }
 
     /// The latest version, if that needs no reading. It is only for deciding what to wait for.
-    pub(crate) fn peek(&mut self, key: &DocumentKey) -> Option<&Document> {
-        self.latest.get(key)?.body.as_ref()
+    pub(crate) fn peek(&self, key: &DocumentKey) -> Option<Document> {
+        self.latest.lock().get(key)?.body.clone()
     }
 
-    pub(crate) fn latest(&mut self, view: View<'_>, key: &DocumentKey) -> Result<Version, StoreError> {
+    pub(crate) fn latest(&self, view: View<'_>, key: &DocumentKey) -> Result<Version, StoreError> {
         self.at(view, key, Timestamp::MAX, true)
     }
 
     /// A long scan passes `remember: false`, so as not to push out the documents that are really in use.
     pub(crate) fn at(
-        &mut self,
+        &self,
         view: View<'_>,
         key: &DocumentKey,
         time: Timestamp,
         remember: bool,
     ) -> Result<Version, StoreError> {
-        let latest = match self.latest.get(key) {
-            Some(latest) => Some(latest.clone()),
-            None if remember => {
-                let latest = load(view, key, Timestamp::MAX)?;
-                if latest.body.is_some() {
-                    self.remember(key.clone(), latest.clone());
-                }
-                Some(latest)
-            }
-            None => None,
+        let latest = if remember {
+            let cached = self.latest.lock().get(key).cloned();
+            Some(cached.map_or_else(|| self.load_latest(view, key), Ok)?)
+        } else {
+            self.latest.lock().peek(key).cloned()
         };
         let version = match latest {
             Some(latest) if latest.time <= time => latest,
@@ -81,14 +80,42 @@ impl Documents {
         Ok(version)
     }
 
-    pub(crate) fn forget(&mut self, key: &DocumentKey) {
-        self.latest.take(key);
+    fn load_latest(&self, view: View<'_>, key: &DocumentKey) -> Result<Version, StoreError> {
+        let began = view.staged().sequence(Table::Documents);
+        let latest = load(view, key, Timestamp::MAX)?;
+        if latest.body.is_some() {
+            let (start, end) = (key.bytes(), &versions_end(key.bytes()));
+            let versions = Scan { table: Table::Documents, start, end, reverse: false, one_document: true };
+            // A version is staged before it is remembered, so one that this check is too early for will replace ours.
+            let mut cache = self.latest.lock();
+            if view.staged().is_unchanged(versions, began) {
+                insert(&mut cache, key.clone(), latest.clone());
+            }
+        }
+        Ok(latest)
     }
 
-    pub(crate) fn remember(&mut self, key: DocumentKey, latest: Version) {
-        let bytes = key.bytes().len() + latest.body.as_ref().map_or(0, Bytes::len);
-        self.latest.insert(key, latest, bytes);
+    pub(crate) fn forget(&self, key: &DocumentKey) {
+        self.latest.lock().take(key);
     }
+
+    /// For a version that has just been staged.
+    pub(crate) fn remember(&self, key: DocumentKey, latest: Version) {
+        insert(&mut self.latest.lock(), key, latest);
+    }
+
+    pub(super) fn guess_holder(&self, key: UniqueKey<'_>) -> Option<DocumentKey> {
+        self.holders.lock().guess(key)
+    }
+
+    pub(super) fn note_holder(&self, key: UniqueKey<'_>, holder: &DocumentKey) {
+        self.holders.lock().note(key, holder);
+    }
+}
+
+fn insert(cache: &mut Cache<DocumentKey, Version>, key: DocumentKey, latest: Version) {
+    let bytes = key.bytes().len() + latest.body.as_ref().map_or(0, Bytes::len);
+    cache.insert(key, latest, bytes);
 }
 
 pub(crate) fn load(view: View<'_>, key: &DocumentKey, time: Timestamp) -> Result<Version, StoreError> {

@@ -3,7 +3,7 @@
 //! Invariant: a version, its index entries and its collection's size are staged in one log entry, so whichever entries
 //! survive an election, they agree. Every version goes through `Data::stage_edit`, which asserts it.
 //!
-//! It knows nothing of locks or votes. A read borrows it mutably too, since it fills the caches.
+//! It knows nothing of locks or votes.
 
 pub(crate) mod collections;
 mod definition;
@@ -145,13 +145,13 @@ impl Data {
 
     /// What a search at `time` runs against.
     pub(crate) fn source<'a>(
-        &'a mut self,
+        &'a self,
         view: View<'a>,
         own: Option<&'a Writes>,
         time: Timestamp,
         rows_max: u32,
     ) -> Source<'a> {
-        Source { view, documents: &mut self.documents, own, time, rows_max }
+        Source { view, documents: &self.documents, own, time, rows_max }
     }
 
     pub(crate) fn parse_filter(&mut self, env: &mut Env, bytes: &Document) -> Result<Arc<Filter>> {
@@ -161,23 +161,23 @@ impl Data {
     }
 
     pub(crate) fn places(
-        &mut self,
+        &self,
         view: View<'_>,
         collection: &CollectionState,
         first: DocumentKey,
         shard_key: &[u8],
     ) -> Result<Places, StoreError> {
-        Places::load(view, &mut self.documents, collection, first, shard_key)
+        Places::load(view, &self.documents, collection, first, shard_key)
     }
 
     pub(crate) fn walk(
-        &mut self,
+        &self,
         view: View<'_>,
         walk: &Walk,
         limits: Limits,
         chosen: impl Fn(&DocumentKey) -> bool,
     ) -> Result<Stretch, StoreError> {
-        walk.stretch(view, &mut self.documents, limits, chosen)
+        walk.stretch(view, &self.documents, limits, chosen)
     }
 
     pub(crate) fn take_traffic(&mut self) -> Vec<(CollectionId, IndexId, IndexTraffic)> {
@@ -207,20 +207,20 @@ impl Data {
 
     /// See `Search::sole_document`.
     pub(crate) fn sole_document(
-        &mut self,
+        &self,
         search: &Search,
         is_written_early: impl Fn(&DocumentKey) -> bool,
     ) -> Option<DocumentKey> {
-        search.sole_document(&mut self.documents, is_written_early)
+        search.sole_document(&self.documents, is_written_early)
     }
 
-    pub(crate) fn latest(&mut self, view: View<'_>, key: &DocumentKey) -> Result<Version, StoreError> {
+    pub(crate) fn latest(&self, view: View<'_>, key: &DocumentKey) -> Result<Version, StoreError> {
         self.documents.latest(view, key)
     }
 
     /// A long scan passes `remember: false`, so as not to push out the documents that are really in use.
     pub(crate) fn version_at(
-        &mut self,
+        &self,
         view: View<'_>,
         key: &DocumentKey,
         time: Timestamp,

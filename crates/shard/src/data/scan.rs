@@ -44,9 +44,10 @@ pub(crate) struct Stop {
 }
 
 /// What a search runs against.
+#[derive(Clone, Copy)]
 pub(crate) struct Source<'a> {
     pub(crate) view: View<'a>,
-    pub(crate) documents: &'a mut Documents,
+    pub(crate) documents: &'a Documents,
     pub(crate) own: Option<&'a Writes>,
     pub(crate) time: Timestamp,
     pub(crate) rows_max: u32,
@@ -275,7 +276,7 @@ impl Run<'_, '_, '_> {
                     self.searched.keys += 1;
                     let (key, rows_before) = (entry.document(), self.searched.rows);
                     let version = self.fetch(&key)?;
-                    unique.into_iter().for_each(|unique| self.source.documents.holders.note(unique, &key));
+                    unique.into_iter().for_each(|unique| self.source.documents.note_holder(unique, &key));
                     // A document is offered once, at the first of its keys in range, and only if it has this one now.
                     let (mut listed, mut is_ahead) = (0, false);
                     let flow = self.offer(key.clone(), version, |body| {
@@ -303,7 +304,7 @@ impl Run<'_, '_, '_> {
 
     /// The entry, and the document that had the key at the search's time, if the guess at it is right.
     fn guess_holder(&mut self, unique: UniqueKey<'_>) -> Result<Option<(Bytes, DocumentKey, Version)>> {
-        let guess = self.source.documents.holders.guess(unique);
+        let guess = self.source.documents.guess_holder(unique);
         // The transaction may have given the key to another document, or taken this one out of a partial or sparse
         // index.
         let is_affected =

@@ -254,13 +254,13 @@ impl Search {
     /// slices still to come may have given it the key, and not yet taken that from the last to have it.
     pub(crate) fn sole_document(
         &self,
-        documents: &mut Documents,
+        documents: &Documents,
         is_written_early: impl Fn(&DocumentKey) -> bool,
     ) -> Option<DocumentKey> {
         self.point().cloned().or_else(|| {
             let unique = self.unique_key()?;
-            let holder = documents.holders.guess(unique).filter(|holder| !is_written_early(holder))?;
-            let body = documents.peek(&holder)?;
+            let holder = documents.guess_holder(unique).filter(|holder| !is_written_early(holder))?;
+            let body = &documents.peek(&holder)?;
             (unique.is_held_by(body) && self.collection.shows(body, Timestamp::MAX)).then_some(holder)
         })
     }

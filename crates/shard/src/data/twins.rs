@@ -110,7 +110,7 @@ impl Places {
     /// `collection` must be the latest state.
     pub(crate) fn load(
         view: View<'_>,
-        documents: &mut Documents,
+        documents: &Documents,
         collection: &CollectionState,
         first: DocumentKey,
         shard_key: &[u8],

@@ -83,7 +83,7 @@ impl Walk {
     pub(crate) fn stretch(
         &self,
         view: View<'_>,
-        documents: &mut Documents,
+        documents: &Documents,
         limits: Limits,
         chosen: impl Fn(&DocumentKey) -> bool,
     ) -> Result<Stretch, StoreError> {

@@ -13,7 +13,9 @@ pub(crate) mod outbox;
 pub(crate) mod overlay;
 pub(crate) mod safety;
 pub(crate) mod size_changes;
+pub(crate) mod staged;
 mod timeline;
+pub(crate) mod view_rows;
 
 use std::time::Duration;
 

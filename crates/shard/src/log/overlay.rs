@@ -4,19 +4,20 @@
 //! state, so writes to one document need not wait for each other's replication. The price is that a reply must wait
 //! for the entries that it saw; `View` notes them.
 
-use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque, btree_map};
-use std::ops::Bound;
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use waybill_protocol::encode;
-use waybill_storage::{Batch, Mutation, Rows, Scan, Store, StoreError, Table};
+use waybill_storage::{Batch, Mutation, Scan, Store, StoreError, Table};
 
 use crate::base::halt::decode_row;
-use crate::log::dead_runs::DeadRuns;
 use crate::log::size_changes::SizeChanges;
+use crate::log::staged::{Row, StagedRows};
+use crate::log::view_rows::ViewRows;
 
 /// Counts the log entries of one term's primary, from 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,21 +33,13 @@ const ENTRY_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub(crate) struct Overlay {
-    tables: [BTreeMap<Bytes, Row>; Table::ALL.len()],
+    rows: Arc<StagedRows>,
     /// Oldest first, numbered from `applied + 1`.
     unapplied: VecDeque<Entry>,
     applied: EntryNumber,
     bytes: usize,
-    /// The latest entry that some request has seen since `take_seen`.
+    /// The latest entry that the request on the primary's thread has seen. Work elsewhere has its own.
     seen: Cell<EntryNumber>,
-    /// Kept here, where no write can pass them by.
-    dead_runs: RefCell<DeadRuns>,
-}
-
-struct Row {
-    value: Option<Bytes>,
-    written_in: EntryNumber,
-    secrecy: Secrecy,
 }
 
 /// Whether a reply that shows a row must wait for the row's entry.
@@ -128,10 +121,9 @@ impl Overlay {
     }
 
     fn remember(&mut self, table: Table, key: Bytes, value: Option<Bytes>, secrecy: Secrecy) {
-        self.dead_runs.get_mut().cut_at(table, &key);
         self.open_entry().rows.push((table, key.clone()));
         let written_in = self.latest();
-        self.tables[table as usize].insert(key, Row { value, written_in, secrecy });
+        self.rows.insert(table, key, Row { value, written_in, secrecy });
     }
 
     /// The entry that holds the last thing staged.
@@ -169,11 +161,7 @@ impl Overlay {
             self.applied.0 += 1;
             self.bytes -= entry.bytes;
             for (table, key) in entry.rows {
-                if let btree_map::Entry::Occupied(row) = self.tables[table as usize].entry(key)
-                    && row.get().written_in == self.applied
-                {
-                    row.remove();
-                }
+                self.rows.remove(table, key, self.applied);
             }
         }
     }
@@ -191,16 +179,7 @@ impl Overlay {
     }
 
     pub(crate) fn view<'a>(&'a self, store: &'a dyn Store) -> View<'a> {
-        View { store, overlay: self }
-    }
-}
-
-impl Row {
-    fn reveal_after(&self) -> EntryNumber {
-        match self.secrecy {
-            Secrecy::UntilCommitted => self.written_in,
-            Secrecy::Decided => EntryNumber::NONE,
-        }
+        View::new(store, &self.rows, &self.seen)
     }
 }
 
@@ -208,12 +187,18 @@ impl Row {
 #[derive(Clone, Copy)]
 pub(crate) struct View<'a> {
     store: &'a dyn Store,
-    overlay: &'a Overlay,
+    staged: &'a StagedRows,
+    seen: &'a Cell<EntryNumber>,
 }
 
 impl<'a> View<'a> {
+    /// `seen` is raised to the latest entry that a reply would show.
+    pub(crate) fn new(store: &'a dyn Store, staged: &'a StagedRows, seen: &'a Cell<EntryNumber>) -> Self {
+        Self { store, staged, seen }
+    }
+
     pub(crate) fn record<T: DeserializeOwned>(self, key: &[u8]) -> Result<Option<T>, StoreError> {
-        match self.overlay.tables[Table::Records as usize].get(key) {
+        match self.staged.get(Table::Records, key) {
             Some(row) => {
                 self.note_seen(row.reveal_after());
                 row.value.as_deref().map(decode_row).transpose()
@@ -224,83 +209,18 @@ impl<'a> View<'a> {
 
     /// The caller must `note_seen` the rows that bear on its answer.
     pub(crate) fn scan(self, scan: Scan<'_>) -> ViewRows<'a> {
-        let bounds = (Bound::Included(scan.start), Bound::Excluded(scan.end.max(scan.start)));
-        let mut staged = self.overlay.tables[scan.table as usize].range::<[u8], _>(bounds);
-        let next_staged = if scan.reverse { staged.next_back() } else { staged.next() };
-        let stored = self.store.scan(scan);
-        ViewRows { stored, stored_is: Stored::Used, staged, next_staged, current_staged: None, reverse: scan.reverse }
+        ViewRows::open(self.store, self.staged, scan)
     }
 
     pub(crate) fn stores_at_least(self, scan: Scan<'_>, rows: u32) -> Result<bool, StoreError> {
         self.store.holds_at_least(scan, rows)
     }
 
-    pub(crate) fn dead_runs(self) -> &'a RefCell<DeadRuns> {
-        &self.overlay.dead_runs
+    pub(crate) fn staged(self) -> &'a StagedRows {
+        self.staged
     }
 
     pub(crate) fn note_seen(self, entry: EntryNumber) {
-        self.overlay.note_seen(entry);
-    }
-}
-
-pub(crate) struct ViewRows<'a> {
-    stored: Box<dyn Rows + 'a>,
-    stored_is: Stored,
-    staged: btree_map::Range<'a, Bytes, Row>,
-    next_staged: Option<(&'a Bytes, &'a Row)>,
-    current_staged: Option<(&'a Bytes, &'a Row)>,
-    reverse: bool,
-}
-
-#[derive(PartialEq)]
-enum Stored {
-    Used,
-    Waiting,
-    Exhausted,
-}
-
-impl ViewRows<'_> {
-    pub(crate) fn advance(&mut self) -> Result<bool, StoreError> {
-        loop {
-            if self.stored_is == Stored::Used {
-                self.stored_is = if self.stored.advance()? { Stored::Waiting } else { Stored::Exhausted };
-            }
-            let stored_key = (self.stored_is == Stored::Waiting).then(|| self.stored.key());
-            let staged_first = |(key, _): &(&Bytes, &Row)| {
-                stored_key.is_none_or(|stored| if self.reverse { key[..] >= *stored } else { key[..] <= *stored })
-            };
-            self.current_staged = self.next_staged.filter(staged_first);
-            let Some((key, row)) = self.current_staged else {
-                let found = stored_key.is_some();
-                if found {
-                    self.stored_is = Stored::Used;
-                }
-                return Ok(found);
-            };
-            if stored_key == Some(key) {
-                self.stored_is = Stored::Used;
-            }
-            self.next_staged = if self.reverse { self.staged.next_back() } else { self.staged.next() };
-            if row.value.is_some() {
-                return Ok(true);
-            }
-        }
-    }
-
-    pub(crate) fn key(&self) -> &[u8] {
-        self.current_staged.map_or_else(|| self.stored.key(), |(key, _)| key)
-    }
-
-    pub(crate) fn value(&self) -> &[u8] {
-        self.current_staged.and_then(|(_, row)| row.value.as_deref()).unwrap_or_else(|| self.stored.value())
-    }
-
-    pub(crate) fn tombstones_passed(&self) -> u64 {
-        self.stored.tombstones_passed()
-    }
-
-    pub(crate) fn reveal_after(&self) -> EntryNumber {
-        self.current_staged.map_or(EntryNumber::NONE, |(_, row)| row.reveal_after())
+        self.seen.set(self.seen.get().max(entry));
     }
 }

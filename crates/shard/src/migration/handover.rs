@@ -164,7 +164,7 @@ fn holders(
     let (id, mut holders) = (collection.id(), Vec::new());
     let view = log.view(store);
     // A lock on a document that does not exist could be for any range. So could those that are too many to read.
-    let mut is_in_range = |key: &DocumentKey, after: Option<&Bytes>, rows: &mut usize| -> Result<bool, StoreError> {
+    let is_in_range = |key: &DocumentKey, after: Option<&Bytes>, rows: &mut usize| -> Result<bool, StoreError> {
         let before = data.latest(view, key)?.body;
         *rows += 1 + rows_in(before.as_ref().map_or(0, Bytes::len));
         let mut bodies = before.iter().chain(after).peekable();

@@ -11,13 +11,14 @@ use waybill_protocol::{
 use waybill_storage::Store;
 
 use crate::base::halt::{Result, fail};
+use crate::base::keys::DocumentKey;
 use crate::base::wait::{Progress, Wait};
 use crate::data::Data;
 use crate::data::collections::CollectionState;
 use crate::data::document_incarnation::DocumentIncarnationTest;
 use crate::data::kept_pages::{KeptPage, PageKey};
+use crate::data::scan::{Searched, Source};
 use crate::data::search::{Bookmark, Search};
-use crate::data::trail::Trail;
 use crate::env::Env;
 use crate::env::budget::{ROWS_PER_STATEMENT, rows_in};
 use crate::log::Log;
@@ -76,12 +77,17 @@ pub(super) fn read(
     }
     let compiled_bytes = meter.bytes();
     let clear_through = admit(env, log, data, txns, read, &search, time, progress)?;
-    let begins_query = bookmark.is_none() && !matches!(read.yields, Yield::Stored);
-    if begins_query {
-        env.charge(search.race(log.view(store), time, read.limit.is_some())?);
-    }
-    let (mut page, trail) = page(env, log, data, txns, store, read, &search, bookmark, time)?;
-    if begins_query {
+    let own = txns.own_writes(read.transaction.map(|participation| participation.attempt));
+    let source = data.source(log.view(store), own, time, env.slice_rows());
+    let PageRead { mut page, searched, pinned, rows } = page(source, read, &mut search, bookmark)?;
+    env.charge(rows);
+    env.note_effort(super::explain::effort(&search, &searched));
+    txns.check_unshared(env, &searched)?;
+    note_slice(env, read, &page, &searched);
+    page.contended = pinned.is_some_and(|key| txns.read_then_written().contains(&key));
+    page.unchanged_since = page.unchanged_since.max(log.horizon());
+    let trail = searched.trail;
+    if begins_query(read) {
         data.note_use(&search);
     }
     if page.resume.is_some() {
@@ -101,7 +107,7 @@ pub(super) fn read(
 fn admit(
     env: &mut Env,
     log: &mut Log,
-    data: &mut Data,
+    data: &Data,
     txns: &Transactions,
     read: &Read,
     search: &Search,
@@ -179,23 +185,40 @@ pub(super) fn read_at(
     Ok(())
 }
 
-fn page(
-    env: &mut Env,
-    log: &Log,
-    data: &mut Data,
-    txns: &mut Transactions,
-    store: &dyn Store,
-    read: &Read,
-    search: &Search,
-    bookmark: Option<Bookmark>,
-    time: Timestamp,
-) -> Result<(Page, Trail)> {
+fn begins_query(read: &Read) -> bool {
+    read.resume.is_none() && !matches!(read.yields, Yield::Stored)
+}
+
+/// For a page that was read on the primary's own thread.
+fn note_slice(env: &mut Env, read: &Read, page: &Page, searched: &Searched) {
+    if page.resume.is_some() {
+        env.note_long(searched.rows);
+        // A short slice brings the next break as near as a full one, or a crowd of scans would fill the time saved.
+        env.charge((env.config().rows_per_turn - env.slice_rows()) as usize);
+    } else if read.resume.is_none() {
+        env.note_live();
+    }
+}
+
+struct PageRead {
+    page: Page,
+    searched: Searched,
+    pinned: Option<DocumentKey>,
+    /// The whole cost.
+    rows: usize,
+}
+
+/// For a read that has been admitted. It changes nothing but caches, so any thread may run it.
+fn page(source: Source<'_>, read: &Read, search: &mut Search, bookmark: Option<Bookmark>) -> Result<PageRead> {
+    let time = source.time;
+    let mut cost = if begins_query(read) { search.race(source.view, time, read.limit.is_some())? } else { 0 };
+    let search = &*search;
     let ordered = search.is_ordered();
     let mut page = Page {
         documents: Vec::new(),
         matched: 0,
         time,
-        unchanged_since: log.horizon().max(search.collection.placed_as_of(time)),
+        unchanged_since: search.collection.placed_as_of(time),
         ordered,
         resume: None,
         pin: None,
@@ -217,7 +240,7 @@ fn page(
     let mut distinct = matches!(read.yields, Yield::Distinct(_)).then(BTreeSet::new);
     let mut partial = match &read.yields {
         Yield::Partial(stages) => {
-            env.charge(rows_in(stages.len()));
+            cost += rows_in(stages.len());
             Some(Partial::parse(trusted(stages))?)
         }
         _ => None,
@@ -229,9 +252,7 @@ fn page(
             None => body,
         })
     };
-    let own = read.transaction.and_then(|it| txns.open().get(it.attempt)).map(|open| &open.writes);
-    let source = data.source(log.view(store), own, time, env.slice_rows());
-    let searched = search.run(source, bookmark.as_ref(), &mut |key, body| {
+    let mut searched = search.run(source, bookmark.as_ref(), &mut |key, body| {
         page.matched += 1;
         last_match = Some(key);
         bytes_matched += body.len();
@@ -254,17 +275,13 @@ fn page(
             ControlFlow::Continue(())
         })
     })?;
-    env.charge(ROWS_PER_STATEMENT + searched.rows + rows_in(bytes));
-    env.note_effort(super::explain::effort(search, &searched));
-    txns.check_unshared(env, &searched)?;
     found.extend(partial.map(Partial::finish).transpose()?.into_iter().flatten().map(Document::from));
     // When any one match will do, the answer stands for as long as that document does.
     let any_one = last_match.as_ref().filter(|_| read.limit == Some(1) && search.sort.is_none() && bookmark.is_none());
     let point = search.point().filter(|_| searched.rows <= PINNED_ROWS_MAX);
     let any_one = any_one.filter(|key| rows_in(bytes_matched) <= PINNED_ROWS_MAX && search.collection.can_pin(key));
-    if let (ReadTime::At(_), Some(key)) = (read.time, point.or(any_one)) {
-        (page.pin, page.contended) = (Some(Pin(key.bytes().clone())), txns.read_then_written().contains(key));
-    }
+    let pinned = point.or(any_one).filter(|_| matches!(read.time, ReadTime::At(_))).cloned();
+    page.pin = pinned.as_ref().map(|key| Pin(key.bytes().clone()));
     if sort_keys.len() as u64 > limit {
         let mut keyed: Vec<_> = sort_keys.into_iter().zip(found).collect();
         keyed.sort_by(|a, b| a.0.cmp(&b.0));
@@ -284,19 +301,14 @@ fn page(
     }
     page.examined = searched.documents;
     page.unchanged_since = page.unchanged_since.max(searched.changed_at);
-    if let Some(stop) = searched.stopped_at.filter(|_| !(ordered && page.matched >= limit)) {
+    if let Some(stop) = searched.stopped_at.take().filter(|_| !(ordered && page.matched >= limit)) {
         let rows = bookmark.map_or(0, |bookmark| bookmark.rows).saturating_add(searched.rows);
         page.resume = Some(encode(&search.bookmark(stop, rows)).into());
         if read.time.is_fresh() {
             page.unchanged_since = time;
         }
-        env.note_long(searched.rows);
-        // A short slice brings the next break as near as a full one, or a crowd of scans would fill the time saved.
-        env.charge((env.config().rows_per_turn - env.slice_rows()) as usize);
-    } else if bookmark.is_none() {
-        env.note_live();
     }
-    Ok((page, searched.trail))
+    Ok(PageRead { page, pinned, rows: cost + ROWS_PER_STATEMENT + searched.rows + rows_in(bytes), searched })
 }
 
 /// `{_id}`.

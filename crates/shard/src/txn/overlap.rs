@@ -65,7 +65,7 @@ impl Transactions {
     }
 
     /// See `Search::sole_document`.
-    pub(crate) fn sole_document(&self, data: &mut Data, search: &Search) -> Option<DocumentKey> {
+    pub(crate) fn sole_document(&self, data: &Data, search: &Search) -> Option<DocumentKey> {
         data.sole_document(search, |holder| self.prepared.is_written_early(holder, &self.locks))
     }
 

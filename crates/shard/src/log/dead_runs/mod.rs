@@ -5,7 +5,8 @@
 //! past it.
 //!
 //! Invariant: every document or entry within a noted run has been dead since the run's time or earlier. Each write
-//! cuts the run that it falls in. Forgetting a run is harmless.
+//! cuts the run that it falls in, and a scan notes none that has been written to since it began.
+//! Forgetting a run is harmless.
 
 mod rows;
 
@@ -22,11 +23,9 @@ const BYTES_MAX: usize = 4 << 20;
 const RUN_OVERHEAD_BYTES: usize = 96;
 const KEY_BYTES_MAX: usize = 4 << 10;
 
+/// One table's, for each age.
 #[derive(Default)]
-pub(crate) struct DeadRuns {
-    documents: [Runs; 2],
-    indexes: [Runs; 2],
-}
+pub(crate) struct DeadRuns([Runs; 2]);
 
 /// A busy queue's run takes in each new deletion, and is then no use to a snapshot from a moment before. Such
 /// snapshots keep runs of their own, which leave out the latest deletions.
@@ -43,7 +42,7 @@ struct Runs {
     bytes: usize,
 }
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(crate) struct Run {
     /// Not included.
     end: Vec<u8>,
@@ -54,16 +53,12 @@ pub(crate) struct Run {
 
 impl DeadRuns {
     pub(crate) fn cut_at(&mut self, table: Table, row: &[u8]) {
-        let (ages, key) = match table {
-            Table::Documents => (&mut self.documents, split_version(row).map_or(row, |(document, ..)| document)),
-            Table::Indexes => (&mut self.indexes, row),
+        let key = match table {
+            Table::Documents => split_version(row).map_or(row, |(document, ..)| document),
+            Table::Indexes => row,
             Table::Records => return,
         };
-        ages.iter_mut().filter(|runs| !runs.by_start.is_empty()).for_each(|runs| runs.cut(key, &versions_end(key)));
-    }
-
-    fn of(&mut self, table: Table, age: Age) -> &mut Runs {
-        &mut (if table == Table::Documents { &mut self.documents } else { &mut self.indexes })[age as usize]
+        self.0.iter_mut().filter(|runs| !runs.by_start.is_empty()).for_each(|runs| runs.cut(key, &versions_end(key)));
     }
 }
 

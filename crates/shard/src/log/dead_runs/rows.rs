@@ -10,7 +10,9 @@ use waybill_protocol::Timestamp;
 use waybill_storage::{Scan, StoreError, Table, versions_end};
 
 use crate::log::dead_runs::{Age, Run};
-use crate::log::overlay::{EntryNumber, View, ViewRows};
+use crate::log::overlay::{EntryNumber, View};
+use crate::log::staged::Sequence;
+use crate::log::view_rows::ViewRows;
 
 /// Walking fewer rows than this costs less than a seek.
 const RUN_ROWS_MIN: u32 = 16;
@@ -23,6 +25,7 @@ pub(crate) struct LeapingRows<'a> {
     table: Table,
     reverse: bool,
     time: Timestamp,
+    began: Sequence,
     /// The far end of a run that is too recent for this scan, while it is crossing that.
     settled_until: Option<Vec<u8>>,
     run_rows_min: u32,
@@ -81,6 +84,7 @@ impl<'a> LeapingRows<'a> {
             table,
             reverse,
             time,
+            began: view.staged().sequence(table),
             settled_until: None,
             run_rows_min: RUN_ROWS_MIN,
             start: start.to_vec(),
@@ -175,23 +179,19 @@ impl<'a> LeapingRows<'a> {
             self.use_settled_until(None);
         }
         loop {
-            let mut all = view.dead_runs().borrow_mut();
-            let runs = all.of(self.table, self.age());
             let (start, end) = match &self.settled_until {
                 Some(until) if reverse => (until, &self.end),
                 Some(until) => (&self.start, until),
                 None => (&self.start, &self.end),
             };
-            match runs.first_within(start, end, reverse).map(|(start, run)| (start.clone(), run.clone())) {
-                Some((start, run)) if run.dead_by <= self.time && run.is_piece => {
-                    runs.remove(&start);
-                    if view.stores_at_least(self.scan_of(&start, &run.end), self.run_rows_min)? {
-                        runs.insert(start, Run { is_piece: false, ..run });
-                    }
-                }
+            let first = view.staged().dead_runs(self.table, |runs| {
+                let first = runs.0[self.age() as usize].first_within(start, end, reverse);
+                first.map(|(start, run)| (start.clone(), run.clone()))
+            });
+            match first {
+                Some((start, run)) if run.dead_by <= self.time && run.is_piece => self.review_piece(start, run)?,
                 Some((start, run)) if run.dead_by <= self.time => return Ok(Some((start, run))),
                 Some((start, run)) if self.settled_until.is_none() => {
-                    drop(all);
                     let until = if reverse { start.max(self.start.clone()) } else { run.end.min(self.end.clone()) };
                     self.use_settled_until(Some(until));
                 }
@@ -201,6 +201,23 @@ impl<'a> LeapingRows<'a> {
                 }
             }
         }
+    }
+
+    /// Keeps what a write has left of a run, if it is still worth a seek.
+    fn review_piece(&self, start: Vec<u8>, piece: Run) -> Result<(), StoreError> {
+        let range = self.scan_of(&start, &piece.end);
+        let is_long = self.view.stores_at_least(range, self.run_rows_min);
+        self.view.staged().change_dead_runs(range, self.began, |runs, _| {
+            let runs = &mut runs.0[self.age() as usize];
+            // A write may have cut it again.
+            if runs.by_start.get(&start) == Some(&piece) {
+                runs.remove(&start);
+                if matches!(is_long, Ok(true)) {
+                    runs.insert(start.clone(), Run { is_piece: false, ..piece.clone() });
+                }
+            }
+        });
+        is_long.map(drop)
     }
 
     fn use_settled_until(&mut self, until: Option<Vec<u8>>) {
@@ -223,7 +240,11 @@ impl<'a> LeapingRows<'a> {
         if extends_a_run || rows >= self.run_rows_min.into() {
             let (from, until) = (from.into_key(self.reverse), until.into_key(self.reverse));
             let (start, end) = if self.reverse { (until, from) } else { (from, until) };
-            self.view.dead_runs().borrow_mut().of(self.table, self.age()).note(start, end, dead_by);
+            self.view.staged().change_dead_runs(self.scan_of(&start, &end), self.began, |runs, is_unchanged| {
+                if is_unchanged {
+                    runs.0[self.age() as usize].note(start.clone(), end.clone(), dead_by);
+                }
+            });
         }
     }
 }

@@ -1,0 +1,108 @@
+//! The overlay's rows, which any thread may read while the primary's own goes on writing.
+//!
+//! Invariant: a row leaves only once the store has it. So a reader that looks here first, and in the store afterwards,
+//! misses nothing that was staged before it began. Nobody holds a table's lock while reading the store.
+
+use std::collections::{BTreeMap, btree_map};
+use std::ops::Bound;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use waybill_storage::{Scan, Table};
+
+use crate::log::dead_runs::DeadRuns;
+use crate::log::overlay::{EntryNumber, Secrecy};
+
+#[derive(Default)]
+pub(crate) struct StagedRows([RwLock<StagedTable>; Table::ALL.len()]);
+
+/// Counts the writes to one table.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Sequence(u64);
+
+#[derive(Default)]
+struct StagedTable {
+    rows: BTreeMap<Bytes, (Row, Sequence)>,
+    /// Kept here, where no write can pass them by.
+    dead_runs: DeadRuns,
+    written: Sequence,
+    /// The latest write that has left for the store.
+    applied: Sequence,
+}
+
+#[derive(Clone)]
+pub(super) struct Row {
+    pub(super) value: Option<Bytes>,
+    pub(super) written_in: EntryNumber,
+    pub(super) secrecy: Secrecy,
+}
+
+impl StagedRows {
+    pub(super) fn insert(&self, table: Table, key: Bytes, row: Row) {
+        let staged = &mut *self.0[table as usize].write();
+        staged.written.0 += 1;
+        staged.dead_runs.cut_at(table, &key);
+        staged.rows.insert(key, (row, staged.written));
+    }
+
+    /// Unless a later entry has written it again.
+    pub(super) fn remove(&self, table: Table, key: Bytes, applied: EntryNumber) {
+        let staged = &mut *self.0[table as usize].write();
+        if let btree_map::Entry::Occupied(row) = staged.rows.entry(key)
+            && row.get().0.written_in == applied
+        {
+            staged.applied = staged.applied.max(row.remove().1);
+        }
+    }
+
+    pub(super) fn get(&self, table: Table, key: &[u8]) -> Option<Row> {
+        self.0[table as usize].read().rows.get(key).map(|(row, _)| row.clone())
+    }
+
+    /// The first rows that a scan would meet, and the latest write that is no longer here.
+    pub(super) fn copy(&self, scan: Scan<'_>, rows_max: usize) -> (Vec<(Bytes, Row)>, Sequence) {
+        let staged = self.0[scan.table as usize].read();
+        let mut rows = staged.range(scan);
+        let rows = std::iter::from_fn(|| if scan.reverse { rows.next_back() } else { rows.next() });
+        (rows.take(rows_max).map(|(key, (row, _))| (key.clone(), row.clone())).collect(), staged.applied)
+    }
+
+    pub(crate) fn sequence(&self, table: Table) -> Sequence {
+        self.0[table as usize].read().written
+    }
+
+    /// Whether what was read of this range after `since` is sure to be its latest state.
+    pub(crate) fn is_unchanged(&self, range: Scan<'_>, since: Sequence) -> bool {
+        self.0[range.table as usize].read().is_unchanged(range, since)
+    }
+
+    pub(super) fn dead_runs<T>(&self, table: Table, look: impl FnOnce(&DeadRuns) -> T) -> T {
+        look(&self.0[table as usize].read().dead_runs)
+    }
+
+    /// `change` is told whether the range `is_unchanged`, and no write comes in between.
+    pub(super) fn change_dead_runs(&self, range: Scan<'_>, since: Sequence, change: impl FnOnce(&mut DeadRuns, bool)) {
+        let mut staged = self.0[range.table as usize].write();
+        let is_unchanged = staged.is_unchanged(range, since);
+        change(&mut staged.dead_runs, is_unchanged);
+    }
+}
+
+impl StagedTable {
+    fn range(&self, Scan { start, end, .. }: Scan<'_>) -> btree_map::Range<'_, Bytes, (Row, Sequence)> {
+        self.rows.range::<[u8], _>((Bound::Included(start), Bound::Excluded(end.max(start))))
+    }
+
+    fn is_unchanged(&self, range: Scan<'_>, since: Sequence) -> bool {
+        self.written == since || self.applied <= since && self.range(range).all(|(_, &(_, sequence))| sequence <= since)
+    }
+}
+
+impl Row {
+    pub(super) fn reveal_after(&self) -> EntryNumber {
+        match self.secrecy {
+            Secrecy::UntilCommitted => self.written_in,
+            Secrecy::Decided => EntryNumber::NONE,
+        }
+    }
+}
