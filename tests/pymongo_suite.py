@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs pymongo's own tests, unchanged, against Waybill: MongoDB's specification tests and the driver's own.
+"""Runs pymongo's own tests against Waybill: MongoDB's specification tests and the driver's own.
 
 They are fetched from pymongo's source package into target/, and each file gets a small cluster to itself. This fails
 unless the failures are exactly those that pymongo_suite_failures.txt lists, and enough pass: a broken server makes these
@@ -7,6 +7,7 @@ tests skip, not fail.
 """
 
 import argparse
+import json
 import os
 import subprocess
 import sys
@@ -18,13 +19,13 @@ from xml.etree import ElementTree
 import pymongo
 from harness import ROOT, Cluster
 
-PASSES_MIN = 1440
+PASSES_MIN = 1610
 # Of the tests that run and need none of the features that Waybill leaves out.
 SHARE_MIN = 0.97
 FILES = """
     transactions_unified retryable_reads_unified retryable_writes_unified crud_unified sessions_unified
     causal_consistency collection_management read_write_concern_spec gridfs_spec gridfs gridfs_bucket grid_file
-    transactions session collection cursor bulk client_bulk_write database
+    transactions session collection cursor bulk client_bulk_write database change_stream
 """.split()
 
 HOME = ROOT / "target/pymongo-suite"
@@ -44,6 +45,17 @@ def fetch():
     with tarfile.open(f"{SOURCE}.tar.gz") as archive:
         archive.extractall(HOME, filter="data")
     fetched.touch()
+
+
+def force_change_stream_cases():
+    """Some leave out sharded clusters, where MongoDB cannot promise what they expect. Waybill can."""
+    for path in (SOURCE / "test/change_streams/unified").glob("*.json"):
+        suite = json.loads(path.read_text())
+        for part in [suite, *suite["tests"]]:
+            for requirement in part.get("runOnRequirements", []):
+                if requirement.get("topologies") == ["replicaset"]:
+                    requirement["topologies"].append("sharded")
+        path.write_text(json.dumps(suite))
 
 
 def run(name):
@@ -82,6 +94,7 @@ def main():
     parser.add_argument("--jobs", type=int, default=max(3, min(10, len(os.sched_getaffinity(0)))), help="how many files to run at once")
     options = parser.parse_args()
     fetch()
+    force_change_stream_cases()
     with ThreadPoolExecutor(options.jobs) as pool:
         results = [result for file in pool.map(run, options.files or FILES) for result in file]
 

@@ -62,7 +62,6 @@ UNSUPPORTED = {
     "timeseries": lambda db: db.create_collection("readings", timeseries={"timeField": "at"}),
     "text": lambda db: db.things.create_index([("notes", "text")]),
     "$where": lambda db: db.things.find_one({"$where": "true"}),
-    "$changeStream": lambda db: db.things.watch(),
 }
 
 

@@ -71,6 +71,22 @@ def test_a_duplicate_key_is_shown_only_to_a_user_who_may_read_it(db, user):
     assert user("dbOwner")[db.name].command(build, check=False)["keyValue"] == {"card": "4111-secret"}
 
 
+def test_a_change_stream_needs_the_right_to_read_all_that_it_watches(db, user):
+    reader, monitor = user("read"), user("clusterMonitor@admin")
+    for target in (reader, reader.elsewhere, reader.elsewhere.things, monitor, monitor[db.name]):
+        with fails(UNAUTHORIZED):
+            target.watch()
+    with user("readAnyDatabase@admin").watch() as wide, reader[db.name].watch() as stream:
+        user("read")
+        db.things.insert_one({"_id": 1})
+        assert next(wide)["fullDocument"] == next(stream)["fullDocument"] == {"_id": 1}
+        db.command("revokeRolesFromUser", reader.user_name, roles=["read"])
+        eventually(lambda: not reader[db.name].command("find", "things", check=False)["ok"], "the role is gone")
+        db.things.insert_one({"_id": 2})
+        with fails(UNAUTHORIZED):
+            next(stream)
+
+
 def test_a_failed_index_does_not_quote_an_array(db, user):
     db.things.insert_one({"lines": [{"0": "first", "payee": "secret"}]})
     build = {"createIndexes": "things", "indexes": [{"key": {"lines.0": 1}, "name": "first"}]}

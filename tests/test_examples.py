@@ -38,6 +38,13 @@ def test_a_pallet_moves_and_each_transaction_has_its_own_status(cluster, client,
     client.drop_database(example)
 
 
+def test_a_follower_sees_each_move_whole(cluster, client, tmp_path):
+    output = run(".", [sys.executable, "follow_pallets.py", cluster.uri], tmp_path)
+    stops = enumerate(["riga", "gdansk", "oslo"], 1)
+    assert output.splitlines() == [f"P-7 is in {stop}, and {12_500 * moves} cents are owed" for moves, stop in stops]
+    client.drop_database("follow_example")
+
+
 def test_the_shells_helpers_work(cluster, db, tmp_path):
     shard(db.parcels).insert_many({"_id": key, "depot": key % 10} for key in range(200))
     helpers = {

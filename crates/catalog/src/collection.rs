@@ -59,6 +59,10 @@ pub struct CollectionEntry {
     pub is_untold: bool,
     /// `$out` is filling it, or has abandoned it. Its name cannot tell, since a user may choose any.
     pub is_temporary: bool,
+    /// It is being dropped because it was provisional and never came to exist, so no change stream shows that.
+    pub is_unused: bool,
+    /// How many times `collMod` has run. A change stream shows each, even one that changed nothing.
+    pub modifications: u32,
     /// It lacks the long fields of its options and indexes, so it must never be stored or installed.
     pub is_abridged: bool,
 }
@@ -124,6 +128,8 @@ impl CollectionEntry {
             stage: Stage::Ready,
             is_untold: false,
             is_temporary: false,
+            is_unused: false,
+            modifications: 0,
             is_abridged: false,
         }
     }
@@ -264,7 +270,13 @@ impl CollectionEntry {
         let layout = Layout { receipt_groups, ..Layout::unsharded(self.layout.ranges[0].group) };
         let options = shared(&RawDocumentBuf::new());
         let (indexes, moves) = (Vec::new(), Moves::default());
-        let next = Self { coming_shard_key: None, generations: Vec::new(), is_temporary: false, ..self.told() };
+        let next = Self {
+            coming_shard_key: None,
+            generations: Vec::new(),
+            is_temporary: false,
+            is_unused: false,
+            ..self.told()
+        };
         Self { stage: Stage::Dropped, placed_at: time, layout, moves, indexes, options, ..next }
     }
 
@@ -387,6 +399,12 @@ impl CollectionEntry {
             "untold": self.is_untold,
             "temporary": self.is_temporary,
         };
+        if self.modifications > 0 {
+            document.append(cstr!("modifications"), i64::from(self.modifications));
+        }
+        if self.is_unused {
+            document.append(cstr!("unused"), true);
+        }
         if let Some(ComingKey { key, unique }) = &self.coming_shard_key {
             document.append(cstr!("comingShardKey"), rawdoc! { "key": owned(key), "unique": *unique });
         }
@@ -456,6 +474,8 @@ impl CollectionEntry {
             stage,
             is_untold: document.get_bool("untold")?,
             is_temporary: document.get_bool("temporary")?,
+            is_unused: field(document, "unused").is_some(),
+            modifications: field(document, "modifications").map_or(Ok(0), |_| number(document, "modifications"))?,
             is_abridged: false,
         })
     }

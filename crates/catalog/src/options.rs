@@ -2,7 +2,7 @@
 
 use bson::{RawDocument, RawDocumentBuf};
 use waybill_document::{Code, Error, FilterCache, IndexSpec, Result, Validator, compare, field, trusted};
-use waybill_protocol::{Document, IndexId};
+use waybill_protocol::{Document, IMAGES_OPTION, IndexId};
 
 use crate::fields::shared;
 use crate::packing::check_new_options;
@@ -49,8 +49,14 @@ impl CollectionEntry {
         // In the order that `create` gives them, so that a restored collection is listed as its original was.
         let order = defaults();
         let names = order.iter().flatten().map(|(name, _)| name).filter(|name| !is_blank(name.as_str()));
-        let options: RawDocumentBuf = names.filter_map(|name| Some((name, field(&options, name.as_str())?))).collect();
+        let images = options.iter().flatten().filter(|(name, value)| {
+            name.as_str() == IMAGES_OPTION
+                && value.as_document().is_some_and(|it| it.get_bool("enabled").is_ok_and(|on| on))
+        });
+        let options: RawDocumentBuf =
+            names.filter_map(|name| Some((name, field(&options, name.as_str())?))).chain(images).collect();
         let mut next = self.with_new_rules().with_restored_options(&options)?;
+        next.modifications = self.modifications.wrapping_add(1);
 
         let Some((choice, changes)) = &modification.index else { return Ok((next, None)) };
         let id = self.find_indexes(choice)?.first().copied().unwrap_or(IndexId::PRIMARY);

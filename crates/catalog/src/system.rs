@@ -55,7 +55,7 @@ impl SystemCollection {
     ];
 
     /// Users' collections have ids above this.
-    pub const ID_MAX: u32 = 15;
+    pub const ID_MAX: u32 = CollectionId::SYSTEM_MAX.0;
 
     pub fn route(self) -> Route {
         let namespace = match self {
@@ -75,7 +75,14 @@ impl SystemCollection {
             Self::Drops => "catalog.drops",
         };
         let entry = CollectionEntry::new(namespace, CollectionId(self as u32 + 1), GroupId::CATALOG, None);
-        assert_eq!(self == Self::Nothing, entry.id == CollectionId::NOTHING);
+        for (collection, id) in [
+            (Self::Groups, CollectionId::GROUPS),
+            (Self::Collections, CollectionId::COLLECTIONS),
+            (Self::Nothing, CollectionId::NOTHING),
+            (Self::Drops, CollectionId::DROPS),
+        ] {
+            assert_eq!(self == collection, entry.id == id);
+        }
         Route::new(entry).expect("an unsharded entry has nothing to parse")
     }
 }

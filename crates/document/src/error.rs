@@ -135,6 +135,7 @@ named_codes! {
     ConflictingUpdateOperators = 40,
     /// The cursor was closed, was idle for ten minutes, or is another router's.
     CursorNotFound = 43,
+    NoMatchingDocument = 47,
     NamespaceExists = 48,
     InvalidRoleModification = 49,
     /// `maxTimeMS` has passed, over all of a cursor's batches. A write may yet take effect.
@@ -196,10 +197,15 @@ named_codes! {
     TransactionTooLarge = 257,
     ExceededTimeLimit = 262,
     /// Also for `create` and `createIndexes`, which could not be undone.
+    InvalidResumeToken = 260,
     OperationNotSupportedInTransaction = 263,
     /// The router has no room for another connection. The message says which limit was reached.
     TooManyFilesOpen = 264,
     IndexBuildAborted = 276,
+    /// A change stream's pipeline altered an event's `_id`, so the stream could not be resumed.
+    ChangeStreamFatalError = 280,
+    /// A change stream cannot go on without a gap. Copy the data afresh, and watch from there.
+    ChangeStreamHistoryLost = 286,
     QueryExceededMemoryLimitNoDiskUseAllowed = 292,
     CursorInUse = 303,
     APIStrictError = 323,

@@ -46,6 +46,16 @@ pub struct Collection {
 impl CollectionId {
     /// Always empty. It stands in for any collection that does not exist.
     pub const NOTHING: Self = Self(5);
+    /// The catalog's lists of groups, of collections, and of the databases that are being dropped.
+    pub const GROUPS: Self = Self(1);
+    pub const COLLECTIONS: Self = Self(2);
+    pub const DROPS: Self = Self(12);
+    /// Users' collections have ids above this.
+    pub const SYSTEM_MAX: Self = Self(15);
+
+    pub fn is_system(self) -> bool {
+        self <= Self::SYSTEM_MAX
+    }
 }
 
 impl Collection {

@@ -4,6 +4,7 @@
 //! is safe to repeat.
 
 mod abort;
+mod changes;
 mod checked;
 mod claim;
 mod clock;
@@ -30,6 +31,9 @@ mod witnesses;
 mod write;
 
 pub use abort::AbortReason;
+pub use changes::{
+    ChangeHistory, ChangeKind, ChangePage, ChangeRecord, ChangeRetention, ChangesRead, IMAGES_OPTION, Position,
+};
 pub use checked::{COUNT_MAX, Documents, countable, well_formed};
 pub use claim::{Bucket, CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimReplica, ClaimResult, ClaimRow, ClaimRows};
 pub use clock::{Clock, Coasting, Instant, Now, Timestamp};
@@ -62,8 +66,8 @@ pub use ownership::{Handovers, KeySpan, MovesBegun, Ownership, PastMove};
 pub use place::{Lead, Place};
 pub use read::{Expiry, LocationHint, LocationHintKey, Page, Pin, Query, Read, ReadTime, Yield};
 pub use request::{
-    Ask, ClusterRequest, CommitRequest, DefinitionRequest, GlobalRequest, LedgerRequest, Records, RecordsRequest,
-    Request, Transfer,
+    Ask, ChangesRequest, ClusterRequest, CommitRequest, DefinitionRequest, GlobalRequest, LedgerRequest, Records,
+    RecordsRequest, Request, Transfer,
 };
 pub use rule::Rule;
 pub use session::{Glimpse, LiveSession, NameFilter, NameHash, Outcomes, SessionCursor, SessionPage};

@@ -180,6 +180,8 @@ pub enum Reply {
     Whereabouts(Option<GroupId>),
     Transferred(Transferred),
     Records(Records),
+    Changes(crate::ChangesRead),
+    ChangeHistory(Option<crate::ChangeHistory>),
     Done,
     WallClock(Timestamp),
     LastCollection(CollectionId),

@@ -20,6 +20,18 @@ pub enum Rule {
     ReadRaisesClock,
     /// A commit raises the group's clock before it unlocks.
     CommitRaisesClock,
+    /// A page of changes raises the group's clock to the time that it is complete through.
+    ResolveRaisesClock,
+    /// A page of changes ends beneath every transaction that is still prepared.
+    ResolveBelowPrepared,
+    /// A page of changes is sent only once all of it is majority-committed.
+    ReplicateChanges,
+    /// A change stream opens only once every group has been read at its first time.
+    ResolveAtOpening,
+    /// A change stream reads the groups that join while it is open.
+    MergeNewGroups,
+    /// A group that is removed leaves its changes with the catalog's.
+    KeepChanges,
     /// A read waits for the prepared writes that overlap it.
     WaitForPrepared,
     /// No reply reveals a log entry that is not majority-committed.
@@ -233,6 +245,12 @@ impl Rule {
         Rule::FollowDocuments,
         Rule::ChangeKeyInOrder,
         Rule::KeepLedger,
+        Rule::ResolveRaisesClock,
+        Rule::ResolveBelowPrepared,
+        Rule::ReplicateChanges,
+        Rule::ResolveAtOpening,
+        Rule::MergeNewGroups,
+        Rule::KeepChanges,
         Rule::DemandPostings,
         Rule::AbortForNewGeneration,
         Rule::ReplicatePosting,

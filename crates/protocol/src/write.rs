@@ -66,6 +66,8 @@ pub struct DeferredWrite {
     /// The whole result, which the router has validated.
     #[serde(deserialize_with = "crate::well_formed")]
     pub document: Document,
+    /// One of the updates behind it was a replacement, which a change stream shows as such.
+    pub is_replacement: bool,
 }
 
 /// What a router believes that a group holds of a transaction. A group that holds anything else refuses it.

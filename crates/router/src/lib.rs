@@ -5,13 +5,14 @@
 //! is checked out by the command that uses it.
 //!
 //! Each folder has a handle, which holds that folder's state and derefs to the handle before it: [`Runtime`], [`Routing`],
-//! [`Coordinator`], [`Transactions`], [`Replays`], [`Reads`], [`Writes`], [`Operations`], [`Ddl`], [`Balancer`], [`Access`],
+//! [`Coordinator`], [`Transactions`], [`Replays`], [`Changes`], [`Reads`], [`Writes`], [`Operations`], [`Ddl`], [`Balancer`], [`Access`],
 //! [`Admin`], and last the `Worker`. A variable called `worker` is the thread's core, seen through one of those.
 //!
 //! Nothing here is durable, and nothing needs to be: groups hold the votes, and the catalog holds unfinished changes.
 
 mod access;
 mod admin;
+mod changes;
 mod commit;
 mod config;
 mod ddl;
@@ -34,6 +35,7 @@ pub use access::{Access, Account, Asker};
 pub use admin::{
     Admin, Extent, GroupPlan, GroupSize, GroupSurvey, Measured, MemberSurvey, SnapshotListing, SnapshotPage, Validation,
 };
+pub use changes::{ChangeSettings, Changes, FullDocument, Presentation, ResumeToken, Watched};
 pub use commit::{Coordinator, HoldPoint, RecoveryToken, Sought, Status};
 pub use config::{AccessConfig, Config, Sparing};
 pub use ddl::{
@@ -41,7 +43,7 @@ pub use ddl::{
 };
 pub use error::{Advice, Error, Result};
 pub use operation::{Context, Cost, CostMeter, Mode, Operation, Operations, ReplyMemory};
-pub use read::{Batch, Batching, Find, Listing, NO_COLLECTION, Reads};
+pub use read::{Batch, Batching, Find, Listing, NO_COLLECTION, Reads, StreamStart};
 pub use replays::{Inquiry, Replays};
 pub use reshape::{Balancer, BalancerStatus, MoveProgress, Removal, RemovalState, Share};
 pub use router::Router;

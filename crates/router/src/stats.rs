@@ -8,6 +8,8 @@ pub struct Stats {
     pub sessions: u64,
     pub open_transactions: u64,
     pub open_cursors: u64,
+    /// Those of the cursors that are.
+    pub change_streams: u64,
     pub cached_routes: u64,
     /// Kept by queries, or in transit to clients.
     pub query_bytes: u64,
@@ -25,6 +27,9 @@ pub struct Stats {
     pub reads_not_narrowed: u64,
     /// Pages that a group had read too early for the others, and read again.
     pub pages_read_again: u64,
+    pub change_events_sent: u64,
+    /// How far behind the present the changes are that its streams have been given.
+    pub change_lag: std::time::Duration,
 }
 
 #[derive(Default)]

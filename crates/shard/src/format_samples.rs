@@ -1,8 +1,8 @@
 //! One of each key and value that this crate encodes by hand, for `waybill-formats` to hold to their golden bytes.
 
 use waybill_protocol::{
-    ClaimReplica, CollectionId, GroupId, GroupIncarnation, IndexId, MoveId, NameFilter, NameHash, Recipient, SessionId,
-    Timestamp, encode,
+    Attempt, ClaimReplica, CollectionId, GroupId, GroupIncarnation, IndexId, MoveId, NameFilter, NameHash, Position,
+    Recipient, SessionId, Timestamp, encode,
 };
 
 use crate::base::keys::{self, DocumentKey, EntryKey};
@@ -19,6 +19,7 @@ pub fn format_samples() -> Vec<(&'static str, Vec<u8>)> {
         ("index entry's key", EntryKey::new(IndexId(7), b"key", &document).bytes().to_vec()),
         ("index state's key", keys::index_state(collection, IndexId(7))),
         ("changed session's key", keys::changed_session(6)),
+        ("change's key", keys::change(&Position::of_change(time, Some(Attempt::ANY_WRITE), true, b"id", GroupId(6)))),
         ("claim's key", keys::claim(ClaimReplica::bucket_of(SessionId(*b"session of a van"))[1], session)),
         ("collection's key", keys::collection(collection)),
         ("custody's key", keys::orphan_ranges(collection)),

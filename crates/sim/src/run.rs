@@ -165,6 +165,7 @@ fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violatio
 
     let patient = world.patient_lock_predictor();
     world.register_groups(workload.groups)?;
+    let watchers = twin.watchers(&mut world)?;
     if is_global && !reshapes {
         let operator = spawn(&mut world, &workload, patient, Client::stop_balancer);
         world.finish(&[operator], PROGRESS_LIMIT, "stopping the balancer")?;
@@ -321,6 +322,7 @@ fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violatio
     world.finish(&last, seconds(120), "the audit")?;
     check(&world.ledger.borrow().history)?;
 
+    watchers.map(|watchers| watchers.check(&mut world)).transpose()?;
     world.settle()?;
 
     (0..world.nodes.len()).for_each(|node| world.tally_node(node));

@@ -5,30 +5,41 @@ use bson::{Bson, Document, bson, doc};
 use crate::dice::Dice;
 use crate::patience::Patience;
 use crate::violation::Violation;
+use crate::watchers::Watchers;
 use crate::workload::LEASES;
 use crate::world::{Shape, World};
 
 /// Add this to any other seed, and about half of its updates also store the date. Those wait for a check of the clock
 /// before they run, so that other requests overtake them.
 pub const DATED_SEEDS: u64 = 100_000_000_000;
+/// Add this to any other seed, and clients also follow its change stream; see `watchers`.
+pub const WATCHED_SEEDS: u64 = 1_000_000_000_000;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Twin {
     patience: Patience,
     stores_dates: bool,
+    is_watched: bool,
 }
 
 impl Twin {
     /// Also returns the seed whose twin this is.
     pub(crate) fn of(seed: u64) -> (Self, u64) {
         let (patience, original) = Patience::of(seed % DATED_SEEDS);
-        (Self { patience, stores_dates: seed >= DATED_SEEDS }, original)
+        (
+            Self { patience, stores_dates: seed % WATCHED_SEEDS >= DATED_SEEDS, is_watched: seed >= WATCHED_SEEDS },
+            original,
+        )
     }
 
     pub(crate) fn world(self, shape: Shape, dice: Dice, print_trace: bool) -> Result<World, Violation> {
         let mut world = World::new(self.patience.adapt(shape), dice, print_trace)?;
         (world.patience, world.stores_dates) = (self.patience, self.stores_dates);
         Ok(world)
+    }
+
+    pub(crate) fn watchers(self, world: &mut World) -> Result<Option<Watchers>, Violation> {
+        self.is_watched.then(|| Watchers::start(world)).transpose()
     }
 }
 

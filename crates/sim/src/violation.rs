@@ -22,6 +22,8 @@ pub enum Promise {
     FreshRead,
     SettledStatus,
     UniqueIndex,
+    /// A change stream shows each committed change once, in order, and nothing else.
+    ChangeStream,
     ReplicasAgree,
     OnePrimaryPerTerm,
     /// Once faults end, work commits within ten seconds and every member catches up.

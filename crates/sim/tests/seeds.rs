@@ -6,7 +6,7 @@ use waybill_sim::{
     BACKUP_SEEDS, Batch, CALM_SEEDS, COUNTER_SEEDS, CROWDED_SEEDS, DATED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS,
     HASTY_COUNTER_SEEDS, HEIR_SEEDS, MANIFEST_SEEDS, MEMBERSHIP_SEEDS, MOVING_COUNTER_SEEDS, PATIENT_SEEDS,
     PIPELINE_SEEDS, Path, RESHAPE_SEEDS, SCENE_SEEDS, SILENT_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS, TYING_COUNTER_SEEDS,
-    YARD_SEEDS, run, run_batch,
+    WATCHED_SEEDS, YARD_SEEDS, run, run_batch,
 };
 
 fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
@@ -143,6 +143,13 @@ fn a_write_that_waits_for_the_date_keeps_the_promises() {
     let counters = [COUNTER_SEEDS, HASTY_COUNTER_SEEDS.start, CALM_SEEDS + COUNTER_SEEDS];
     let others = [SCENE_SEEDS.start, RESHAPE_SEEDS.start, GLOBAL_INDEX_SEEDS.start, STOCKTAKE_SEEDS.start];
     passing(counters.into_iter().chain(others).flat_map(|first| (DATED_SEEDS + first..).take(6)));
+}
+
+#[test]
+fn a_copy_that_is_kept_up_from_a_change_stream_equals_the_database() {
+    let reshaping = [RESHAPE_SEEDS, STRAY_SEEDS, YARD_SEEDS, STOCKTAKE_SEEDS, PIPELINE_SEEDS].map(|seeds| seeds.start);
+    let firsts = [0, COUNTER_SEEDS, TYING_COUNTER_SEEDS.start].into_iter().chain(reshaping);
+    passing(firsts.flat_map(|first| (WATCHED_SEEDS + first..).take(8)));
 }
 
 #[test]

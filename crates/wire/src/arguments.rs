@@ -23,7 +23,6 @@ const UNSUPPORTED_OPTIONS: &[&str] = &[
     "awaitData",
     "c",
     "capped",
-    "changeStreamPreAndPostImages",
     "clusteredIndex",
     "collation",
     "encryptedFields",

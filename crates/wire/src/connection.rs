@@ -48,6 +48,8 @@ pub(crate) struct Connection {
     pub(crate) pinned: RefCell<Option<Pinned>>,
     /// Its latest command was not a `hello`.
     pub(crate) is_working: Cell<bool>,
+    /// Its command is a change stream's `getMore`, which is meant to wait, and can be resumed on any router.
+    pub(crate) is_watching: Cell<bool>,
     inbox: RefCell<Inbox>,
     owes_reply: Cell<bool>,
     last_reply_id: Cell<i32>,
@@ -78,6 +80,7 @@ impl Connection {
             login,
             pinned: RefCell::default(),
             is_working,
+            is_watching: Cell::default(),
             inbox,
             owes_reply,
             last_reply_id,

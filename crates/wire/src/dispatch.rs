@@ -12,7 +12,7 @@ use bytes::Bytes;
 use waybill_catalog::Action;
 use waybill_document::{Code, DOCUMENT_BYTES_MAX, Error, trusted};
 use waybill_protocol::{SessionId, TransactionId};
-use waybill_router::{Advice, Mode, Result};
+use waybill_router::{Advice, CursorId, Mode, Result};
 
 use crate::arguments::{Argument, Arguments};
 use crate::call::{Call, Subject};
@@ -168,7 +168,9 @@ async fn run(
     if connection.host.shared.leaving.is_set() {
         Box::pin(crate::leaving::delay(command, &call)).await;
     }
-    connection.is_working.set(command.kind != Kind::Handshake);
+    let is_stream = |id| call.worker().is_change_stream(CursorId(id));
+    connection.is_watching.set(command.name == "getMore" && call.subject().is_ok_and(is_stream));
+    connection.is_working.set(command.kind != Kind::Handshake && !connection.is_watching.get());
     connection.host.has_worked.update(|worked| worked || connection.is_working.get());
 
     let tracked = connection.track(command, &message.body);

@@ -15,6 +15,8 @@ use crate::reply::{self, RETRYABLE_WRITE, TRANSIENT};
 
 /// The codes of a failover or a network fault, to which MongoDB adds a label.
 const RETRYABLE_CODES: [i32; 13] = [6, 7, 89, 91, 134, 189, 262, 9001, 10107, 11600, 11602, 13435, 13436];
+/// The others after which it lets a change stream resume.
+const RESUMABLE_CODES: [i32; 5] = [63, 133, 150, 234, 13388];
 /// The codes that MongoDB labels transient on any statement of a transaction, its commit included.
 const TRANSIENT_CODES: [i32; 6] = [24, 112, 239, 246, 251, 267];
 
@@ -91,6 +93,23 @@ impl Fault {
         data.ignore::<bool>(&["failInternalCommands"])?;
         data.finish()?;
         Ok(fault)
+    }
+
+    /// `failGetMoreAfterCursorCheckout`, which drivers' tests use only on change streams.
+    pub(crate) fn read_for_get_more(mut data: Arguments) -> Result<Self> {
+        let code = data.optional::<i64>("errorCode")?.map_or(Code::InternalError, |code| Code(code as i32));
+        let close_connection = data.flag("closeConnection")?;
+        data.finish()?;
+        let is_resumable = RETRYABLE_CODES.contains(&code.0) || RESUMABLE_CODES.contains(&code.0);
+        Ok(Self {
+            commands: vec!["getMore".to_owned()],
+            application: None,
+            block: None,
+            close_connection,
+            code: Some(code),
+            write_concern_error: None,
+            labels: is_resumable.then(|| vec!["ResumableChangeStreamError".to_owned()]),
+        })
     }
 
     /// What happens before the command runs. With an answer, it does not run at all.

@@ -62,8 +62,8 @@ impl Drop for Running<'_> {
         };
         let first = trusted(&message.body).iter_elements().next().and_then(Result::ok);
         let command = first.and_then(|element| commands::named(element.key().as_str()));
-        // A driver's monitor asks to be kept waiting.
-        if command.is_none_or(|command| command.kind != Kind::Handshake) {
+        // A driver's monitor asks to be kept waiting, and so does a change stream.
+        if !self.connection.is_watching.take() && command.is_none_or(|command| command.kind != Kind::Handshake) {
             let (started, outcome) = (self.started, outcome.get());
             finished.push(Finished { started, outcome, connection: *serial, command, message });
         }

@@ -174,6 +174,10 @@ impl<'a> Options<'a> {
         !self.in_transaction && self.read_concern.is_some_and(|concern| concern.level == Some("snapshot"))
     }
 
+    pub(crate) fn read_level(&self) -> Option<&str> {
+        self.read_concern?.level
+    }
+
     pub(crate) fn is_linearizable(&self) -> bool {
         self.read_concern.is_some_and(|concern| concern.level == Some("linearizable"))
     }

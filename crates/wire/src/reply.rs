@@ -18,6 +18,9 @@ const UNKNOWN_COMMIT: &str = "UnknownTransactionCommitResult";
 pub(crate) fn labels(error: &waybill_router::Error) -> &'static [&'static str] {
     let is_overloaded = error.cause.code == Code::IngressRequestRateLimitExceeded;
     match error.advice {
+        Advice::None if matches!(error.cause.code, Code::ChangeStreamHistoryLost | Code::ChangeStreamFatalError) => {
+            &["NonResumableChangeStreamError"]
+        }
         Advice::None if is_overloaded => &[OVERLOADED],
         Advice::RerunTransaction if is_overloaded => &[TRANSIENT, OVERLOADED],
         Advice::RepeatWrite if is_overloaded => &[RETRYABLE_WRITE, OVERLOADED, RETRYABLE],
@@ -72,6 +75,9 @@ fn cursor(reply: &mut Writer, field: &'static str, namespace: &str, batch: &Batc
     reply.reserve(batch.documents.iter().map(|document| ELEMENT_HEADER_BYTES + document.len()).sum());
     reply.object("cursor", |cursor| {
         cursor.array(field, batch.documents.iter().map(|document| &document[..]), Writer::document);
+        if let Some(token) = &batch.resume_token {
+            cursor.document("postBatchResumeToken", token);
+        }
         cursor.long("id", batch.cursor.map_or(0, |id| id.0)).string("ns", namespace);
         if let Some(time) = read_at {
             cursor.timestamp("atClusterTime", time);

@@ -190,6 +190,19 @@ impl Pipeline {
         Ok(result)
     }
 
+    /// Passes one document through stages that keep nothing and read nothing, in place of `next`.
+    pub fn transform(&mut self, document: RawDocumentBuf) -> Result<Option<RawDocumentBuf>> {
+        self.chain.push(document);
+        let mut result = None;
+        loop {
+            match self.chain.step()? {
+                Step::Document(document) => result = Some(document),
+                Step::Again => {}
+                Step::Hungry | Step::Fetch | Step::End => return Ok(result),
+            }
+        }
+    }
+
     fn on_collection(namespace: Option<&str>, specs: &[Spec], context: &Context) -> Result<Self> {
         work::bounded(|| {
             if let Some(view) = namespace.and_then(|namespace| context.environment.views.get(namespace)) {

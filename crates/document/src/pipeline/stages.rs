@@ -139,12 +139,23 @@ pub(super) fn documents(operand: Value) -> Result<Vec<RawDocumentBuf>> {
 }
 
 fn unknown(name: &str) -> Error {
-    const UNSUPPORTED: &str = "$changeStream $changeStreamSplitLargeEvent $geoNear $listCatalog $listClusterCatalog \
+    const UNSUPPORTED: &str = "$geoNear $listCatalog $listClusterCatalog \
         $listSampledQueries $listSearchIndexes $listSessions $planCacheStats $querySettings $queryStats $rankFusion $score \
         $scoreFusion $search $searchMeta $vectorSearch";
     // A router makes these stages' documents itself, if they begin a command's own pipeline.
-    if matches!(name, "$collStats" | "$currentOp" | "$indexStats" | "$listLocalSessions" | "$shardedDataDistribution") {
+    if matches!(
+        name,
+        "$changeStream"
+            | "$collStats"
+            | "$currentOp"
+            | "$indexStats"
+            | "$listLocalSessions"
+            | "$shardedDataDistribution"
+    ) {
         return error!(40602, "{name} is only valid as the first stage of the outermost pipeline");
+    }
+    if name == "$changeStreamSplitLargeEvent" {
+        return error!(IllegalOperation, "{name} can only be used in a $changeStream pipeline");
     }
     if UNSUPPORTED.split(' ').any(|known| known == name) {
         return Error::unsupported(format_args!("the {name} stage"));

@@ -2,6 +2,7 @@
 //!
 //! Each area has a file here, a golden file, and one variant of `Request`. Reads and writes are not nested.
 
+mod changes;
 mod cluster;
 mod commit;
 mod definition;
@@ -12,6 +13,7 @@ mod records;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::changes::*;
 pub use self::cluster::*;
 pub use self::commit::*;
 pub use self::definition::*;
@@ -34,6 +36,7 @@ pub enum Request {
     Cluster(ClusterRequest),
     Transfer(Box<Transfer>),
     Records(RecordsRequest),
+    Changes(ChangesRequest),
 }
 
 impl Request {

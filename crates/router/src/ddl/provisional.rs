@@ -35,7 +35,7 @@ impl Ddl {
         let next = match self.probe_provisional(entry, evicts, self.floor()).await? {
             Occupancy::Unused => return Ok(false),
             Occupancy::Used | Occupancy::UsedLater => entry.confirmed(),
-            Occupancy::Dropped | Occupancy::Closed => entry.begin_drop(),
+            Occupancy::Dropped | Occupancy::Closed => CollectionEntry { is_unused: true, ..entry.begin_drop() },
         };
         Self::of(&self.with_reserve()).store_entry(&next).await.map(|_| true)
     }

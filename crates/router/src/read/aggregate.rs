@@ -187,7 +187,7 @@ impl Operation {
         match destination {
             Some(destination) => {
                 self.write_results(aggregation, destination).await?;
-                Ok(Batch { documents: Vec::new(), cursor: None })
+                Ok(Batch { documents: Vec::new(), cursor: None, resume_token: None })
             }
             None => self.first_batch(cursor_namespace, Results::of_pipeline(aggregation), batching).await,
         }
@@ -221,7 +221,7 @@ impl Operation {
     }
 }
 
-fn bind(variables: &Variables, stages: &[Document]) -> Result<RawArrayBuf, Cause> {
+pub(super) fn bind(variables: &Variables, stages: &[Document]) -> Result<RawArrayBuf, Cause> {
     let mut bound = RawArrayBuf::new();
     for stage in stages {
         bound.push(variables.bind_stage(trusted(stage))?.as_deref().unwrap_or(trusted(stage)));

@@ -22,6 +22,8 @@ use crate::runtime::{Sharded, Tenant, TimeLimit};
 use crate::transaction::{CloseCursor, CursorId, Grounds, Transactions};
 
 const FIRST_BATCH_DOCUMENTS: u32 = 101;
+/// How long a change stream's `getMore` waits for an event, unless it says.
+const AWAIT_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Batching {
@@ -37,6 +39,8 @@ pub struct Batch {
     pub documents: Vec<Document>,
     /// Absent when there is no more.
     pub cursor: Option<CursorId>,
+    /// A change stream's `postBatchResumeToken`.
+    pub resume_token: Option<Document>,
 }
 
 #[derive(Default)]
@@ -50,6 +54,7 @@ struct Cursor {
     epoch: Epoch,
     grounds: Grounds,
     keep_when_idle: bool,
+    is_change_stream: bool,
     used: Instant,
     time_left: Option<Duration>,
     /// Absent while a `getMore` has them.
@@ -75,6 +80,10 @@ impl Cursor {
 impl Cursors {
     pub(crate) fn count(&self) -> u64 {
         self.0.shards().map(|shard| shard.len() as u64).sum()
+    }
+
+    pub(crate) fn change_streams(&self) -> u64 {
+        self.0.shards().map(|shard| shard.values().filter(|cursor| cursor.is_change_stream).count() as u64).sum()
     }
 
     pub(crate) fn expire(&self, now: Instant, config: &Config, kept: &KeptSessions) {
@@ -131,6 +140,10 @@ impl Reads {
         self.process().cursors.0.shard(&cursor).remove(&cursor).is_some()
     }
 
+    pub fn is_change_stream(&self, id: CursorId) -> bool {
+        self.process().cursors.0.shard(&id).get(&id).is_some_and(|cursor| cursor.is_change_stream)
+    }
+
     pub fn has_cursor(&self, cursor: CursorId) -> bool {
         self.process().cursors.contains(cursor)
     }
@@ -182,7 +195,7 @@ impl Operation {
     ) -> Result<Batch> {
         // These may be the results of the write that aborted the transaction, and then no `getMore` could follow.
         if self.check_open().is_err() {
-            return Ok(Batch { documents, cursor: None });
+            return Ok(Batch { documents, cursor: None, resume_token: None });
         }
         self.cursor_over_results(namespace, Results::of_list(documents), batching).await
     }
@@ -200,6 +213,7 @@ impl Operation {
     }
 
     pub async fn get_more(&mut self, namespace: &str, cursor: CursorId, size: Option<u32>) -> Result<Batch> {
+        self.take_await_time(cursor);
         let mut batch = perform_noted!(self, self.next_batch(namespace, cursor, size));
         // The failure has closed the cursor, so a driver that tried again would only hide the cause behind `CursorNotFound`.
         if let Err(error) = &mut batch
@@ -210,6 +224,15 @@ impl Operation {
         batch
     }
 
+    /// For a change stream, `maxTimeMS` is how long to wait for an event, and no reason to fail.
+    fn take_await_time(&mut self, id: CursorId) {
+        let mut shard = self.worker.process().cursors.0.shard(&id);
+        if let Some(stream) = shard.get_mut(&id).and_then(|cursor| cursor.results.as_mut()?.changes.as_mut()) {
+            stream.wait_until(self.worker.now().instant + self.limit.left().unwrap_or(AWAIT_TIME));
+            self.limit = self.worker.time_limit(None);
+        }
+    }
+
     pub(super) async fn first_batch(
         &mut self,
         namespace: &str,
@@ -217,8 +240,9 @@ impl Operation {
         batching: Batching,
     ) -> Result<Batch, Cause> {
         let documents = results.batch(self, batching.first_size() as usize, !batching.single_batch).await?;
+        let resume_token = results.resume_token(&documents);
         if batching.single_batch || results.is_exhausted() {
-            return Ok(Batch { documents, cursor: None });
+            return Ok(Batch { documents, cursor: None, resume_token });
         }
         self.worker.process().cursors.check_room(self.tenant, self.worker.config())?;
         results.put_aside(&self.share())?;
@@ -230,8 +254,9 @@ impl Operation {
             epoch: self.epoch,
             grounds: Grounds::default(),
             keep_when_idle: batching.keep_when_idle,
+            is_change_stream: results.changes.is_some(),
             used: self.worker.now().instant,
-            time_left: self.limit.left(),
+            time_left: self.limit.left().filter(|_| results.changes.is_none()),
             results: Some(Box::new(results)),
         };
         let id = CursorId((self.worker.random() >> 1) as i64 | 1);
@@ -240,7 +265,7 @@ impl Operation {
         if let Some(transaction) = self.transaction_mut() {
             transaction.cursors.push(id);
         }
-        Ok(Batch { documents, cursor: Some(id) })
+        Ok(Batch { documents, cursor: Some(id), resume_token })
     }
 
     pub(super) async fn next_batch(
@@ -259,12 +284,13 @@ impl Operation {
         let limit = worker.time_limit(time_left);
         let size = size.filter(|&size| size > 0).map_or(usize::MAX, |size| size as usize);
         let documents = limit.clone().apply(pin!(results.batch(self, size, true))).await?;
+        let resume_token = results.resume_token(&documents);
         if results.is_exhausted() {
             drop(checked_out);
             if let Some(transaction) = self.transaction_mut() {
                 transaction.cursors.retain(|&cursor| cursors.contains(cursor));
             }
-            return Ok(Batch { documents, cursor: None });
+            return Ok(Batch { documents, cursor: None, resume_token });
         }
         results.put_aside(&self.share())?;
         if time_left.is_some() {
@@ -275,7 +301,7 @@ impl Operation {
         let mut shard = cursors.0.shard(&id);
         let cursor = shard.get_mut(&id).ok_or_else(|| Cause::new(Code::CursorKilled, "the cursor was killed"))?;
         (cursor.results, cursor.used, cursor.time_left) = (Some(results), worker.now().instant, limit.left());
-        Ok(Batch { documents, cursor: Some(id) })
+        Ok(Batch { documents, cursor: Some(id), resume_token })
     }
 
     fn check_out_cursor(&mut self, namespace: &str, id: CursorId) -> Result<(Box<Results>, Option<Duration>), Cause> {

@@ -40,6 +40,7 @@ mod scan;
 mod stored;
 mod trim;
 mod views;
+mod watch;
 
 use waybill_protocol::SessionId;
 
@@ -54,14 +55,15 @@ use self::misses::Misses;
 pub(crate) use self::results::shared;
 pub(crate) use self::scan::{Scan, ScanPlan};
 pub(crate) use self::stored::whole;
+pub use self::watch::StreamStart;
+use crate::changes::Changes;
 use crate::handle::{handle, own_state};
-use crate::replays::Replays;
 use crate::runtime::Chores;
 use crate::stats::{Counter, Stats};
 
 handle! {
     /// Cursors, and what scans have learnt.
-    Reads after Replays
+    Reads after Changes
 }
 own_state!(Reads in read);
 
@@ -88,6 +90,7 @@ enum Chore {
 impl Shared {
     pub(crate) fn report(&self, stats: &mut Stats) {
         stats.open_cursors = self.cursors.count();
+        stats.change_streams = self.cursors.change_streams();
         stats.reads_narrowed = self.narrowed.get();
         stats.reads_not_narrowed = self.not_narrowed.get();
         stats.pages_read_again = self.read_again.get();

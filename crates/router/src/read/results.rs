@@ -7,6 +7,7 @@ use waybill_protocol::Document;
 use super::aggregate::Aggregation;
 use super::buffer::Buffer;
 use super::scan::{Next, Scan};
+use super::watch::ChangeStream;
 use crate::error::Cause;
 use crate::operation::Operation;
 use crate::runtime::Pacer;
@@ -22,6 +23,7 @@ pub(super) struct Results {
     found: Found,
     /// Absent once it has finished.
     aggregation: Option<Box<Aggregation>>,
+    pub(super) changes: Option<Box<ChangeStream>>,
     /// From when it is put aside until its next batch is done, since that may wait for memory with all that it holds.
     kept: Option<Reservation>,
 }
@@ -52,6 +54,20 @@ impl Results {
         Self { aggregation: Some(Box::new(aggregation)), ..Self::default() }
     }
 
+    pub(super) fn of_changes(stream: ChangeStream) -> Self {
+        Self { changes: Some(Box::new(stream)), ..Self::default() }
+    }
+
+    /// For a change stream, whose latest batch is this.
+    pub(super) fn resume_token(&self, batch: &[Document]) -> Option<Document> {
+        let stream = self.changes.as_ref()?;
+        if self.ready.is_empty() {
+            return Some(shared(stream.resume_token().to_document()));
+        }
+        // The stream is past an event that did not fit.
+        Some(shared(trusted(batch.last()?).get_document("_id").ok()?.to_owned()))
+    }
+
     /// If it `may_end_early`, a large batch does so when memory is short.
     pub(super) async fn batch(
         &mut self,
@@ -64,7 +80,10 @@ impl Results {
             let next = match (self.ready.pop()?, &mut self.aggregation) {
                 (Some(ready), _) => Some(ready),
                 (None, Some(aggregation)) => Box::pin(aggregation.next(operation, &mut pacer)).await?,
-                (None, None) => self.found.next(operation, &mut pacer).await?,
+                (None, None) => match &mut self.changes {
+                    Some(stream) => Box::pin(stream.next(operation, &mut pacer, documents.is_empty())).await?,
+                    None => self.found.next(operation, &mut pacer).await?,
+                },
             };
             let Some(document) = next else {
                 self.aggregation = None;
@@ -132,13 +151,21 @@ impl Results {
     }
 
     pub(super) fn is_exhausted(&self) -> bool {
-        self.ready.is_empty() && self.aggregation.is_none() && self.found.scan.as_ref().is_none_or(Scan::is_exhausted)
+        self.ready.is_empty()
+            && self.aggregation.is_none()
+            && self.changes.as_ref().is_none_or(|stream| stream.has_ended())
+            && self.found.scan.as_ref().is_none_or(Scan::is_exhausted)
     }
 
     /// All that it holds which is not counted already, as a pipeline's and a sort's memory are.
     fn bytes(&self) -> usize {
         let parsed = self.found.projection.as_deref().map_or(0, |(.., bytes)| *bytes);
-        size_of::<Self>() + parsed + self.ready.memory_bytes() + self.found.scan.as_ref().map_or(0, Scan::bytes)
+        let changes = self.changes.as_ref().map_or(0, |stream| stream.bytes());
+        size_of::<Self>()
+            + parsed
+            + changes
+            + self.ready.memory_bytes()
+            + self.found.scan.as_ref().map_or(0, Scan::bytes)
     }
 }
 

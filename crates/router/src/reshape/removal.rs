@@ -207,6 +207,7 @@ impl Balancer {
         self.close(group).await?;
         self.replace_in_entries_from(group, true).await?;
         self.keep_ledger(group).await?;
+        self.keep_changes(group).await?;
         self.change_standing(group, Standing::Closing, Standing::Removed).await?;
         tracing::info!(group = GroupEntry::name_of(group), "a group has been removed, and its nodes may be stopped");
         self.load_groups().await.map(drop)

@@ -26,6 +26,8 @@ pub(crate) struct DocumentCopy {
     locked_at: Instant,
     /// It has been updated here, and its group has not been sent the result.
     is_deferred: bool,
+    /// As in `DeferredWrite`.
+    is_replacement: bool,
 }
 
 impl Copies {
@@ -40,7 +42,15 @@ impl Copies {
         for LockedDocument { key, body } in locked {
             self.0.retain(|copy| (copy.group, &copy.key) != (group, &key));
             if self.0.len() < COPIES_MAX && self.has_room_for(&body) {
-                self.0.push(DocumentCopy { collection, group, key, body, locked_at: now, is_deferred: false });
+                self.0.push(DocumentCopy {
+                    collection,
+                    group,
+                    key,
+                    body,
+                    locked_at: now,
+                    is_deferred: false,
+                    is_replacement: false,
+                });
             }
         }
     }
@@ -61,9 +71,10 @@ impl Copies {
         self.0.iter().enumerate().filter(move |(_, copy)| is_usable(copy))
     }
 
-    pub(crate) fn update(&mut self, place: usize, body: Document) -> &DocumentCopy {
+    pub(crate) fn update(&mut self, place: usize, body: Document, is_replacement: bool) -> &DocumentCopy {
         let copy = &mut self.0[place];
         (copy.body, copy.is_deferred) = (body, true);
+        copy.is_replacement |= is_replacement;
         copy
     }
 
@@ -81,6 +92,7 @@ impl Copies {
             collection: copy.collection,
             key: copy.key.clone(),
             document: copy.body.clone(),
+            is_replacement: copy.is_replacement,
         };
         deferred.map(write).collect()
     }

@@ -45,7 +45,7 @@ impl Operation {
 
         let (attempt, modified) = (transaction.attempt(), old != new || update.rewrites(trusted(&old)));
         let image = image.map(|image| if image == Image::Before { old } else { new.clone() });
-        let copy = self.transaction_mut()?.copies.update(place, new);
+        let copy = self.transaction_mut()?.copies.update(place, new, update.is_replacement());
         let (group, key) = (copy.group, copy.key.clone());
         self.worker.tell(group, RouterMessage::KeepLock { attempt, key });
         Some(Applied { matched: 1, modified: modified.into(), upserted_id: None, image })

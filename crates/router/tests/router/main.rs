@@ -44,6 +44,7 @@ mod renames;
 mod replays;
 mod reruns;
 mod snapshots;
+mod streams;
 mod transactions;
 mod users;
 mod view_holders;

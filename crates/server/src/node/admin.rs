@@ -237,6 +237,7 @@ fn metrics(core: &Core, mut page: Page) -> Page {
     page.gauge("locks", "Locks that are held or waited for", shard.locks as u64);
     page.gauge("waiting_requests", "Requests that wait for a lock or a turn", shard.waiting as u64);
     page.gauge("unreplicated_bytes", "Rows that wait for a majority", shard.overlay_bytes as u64);
+    page.gauge("change_bytes", "Changes kept for change streams", shard.change_bytes);
     let left = replica.resync.map_or(0, |resync| resync.total_bytes.saturating_sub(resync.done_bytes));
     page.gauge("resync_remaining_bytes", "What a resync has yet to copy", left);
     let files = ["rocksdb.total-sst-files-size", "rocksdb.total-blob-file-size"];

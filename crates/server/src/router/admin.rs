@@ -73,6 +73,13 @@ impl Admin {
                 page.counter("reads_narrowed", "Reads that a global index sent to few groups", stats.reads_narrowed);
                 page.counter("reads_not_narrowed", "Reads that tried one, then asked all", stats.reads_not_narrowed);
                 page.counter("pages_read_again", "Pages read too early for other groups'", stats.pages_read_again);
+                page.gauge("change_streams", "Change streams that are open", stats.change_streams);
+                page.counter("change_events", "Events sent to change streams", stats.change_events_sent);
+                page.gauge(
+                    "change_lag_seconds",
+                    "How far its change streams are held back by some group",
+                    stats.change_lag.as_secs(),
+                );
                 if let Some(Reach { groups, groups_without_primary: lost, groups_relayed, .. }) =
                     reach(&self.console.worker)
                 {

@@ -41,7 +41,10 @@ impl Drain {
         let mut busy_at = Instant::now();
         while self.workers.iter().any(|worker| worker.connections.get() > 0) {
             let (stats, now) = (self.router.stats(), Instant::now());
-            if self.poll_activity() || stats.open_transactions > 0 || minds_cursors && stats.open_cursors > 0 {
+            if self.poll_activity()
+                || stats.open_transactions > 0
+                || minds_cursors && stats.open_cursors > stats.change_streams
+            {
                 busy_at = now;
             }
             if now - busy_at >= quiet || now >= deadline {

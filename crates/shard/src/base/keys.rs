@@ -6,7 +6,10 @@
 //!            (a key of over 8 KiB is cut there, and ends with a hash; see `stored_key`)
 //!            (in both, a twin's _id is followed by 0xFFFF and the number of its place; see `twins`)
 //!            collection, generation, key, shard key, two lengths    an entry of a global index
-//! Records    N, 0, group, incarnation                    how far the live sessions have been sent to that group; see `passed_on`
+//! Records    C, time, order                           a change, while recording is on; see `changes`
+//!            D                                        how far back the changes go
+//!            D, 0                                     the names that prepared changes will need
+//!            N, 0, group, incarnation                    how far the live sessions have been sent to that group; see `passed_on`
 //!            N, 1, n                                  a session that has changed since
 //!            a                                        which of the older collections have not been dropped
 //!            b, block                                 which of 128 collections have been dropped
@@ -50,9 +53,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, de};
 use waybill_document::{Error, encode_id};
 use waybill_protocol::{
-    ClaimReplica, CollectionId, GroupId, GroupIncarnation, IndexId, MoveId, Recipient, SessionId, Timestamp,
+    ClaimReplica, CollectionId, GroupId, GroupIncarnation, IndexId, MoveId, Position, Recipient, SessionId, Timestamp,
 };
 
+pub(crate) const CHANGES: [&[u8]; 2] = [b"C", b"D"];
+pub(crate) const CHANGE_HISTORY: &[u8] = b"D";
+pub(crate) const DEPARTED: &[u8] = b"D\0";
 pub(crate) const SURVIVORS: &[u8] = b"a";
 pub(crate) const LOSSES: &[u8] = b"f";
 pub(crate) const EPOCH: &[u8] = b"f\x01";
@@ -227,6 +233,15 @@ impl std::borrow::Borrow<[u8]> for EntryKey {
     fn borrow(&self) -> &[u8] {
         &self.0
     }
+}
+
+pub(crate) fn change(position: &Position) -> Vec<u8> {
+    [CHANGES[0], &position.time.0.to_be_bytes(), &position.order].concat()
+}
+
+pub(crate) fn split_change(key: &[u8]) -> Option<Position> {
+    let ([_, time @ ..], order) = key.split_first_chunk::<9>()?;
+    Some(Position { time: Timestamp(u64::from_be_bytes(*time)), order: Bytes::copy_from_slice(order) })
 }
 
 pub(crate) fn collection(id: CollectionId) -> Vec<u8> {

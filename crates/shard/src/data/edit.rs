@@ -33,6 +33,8 @@ pub(crate) struct Edit {
     pub(crate) entries: Vec<EntryChange>,
     /// Its transaction has deleted `before`, so `after` is another document; see `document_incarnation`.
     pub(crate) follows_deletion: bool,
+    /// Changes are being recorded, and its client replaced the document.
+    pub(crate) is_replacement: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,6 +62,8 @@ pub(crate) enum VersionRow {
     Deleted,
     /// A deletion and an insert at one time.
     Successor(#[serde(deserialize_with = "waybill_protocol::well_formed")] Document),
+    /// As `Whole`, for an edit that `is_replacement`.
+    Replacement(#[serde(deserialize_with = "waybill_protocol::well_formed")] Document),
 }
 
 /// A stored edit with the documents on either side of it, which readers test their filters against.
@@ -81,6 +85,7 @@ impl Edit {
         let row = match (&self.before.body, &self.after) {
             (_, None) => VersionRow::Deleted,
             (Some(_), Some(after)) if self.follows_deletion => VersionRow::Successor(after.clone()),
+            (Some(_), Some(after)) if self.is_replacement => VersionRow::Replacement(after.clone()),
             (Some(before), Some(after)) if self.before.deltas < deltas_max && after.len() >= DELTA_WORTHWHILE_BYTES => {
                 let delta = delta::diff(before, after);
                 if delta.len() < after.len() / 2 {
@@ -100,7 +105,9 @@ impl StoredEdit {
     /// At least what its rows take.
     pub(crate) fn bytes(&self) -> usize {
         let row = match &self.row {
-            VersionRow::Whole(document) | VersionRow::Successor(document) => document.len(),
+            VersionRow::Whole(document) | VersionRow::Successor(document) | VersionRow::Replacement(document) => {
+                document.len()
+            }
             VersionRow::Delta(delta) => delta.len(),
             VersionRow::Deleted => 0,
         };
@@ -110,7 +117,9 @@ impl StoredEdit {
 
     pub(crate) fn restore(self, before: Version) -> Result<FinishedEdit, StoreError> {
         let after = match &self.row {
-            VersionRow::Whole(document) | VersionRow::Successor(document) => Some(document.clone()),
+            VersionRow::Whole(document) | VersionRow::Successor(document) | VersionRow::Replacement(document) => {
+                Some(document.clone())
+            }
             VersionRow::Deleted => None,
             VersionRow::Delta(delta) => {
                 let after = before.body.as_ref().and_then(|before| delta::apply(before, delta));
@@ -159,7 +168,7 @@ impl Data {
         }
         entries.sort_by(|a: &EntryChange, b| a.entry.cmp(&b.entry));
         env.charge(entries.len() + rows_in(entry_bytes.total() + after.as_ref().map_or(0, Bytes::len)));
-        Ok(Edit { key, before, after, entries, follows_deletion: false })
+        Ok(Edit { key, before, after, entries, follows_deletion: false, is_replacement: false })
     }
 
     /// Makes an edit part of the group's state at `time`.
@@ -186,7 +195,7 @@ impl Data {
             log.put_record(keys::deletion(time, key.bytes()), &());
         }
         let (kind, value, deltas) = match row {
-            VersionRow::Whole(document) => (VersionKind::Whole, document, 0),
+            VersionRow::Whole(document) | VersionRow::Replacement(document) => (VersionKind::Whole, document, 0),
             VersionRow::Successor(document) => {
                 // It sorts after the whole version, which is what a read of this time finds.
                 let deletion = version_key(key.bytes(), time, VersionKind::Deleted);

@@ -5,6 +5,7 @@
 //!
 //! It knows nothing of locks or votes.
 
+pub(crate) mod changes;
 pub(crate) mod collections;
 mod definition;
 mod delta;
@@ -49,6 +50,7 @@ use waybill_storage::{Store, StoreError, Table};
 use crate::base::halt::Result;
 use crate::base::keys::{self, DocumentKey};
 use crate::base::rota::Rota;
+use crate::data::changes::Changes;
 use crate::data::collections::{CollectionState, Collections, Definitions, IndexState};
 use crate::data::documents::{Documents, Version};
 use crate::data::filters::ParsedFilters;
@@ -83,6 +85,7 @@ pub(crate) struct Data {
     index_uses: IndexUses,
     traffic: Traffic,
     newcomers: Newcomers,
+    changes: Changes,
 }
 
 impl Data {
@@ -102,6 +105,7 @@ impl Data {
             index_uses: IndexUses::new(env.now().wall),
             traffic: Traffic::default(),
             newcomers: Newcomers::default(),
+            changes: Changes::load(env, store)?,
             collections,
         })
     }

@@ -41,6 +41,7 @@ impl Writes {
     pub(crate) fn insert(&mut self, mut edit: Edit) {
         let last = self.edits.get(&edit.key);
         edit.follows_deletion = last.is_some_and(|last| last.after.is_none() || last.follows_deletion);
+        edit.is_replacement |= last.is_some_and(|last| last.is_replacement);
         if edit.after.is_none() && last.is_some() && !self.has_undone_in(edit.key.collection()) {
             self.undone.push(edit.key.clone());
         }

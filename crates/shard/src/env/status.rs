@@ -13,6 +13,9 @@ pub struct ShardStatus {
     /// Requests waiting for a lock, the thread or the disk.
     pub waiting: usize,
     pub overlay_bytes: usize,
+    /// Of the changes that are kept for change streams.
+    #[serde(default)]
+    pub change_bytes: u64,
     pub counters: ShardCounters,
 }
 
@@ -69,4 +72,10 @@ pub struct ShardCounters {
     pub ranges_handed_over: u64,
     /// Documents deleted because their range had moved away.
     pub orphans_deleted: u64,
+    /// Changes recorded for change streams.
+    #[serde(default)]
+    pub changes_recorded: u64,
+    /// Pages of changes that routers have read.
+    #[serde(default)]
+    pub change_pages: u64,
 }

@@ -135,6 +135,7 @@ impl Parks {
     fn allow_another(&mut self, request: &Request) -> bool {
         let statements = match request {
             Request::Read(_) | Request::Commit(CommitRequest::Claim(_)) => 1,
+            Request::Changes(_) => 1,
             Request::Write(write) => write.statements.len(),
             _ => 0,
         };

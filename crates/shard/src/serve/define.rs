@@ -83,7 +83,7 @@ pub(super) fn serve_definition(
 }
 
 fn install(
-    env: &Env,
+    env: &mut Env,
     log: &mut Log,
     data: &mut Data,
     txns: &mut Transactions,
@@ -101,6 +101,10 @@ fn install(
         if kept.is_none_or(|kept| rank(&kept) < rank(copy)) {
             log.put_record(keys::copy(id), copy);
         }
+    }
+    if data.changes().is_recording() && data.collections().live(id).is_some_and(|it| it.definition.is_suspended()) {
+        // Each change under the old name must be earlier than the rename.
+        txns.await_whole_commits(env, id, Timestamp::MAX)?;
     }
     Ok(placement)
 }
@@ -288,6 +292,9 @@ pub(super) fn redefine(
         for attempt in txns.open().writing_to(id) {
             txns.abort_open(env, log, waiters, attempt, AbortReason::CollectionAltered);
         }
+    }
+    if (state.definition.dropped || state.definition.is_suspended()) && txns.prepared().is_writing_to(id) {
+        data.keep_name_for_changes(log, id);
     }
     data.replace_collection(env, log, state);
     jobs.begin_builds(data, id);

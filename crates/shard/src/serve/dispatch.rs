@@ -15,7 +15,7 @@ use crate::log::safety::Safety;
 use crate::migration::Migrations;
 use crate::schedule::Scheduler;
 use crate::schedule::task::Task;
-use crate::serve::{cluster, define, read, sessions, transfer, voting, write};
+use crate::serve::{changes, cluster, define, read, sessions, transfer, voting, write};
 use crate::txn::Transactions;
 use crate::txn::context::Liberties;
 
@@ -125,6 +125,7 @@ fn serve(
         Request::Definition(request) => {
             define::serve_definition(env, log, data, txns, scheduler, migrations, jobs, store, request, progress)?
         }
+        Request::Changes(request) => changes::serve_changes(env, log, data, txns, cached, request, progress)?,
         Request::Global(request) => cluster::serve_global(env, log, data, store, request)?,
         Request::Cluster(request) => {
             cluster::serve_cluster(env, log, ledger, txns, scheduler, migrations, store, request)?

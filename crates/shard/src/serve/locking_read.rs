@@ -162,7 +162,8 @@ fn overwrite(
     txns.keep_lock(env, attempt, &key);
     env.counters_mut().deferred_writes += 1;
     if old != *new {
-        let edit = statement::checked_edit(env, log, data, txns, context, key, before, Some(new.clone()))?;
+        let mut edit = statement::checked_edit(env, log, data, txns, context, key, before, Some(new.clone()))?;
+        edit.is_replacement = write.is_replacement && data.changes().is_recording();
         txns.add_deferred(attempt, &collection, edit)?;
     }
     Ok(())

@@ -118,7 +118,8 @@ fn execute_metered(
                     let deletion = checked_edit(env, log, data, txns, context, key, before, None)?;
                     return Ok(depart(context, new, done(true, true, image), Some(deletion)));
                 }
-                Some(checked_edit(env, log, data, txns, context, key, before, Some(new))?)
+                let is_replacement = update.is_replacement() && data.changes().is_recording();
+                Some(Edit { is_replacement, ..checked_edit(env, log, data, txns, context, key, before, Some(new))? })
             } else {
                 unchanged = Some(key);
                 None

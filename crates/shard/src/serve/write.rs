@@ -161,14 +161,9 @@ fn run_alone(
         if let StatementResult::Done { .. } = result {
             let time = log.tick(env);
             if let Some(edit) = edit {
-                data.stage_edit(
-                    env,
-                    log,
-                    migrations,
-                    edit.finish(env.config().deltas_max),
-                    time,
-                    Secrecy::UntilCommitted,
-                );
+                let edit = edit.finish(env.config().deltas_max);
+                data.record_change(env, log, &edit, time, None);
+                data.stage_edit(env, log, migrations, edit, time, Secrecy::UntilCommitted);
             }
             log.count_operation();
             env.counters_mut().statements += 1;

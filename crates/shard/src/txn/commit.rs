@@ -8,6 +8,7 @@ use waybill_storage::{Store, StoreError};
 use crate::base::halt::Result;
 use crate::base::wait::{LockKey, Progress, Wait};
 use crate::data::Data;
+use crate::data::changes::Author;
 use crate::data::edit::{FinishedEdit, rows_to_stage};
 use crate::data::observer::Observer;
 use crate::env::Env;
@@ -148,6 +149,7 @@ impl Transactions {
     ) -> Result<()> {
         let spent_max = env.spent() + env.config().rows_per_turn as usize;
         let (mut passed_over, mut stopped_at) = (Vec::new(), None);
+        let author = self.prepared.get(attempt).map(|prepared| Author { id: prepared.participant_list.id, attempt });
         while stopped_at.is_none()
             && let Some(write) = self.prepared.take_write(attempt)
         {
@@ -164,6 +166,7 @@ impl Transactions {
             };
             let Some(edit) = edit else { continue };
             let key = edit.stored.key.clone();
+            data.record_change(env, log, &edit, commit_time, author);
             stage_committed(env, log, data, observer, edit, commit_time, Secrecy::Decided);
             stopped_at = (env.spent() >= spent_max).then_some(key);
         }

@@ -359,7 +359,10 @@ impl Transactions {
         assert!(after.is_some(), "an increment that was admitted does not apply to {key:?}");
         // Two groups can give out the same time. A whole version sorts before a delta, and so replaces it.
         let deltas_max = if before.time == time { 0 } else { env.config().deltas_max };
-        Ok(Some(Edit { key, before, after, entries: Vec::new(), follows_deletion: false }.finish(deltas_max)))
+        Ok(Some(
+            Edit { key, before, after, entries: Vec::new(), follows_deletion: false, is_replacement: false }
+                .finish(deltas_max),
+        ))
     }
 
     /// Admits an increment to the document that its filter has matched, if it can be. `met` says that another was in

@@ -211,6 +211,10 @@ impl PreparedTransactions {
         self.by_attempt.values_mut()
     }
 
+    pub(crate) fn is_writing_to(&self, collection: CollectionId) -> bool {
+        self.iter().any(|prepared| prepared.is_writing_to(collection))
+    }
+
     pub(crate) fn oldest(&self) -> Option<Timestamp> {
         self.by_attempt.values().map(|prepared| prepared.prepared_at).min()
     }

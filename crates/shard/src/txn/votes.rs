@@ -10,6 +10,7 @@ use crate::base::halt::{Result, disk_full};
 use crate::base::keys::DocumentKey;
 use crate::base::wait::{LockKey, Wait};
 use crate::data::Data;
+use crate::data::changes::Author;
 use crate::data::observer::Observer;
 use crate::env::Env;
 use crate::env::budget::TRANSACTION_BYTES_PER_ROW;
@@ -69,6 +70,7 @@ impl Transactions {
         if !is_prepared {
             let collections = collections_of(edits.iter().map(|edit| &edit.stored.key));
             edits.into_iter().for_each(|edit| {
+                data.record_change(env, log, &edit, time, Some(Author { id, attempt }));
                 commit::stage_committed(env, log, data, observer, edit, time, Secrecy::UntilCommitted)
             });
             self.end_committed(

@@ -131,7 +131,12 @@ fn a_busy_document_stays_contended_only_while_its_readers_go_on_to_write_it() {
 fn lock_and_defer(primary: &mut Primary, transaction: &mut Transaction) -> DeferredWrite {
     let StatementResult::Locked(locked) = primary.write_in(transaction, lock()) else { panic!("it was not locked") };
     let document = bytes(rawdoc! { "_id": 1, "count": 7 });
-    DeferredWrite { collection: primary.collection.reference(), key: locked.documents[0].key.clone(), document }
+    DeferredWrite {
+        collection: primary.collection.reference(),
+        key: locked.documents[0].key.clone(),
+        document,
+        is_replacement: false,
+    }
 }
 
 #[test]

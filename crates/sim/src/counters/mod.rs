@@ -122,6 +122,7 @@ pub(crate) fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Repor
     let mut world = twin.world(shape, dice.fork(), print_trace)?;
     world.note(format_args!("{:?}\n{plan:?}\n{weather:?}", world.shape));
     world.register_groups(plan.groups)?;
+    let watchers = twin.watchers(&mut world)?;
 
     let (cast, patient) = (Cast { plan: plan.clone(), record: Rc::default() }, world.patient_lock_predictor());
     let installer = cast.spawn(&mut world, patient, Client::set_up);
@@ -162,6 +163,7 @@ pub(crate) fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Repor
     let auditor = cast.spawn(&mut world, patient, |client| client.read_around(times));
     world.finish(&[auditor], seconds(120), "the audit")?;
     operator.iter().try_for_each(|operator| operator.check_tidy(&mut world))?;
+    watchers.map(|watchers| watchers.check(&mut world)).transpose()?;
     world.settle()?;
     // A plain write that its client gave up on may still have been on its way during the first read.
     let reader = cast.spawn(&mut world, patient, Client::read_final_state);

@@ -44,6 +44,7 @@ pub(crate) fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Repor
     let shape = Shape { groups: dice.within(2..=3), ..Shape::draw(&mut dice.fork()) };
     let mut world = twin.world(shape, dice.fork(), print_trace)?;
     world.register_groups(world.shape.groups)?;
+    let watchers = twin.watchers(&mut world)?;
     let statements = Rc::new(Cell::new(0));
     let counted = statements.clone();
     let player = world.spawn(world.patient_lock_predictor(), async move |mut driver| {
@@ -57,6 +58,7 @@ pub(crate) fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Repor
         Ok(())
     });
     world.finish(&[player], seconds(600), "the scenes")?;
+    watchers.map(|watchers| watchers.check(&mut world)).transpose()?;
     world.settle()?;
     (0..world.nodes.len()).for_each(|node| world.tally_node(node));
     let coverage = world.ledger.borrow().coverage.clone();

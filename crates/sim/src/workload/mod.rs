@@ -26,6 +26,7 @@ pub(crate) use expiry::LEASES;
 pub(crate) use global::GlobalIndexes;
 pub(crate) use manifests::{CLERKS, CRATES};
 pub(crate) use placement::PASSING;
+pub(crate) use reads::parse_cursor;
 pub(crate) use schema::{Sharding, place_sites};
 pub(crate) use stocktake::{PALLETS, SITES, TWIN_ID};
 pub(crate) use strays::{Stories, TICKETS};

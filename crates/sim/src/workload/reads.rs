@@ -242,7 +242,7 @@ fn as_aggregate(mut find: Document) -> Document {
     aggregate
 }
 
-pub(super) fn parse_cursor(body: &Document) -> Option<(&Document, i64, Vec<Document>)> {
+pub(crate) fn parse_cursor(body: &Document) -> Option<(&Document, i64, Vec<Document>)> {
     let cursor = body.get_document("cursor").ok()?;
     let batch = cursor.get_array("firstBatch").or_else(|_| cursor.get_array("nextBatch")).ok()?;
     let batch = batch.iter().map(|document| document.as_document().cloned()).collect::<Option<_>>()?;

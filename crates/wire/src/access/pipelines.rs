@@ -1,7 +1,7 @@
 //! What a pipeline needs: a right to every namespace that any of its stages reaches, however deeply nested.
 
 use bson::{RawBsonRef, RawDocument};
-use waybill_catalog::Action;
+use waybill_catalog::{ADMIN_DATABASE, Action};
 use waybill_document::{Access, namespaces};
 
 use super::Rights;
@@ -10,6 +10,13 @@ use super::Rights;
 pub(super) fn allows(user: &Rights, database: &str, collection: Option<RawBsonRef>, stages: RawBsonRef) -> bool {
     let first = documents(stages).next().and_then(|stage| stage.iter().flatten().next());
     let may_start = match (collection.and_then(|it| it.as_str()), first.map(|(name, _)| name.as_str())) {
+        (collection, Some("$changeStream")) => {
+            [Action::Read, Action::Watch].into_iter().all(|action| match collection {
+                Some(collection) => user.may_use(action, database, collection),
+                None if database == ADMIN_DATABASE => user.may_on_any_database(action),
+                None => user.may(action, database),
+            })
+        }
         (Some(collection), Some("$collStats")) => user.may_use(Action::CollStats, database, collection),
         (Some(collection), Some("$indexStats")) => user.may_use(Action::IndexStats, database, collection),
         (Some(collection), _) => user.may_use(Action::Read, database, collection),

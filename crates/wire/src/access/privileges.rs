@@ -88,6 +88,9 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
         "holdSnapshot" | "listSnapshot" | "listOutcomes" => Need::Cluster(Backup),
         "restoreOutcomes" | "markErasedOutcomes" | "forgetUnknownOutcomes" => Need::Cluster(Restore),
         "restoreBalancer" | "listLosses" | "noteLossRestored" => Need::Cluster(Restore),
+        "holdChanges" | "releaseChanges" => Need::Cluster(Backup),
+        "configureChangeStreams" => Need::Cluster(ManageCluster),
+        "changeStreamStatus" => Need::Cluster(Monitor),
         "readSnapshot" => Need::Collection(&[Read]),
         "getPermit" => Need::Database(CreateCollection),
 

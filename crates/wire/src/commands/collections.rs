@@ -1,10 +1,10 @@
 //! Making, dropping and listing collections and databases. A database exists for as long as it has a collection.
 
 use bson::raw::{CStr, CString};
-use bson::{Binary, RawBsonRef, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
+use bson::{Binary, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_catalog::Action;
 use waybill_document::{Code, Error, Filter, IndexSpec, Validator, WORK_MAX, WorkMeter, field, trusted};
-use waybill_protocol::Document;
+use waybill_protocol::{Document, IMAGES_OPTION};
 use waybill_router::{CollectionInfo, IndexChoice, Listing, Modification, Operation, Result, View, ViewChange};
 
 use super::reads::listing_cursor_option;
@@ -32,7 +32,7 @@ pub(super) async fn create(call: &mut Call<'_>, operation: &mut Operation) -> Re
     }
     // Old dumps have this. It tuned a storage engine that MongoDB has since dropped.
     call.arguments.ignore::<i64>(&["flags"])?;
-    let options = take_all(&mut call.arguments, &Validator::OPTIONS)?;
+    let options = take_options(&mut call.arguments, false)?;
     call.finish_arguments()?;
     if checks_nesting {
         operation.create_with_options(&namespace, options).await
@@ -62,7 +62,7 @@ pub(super) async fn modify(call: &mut Call<'_>, operation: &mut Operation) -> Re
         call.require_for_view(Action::CollMod, &namespace, &view)?;
         return operation.define_view(&namespace, view, ViewChange::Replace).await;
     }
-    let options = take_all(&mut call.arguments, &Validator::OPTIONS)?;
+    let options = take_options(&mut call.arguments, true)?;
     let index = call.arguments.optional::<&RawDocument>("index")?;
     let index = index.map(|index| read_index_change(call.arguments.nested("collMod.index", index)?)).transpose()?;
     call.finish_arguments()?;
@@ -118,6 +118,20 @@ fn read_index_change(mut fields: Arguments) -> Result<(IndexChoice, Document), E
         return Err(Error::new(Code::InvalidOptions, "no expireAfterSeconds, hidden or global field"));
     }
     Ok((choice, changes))
+}
+
+/// The options that `create` and `collMod` share. A new collection lists none that is turned off.
+fn take_options(arguments: &mut Arguments, is_change: bool) -> Result<Document, Error> {
+    let mut options = trusted(&take_all(arguments, &Validator::OPTIONS)?).to_owned();
+    if let Some(images) = arguments.optional(IMAGES_OPTION)? {
+        let mut images = arguments.nested(IMAGES_OPTION, images)?;
+        let is_enabled: bool = images.required("enabled")?;
+        images.finish()?;
+        if is_enabled || is_change {
+            options.append(<&CStr>::try_from(IMAGES_OPTION)?, rawdoc! { "enabled": is_enabled });
+        }
+    }
+    Ok(options.into_bytes().into())
 }
 
 /// Those of these arguments that were given, as a document.
@@ -237,7 +251,7 @@ fn describe_view(namespace: &str, view: Option<View>) -> RawDocumentBuf {
 
 /// Tools join the config database's collections by this.
 pub(super) fn uuid(collection: &CollectionInfo) -> Binary {
-    Binary::from_uuid(Uuid::from_bytes(u128::from(collection.id.0).to_be_bytes()))
+    waybill_catalog::uuid_of(collection.id)
 }
 
 pub(super) async fn list_databases(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {

@@ -5,6 +5,7 @@
 mod backups;
 mod balancing;
 mod bulk_write;
+mod changes;
 mod cluster_status;
 mod collections;
 mod config;
@@ -146,6 +147,11 @@ commands! {
     "balancerCollectionStatus": Other, admin, operation(balancing::collection_status);
     "configureBalancer": Other, admin, operation(balancing::configure);
     "locate": Other, any, operation(sharding::locate);
+
+    "configureChangeStreams": Other, admin, operation(changes::configure);
+    "changeStreamStatus": Other, admin, operation(changes::status);
+    "holdChanges": Other, admin, operation(changes::hold);
+    "releaseChanges": Other, admin, operation(changes::release);
 
     "holdSnapshot": Read, admin, operation(backups::hold_snapshot);
     "listSnapshot": Read, admin, operation(backups::list_snapshot);

@@ -6,7 +6,7 @@ use waybill_document::{Access, Code, Error, field, namespaces, trusted};
 use waybill_protocol::{Document, Query, Timestamp};
 use waybill_router::{Batching, CursorId, Find, NO_COLLECTION, Operation, Result};
 
-use super::{CONFIG_DATABASE, config, explain, sources, variables};
+use super::{CONFIG_DATABASE, changes, config, explain, sources, variables};
 use crate::arguments::Arguments;
 use crate::call::{Call, check_database};
 use crate::reply;
@@ -105,7 +105,9 @@ pub(super) async fn aggregate(call: &mut Call<'_>, operation: &mut Operation) ->
     for (joined, _) in namespaces(call.database, stages.iter().map(|stage| trusted(stage))) {
         check_kept(operation, &joined).await?;
     }
-    let batch = if let Some(documents) = Box::pin(sources::documents(call, operation, stages.first())).await? {
+    let batch = if changes::is_change_stream(&stages) {
+        Box::pin(changes::watch(call, operation, &namespace, &stages, batching)).await?
+    } else if let Some(documents) = Box::pin(sources::documents(call, operation, stages.first())).await? {
         operation.aggregate_over(&namespace, [(namespace.clone(), documents)].into(), &stages[1..], batching).await?
     } else if call.database == CONFIG_DATABASE {
         let given = config::read_by(operation, &namespace, &stages).await?;

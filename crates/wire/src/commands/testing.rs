@@ -20,8 +20,9 @@ pub(super) async fn configure_fail_point(call: &mut Call<'_>) -> Result<()> {
     let mut data = Arguments::of("data", &data)?;
     call.finish_arguments()?;
 
-    if name == "failCommand" {
-        let fault = schedule.map(|schedule| Fault::read(data).map(|fault| (schedule, fault))).transpose()?;
+    if matches!(name, "failCommand" | "failGetMoreAfterCursorCheckout") {
+        let read = if name == "failCommand" { Fault::read } else { Fault::read_for_get_more };
+        let fault = schedule.map(|schedule| read(data).map(|fault| (schedule, fault))).transpose()?;
         call.connection.host.shared.fail_points.arm(fault);
         return Ok(());
     }

@@ -1,0 +1,209 @@
+//! One change, who may see it, and the document that shows it.
+
+use bson::spec::BinarySubtype;
+use bson::{RawBinaryRef, RawBsonRef, RawDocumentBuf, cstr};
+use waybill_catalog::{DefinitionChange, DefinitionKind, namespace_to_document, uuid_of};
+use waybill_document::{Code, is_well_formed, trusted};
+use waybill_protocol::{
+    ChangeKind, ChangeRecord, CollectionId, Document, IMAGES_OPTION, Position, Timestamp, TransactionId, decode,
+};
+
+use super::ResumeToken;
+use crate::error::{Cause, unexpected_reply};
+use crate::runtime::to_date;
+
+pub(crate) struct Event {
+    pub(crate) position: Position,
+    pub(crate) namespace: String,
+    pub(crate) transaction: Option<TransactionId>,
+    date: Timestamp,
+    body: Body,
+}
+
+enum Body {
+    /// An encoded `ChangeRecord`, which has been checked.
+    Document(Document),
+    Definition(DefinitionChange),
+}
+
+/// What a stream watches: a namespace, a database, or with an empty name the cluster.
+#[derive(Clone, Debug)]
+pub struct Watched(pub String);
+
+/// The options of `$changeStream` that say what an event holds.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Presentation {
+    pub full_document: FullDocument,
+    pub before_change: FullDocument,
+    /// `showExpandedEvents`.
+    pub is_expanded: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum FullDocument {
+    #[default]
+    Off,
+    UpdateLookup,
+    WhenAvailable,
+    Required,
+}
+
+impl Watched {
+    fn includes(&self, namespace: &str) -> bool {
+        let (database, collection) = namespace.split_once('.').unwrap_or((namespace, ""));
+        let is_within = self.0 == database || self.0.is_empty() && !matches!(database, "admin" | "config" | "local");
+        // A right to read a database does not reach its `system.` collections.
+        self.0 == namespace || is_within && !collection.starts_with("system.")
+    }
+}
+
+impl Event {
+    /// A row of the catalog's may stand for any number.
+    pub(super) fn decode(position: Position, row: Document, mut push: impl FnMut(Self)) -> Result<(), Cause> {
+        let record: ChangeRecord = decode(&row).map_err(|_| unexpected_reply())?;
+        let ChangeRecord { date, transaction, document_key, description, before, after, .. } = record;
+        if ![Some(document_key), description, before, after].into_iter().flatten().all(is_well_formed) {
+            return Err(unexpected_reply());
+        }
+        if !record.collection.is_system() {
+            let namespace = record.namespace.to_owned();
+            push(Self { position, namespace, transaction, date, body: Body::Document(row) });
+            return Ok(());
+        }
+        for (place, change) in (0_u16..).zip(DefinitionChange::list(&record)?) {
+            let order = [&position.order[..], &place.to_be_bytes()].concat().into();
+            let (position, namespace) = (Position { time: position.time, order }, change.namespace.clone());
+            push(Self { position, namespace, transaction: None, date, body: Body::Definition(change) });
+        }
+        Ok(())
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        let body = match &self.body {
+            Body::Document(row) => row.len(),
+            Body::Definition(change) => change.description.as_ref().map_or(0, |it| it.as_bytes().len()),
+        };
+        size_of::<Self>() + self.position.order.len() + self.namespace.len() + body
+    }
+
+    /// A rename has two.
+    pub(super) fn namespaces(&self) -> impl Iterator<Item = &str> {
+        let target = match &self.body {
+            Body::Definition(DefinitionChange { kind: DefinitionKind::Rename { to }, .. }) => Some(to.as_str()),
+            _ => None,
+        };
+        std::iter::once(self.namespace.as_str()).chain(target)
+    }
+
+    pub(crate) fn is_within(&self, watched: &Watched) -> bool {
+        self.namespaces().any(|namespace| watched.includes(namespace))
+    }
+
+    pub(crate) fn invalidates(&self, watched: &Watched) -> bool {
+        matches!(&self.body, Body::Definition(change) if ends_a_name(change))
+            && self.namespaces().any(|it| it == watched.0)
+    }
+
+    /// The collection and the key of the document, if this is an update.
+    pub(crate) fn updated(&self) -> Option<(CollectionId, &[u8])> {
+        let Body::Document(row) = &self.body else { return None };
+        let record: ChangeRecord = decode(row).ok()?;
+        (record.kind == ChangeKind::Update).then_some((record.collection, record.document_key))
+    }
+
+    /// Nothing if such a stream does not show it. `looked_up` is for `FullDocument::UpdateLookup`.
+    pub(crate) fn render(
+        &self,
+        token: &ResumeToken,
+        presentation: Presentation,
+        looked_up: Option<&[u8]>,
+    ) -> Result<Option<RawDocumentBuf>, Cause> {
+        let begin = |kind: &str, collection: Option<CollectionId>| {
+            let (mut event, time) = (RawDocumentBuf::new(), self.position.time);
+            event.append(cstr!("_id"), token.to_document());
+            event.append(cstr!("operationType"), kind);
+            event.append(cstr!("clusterTime"), bson::Timestamp { time: time.seconds(), increment: time.increment() });
+            if let Some(id) = collection.filter(|_| presentation.is_expanded) {
+                event.append(cstr!("collectionUUID"), uuid_of(id));
+            }
+            event.append(cstr!("wallTime"), to_date(self.date));
+            event.append(cstr!("ns"), namespace_to_document(&self.namespace));
+            event
+        };
+        match &self.body {
+            Body::Definition(change) if presentation.is_expanded || ends_a_name(change) => {
+                Ok(Some(show_definition(begin(change.kind.name(), change.collection), change, presentation)))
+            }
+            Body::Definition(_) => Ok(None),
+            Body::Document(row) => {
+                let record: ChangeRecord = decode(row).map_err(|_| unexpected_reply())?;
+                let kind = match record.kind {
+                    ChangeKind::Insert => "insert",
+                    ChangeKind::Update => "update",
+                    ChangeKind::Replace => "replace",
+                    ChangeKind::Delete => "delete",
+                };
+                show_document(begin(kind, Some(record.collection)), &record, presentation, looked_up).map(Some)
+            }
+        }
+    }
+}
+
+fn ends_a_name(change: &DefinitionChange) -> bool {
+    match change.kind {
+        DefinitionKind::Drop => change.collection.is_some(),
+        DefinitionKind::Rename { .. } | DefinitionKind::DropDatabase => true,
+        _ => false,
+    }
+}
+
+fn show_definition(mut event: RawDocumentBuf, change: &DefinitionChange, presentation: Presentation) -> RawDocumentBuf {
+    match &change.kind {
+        DefinitionKind::Rename { to } => event.append(cstr!("to"), namespace_to_document(to)),
+        DefinitionKind::Create => event.append(cstr!("nsType"), change.collection.map_or("view", |_| "collection")),
+        _ => {}
+    }
+    if let Some(description) = change.description.as_ref().filter(|_| presentation.is_expanded) {
+        event.append(cstr!("operationDescription"), description);
+    }
+    event
+}
+
+fn show_document(
+    mut event: RawDocumentBuf,
+    record: &ChangeRecord,
+    presentation: Presentation,
+    looked_up: Option<&[u8]>,
+) -> Result<RawDocumentBuf, Cause> {
+    event.append(cstr!("documentKey"), trusted(record.document_key));
+    if let Some(description) = record.description {
+        let is_shown = |name: &str| presentation.is_expanded || name != "disambiguatedPaths";
+        let fields = trusted(description).iter().flatten().filter(|(name, _)| is_shown(name.as_str()));
+        event.append(cstr!("updateDescription"), fields.collect::<RawDocumentBuf>());
+    }
+    let after = match (record.kind, presentation.full_document) {
+        (ChangeKind::Delete, _) => (FullDocument::Off, None),
+        (ChangeKind::Update, wanted @ FullDocument::UpdateLookup) => (wanted, looked_up),
+        (ChangeKind::Update, wanted) => (wanted, record.after),
+        _ => (FullDocument::Required, record.after),
+    };
+    let before = if record.kind == ChangeKind::Insert { FullDocument::Off } else { presentation.before_change };
+    for (name, side) in [(cstr!("fullDocument"), after), (cstr!("fullDocumentBeforeChange"), (before, record.before))] {
+        match side {
+            (FullDocument::Off, _) => {}
+            (_, Some(document)) => event.append(name, trusted(document)),
+            (FullDocument::Required, None) => {
+                let namespace = record.namespace;
+                let message = format!("{name} is required, but {namespace} lacked {IMAGES_OPTION} when it was changed");
+                return Err(Cause::new(Code::NoMatchingDocument, message));
+            }
+            (_, None) => event.append(name, RawBsonRef::Null),
+        }
+    }
+    if let Some(TransactionId { session, number }) = record.transaction {
+        let id = RawBinaryRef { subtype: BinarySubtype::Uuid, bytes: &session.0 };
+        event.append(cstr!("txnNumber"), number.cast_signed());
+        event.append(cstr!("lsid"), RawDocumentBuf::from_iter([(cstr!("id"), RawBsonRef::Binary(id))]));
+    }
+    Ok(event)
+}

@@ -1,0 +1,91 @@
+//! Turning recording on, and keeping the history whole as groups join and leave.
+//!
+//! Invariant: the catalog's group is turned on first, and then the groups are listed; a new group is listed first, and then the
+//! catalog's is asked. So one of the two routers turns that group on before it takes a write.
+
+use std::collections::BTreeSet;
+
+use futures::future::try_join_all;
+use waybill_protocol::{ChangeHistory, ChangeRetention, ChangesRead, GroupId, Position, Rule, Timestamp, request};
+
+use super::Changes;
+use crate::error::{Cause, unexpected_reply};
+use crate::routing::Bookmark;
+
+const COPIED_PAGE_BYTES: u32 = 1 << 20;
+
+impl Changes {
+    /// Gives the history that all groups have, and the most bytes that any keeps. Afterwards this router's clock is above every
+    /// write that had been acknowledged.
+    pub(crate) async fn record_everywhere(&self) -> Result<ChangeHistory, Cause> {
+        let retention = self.load_change_settings().await?.retention();
+        let mut all = self.call(GroupId::CATALOG, self.record(retention, false), None).await?;
+        let groups = self.load_groups().await?;
+        let calls: Vec<_> =
+            groups.iter().map(|group| self.call(group.id, self.record(retention, group.losses == 0), None)).collect();
+        for (group, call) in groups.iter().zip(calls) {
+            match call.await {
+                Ok(own) => all = all.and(own),
+                Err(_) if self.directory().is_removed(group.id) => {}
+                Err(cause) => return Err(cause),
+            }
+        }
+        Ok(all)
+    }
+
+    fn record(&self, retention: ChangeRetention, is_original: bool) -> request::RecordChanges {
+        request::RecordChanges { retention, floor: self.floor(), is_original }
+    }
+
+    pub(crate) async fn is_recording(&self) -> Result<bool, Cause> {
+        Ok(self.call(GroupId::CATALOG, request::DescribeChanges, None).await?.is_some())
+    }
+
+    /// As `record_everywhere` gives it, if every group is recording. It does not keep them so.
+    pub(crate) async fn change_history(&self) -> Result<Option<ChangeHistory>, Cause> {
+        let groups = self.load_groups().await?.into_iter().map(|group| group.id).chain([GroupId::CATALOG]);
+        let histories = try_join_all(groups.map(|group| self.call(group, request::DescribeChanges, None))).await?;
+        Ok(histories.into_iter().reduce(|all, own| Some(all?.and(own?))).flatten())
+    }
+
+    /// For a group that is listed as joining.
+    pub(crate) async fn pass_on_recording(&self, group: GroupId, is_original: bool) -> Result<(), Cause> {
+        if self.is_recording().await? {
+            let retention = self.load_change_settings().await?.retention();
+            self.call(group, self.record(retention, is_original), None).await?;
+        }
+        Ok(())
+    }
+
+    /// Copies a closed group's changes to the catalog's group, which is never removed.
+    pub(crate) async fn keep_changes(&self, closed: GroupId) -> Result<(), Cause> {
+        if !self.is_recording().await? || !Rule::KeepChanges.holds() {
+            return Ok(());
+        }
+        // Its closing has told this router its clock.
+        let (through, scopes) = (self.floor(), BTreeSet::from([String::new()]));
+        let mut bookmark = Bookmark::new(self, closed, "changes", &self.group_incarnations().of(closed));
+        let mut from = Position::default();
+        while from.time <= through {
+            let read = request::ReadChanges {
+                from: from.clone(),
+                through,
+                scopes: scopes.clone(),
+                bytes_max: COPIED_PAGE_BYTES,
+            };
+            let (rows, next, complete_from) = match self.call(closed, read, None).await? {
+                ChangesRead::Page(page) => (page.rows, page.next, Timestamp::ZERO),
+                ChangesRead::Gone(time) => {
+                    let next = time.map_or(Position::end_of(through), Position::start_of);
+                    (Vec::new(), next.clone(), next.time)
+                }
+            };
+            if next <= from {
+                return Err(unexpected_reply());
+            }
+            self.call(GroupId::CATALOG, request::AdoptChanges { rows, complete_from }, None).await?;
+            from = bookmark.reach(next).await;
+        }
+        Ok(())
+    }
+}

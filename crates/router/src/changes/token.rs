@@ -1,0 +1,62 @@
+//! Resume tokens. As in MongoDB, they are `{_data: hex}`, sort as their events do, and begin with `0x82` and the time, which
+//! connectors decode. The rest is ours.
+//!
+//! A token needs no signature. It only says where to begin, and its time raises no clock.
+
+use bson::{RawDocument, RawDocumentBuf, rawdoc};
+use waybill_document::Code;
+use waybill_protocol::{GroupIncarnation, Position, Timestamp};
+
+use crate::error::Cause;
+
+const TIME_TAG: u8 = 0x82;
+const VERSION: u8 = 1;
+
+/// All up to this part of the event at this position has been sent.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ResumeToken {
+    pub(crate) cluster: GroupIncarnation,
+    pub(crate) position: Position,
+    pub(crate) part: Part,
+}
+
+/// Between `NONE` and `WHOLE` it counts the fragments of a split event, of which the last is `WHOLE`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Part(pub(crate) u8);
+
+impl Part {
+    pub(crate) const NONE: Self = Self(0);
+    pub(crate) const WHOLE: Self = Self(0xF0);
+    /// The `invalidate` that follows the event.
+    pub(crate) const INVALIDATE: Self = Self(0xFE);
+}
+
+impl ResumeToken {
+    pub(crate) fn start_of(cluster: GroupIncarnation, time: Timestamp) -> Self {
+        Self { cluster, position: Position::start_of(time), part: Part::NONE }
+    }
+
+    pub(crate) fn with(&self, part: Part) -> Self {
+        Self { part, ..self.clone() }
+    }
+
+    pub fn to_document(&self) -> RawDocumentBuf {
+        let (time, cluster) = (self.position.time.0.to_be_bytes(), self.cluster.0.to_be_bytes());
+        let bytes = [&[TIME_TAG], &time[..], &[VERSION], &cluster, &self.position.order, &[self.part.0]].concat();
+        rawdoc! { "_data": hex::encode_upper(bytes) }
+    }
+
+    pub fn from_document(document: &RawDocument) -> Result<Self, Cause> {
+        let parse = || {
+            let bytes = hex::decode(document.get_str("_data").ok()?).ok()?;
+            let (time, rest) = bytes.strip_prefix(&[TIME_TAG])?.split_first_chunk()?;
+            let (cluster, rest) = rest.strip_prefix(&[VERSION])?.split_first_chunk()?;
+            let (&part, order) = rest.split_last()?;
+            let position = Position { time: Timestamp(u64::from_be_bytes(*time)), order: order.to_vec().into() };
+            Some(Self { cluster: GroupIncarnation(u64::from_be_bytes(*cluster)), position, part: Part(part) })
+        };
+        parse().ok_or_else(|| {
+            Cause::new(Code::InvalidResumeToken, "this is not a resume token that Waybill has given out")
+        })
+    }
+}

@@ -1,0 +1,100 @@
+//! Change streams: opening one, and the commands that say how much history is kept.
+
+mod lookup;
+mod output;
+mod source;
+mod stream;
+
+use waybill_document::Code;
+use waybill_protocol::{ChangeHistory, Document, GroupId, GroupIncarnation, Position, Rule, Timestamp};
+
+use self::output::Output;
+pub(super) use self::stream::ChangeStream;
+use super::cursor::{Batch, Batching};
+use super::results::Results;
+use crate::changes::{ChangeSettings, Merge, Part, Presentation, ResumeToken, Watched, history_lost};
+use crate::error::{Cause, Result, unexpected_reply};
+use crate::operation::{Operation, perform};
+
+#[derive(Clone, Debug)]
+pub enum StreamStart {
+    /// After every write that has been acknowledged, and before any that is sent once the stream is open.
+    Now,
+    AtTime(Timestamp),
+    ResumeAfter(ResumeToken),
+    /// The same, but it may pass an `invalidate`.
+    StartAfter(ResumeToken),
+}
+
+impl Operation {
+    /// `stages` are those after `$changeStream`. The cursor bears the name `namespace`.
+    pub async fn watch(
+        &mut self,
+        namespace: &str,
+        watched: Watched,
+        start: StreamStart,
+        presentation: Presentation,
+        stages: &[Document],
+        batching: Batching,
+    ) -> Result<Batch> {
+        perform!(self, async {
+            self.check_reads_the_present("a change stream")?;
+            let output = Output::parse(self, stages)?;
+            let token = self.first_token(start).await?;
+            let stream = ChangeStream::new(watched, token, presentation, output);
+            self.first_batch(namespace, Results::of_changes(stream), batching).await
+        })
+    }
+
+    /// The history is absent while nothing is being recorded.
+    pub async fn change_stream_status(&mut self) -> Result<(ChangeSettings, Option<ChangeHistory>)> {
+        let worker = self.worker.clone();
+        perform!(self, async { Ok((worker.load_change_settings().await?, worker.change_history().await?)) })
+    }
+
+    pub async fn configure_change_streams(&mut self, alter: impl Fn(&mut ChangeSettings)) -> Result<()> {
+        self.read_only = false;
+        let worker = self.worker.clone();
+        perform!(self, worker.alter_change_settings(alter))
+    }
+
+    /// Keeps the changes from `start` on for this consumer, however old they grow. Gives a token to read them from.
+    pub async fn hold_changes(&mut self, consumer: &str, start: StreamStart) -> Result<ResumeToken> {
+        self.read_only = false;
+        perform!(self, async {
+            let token = self.first_token(start).await?;
+            let hold =
+                |settings: &mut ChangeSettings| _ = settings.consumers.insert(consumer.to_owned(), token.position.time);
+            self.worker.alter_change_settings(hold).await?;
+            // Some may have expired before the groups heard.
+            self.first_token(StreamStart::StartAfter(token)).await
+        })
+    }
+
+    async fn first_token(&self, start: StreamStart) -> Result<ResumeToken, Cause> {
+        let history = self.worker.record_everywhere().await?;
+        let cluster: GroupIncarnation =
+            self.worker.group_incarnations().of(GroupId::CATALOG).ok_or_else(unexpected_reply)?;
+        let token = match start {
+            StreamStart::ResumeAfter(token) if token.part == Part::INVALIDATE => {
+                let message = "a stream cannot be resumed after an invalidate; use startAfter in place of resumeAfter";
+                return Err(Cause::new(Code::InvalidResumeToken, message));
+            }
+            StreamStart::ResumeAfter(token) | StreamStart::StartAfter(token) => token,
+            StreamStart::AtTime(time) => ResumeToken::start_of(cluster, time),
+            StreamStart::Now => {
+                // Every group is read at this time, or one with a slow clock could take the next write beneath it.
+                let time = self.worker.tick();
+                let mut merge = Merge::new(Position::end_of(time));
+                while !merge.has_heard_all() && Rule::ResolveAtOpening.holds() {
+                    merge.advance(&self.worker, &Default::default(), time).await?;
+                }
+                ResumeToken::start_of(cluster, merge.position().time)
+            }
+        };
+        if token.cluster != cluster {
+            return Err(Cause::new(Code::ChangeStreamHistoryLost, "this resume token is another cluster's"));
+        }
+        if token.position.time < history.complete_from { Err(history_lost()) } else { Ok(token) }
+    }
+}

@@ -1,0 +1,103 @@
+//! A stream's pipeline, and the splitting of events that are too large to send.
+
+use bson::{RawDocumentBuf, cstr, rawdoc};
+use waybill_document::{Code, DOCUMENT_BYTES_MAX, Environment, Pipeline, Variables, field, trusted};
+use waybill_protocol::Document;
+
+use crate::changes::{Part, ResumeToken};
+use crate::error::Cause;
+use crate::operation::Operation;
+use crate::read::aggregate::bind;
+
+const SPLIT: &str = "$changeStreamSplitLargeEvent";
+/// Each gives one document for one, or none.
+const STAGES: [&str; 8] =
+    ["$addFields", "$match", "$project", "$redact", "$replaceRoot", "$replaceWith", "$set", "$unset"];
+/// Drivers allow a reply this much more than a document, so a largest document fits a fragment of its own.
+const FRAGMENT_BYTES_MAX: usize = DOCUMENT_BYTES_MAX + (8 << 10);
+
+pub(super) struct Output {
+    pipeline: Option<Pipeline>,
+    may_split: bool,
+}
+
+impl Output {
+    pub(super) fn parse(operation: &Operation, mut stages: &[Document]) -> Result<Self, Cause> {
+        let split = stages.split_last().filter(|(last, _)| field(trusted(last), SPLIT).is_some());
+        if let Some((last, rest)) = split {
+            if trusted(last) != &*rawdoc! { "$changeStreamSplitLargeEvent": {} } {
+                return Err(Cause::new(Code(7182800), format!("{SPLIT} takes an empty object")));
+            }
+            stages = rest;
+        }
+        let names = || stages.iter().flat_map(|stage| trusted(stage).iter().flatten()).map(|(name, _)| name.as_str());
+        if names().any(|name| name == SPLIT) {
+            return Err(Cause::new(Code(7182802), format!("{SPLIT} can only be used once, as the last stage")));
+        }
+        let bound = bind(&Variables::new(None, operation.time())?, stages)?;
+        let environment = Environment {
+            resources: operation.resources(),
+            seed: operation.worker.random().into(),
+            database: "events".to_owned(),
+            given: [(String::new(), Default::default())].into(),
+            ..Environment::default()
+        };
+        let pipeline = Pipeline::parse(Some(""), &bound, environment)?;
+        if let Some(name) = names().find(|name| !STAGES.contains(name)) {
+            return Err(Cause::new(
+                Code::IllegalOperation,
+                format!("{name} is not permitted in a $changeStream pipeline"),
+            ));
+        }
+        Ok(Self { pipeline: (!stages.is_empty()).then_some(pipeline), may_split: split.is_some() })
+    }
+
+    pub(super) fn transform(
+        &mut self,
+        token: &ResumeToken,
+        event: RawDocumentBuf,
+    ) -> Result<Option<RawDocumentBuf>, Cause> {
+        let Some(pipeline) = &mut self.pipeline else { return Ok(Some(event)) };
+        let Some(result) = pipeline.transform(event)? else { return Ok(None) };
+        if field(&result, "_id").and_then(|id| id.as_document()) != Some(&token.to_document()) {
+            let message = "the pipeline has changed or removed an event's _id, which is its resume token";
+            return Err(Cause::new(Code::ChangeStreamFatalError, message));
+        }
+        Ok(Some(result))
+    }
+
+    /// The event itself, if it fits. Fields are never divided.
+    pub(super) fn split(
+        &self,
+        token: ResumeToken,
+        event: RawDocumentBuf,
+    ) -> Result<Vec<(ResumeToken, RawDocumentBuf)>, Cause> {
+        let bytes = event.as_bytes().len();
+        if bytes <= DOCUMENT_BYTES_MAX {
+            return Ok(vec![(token, event)]);
+        }
+        let too_large = |advice: &str| {
+            Err(Cause::new(Code::BSONObjectTooLarge, format!("an event of {bytes} bytes is too large to send{advice}")))
+        };
+        if !self.may_split {
+            return too_large(&format!("; end the pipeline with {SPLIT}"));
+        }
+        let room = DOCUMENT_BYTES_MAX - token.to_document().as_bytes().len() - 64;
+        let mut bodies: Vec<RawDocumentBuf> = Vec::new();
+        for element in event.iter_elements().flatten().filter(|element| element.key().as_str() != "_id") {
+            if bodies.last().is_none_or(|body| body.as_bytes().len() + element.key().len() + element.size() > room) {
+                bodies.push(RawDocumentBuf::new());
+            }
+            bodies.last_mut().expect("just ensured").append(element.key(), element.value()?);
+        }
+        let mut fragments = Vec::new();
+        for (number, body) in (1..Part::WHOLE.0).zip(&bodies) {
+            let token = token.with(if usize::from(number) == bodies.len() { Part::WHOLE } else { Part(number) });
+            let mut fragment = rawdoc! { "_id": token.to_document() };
+            fragment.append(cstr!("splitEvent"), rawdoc! { "fragment": i32::from(number), "of": bodies.len() as i32 });
+            body.iter().flatten().for_each(|(name, value)| fragment.append(name, value));
+            fragments.extend((fragment.as_bytes().len() <= FRAGMENT_BYTES_MAX).then_some((token, fragment)));
+        }
+        if fragments.len() == bodies.len() { Ok(fragments) } else { too_large(", even in fragments") }
+    }
+}

@@ -1,0 +1,248 @@
+//! Change streams, in the orders of events that seeds seldom or never reach.
+
+use std::time::Duration;
+
+use bson::rawdoc;
+use waybill_document::{Code, trusted};
+use waybill_protocol::{ChangesRequest, CommitRequest, Document, GroupId, Request};
+use waybill_router::*;
+use waybill_storage::Table;
+
+use crate::client::*;
+use crate::cluster::{Cluster, Lose};
+
+fn start(watched: &str, start: StreamStart) -> impl AsyncFnOnce(Client) -> Result<Batch> + use<> {
+    let (watched, batching) = (Watched(watched.into()), Batching { size: Some(0), ..Batching::default() });
+    async move |client| client.begin().await?.watch(STOCK, watched, start, Presentation::default(), &[], batching).await
+}
+
+fn token(document: &[u8]) -> ResumeToken {
+    ResumeToken::from_document(trusted(document)).unwrap()
+}
+
+/// Until the stream has been quiet for a second.
+async fn drain(client: Client, mut batch: Batch) -> Result<Vec<Document>> {
+    let mut events = Vec::new();
+    while let Some(cursor) = batch.cursor {
+        batch = client.begin().await?.get_more(STOCK, cursor, Some(7)).await?;
+        if batch.documents.is_empty() {
+            break;
+        }
+        events.append(&mut batch.documents);
+    }
+    Ok(events)
+}
+
+/// Each as its kind, its collection and its `_id`.
+fn summary(events: &[Document]) -> Vec<String> {
+    let line = |event: &Document| {
+        let event = trusted(event);
+        let collection = event.get_document("ns").and_then(|name| name.get_str("coll")).unwrap_or_default();
+        let id = event.get_document("documentKey").map_or(String::new(), |key| key.get_i32("_id").unwrap().to_string());
+        format!("{} {collection} {id}", event.get_str("operationType").unwrap()).trim().to_owned()
+    };
+    events.iter().map(line).collect()
+}
+
+impl Cluster {
+    fn open_stream(&mut self) -> ResumeToken {
+        token(&self.run(0, start("freight", StreamStart::Now)).unwrap().resume_token.unwrap())
+    }
+
+    fn events_after(&mut self, router: usize, token: &ResumeToken) -> Result<Vec<Document>> {
+        let batch = self.run(router, start("freight", StreamStart::ResumeAfter(token.clone())))?;
+        self.run(router, async |client| drain(client, batch).await)
+    }
+
+    fn add_one(&mut self, site: i32) {
+        self.run(1, async move |client| client.write(add(site, 1)).await).unwrap();
+    }
+
+    /// Commits a transaction over `g0` and `g1`, of which only `g0` hears the decision until `heal`.
+    fn half_decide(&mut self) {
+        let token = self.write_in(0, id(1), vec![add(0, 1), add(1, 1)]).unwrap();
+        self.lose(|group, request| match request {
+            Request::Commit(CommitRequest::Decide(_)) if group == G1 => Lose::Request,
+            _ => Lose::Nothing,
+        });
+        self.commit(0, id(1), Some(token)).unwrap();
+    }
+
+    fn remove_wholly(&mut self, name: &'static str) {
+        let remove = async move |client: Client| client.begin().await?.remove_group(name).await;
+        while self.run(0, remove).unwrap().state != RemovalState::Completed {
+            self.pass(500);
+        }
+    }
+
+    #[track_caller]
+    fn assert_history_lost(&mut self, token: &ResumeToken) {
+        assert_eq!(self.events_after(1, token).unwrap_err().cause.code, Code::ChangeStreamHistoryLost);
+    }
+}
+
+#[test]
+fn an_inherited_decision_holds_back_later_events_and_comes_whole() {
+    let mut cluster = Cluster::with_stock();
+    let opening = cluster.open_stream();
+    cluster.half_decide();
+    cluster.add_one(2);
+    cluster.elect(G1);
+    assert_eq!(cluster.events_after(2, &opening).unwrap().len(), 0);
+    cluster.heal();
+    cluster.pass_until(Cluster::is_quiet);
+    let events = cluster.events_after(2, &opening).unwrap();
+    assert_eq!(summary(&events), ["update stock 0", "update stock 1", "update stock 2"]);
+}
+
+#[test]
+fn a_stream_resumes_inside_a_large_commit_on_another_router_after_elections() {
+    let mut cluster = Cluster::with_sites();
+    let opening = cluster.open_stream();
+    let inserts = (0..600).map(|id| insert(rawdoc! { "_id": id, "site": id % 3 })).collect();
+    let recovery = cluster.write_in(0, id(1), inserts).unwrap();
+    let commit = cluster.start(0, async |client| client.worker.commit_transaction(id(1), Some(recovery), None).await);
+    cluster.pass_until(|cluster| cluster.statuses().any(|status| status.counters.commits_paused > 0));
+    [G0, G1, G2].into_iter().for_each(|group| cluster.elect(group));
+    cluster.finish(commit).unwrap();
+    cluster.pass_until(Cluster::is_quiet);
+    let events = cluster.events_after(0, &opening).unwrap();
+    assert_eq!(summary(&events), Vec::from_iter((0..600).map(|id| format!("insert stock {id}"))));
+    let middle = token(trusted(&events[299]).get_document("_id").unwrap().as_bytes());
+    assert_eq!(cluster.events_after(1, &middle).unwrap(), events[300..]);
+}
+
+#[test]
+fn a_half_decided_transaction_comes_whole_before_a_drop_or_a_rename() {
+    for last in ["drop stock", "rename stock"] {
+        let mut cluster = Cluster::with_stock();
+        let opening = cluster.open_stream();
+        cluster.half_decide();
+        let change = cluster.start(1, async move |client| match last {
+            "drop stock" => client.begin().await?.drop_collection(STOCK).await.map(drop),
+            _ => client.begin().await?.rename_collection(STOCK, "freight.goods", false).await,
+        });
+        cluster.pass(100);
+        cluster.elect(G1);
+        cluster.heal();
+        cluster.finish(change).unwrap();
+        assert_eq!(summary(&cluster.events_after(2, &opening).unwrap()), ["update stock 0", "update stock 1", last]);
+    }
+}
+
+#[test]
+fn recording_that_begins_between_two_decisions_shows_neither() {
+    let mut cluster = Cluster::with_stock();
+    let before = cluster.worker(0).cluster_time();
+    cluster.half_decide();
+    let streams = [StreamStart::Now, StreamStart::AtTime(before)].map(|from| cluster.start(1, start("freight", from)));
+    cluster.pass(100);
+    cluster.heal();
+    let [fresh, earlier] = streams.map(|stream| cluster.finish(stream));
+    assert_eq!(earlier.unwrap_err().cause.code, Code::ChangeStreamHistoryLost);
+    cluster.add_one(2);
+    assert_eq!(summary(&cluster.run(1, async |client| drain(client, fresh?).await).unwrap()), ["update stock 2"]);
+}
+
+#[test]
+fn a_write_follows_its_collections_rename_though_the_catalogs_clock_is_far_ahead() {
+    let mut cluster = Cluster::with_stock();
+    let opening = cluster.open_stream();
+    cluster.set_clock_ahead(GroupId::CATALOG, Duration::from_secs(600));
+    for (from, to) in [(STOCK, "freight.goods"), ("freight.goods", STOCK)] {
+        cluster.run(0, async move |client| client.begin().await?.rename_collection(from, to, false).await).unwrap();
+    }
+    cluster.add_one(1);
+    assert_eq!(
+        summary(&cluster.events_after(2, &opening).unwrap()),
+        ["rename stock", "rename goods", "update stock 1"]
+    );
+}
+
+#[test]
+fn groups_come_and_go_while_a_watcher_is_away() {
+    let mut cluster = Cluster::with_balancer(3, Some(Duration::from_millis(200))).split_by_site();
+    let opening = cluster.open_stream();
+    let mut count = 0;
+    let mut write_everywhere = |cluster: &mut Cluster| {
+        for site in 0..3 {
+            cluster
+                .run(1, async move |client| client.write(insert(rawdoc! { "_id": count, "site": site })).await)
+                .unwrap();
+            count += 1;
+        }
+    };
+    write_everywhere(&mut cluster);
+    cluster.add_group(3);
+    for (name, group) in [("g0", G0), ("g1", G1), ("g2", G2)] {
+        cluster.remove_wholly(name);
+        cluster.lose_primary(group);
+        write_everywhere(&mut cluster);
+    }
+    let expected = Vec::from_iter((0..12).map(|id| format!("insert stock {id}")));
+    assert_eq!(summary(&cluster.events_after(2, &opening).unwrap()), expected);
+}
+
+#[test]
+fn a_lost_groups_history_is_an_error_for_open_and_resumed_streams() {
+    let mut cluster = Cluster::with_stock();
+    let (opening, open) = (cluster.open_stream(), cluster.run(2, start("freight", StreamStart::Now)).unwrap());
+    let batch = open.clone();
+    cluster.run(2, async |client| drain(client, batch).await).unwrap();
+    cluster.form_again(G1);
+    cluster.run(0, async |client| client.begin().await?.add_group_again("g1", vec!["g1".into()]).await).unwrap();
+    cluster.assert_history_lost(&opening);
+    let ended = cluster.run(2, async |client| drain(client, open).await);
+    assert_eq!(ended.unwrap_err().cause.code, Code::ChangeStreamHistoryLost);
+    let afresh = cluster.open_stream();
+    cluster.add_one(0);
+    assert_eq!(summary(&cluster.events_after(2, &afresh).unwrap()), ["update stock 0"]);
+}
+
+#[test]
+fn so_is_that_of_a_disk_that_was_vouched_for() {
+    for was_recording in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        was_recording.then(|| cluster.open_stream());
+        let old = cluster.store_of(G1);
+        let opening = cluster.open_stream();
+        cluster.add_one(1);
+        cluster.vouch_for(G1, old);
+        cluster.assert_history_lost(&opening);
+    }
+}
+
+#[test]
+fn a_store_has_nothing_of_changes_before_the_first_stream_or_long_after_the_last() {
+    let mut cluster = Cluster::with_stock();
+    let rows = |cluster: &Cluster| [b"C", b"D"].map(|prefix| cluster.rows(G0, Table::Records, prefix));
+    let shorten = |settings: &mut ChangeSettings| settings.retention_seconds = 1;
+    cluster.run(0, async move |client| client.begin().await?.configure_change_streams(shorten).await).unwrap();
+    assert_eq!(rows(&cluster), [0, 0]);
+    let opening = cluster.open_stream();
+    cluster.add_one(0);
+    assert_eq!(rows(&cluster), [1, 1]);
+    cluster.pass_until(|cluster| rows(cluster) == [0, 0]);
+    cluster.add_one(0);
+    assert_eq!(rows(&cluster), [0, 0]);
+    cluster.assert_history_lost(&opening);
+}
+
+#[test]
+fn three_hundred_streams_cost_the_groups_no_more_than_one() {
+    let requests_with = |streams| {
+        let mut cluster = Cluster::with_stock();
+        let opening: Vec<_> = (0..streams).map(|_| cluster.start(0, start(STOCK, StreamStart::Now))).collect();
+        let opened: Vec<_> = opening.into_iter().map(|stream| cluster.finish(stream).unwrap()).collect();
+        let follow = |batch| cluster.start(0, async |client| drain(client, batch).await);
+        let streams: Vec<_> = opened.into_iter().map(follow).collect();
+        cluster.pass(500);
+        cluster.requests.clear();
+        (0..30).for_each(|site| cluster.add_one(site % 3));
+        streams.into_iter().for_each(|stream| assert_eq!(cluster.finish(stream).unwrap().len(), 30));
+        let is_read = |(_, request): &&_| matches!(request, Request::Changes(ChangesRequest::ReadChanges(_)));
+        cluster.requests.iter().filter(is_read).count()
+    };
+    let (one, many) = (requests_with(1), requests_with(300));
+    assert!(many <= one + one / 10, "{many} against {one}");
+}

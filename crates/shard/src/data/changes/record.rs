@@ -1,0 +1,135 @@
+//! Turning an edit into its row.
+
+use bson::{RawDocumentBuf, cstr};
+use serde::{Deserialize, Serialize};
+use waybill_document::{field, trusted};
+use waybill_protocol::{
+    Attempt, ChangeKind, ChangeRecord, Collection, Document, IMAGES_OPTION, Position, Timestamp, TransactionId, encode,
+};
+
+use super::{catalog, description, put_row};
+use crate::data::Data;
+use crate::data::edit::{FinishedEdit, VersionRow};
+use crate::env::Env;
+use crate::log::Log;
+
+/// The transaction that an edit is part of.
+#[derive(Clone, Copy)]
+pub(crate) struct Author {
+    pub(crate) id: TransactionId,
+    pub(crate) attempt: Attempt,
+}
+
+/// What a row needs of a definition that the group no longer has.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Departed {
+    namespace: String,
+    shard_key: Option<Document>,
+    has_images: bool,
+}
+
+impl Departed {
+    pub(super) fn of(definition: &Collection) -> Self {
+        let Collection { namespace, shard_key, .. } = definition;
+        Self { namespace: namespace.clone(), shard_key: shard_key.clone(), has_images: has_images(definition) }
+    }
+}
+
+fn has_images(definition: &Collection) -> bool {
+    let option = field(trusted(&definition.options), IMAGES_OPTION);
+    option.and_then(|it| field(it.as_document()?, "enabled")?.as_bool()) == Some(true)
+}
+
+impl Data {
+    /// Comes just before a client's edit is staged.
+    #[inline]
+    pub(crate) fn record_change(
+        &mut self,
+        env: &mut Env,
+        log: &mut Log,
+        edit: &FinishedEdit,
+        time: Timestamp,
+        author: Option<Author>,
+    ) {
+        if self.changes.is_recording() {
+            self.put_change(env, log, edit, time, author);
+        }
+    }
+
+    fn put_change(
+        &mut self,
+        env: &mut Env,
+        log: &mut Log,
+        edit: &FinishedEdit,
+        time: Timestamp,
+        author: Option<Author>,
+    ) {
+        let (key, before, after) = (&edit.stored.key, edit.before.body.as_deref(), edit.after.as_deref());
+        let (Some(history), Some(either)) = (&mut self.changes.history, after.or(before)) else { return };
+        let collection = key.collection();
+        let held = self.collections.live(collection).map(|held| &held.definition).filter(|it| !it.is_suspended());
+        let (namespace, shard_key, has_images) = match (held, self.changes.departed.get(&collection)) {
+            (Some(held), _) => (&held.namespace, &held.shard_key, has_images(held)),
+            (None, Some(departed)) => (&departed.namespace, &departed.shard_key, departed.has_images),
+            // It lost its name before recording began. The history is not complete until after this commit.
+            (None, None) => return,
+        };
+        let mut put = |kind, keyed: &[u8], description: Option<&[u8]>, before: Option<&[u8]>, after: Option<&[u8]>| {
+            let document_key = document_key(shard_key.as_deref(), keyed);
+            let record = ChangeRecord {
+                namespace,
+                collection,
+                date: env.date(),
+                transaction: author.map(|author| author.id),
+                kind,
+                document_key: document_key.as_bytes(),
+                description,
+                before,
+                after,
+            };
+            let (attempt, deletes) = (author.map(|author| author.attempt), kind == ChangeKind::Delete);
+            let position = Position::of_change(time, attempt, deletes, key.bytes(), env.group());
+            history.note_row(put_row(log, &position, encode(&record).into()));
+            env.counters_mut().changes_recorded += 1;
+        };
+        if collection.is_system() {
+            let [before, after] = [before, after].map(|side| catalog::outline(collection, side?));
+            if before != after {
+                put(ChangeKind::Replace, either, None, before.as_deref(), after.as_deref());
+            }
+            return;
+        }
+        let pre_image = before.filter(|_| has_images);
+        match (before, after, &edit.stored.row) {
+            (None, ..) => put(ChangeKind::Insert, either, None, None, after),
+            (_, None, _) => put(ChangeKind::Delete, either, None, pre_image, None),
+            (Some(old), Some(new), VersionRow::Successor(_)) => {
+                put(ChangeKind::Delete, old, None, pre_image, None);
+                put(ChangeKind::Insert, new, None, None, after);
+            }
+            (Some(old), Some(new), _) if old == new => {}
+            (Some(old), Some(new), row) => {
+                let is_update = !matches!(row, VersionRow::Replacement(_));
+                match is_update.then(|| description::describe(old, new)).flatten() {
+                    Some(it) => {
+                        put(ChangeKind::Update, new, Some(it.as_bytes()), pre_image, after.filter(|_| has_images))
+                    }
+                    None => put(ChangeKind::Replace, new, None, pre_image, after),
+                }
+            }
+        }
+    }
+}
+
+fn document_key(shard_key: Option<&[u8]>, document: &[u8]) -> RawDocumentBuf {
+    let mut key = RawDocumentBuf::new();
+    let paths = shard_key.into_iter().flat_map(|pattern| trusted(pattern).iter().flatten().map(|(path, _)| path));
+    let lacks_id = shard_key.is_none_or(|pattern| field(trusted(pattern), "_id").is_none());
+    for path in paths.chain(lacks_id.then_some(cstr!("_id"))) {
+        let whole = bson::RawBsonRef::Document(trusted(document));
+        if let Some(value) = path.as_str().split('.').try_fold(whole, |value, name| field(value.as_document()?, name)) {
+            key.append(path, value);
+        }
+    }
+    key
+}

@@ -1,0 +1,388 @@
+"""Change streams through the driver. All but those marked `waybill_only` pass against MongoDB too."""
+
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import bson
+import pytest
+from harness import Cluster, eventually, fails, shard
+from pymongo import MongoClient
+
+IMAGES = {"changeStreamPreAndPostImages": {"enabled": True}}
+
+
+def take(stream, count):
+    events, deadline = [], time.monotonic() + 60
+    while len(events) < count:
+        assert time.monotonic() < deadline, f"only {events} of {count} events came"
+        events.extend(filter(None, [stream.try_next()]))
+    return events
+
+
+def plain(event):
+    """Without what differs from run to run."""
+    return {name: value for name, value in event.items() if name not in ("_id", "clusterTime", "wallTime", "collectionUUID")}
+
+
+def kinds(events):
+    return [event["operationType"] for event in events]
+
+
+def described(updated=None, removed=(), truncated=()):
+    return {"updatedFields": updated or {}, "removedFields": list(removed), "truncatedArrays": list(truncated)}
+
+
+def apply_description(document, description):
+    def reach(path):
+        *outer, last = path.split(".")
+        parent = document
+        for name in outer:
+            parent = parent[int(name) if isinstance(parent, list) else name]
+        return parent, int(last) if isinstance(parent, list) else last
+
+    for path in description["removedFields"]:
+        parent, name = reach(path)
+        del parent[name]
+    for cut in description["truncatedArrays"]:
+        parent, name = reach(cut["field"])
+        del parent[name][cut["newSize"] :]
+    for path, value in description["updatedFields"].items():
+        parent, name = reach(path)
+        if isinstance(parent, list) and name == len(parent):
+            parent.append(value)
+        else:
+            parent[name] = value
+
+
+def keep_up(copy, event):
+    key, kind = event["documentKey"]["_id"], event["operationType"]
+    assert (key in copy) == (kind != "insert"), event
+    if kind == "delete":
+        del copy[key]
+    elif kind == "update":
+        apply_description(copy[key], event["updateDescription"])
+    else:
+        copy[key] = event["fullDocument"]
+
+
+def test_each_kind_of_write_has_its_event(collection):
+    collection.insert_one({"_id": 0})
+    with collection.watch() as stream:
+        collection.insert_one({"_id": 1, "site": "oslo", "scans": [1], "seal": {"a": 1, "b": 2}})
+        collection.update_one({"_id": 1}, {"$set": {"seal.a": 5}, "$push": {"scans": 2}, "$unset": {"site": 1}})
+        collection.update_one({"_id": 1}, {"$set": {"seal.a": 5}})
+        collection.replace_one({"_id": 1}, {"scans": [1, 2]})
+        collection.delete_one({"_id": 1})
+        events = take(stream, 4)
+    common = {"ns": {"db": collection.database.name, "coll": collection.name}, "documentKey": {"_id": 1}}
+    assert [plain(event) for event in events] == [
+        {"operationType": "insert", "fullDocument": {"_id": 1, "site": "oslo", "scans": [1], "seal": {"a": 1, "b": 2}}, **common},
+        {"operationType": "update", "updateDescription": described({"scans.1": 2, "seal.a": 5}, ["site"]), **common},
+        {"operationType": "replace", "fullDocument": {"_id": 1, "scans": [1, 2]}, **common},
+        {"operationType": "delete", **common},
+    ]
+    tokens = [event["_id"]["_data"] for event in events]
+    assert tokens == sorted(set(tokens))
+    for event in events:
+        assert event["_id"]["_data"].startswith(f"82{event['clusterTime'].time:08X}{event['clusterTime'].inc:08X}")
+
+
+def test_every_way_of_resuming_gives_the_rest(collection):
+    with collection.watch() as stream:
+        opening = stream.resume_token
+        for key in range(6):
+            collection.insert_one({"_id": key})
+        events = take(stream, 6)
+    for start, rest in [
+        ({"resume_after": opening}, events),
+        ({"resume_after": events[1]["_id"]}, events[2:]),
+        ({"start_after": events[3]["_id"]}, events[4:]),
+        ({"start_at_operation_time": events[3]["clusterTime"]}, events[3:]),
+    ]:
+        with collection.watch(**start, batch_size=2) as stream:
+            assert take(stream, len(rest)) == rest
+
+
+def test_a_stream_shows_only_what_it_watches(client, db):
+    other = client[f"{db.name}_other"]
+    ours = [{"$match": {"ns.db": {"$in": [db.name, other.name]}}}]
+    with db.a.watch() as one, db.watch() as database, client.watch(ours) as everything:
+        for collection in (other.a, db.b, db.a):
+            collection.insert_one({})
+        names = [(other.name, "a"), (db.name, "b"), (db.name, "a")]
+        for stream, expected in [(one, names[2:]), (database, names[1:]), (everything, names)]:
+            assert [(event["ns"]["db"], event["ns"]["coll"]) for event in take(stream, len(expected))] == expected
+    client.drop_database(other)
+
+
+def test_a_pipeline_filters_and_reshapes_but_keeps_the_token(db):
+    stages = [{"$match": {"fullDocument.n": {"$gt": 1}}}, {"$project": {"twice": {"$multiply": ["$fullDocument.n", 2]}}}]
+    wrapped = [{"$replaceRoot": {"newRoot": {"event": "$$ROOT"}}}, {"$replaceWith": "$event"}]
+    with db.a.watch(stages) as stream, db.a.watch(wrapped) as unwrapped, db.a.watch([{"$unset": "_id"}]) as broken:
+        db.a.insert_many({"_id": n, "n": n} for n in range(4))
+        assert [plain(event) for event in take(stream, 2)] == [{"twice": 4}, {"twice": 6}]
+        assert kinds(take(unwrapped, 4)) == ["insert"] * 4
+        with fails(280):
+            take(broken, 1)
+
+
+@pytest.mark.parametrize(
+    ("stages", "code"),
+    [
+        ([{"$changeStream": {}}, {"$group": {"_id": 1}}], 20),
+        ([{"$changeStream": {}}, {"$limit": 1}], 20),
+        ([{"$changeStream": {}}, {"$out": "b"}], 20),
+        ([{"$changeStream": {}}, {"$nonsense": 1}], 40324),
+        ([{"$match": {}}, {"$changeStream": {}}], 40602),
+        ([{"$changeStream": {"fullDocument": "off"}}], 2),
+        ([{"$changeStream": {"nonsense": 1}}], 40415),
+        ([{"$changeStream": {"allChangesForCluster": True}}], 72),
+        ([{"$changeStream": {}}, {"$changeStreamSplitLargeEvent": {}}, {"$match": {}}], 7182802),
+    ],
+)
+def test_a_bad_pipeline_is_refused(db, stages, code):
+    db.a.insert_one({})
+    with fails(code):
+        db.a.aggregate(stages)
+
+
+def test_views_and_internal_names_cannot_be_watched(client, db):
+    db.create_collection("view", viewOn="a")
+    for target, code in [(db.view, 166), (client.admin, 73), (client.config.a, 73)]:
+        with fails(code):
+            target.watch()
+
+
+def test_update_lookup_gives_the_present_document(db):
+    collection = shard(db.a, {"site": 1})
+    collection.insert_many({"_id": key, "site": "oslo"} for key in (1, 2))
+    with collection.watch(full_document="updateLookup") as stream:
+        collection.update_one({"_id": 1, "site": "oslo"}, {"$set": {"n": 1}})
+        (event,) = take(stream, 1)
+    assert event["fullDocument"] == {"_id": 1, "site": "oslo", "n": 1}
+    assert list(event["documentKey"].items()) == [("site", "oslo"), ("_id", 1)]
+    collection.update_one({"_id": 2, "site": "oslo"}, {"$set": {"n": 1}})
+    collection.delete_one({"_id": 2})
+    with collection.watch(full_document="updateLookup", resume_after=event["_id"]) as stream:
+        assert take(stream, 1)[0]["fullDocument"] is None
+
+
+def test_images_are_kept_only_while_the_option_is_on(db):
+    collection = db.create_collection("a", **IMAGES)
+    assert collection.options() == IMAGES
+    wanted = {"full_document": "whenAvailable", "full_document_before_change": "whenAvailable"}
+    with collection.watch(**wanted) as stream, collection.watch(full_document_before_change="required") as strict:
+        collection.insert_one({"_id": 1, "n": 0})
+        collection.update_one({}, {"$inc": {"n": 1}})
+        assert len(take(strict, 2)) == 2
+        db.command("collMod", "a", changeStreamPreAndPostImages={"enabled": False})
+        collection.update_one({}, {"$inc": {"n": 1}})
+        sides = [(event.get("fullDocumentBeforeChange", "absent"), event["fullDocument"]) for event in take(stream, 3)]
+        assert sides == [("absent", {"_id": 1, "n": 0}), ({"_id": 1, "n": 0}, {"_id": 1, "n": 1}), (None, None)]
+        with fails(47):
+            take(strict, 1)
+    assert collection.options() == {}
+
+
+def test_a_large_event_is_split_and_can_be_resumed_in_the_middle(db):
+    collection = db.create_collection("a", **IMAGES)
+    collection.insert_one({"_id": 1, "text": "a" * (9 << 20)})
+    options = {"pipeline": [{"$changeStreamSplitLargeEvent": {}}], "full_document_before_change": "required"}
+    with collection.watch(**options) as stream, collection.watch(full_document_before_change="required") as whole:
+        collection.update_one({}, {"$set": {"text": "b" * (9 << 20)}})
+        first, second = take(stream, 2)
+        with fails(10334):
+            take(whole, 1)
+    assert [first["splitEvent"], second["splitEvent"]] == [{"fragment": 1, "of": 2}, {"fragment": 2, "of": 2}]
+    assert {"updateDescription", "fullDocumentBeforeChange"} <= {*first, *second}
+    with collection.watch(**options, resume_after=first["_id"]) as stream:
+        assert take(stream, 1) == [second]
+
+
+def test_renames_and_drops_invalidate_the_streams_of_their_names(client, db):
+    db.a.insert_one({"_id": 0})
+    with db.a.watch() as source, db.b.watch() as target, db.watch() as database:
+        db.a.rename("b")
+        db.b.insert_one({"_id": 1})
+        client.drop_database(db)
+        a, b = ({"db": db.name, "coll": name} for name in "ab")
+        for stream in (source, target):
+            renamed, ended = take(stream, 2)
+            assert [plain(renamed), plain(ended)] == [{"operationType": "rename", "ns": a, "to": b}, {"operationType": "invalidate"}]
+            assert not stream.alive or (stream.try_next() is None and not stream.alive)
+        events = take(database, 5)
+        assert kinds(events) == ["rename", "insert", "drop", "dropDatabase", "invalidate"]
+        assert [event["ns"] for event in events[1:4]] == [b, b, {"db": db.name}]
+    with fails(260):
+        db.b.watch(resume_after=ended["_id"])
+    with db.b.watch(resume_after=renamed["_id"]) as stream:
+        assert take(stream, 1) == [ended]
+    with db.b.watch(start_after=ended["_id"]) as stream:
+        assert kinds(take(stream, 3)) == ["insert", "drop", "invalidate"]
+
+
+def test_expanded_events_show_changes_of_definition(db):
+    db.first.insert_one({})
+    with db.watch(show_expanded_events=True) as stream:
+        collection = db.create_collection("a")
+        collection.create_index("site")
+        db.command("collMod", "a", index={"name": "site_1", "hidden": True})
+        collection.drop_index("site_1")
+        db.create_collection("v", viewOn="a", pipeline=[])
+        collection.insert_one({"_id": 1, "bays": {"7": 1}})
+        collection.update_one({}, {"$set": {"bays.7": 2}})
+        *events, _, update = take(stream, 7)
+    index = {"v": 2, "key": {"site": 1}, "name": "site_1"}
+    assert [(event["operationType"], event["operationDescription"]) for event in events] == [
+        ("create", {"idIndex": {"v": 2, "key": {"_id": 1}, "name": "_id_"}}),
+        ("createIndexes", {"indexes": [index]}),
+        ("modify", {"index": {"name": "site_1", "hidden": True}}),
+        ("dropIndexes", {"indexes": [{**index, "hidden": True}]}),
+        ("create", {"viewOn": "a", "pipeline": []}),
+    ]
+    assert update["updateDescription"]["disambiguatedPaths"] == {"bays.7": ["bays", "7"]}
+    assert update["collectionUUID"] == next(db.list_collections(filter={"name": "a"}))["info"]["uuid"]
+
+
+@pytest.mark.waybill_only
+def test_descriptions_rebuild_each_document_byte_for_byte(db):
+    dice = random.Random(7)
+
+    def value(depth):
+        names = dice.sample(["a", "b", "c", "0", "x.y", ""], dice.randrange(4))
+        shapes = [lambda: {name: value(depth - 1) for name in names}, lambda: [value(depth - 1) for _ in names]]
+        return dice.choice(shapes)() if depth and dice.random() < 0.8 else dice.choice([1, 1.0, 2, "a", None])
+
+    def altered(old, depth=3):
+        if isinstance(old, dict) and dice.random() < 0.9:
+            kept = {name: altered(inner, depth - 1) for name, inner in old.items() if dice.random() < 0.9}
+            return kept | ({dice.choice("abcd"): value(1)} if dice.random() < 0.3 else {})
+        if isinstance(old, list) and dice.random() < 0.9:
+            return [altered(inner, depth - 1) for inner in old][: dice.randrange(1, 9)] + [0] * (dice.random() < 0.3)
+        return value(max(depth, 0)) if dice.random() < 0.3 else old
+
+    copy, cargo = {}, value(3)
+    collection = db.create_collection("a", **IMAGES)
+    with collection.watch(full_document="required") as stream:
+        collection.insert_one({"_id": 1})
+        for number in range(500):
+            cargo = altered(cargo)
+            collection.update_one({}, {"$set": {"n": number, "cargo": cargo}})
+        events = take(stream, 501)
+    assert set(kinds(events[1:])) == {"update"}
+    for event in events:
+        exact = bson.encode(event["fullDocument"])
+        keep_up(copy, event)
+        assert bson.encode(copy[1]) == exact
+
+
+@pytest.mark.waybill_only
+def test_a_transaction_comes_together_and_its_last_result_is_marked(client, db):
+    collection = shard(db.a)
+    with collection.watch() as stream, collection.watch([{"$match": {"documentKey._id": {"$lt": 3}}}]) as few:
+        with client.start_session() as session:
+            session.start_transaction()
+            collection.insert_many(({"_id": key} for key in range(100, 110)), session=session)
+            session.abort_transaction()
+            session.with_transaction(lambda _: collection.insert_many(({"_id": key} for key in range(10)), session=session))
+            identity = (session.session_id["id"], session._transaction_id)
+        for events in (take(stream, 10), take(few, 3)):
+            assert [event["documentKey"]["_id"] for event in events] == list(range(len(events)))
+            assert {(event["lsid"]["id"], event["txnNumber"]) for event in events} == {identity}
+            assert [event.get("lastInTransaction") for event in events] == [None] * (len(events) - 1) + [True]
+
+
+@pytest.mark.waybill_only
+def test_a_collection_that_an_aborted_transaction_made_shows_nothing(client, db):
+    with db.a.watch() as stream:
+        with client.start_session() as session:
+            session.start_transaction()
+            db.a.insert_one({"_id": 1}, session=session)
+        db.create_collection("a").insert_one({"_id": 2})
+        assert take(stream, 1)[0]["fullDocument"] == {"_id": 2}
+
+
+@pytest.mark.waybill_only
+def test_a_token_cannot_move_the_clock_or_come_from_elsewhere(client, db):
+    with db.a.watch() as stream:
+        data = stream.resume_token["_data"]
+    with db.a.watch(resume_after={"_data": "82E0" + data[4:]}, max_await_time_ms=50) as stream:
+        db.a.insert_one({})
+        assert stream.try_next() is None
+    assert client.admin.command("ping")["operationTime"].time < time.time() + 3600
+    with fails(286, mentioning="another cluster"):
+        db.a.watch(resume_after={"_data": data[:20] + "0" * 16 + data[36:]})
+    with fails(286):
+        db.a.watch(start_at_operation_time=bson.Timestamp(1, 1))
+    with fails(260):
+        db.a.watch(resume_after={"_data": "82"})
+
+
+@pytest.mark.waybill_only
+def test_history_goes_by_age_unless_it_is_held_and_by_size_even_then():
+    with Cluster.running(groups=1) as cluster, MongoClient(cluster.uri) as client:
+        admin, collection = client.admin, client.freight.pallets
+        assert not admin.command("changeStreamStatus")["recording"]
+        admin.command("configureChangeStreams", retentionSeconds=1, retentionMiB=1)
+        start = admin.command("holdChanges", "billing")["resumeToken"]
+        collection.insert_one({"_id": 0})
+        time.sleep(2)
+        with collection.watch(start_after=start) as stream:
+            (event,) = take(stream, 1)
+
+        def await_expiry_of(token, moment):
+            eventually(lambda: admin.command("changeStreamStatus")["completeFrom"] > moment, "the changes to expire")
+            with fails(286):
+                collection.watch(start_after=token)
+
+        admin.command("releaseChanges", "billing")
+        await_expiry_of(start, event["clusterTime"])
+        start = admin.command("holdChanges", "billing")["resumeToken"]
+        (consumer,) = admin.command("changeStreamStatus")["consumers"]
+        collection.insert_many({"text": "x" * 100_000} for _ in range(20))
+        await_expiry_of(start, consumer["heldFrom"])
+
+
+@pytest.mark.waybill_only
+def test_a_copy_keeps_up_through_kills_and_a_groups_removal():
+    with Cluster.running(groups=3) as cluster, MongoClient(cluster.uri) as client:
+        stock, done = shard(client.freight.stock), threading.Event()
+
+        def transfer(session):
+            for key, amount in zip(random.sample(range(20), 2), (1, -1), strict=True):
+                stock.update_one({"_id": key}, {"$inc": {"crates": amount}}, session=session)
+
+        def work():
+            with client.start_session() as session:
+                while not done.wait(0.005):
+                    session.with_transaction(transfer)
+
+        def follow(stream):
+            copy, events = {}, []
+            while "end" not in copy:
+                events += take(stream, 1)
+                keep_up(copy, bson.decode(bson.encode(events[-1])))
+                if events[-1].get("lastInTransaction"):
+                    assert sum(document["crates"] for document in copy.values()) == 0
+            assert copy == {document["_id"]: document for document in stock.find()}
+            return events
+
+        with stock.watch() as live, ThreadPoolExecutor() as pool:
+            opening = live.resume_token
+            stock.insert_many({"_id": key, "crates": 0} for key in range(20))
+            follower, workers = pool.submit(follow, live), [pool.submit(work) for _ in range(3)]
+            try:
+                routers = [process["name"] for process in cluster.processes() if process["name"].startswith("router")]
+                for name in [cluster.primary("g0"), *routers]:
+                    with cluster.killed(name):
+                        time.sleep(1)
+                eventually(lambda: client.admin.command("removeShard", "g1")["state"] == "completed", "the removal")
+            finally:
+                done.set()
+            for worker in workers:
+                worker.result()
+            stock.insert_one({"_id": "end", "crates": 0})
+            with stock.watch(resume_after=opening) as again:
+                assert follow(again) == follower.result()
