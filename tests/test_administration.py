@@ -56,7 +56,7 @@ def test_unknown_commands_and_fields_are_named(db):
 
 
 UNSUPPORTED = {
-    "collation": lambda db: db.things.find_one(collation=Collation("nb")),
+    "backwards": lambda db: db.things.find_one(collation=Collation("nb", backwards=True)),
     "tailable": lambda db: db.things.find_one(cursor_type=CursorType.TAILABLE),
     "capped": lambda db: db.create_collection("log", capped=True),
     "timeseries": lambda db: db.create_collection("readings", timeseries={"timeField": "at"}),

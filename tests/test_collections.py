@@ -176,8 +176,8 @@ def test_the_options_of_old_dumps_are_dropped_on_request(db):
 
 @pytest.mark.waybill_only
 def test_what_is_only_missing_is_still_refused_by_name(client, db):
-    index = {"key": {"login": 1}, "name": "login", "collation": {"locale": "en"}}
-    with fails(238, mentioning="collation"):
+    index = {"key": {"login": 1}, "name": "login", "prepareUnique": True}
+    with fails(238, mentioning="prepareUnique"):
         db.command("createIndexes", "users", indexes=[index], ignoreUnknownIndexOptions=True)
     with fails(238, mentioning="primaryShard"):
         client.admin.command("enableSharding", db.name, primaryShard="g0")

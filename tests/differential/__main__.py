@@ -18,10 +18,11 @@ from pathlib import Path
 import pymongo
 from harness import Cluster, free_ports
 
-from . import commands, compare, known
+from . import commands, compare, known, special
 from .layouts import LAYOUTS, PLAIN, Subject
 
 CASES_PER_DATA_SET = 100
+CASES_PER_SPECIAL_DATA_SET = 25
 # scripts/install-missing puts it there.
 MONGOD = Path(__file__).parents[2] / "target/mongodb/bin/mongod"
 
@@ -41,11 +42,15 @@ def mongodb():
                 server.kill()
 
 
-def generate(count):
+def general():
+    data = {"collections": commands.collections(), "indexes": commands.indexes()}
+    return data, lambda main: random.choices(list(commands.WEIGHTS), commands.WEIGHTS.values())[0](main)
+
+
+def generate(count, family=None):
     for number in range(count):
-        if number % CASES_PER_DATA_SET == 0:
-            data = {"collections": commands.collections(), "indexes": commands.indexes()}
-        [make] = random.choices(list(commands.WEIGHTS), commands.WEIGHTS.values())
+        if number % (CASES_PER_SPECIAL_DATA_SET if family else CASES_PER_DATA_SET) == 0:
+            data, make = special.FAMILIES.get(family, general)()
         yield {**data, **make(data["collections"]["main"])}
 
 
@@ -79,11 +84,11 @@ def shrink(case, answer, peer, subject):
     return case, answer
 
 
-def run(seed, count, port):
+def run(seed, count, family, port):
     """The cases that agreed, how many differed for each known reason with an example of it, and the others."""
     random.seed(seed)
     # Before there is a client: PyMongo draws from the same generator, for each request and from its own threads.
-    cases = list(generate(count))
+    cases = list(generate(count, family))
     agreed, excused, examples, found = [], collections.Counter(), {}, []
     with mongodb() as uri, pymongo.MongoClient(uri) as peer_client, pymongo.MongoClient("127.0.0.1", port) as client:
         peer = Subject(peer_client, f"seed{seed}", PLAIN)
@@ -111,6 +116,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1, help="the first seed")
     parser.add_argument("--seeds", type=int, default=8)
     parser.add_argument("--cases", type=int, default=1000, help="for each seed")
+    parser.add_argument("--family", choices=special.FAMILIES, help="in place of the general commands")
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--differences", default="../target/differences.jsonl")
     parser.add_argument("--record", help="a file for the cases that agree, as cases/batch.jsonl was made")
@@ -121,7 +127,7 @@ def main():
         pool = stack.enter_context(concurrent.futures.ProcessPoolExecutor(options.jobs))
         differences = stack.enter_context(open(options.differences, "w"))
         record = options.record and stack.enter_context(open(options.record, "w"))
-        for seed, job in [(seed, pool.submit(run, seed, options.cases, cluster.ports[0])) for seed in seeds]:
+        for seed, job in [(seed, pool.submit(run, seed, options.cases, options.family, cluster.ports[0])) for seed in seeds]:
             agreed, excused, examples, found = job.result()
             totals.update(excused, agreed=len(agreed))
             unexplained += len(found)

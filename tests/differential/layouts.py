@@ -40,7 +40,7 @@ class Subject:
     def __init__(self, client, name, layout):
         self.client, self.layout = client, layout
         self._database = client.get_database(f"{name}_{layout.name}", CODEC)
-        self._indexes, self._collections = None, None
+        self._indexes, self._collections, self._options = None, None, {}
 
     def answer(self, case):
         """The reply's code, or else its results and what a write leaves. Nothing if this layout cannot run it."""
@@ -90,10 +90,14 @@ class Subject:
         return {"documents": documents}
 
     def _load(self, case):
-        if self._indexes is None:
+        # An index named `needed` is made in every layout, and may refuse another data set's documents.
+        wanted = [index for index in case["indexes"] if self.layout.indexed or index["name"] == "needed"]
+        is_unsuited = self._indexes != wanted and any(index["name"] == "needed" for index in self._indexes or [])
+        if self._indexes is None or is_unsuited or self._options != case.get("options", {}):
+            self._indexes, self._collections, self._options = [], None, case.get("options", {})
             self.drop()
             for name in case["collections"]:
-                self._database.create_collection(name)
+                self._database.create_collection(name, **self._options)
                 if self.layout.shard_key:
                     namespace = f"{self._database.name}.{name}"
                     self.client.admin.command("shardCollection", namespace, key=self.layout.shard_key)
@@ -102,8 +106,8 @@ class Subject:
                 self._database[name].delete_many({})
                 if case["collections"].get(name):
                     self._database[name].insert_many(case["collections"][name])
-        if self.layout.indexed and self._indexes != case["indexes"]:
+        if self._indexes != wanted:
             for name in case["collections"]:
                 self._database[name].drop_indexes()
-                self._database.command("createIndexes", name, indexes=case["indexes"])
-        self._indexes, self._collections = case["indexes"], case["collections"]
+                self._database.command("createIndexes", name, indexes=wanted)
+        self._indexes, self._collections = wanted, case["collections"]

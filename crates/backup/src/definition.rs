@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use bson::{Bson, Document, RawDocument, RawDocumentBuf, doc, rawdoc};
 pub(crate) use waybill_catalog::STAGING_DATABASE as STAGING;
-use waybill_document::field;
+use waybill_document::{IndexSpec, field};
 
 use crate::client::{ADMIN, Client, code_of, documents};
 
@@ -130,7 +130,8 @@ impl Definition {
 
     pub(crate) fn create_index(&self, client: &mut Client, index: &RawDocument) -> Result<()> {
         // Older versions of MongoDB list this, and nothing depends on it.
-        let command = rawdoc! {"createIndexes": self.name.as_str(), "indexes": [without(index, "ns")]};
+        let index = IndexSpec::to_make_again(&without(index, "ns"), &self.options);
+        let command = rawdoc! {"createIndexes": self.name.as_str(), "indexes": [index]};
         client.change(&self.database, &command)
     }
 

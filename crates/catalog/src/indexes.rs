@@ -78,12 +78,18 @@ impl CollectionEntry {
         let mut next = self.redefined();
         let (mut ids, build) = (Vec::new(), IndexId(self.last_index.0 + 1));
         let meter = WorkMeter::start();
+        let default = self.collation()?;
         for spec in wanted {
+            let spec = &spec.inheriting(default);
+            spec.check_kind()?;
             if same_pattern(spec.pattern(), IndexSpec::primary().pattern()) {
                 // Passing over it would promise more than `_id` gives under another shard key.
                 if spec.is_unique() || spec.is_sparse() || spec.is_hidden() || spec.partial_filter().is_some() {
                     let message = "The _id index takes no options: 'unique' and others are not valid for it";
                     return Err(Error::new(Code::InvalidIndexSpecificationOption, message));
+                }
+                if spec.collation() != default {
+                    return Err(Error::new(Code::BadValue, "The _id index must have the collection's collation"));
                 }
                 continue;
             }
@@ -108,6 +114,18 @@ impl CollectionEntry {
             ids.push(id);
         }
         Ok(((next.last_index != self.last_index).then_some(next), ids))
+    }
+
+    /// The index that is shown as `_id_`: see `IndexSpec::collated_id`.
+    pub fn id_index(&self) -> IndexId {
+        let is_it =
+            |index: &&IndexEntry| trusted(&index.spec).get_str("name").ok() == Some(IndexSpec::primary().name());
+        self.indexes.first().filter(is_it).map_or(IndexId::PRIMARY, |index| index.id)
+    }
+
+    /// All but `id_index`.
+    pub fn secondary_indexes(&self) -> &[IndexEntry] {
+        &self.indexes[usize::from(self.id_index() != IndexId::PRIMARY)..]
     }
 
     pub fn spec_of(&self, id: IndexId) -> Option<Document> {
@@ -251,7 +269,7 @@ impl CollectionEntry {
 
     /// The index on `_id` first.
     fn specs(&self) -> Result<Vec<(IndexId, IndexSpec)>> {
-        let others = self.indexes.iter().map(|index| Ok((index.id, index.parsed()?)));
+        let others = self.secondary_indexes().iter().map(|index| Ok((index.id, index.parsed()?)));
         std::iter::once(Ok((IndexId::PRIMARY, IndexSpec::primary().clone()))).chain(others).collect()
     }
 }
@@ -301,7 +319,7 @@ fn begins_with(spec: &IndexSpec, key: &KeyPattern) -> bool {
 }
 
 fn support(spec: &IndexSpec, key: &KeyPattern) -> Support {
-    if !begins_with(spec, key) || spec.is_sparse() || spec.partial_filter().is_some() {
+    if !begins_with(spec, key) || !spec.is_plain() || spec.is_sparse() || spec.partial_filter().is_some() {
         return Support::None;
     }
     let mut kinds = key.as_document().iter().flatten().zip(spec.pattern().as_document().iter().flatten());
@@ -310,10 +328,13 @@ fn support(spec: &IndexSpec, key: &KeyPattern) -> Support {
 }
 
 fn may_be_sharded_by(spec: &IndexSpec, key: &KeyPattern) -> bool {
-    !spec.is_unique() || begins_with(spec, key)
+    !spec.is_unique() || begins_with(spec, key) && spec.is_plain()
 }
 
 fn unique_needs_prefix(spec: &IndexSpec, key: &KeyPattern) -> String {
+    if !spec.is_plain() {
+        return format!("the unique index {} of a sharded collection must have the simple collation", spec.name());
+    }
     let paths: Vec<_> = key.paths().collect();
     format!("the unique index {} must begin with the shard key's fields ({})", spec.name(), paths.join(", "))
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bson::raw::CStr;
 use bson::{RawArrayBuf, RawBson, RawBsonRef, RawDocument, RawDocumentBuf, rawdoc};
+use waybill_document::Collation;
 use waybill_protocol::{GroupId, Rule, Timestamp};
 
 use crate::Route;
@@ -15,7 +16,8 @@ impl Route {
     /// matches the same documents there, at `time` or later. Nothing if that is too much work.
     pub fn split_list(&self, filter: &RawDocument, time: Timestamp) -> Option<ByGroup<RawDocumentBuf>> {
         let is_current = time >= self.entry().moved_at() || !Rule::SplitOnlyCurrentLists.holds();
-        let key = self.shard_key().filter(|key| key.paths().count() == 1 && is_current)?;
+        let is_simple = Collation::of_filter(filter).is_none_or(Collation::is_simple);
+        let key = self.shard_key().filter(|key| key.paths().count() == 1 && is_current && is_simple)?;
         let path = key.paths().next().filter(|path| !path.contains('.'))?;
         waybill_document::bounded(|| Ok(self.split_filter(filter, path))).ok()?
     }

@@ -1,12 +1,12 @@
 //! A collection's options, as `create` and `collMod` give them and `listCollections` shows them.
 
 use bson::{RawDocument, RawDocumentBuf};
-use waybill_document::{Code, Error, FilterCache, IndexSpec, Result, Validator, compare, field, trusted};
+use waybill_document::{Code, Collation, Error, FilterCache, IndexSpec, Result, Validator, compare, field, trusted};
 use waybill_protocol::{Document, IMAGES_OPTION, IndexId};
 
 use crate::fields::shared;
 use crate::packing::check_new_options;
-use crate::{CollectionEntry, IndexChoice};
+use crate::{CollectionEntry, IndexChoice, IndexEntry};
 
 /// What `collMod` asks for. Each document holds the fields to set.
 #[derive(Clone, Debug)]
@@ -27,7 +27,19 @@ impl CollectionEntry {
     pub fn with_restored_options(self, options: &RawDocument) -> Result<Self> {
         let options = shared(options);
         Validator::stored(&options, &FilterCache::default())?;
-        Ok(Self { options, ..self })
+        let mut entry = Self { options, ..self };
+        let collation = entry.collation()?;
+        if !collation.is_simple() && entry.indexes.is_empty() {
+            let (id, spec) = (IndexId(entry.last_index.0 + 1), IndexSpec::collated_id(collation).to_document());
+            entry.indexes.push(IndexEntry { id, spec: shared(&spec), building: false, build: id, withdrawal: None });
+            entry.last_index = id;
+        }
+        Ok(entry)
+    }
+
+    /// The default for its queries and its indexes. It never changes.
+    pub fn collation(&self) -> Result<Collation> {
+        Ok(Collation::of_options(trusted(&self.options))?.unwrap_or_default())
     }
 
     /// Whether `create` with these options would have made this collection.
@@ -53,8 +65,12 @@ impl CollectionEntry {
             name.as_str() == IMAGES_OPTION
                 && value.as_document().is_some_and(|it| it.get_bool("enabled").is_ok_and(|on| on))
         });
-        let options: RawDocumentBuf =
-            names.filter_map(|name| Some((name, field(&options, name.as_str())?))).chain(images).collect();
+        let collation = options.iter().flatten().filter(|(name, _)| name.as_str() == "collation");
+        let options: RawDocumentBuf = names
+            .filter_map(|name| Some((name, field(&options, name.as_str())?)))
+            .chain(images)
+            .chain(collation)
+            .collect();
         let mut next = self.with_new_rules().with_restored_options(&options)?;
         next.modifications = self.modifications.wrapping_add(1);
 

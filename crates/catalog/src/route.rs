@@ -5,14 +5,15 @@ use std::sync::OnceLock;
 use bson::{RawBsonRef, RawDocument};
 use smallvec::{SmallVec, smallvec};
 use waybill_document::{
-    Filter, FilterCache, IndexSpec, KeyPattern, KeyRange, Result, Validator, WorkMeter, field, timeless_clauses,
+    Collation, Filter, FilterCache, IndexSpec, KeyPattern, KeyRange, Result, Validator, WorkMeter, field,
+    timeless_clauses,
 };
 use waybill_protocol::{CollectionRef, GlobalIndex, GroupId, KeySpan, LocationHintKey, Posting, SessionId, Timestamp};
 
 use crate::fields::malformed;
 use crate::layout::place_of;
 use crate::lookup::{LookupFields, index_shard};
-use crate::{CollectionEntry, Generation, Phase};
+use crate::{Binding, CollectionEntry, Generation, Phase};
 
 /// A filter is searched once for each path of each unique index, which no budget counts.
 const NAMING_FILTER_BYTES_MAX: usize = 4 << 10;
@@ -26,6 +27,7 @@ pub struct Route {
     starts: Vec<Vec<u8>>,
     groups: Vec<GroupId>,
     lookup_fields: LookupFields,
+    binding: Binding,
     filters: FilterCache,
     constraints: OnceLock<Option<Constraints>>,
     global_indexes: Vec<GlobalRoute>,
@@ -67,6 +69,7 @@ impl Route {
         let global_indexes = entry.generations.iter().map(parsed).collect::<Result<_>>()?;
         Ok(Self {
             lookup_fields,
+            binding: Binding::new(&entry)?,
             global_indexes,
             groups: entry.layout.groups(),
             entry,
@@ -103,6 +106,10 @@ impl Route {
             Some(Constraints { indexes: indexes.collect::<Option<_>>()?, has_cheap_indexes, validator })
         };
         self.constraints.get_or_init(parse).as_ref().filter(|_| self.entry.coming_shard_key.is_none())
+    }
+
+    pub fn binding(&self) -> &Binding {
+        &self.binding
     }
 
     pub fn lookup_fields(&self) -> &LookupFields {
@@ -287,7 +294,7 @@ fn is_naming(index: &IndexSpec) -> bool {
     index.is_unique() && !index.is_sparse() && index.partial_filter().is_none() && has_own_roots()
 }
 
-/// Null and arrays are left out, since each is equal to several keys.
+/// Null and arrays are left out, since each is equal to several keys. So may a string be, under a collation.
 fn gives_value(filter: &RawDocument, path: &str) -> bool {
     let value = match field(filter, path) {
         Some(RawBsonRef::Document(operators))
@@ -297,6 +304,12 @@ fn gives_value(filter: &RawDocument, path: &str) -> bool {
         }
         value => value,
     };
-    use RawBsonRef::{Array, Null, RegularExpression, Undefined};
-    value.is_some_and(|value| !matches!(value, Array(_) | Null | RegularExpression(_) | Undefined))
+    use RawBsonRef::{Array, Document, JavaScriptCodeWithScope, Null, RegularExpression, String, Symbol, Undefined};
+    value.is_some_and(|value| match value {
+        Array(_) | Null | RegularExpression(_) | Undefined => false,
+        String(_) | Symbol(_) | Document(_) | JavaScriptCodeWithScope(_) => {
+            Collation::of_filter(filter).is_none_or(Collation::is_simple)
+        }
+        _ => true,
+    })
 }

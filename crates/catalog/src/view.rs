@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use bson::raw::CStr;
 use bson::{DateTime, RawArray, RawArrayBuf, RawDocument, RawDocumentBuf, cstr};
 use waybill_document::{
-    Access, Code, Environment, Error, Pipeline, Resources, Result, UpdateContext, Variables, namespaces, trusted,
+    Access, Code, Collation, Environment, Error, Pipeline, Resources, Result, UpdateContext, Variables, namespaces,
+    trusted,
 };
 use waybill_protocol::{Collection, CollectionId, CollectionRef, Document, GroupId, Install, Timestamp};
 
@@ -25,6 +26,8 @@ pub struct View {
     /// A collection's name, without its database.
     pub source: String,
     pub stages: Vec<Document>,
+    /// It does not inherit its collection's, and no query may give another.
+    pub collation: Collation,
 }
 
 /// The groups that can each tell a router, in the catalog's place, that a view is still as it was. They all drop `token`,
@@ -43,10 +46,18 @@ impl ViewHolders {
 }
 
 impl View {
+    pub fn new(source: impl Into<String>, stages: Vec<Document>) -> Self {
+        Self { source: source.into(), stages, collation: Collation::SIMPLE }
+    }
+
     /// As `listCollections` shows it.
     pub fn to_options(&self) -> RawDocumentBuf {
         let pipeline: RawArrayBuf = self.stages.iter().map(|stage| trusted(stage)).collect();
-        bson::rawdoc! { "viewOn": self.source.as_str(), "pipeline": pipeline }
+        let mut options = bson::rawdoc! { "viewOn": self.source.as_str(), "pipeline": pipeline };
+        if !self.collation.is_simple() {
+            options.append(cstr!("collation"), self.collation.to_document());
+        }
+        options
     }
 
     /// Whether it may be defined under this name. The time and the resources are only for parsing its stages.
@@ -99,13 +110,14 @@ impl View {
     fn parse(&self, namespace: &str, stages: &RawArray, resources: Resources) -> Result<()> {
         let database = database_of(namespace).to_owned();
         let source = format!("{database}.{}", self.source);
-        let environment = Environment { database, resources, ..Environment::default() };
+        let environment = Environment { database, resources, collation: self.collation, ..Environment::default() };
         Pipeline::parse(Some(&source), stages, environment).map(drop)
     }
 
     pub fn from_options(options: &RawDocument) -> Result<Self> {
         let stages = list(options, "pipeline", |stage| stage.as_document().map(shared))?;
-        Ok(Self { source: options.get_str("viewOn")?.to_owned(), stages })
+        let collation = Collation::of_options(options)?.unwrap_or_default();
+        Ok(Self { source: options.get_str("viewOn")?.to_owned(), stages, collation })
     }
 }
 

@@ -7,7 +7,7 @@
 use bson::RawBsonRef;
 
 use crate::{
-    Result,
+    Collation, Result,
     value::{Kind, Number, Scientific, Value, ValueBuf},
     work,
 };
@@ -49,6 +49,9 @@ pub(crate) fn append(value: Value, out: &mut Vec<u8>) {
     }
     out.push(value.kind.rank());
     match value.kind {
+        Kind::String | Kind::Symbol if !Collation::current().is_simple() => {
+            crate::collation::append_key(value.text(), out)
+        }
         Kind::String | Kind::Symbol | Kind::Code => append_text(value.text(), out),
         Kind::Document | Kind::Array => {
             for element in value.present_elements() {

@@ -8,6 +8,7 @@
 mod error;
 
 mod accumulator;
+mod collation;
 mod digest;
 mod expression;
 mod faults;
@@ -31,6 +32,7 @@ mod value;
 mod variables;
 mod work;
 
+pub use collation::Collation;
 pub use digest::Digest;
 pub use error::{Code, Error, Result};
 pub use expression::may_be_random;

@@ -3,11 +3,10 @@
 use bson::RawDocument;
 
 use crate::{
-    Code, Error, Result,
+    Code, Collation, Error, Result,
     index::{Field, Order, for_each_tuple},
     path,
     value::Value,
-    work,
 };
 
 #[derive(Clone, Debug)]
@@ -15,6 +14,7 @@ pub struct Sort {
     pub(crate) fields: Vec<Field>,
     /// See `of_query`.
     is_of_lookup: bool,
+    collation: Collation,
 }
 
 pub(crate) const FIELDS_MAX: usize = 32;
@@ -34,13 +34,14 @@ impl Sort {
             path::check(path)?;
             fields.push(Field { path: path.into(), order });
         }
-        Ok(Self { fields, is_of_lookup: false })
+        Ok(Self { fields, is_of_lookup: false, collation: Collation::current() })
     }
 
     /// MongoDB does not sort the match of a bare `_id` with no hint, so no document fails such a query's sort. Here it must
     /// still order twins.
     pub fn of_query(sort: &RawDocument, filter: &RawDocument, has_hint: bool) -> Result<Self> {
-        Ok(Self { is_of_lookup: !has_hint && is_bare_id(filter.into()), ..Self::parse(sort)? })
+        let collation = Collation::of_filter(filter).unwrap_or_default();
+        Ok(Self { is_of_lookup: !has_hint && is_bare_id(filter.into()), collation, ..Self::parse(sort)? })
     }
 
     /// For a match that needs no sorting, being the only one: fails as sorting it would.
@@ -78,7 +79,7 @@ impl Sort {
 
     /// Bytes that order documents as this sort does. An array counts as whichever of its items comes first.
     pub fn key(&self, document: &RawDocument) -> Result<Vec<u8>> {
-        work::bounded(|| {
+        self.collation.bounded(|| {
             let (mut least, mut key) = (Vec::new(), Vec::new());
             // Only a pipeline can make an `_id` an array, and MongoDB then sorts by the whole of it.
             if let [only] = &self.fields[..]

@@ -6,7 +6,8 @@ use bson::{RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use bytes::Bytes;
 
 use crate::{
-    Error, Filter, FilterCache, KeptFilter, Result, UpdateContext, Variables, field, trusted, value::Value, work,
+    Collation, Error, Filter, FilterCache, KeptFilter, Result, UpdateContext, Variables, field, trusted, value::Value,
+    work,
 };
 
 #[derive(Clone, Debug)]
@@ -56,7 +57,8 @@ impl Validator {
         let Some(rule) = options.get("validator").present() else { return Ok(None) };
         let rule = rule.document().ok_or_else(|| error!(TypeMismatch, "'validator' must be an object"))?;
         let may_name_now = rule.as_bytes().windows(5).any(|text| text == b"$$NOW");
-        let rule = KeptFilter::new(bytes.slice_ref(rule.as_bytes()), cache);
+        let collation = Collation::of_options(trusted(bytes))?.unwrap_or_default();
+        let rule = KeptFilter::new(bytes.slice_ref(rule.as_bytes()), cache).under(collation);
         Ok(Some(Self { rule, is_off: level == "off", moderate: level == "moderate", only_warns, may_name_now }))
     }
 
@@ -72,7 +74,7 @@ impl Validator {
         let Some(rule) = Variables::new(None, time)?.bind_filter(self.rule.source())? else {
             return Ok(Cow::Borrowed(self));
         };
-        let rule = KeptFilter::new(rule.into_bytes().into(), &FilterCache::default());
+        let rule = KeptFilter::new(rule.into_bytes().into(), &FilterCache::default()).under(self.rule.collation());
         Ok(Cow::Owned(Self { rule, may_name_now: false, ..*self }))
     }
 
@@ -95,7 +97,8 @@ impl Validator {
 
     /// The error for a document that it does not accept, with an `errInfo` that names the broken parts of the rule.
     pub fn refusal(&self, document: &RawDocument) -> Error {
-        let details = work::within(EXPLAINING_WORK_MAX, || Ok(self.broken_parts(document)));
+        let details =
+            work::within(EXPLAINING_WORK_MAX, || Ok(self.rule.collation().apply(|| self.broken_parts(document))));
         let mut info = RawDocumentBuf::new();
         info.append(cstr!("failingDocumentId"), field(document, "_id").unwrap_or(RawBsonRef::Null));
         let details = details.ok().filter(|details| details.as_bytes().len() <= DETAILS_BYTES_MAX);
@@ -127,7 +130,7 @@ fn clauses(document: &RawDocument) -> impl Iterator<Item = RawDocumentBuf> {
 
 fn holds(filter: &RawDocument, document: &RawDocument) -> bool {
     work::charge(filter.as_bytes().len() + document.as_bytes().len());
-    Filter::parse(filter).and_then(|filter| filter.matches(document)) == Ok(true)
+    Filter::nested(filter).and_then(|filter| filter.matches(document)) == Ok(true)
 }
 
 fn explain(clause: &RawDocument, document: &RawDocument) -> RawDocumentBuf {

@@ -372,7 +372,8 @@ fn no_way_to_make_a_key_escapes_the_budget() {
     assert_eq!(measured(|| encode_id(value)).err(), Some(BUDGET));
     assert_eq!(measured(|| pattern.shard_key(&document)).err(), Some(BUDGET));
     assert_eq!(measured(|| pattern.bound_of(&document)).err(), Some(BUDGET));
-    assert_eq!(measured(|| Plan::of_id(Vec::new()).confine(&pattern, Some(&document), None)).err(), Some(BUDGET));
+    let index = waybill_document::IndexSpec::parse(&raw(&doc! { "key": { "a": 1 } })).unwrap();
+    assert_eq!(measured(|| Plan::of_id(Vec::new()).confine(&index, Some(&document), None)).err(), Some(BUDGET));
 
     // The longest `_id` that may be stored is well within it.
     let longest = raw(&doc! { "a": { "b": tiny_decimals(2400) } });

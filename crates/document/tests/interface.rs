@@ -161,7 +161,10 @@ fn what_is_missing_is_refused_by_name() {
         ("$meta", Sort::parse(&rawdoc! { "a": { "$meta": "textScore" } }).err()),
         ("text", IndexSpec::parse(&rawdoc! { "key": { "a": "text" } }).err()),
         ("weights", IndexSpec::parse(&rawdoc! { "key": { "a": 1 }, "weights": {} }).err()),
-        ("collation", IndexSpec::parse(&rawdoc! { "key": { "a": 1 }, "collation": { "locale": "nb" } }).err()),
+        (
+            "backwards",
+            IndexSpec::parse(&rawdoc! { "key": { "a": 1 }, "collation": { "locale": "nb", "backwards": true } }).err(),
+        ),
         ("$geoNear", pipeline(rawdoc! { "pipeline": [{ "$geoNear": {} }] }).err()),
     ];
     for (name, error) in refusals {

@@ -3,7 +3,7 @@
 use bson::rawdoc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_document::{Sort, trusted};
+use waybill_document::{Filter, Projection, Sort, trusted};
 
 use crate::{CollectionRef, Document, GroupId, IndexId, Participation, Timestamp};
 
@@ -20,6 +20,12 @@ pub struct Query {
 }
 
 impl Query {
+    /// With the filter, which applying it takes.
+    pub fn parsed_projection(&self, projection: &Document) -> waybill_document::Result<(Projection, Filter)> {
+        let filter = Filter::parse(trusted(&self.filter))?;
+        Ok((Projection::of_query(trusted(projection), &filter)?, filter))
+    }
+
     pub fn parsed_sort(&self) -> waybill_document::Result<Option<Sort>> {
         let parse = |sort| Sort::of_query(trusted(sort), trusted(&self.filter), self.hint.is_some());
         self.sort.as_deref().map(parse).transpose()

@@ -24,7 +24,6 @@ const UNSUPPORTED_OPTIONS: &[&str] = &[
     "c",
     "capped",
     "clusteredIndex",
-    "collation",
     "encryptedFields",
     "expireAfterSeconds",
     "indexOptionDefaults",
@@ -167,10 +166,6 @@ fn asks_for_nothing(name: &str, value: RawBsonRef) -> bool {
     match value {
         RawBsonRef::Null => true,
         _ if is_flag => value == RawBsonRef::Boolean(false),
-        // The simple collation compares bytes, as Waybill does.
-        RawBsonRef::Document(collation) if name == "collation" && !collation.is_empty() => {
-            collation.get_str("locale").is_ok_and(|locale| locale == "simple")
-        }
         RawBsonRef::Document(document) => document.is_empty() && name != "timeseries",
         _ => false,
     }

@@ -149,7 +149,7 @@ impl Rules {
         for index in definition.secondary_indexes() {
             let begin =
                 |spec: IndexSpec| entry.begin_indexes(std::slice::from_ref(&spec)).map(|(next, _)| (spec, next));
-            match IndexSpec::parse(index).and_then(begin) {
+            match IndexSpec::parse(&IndexSpec::to_make_again(index, &definition.options)).and_then(begin) {
                 Ok((spec, next)) => {
                     entry = next.with_context(|| format!("its index {} repeats another", spec.name()))?;
                     indexes.push(spec);

@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use bson::RawDocument;
 use bytes::Bytes;
 
-use crate::{Filter, PatternMeter, Result, WORK_MAX, trusted, work};
+use crate::{Collation, Filter, PatternMeter, Result, WORK_MAX, trusted, work};
 
 /// A filter counts for this many times its BSON, besides its patterns. Most take far less.
 const GROWTH: usize = 16;
@@ -22,6 +22,7 @@ const OVERHEAD_BYTES: usize = 512;
 #[derive(Clone, Debug)]
 pub struct KeptFilter {
     source: Bytes,
+    collation: Collation,
     slot: Arc<Slot>,
     cache: FilterCache,
 }
@@ -46,7 +47,15 @@ struct Filled {
 
 impl KeptFilter {
     pub(crate) fn new(source: Bytes, cache: &FilterCache) -> Self {
-        Self { source, slot: Arc::default(), cache: cache.clone() }
+        Self { source, collation: Collation::SIMPLE, slot: Arc::default(), cache: cache.clone() }
+    }
+
+    pub(crate) fn under(self, collation: Collation) -> Self {
+        Self { collation, slot: Arc::default(), ..self }
+    }
+
+    pub(crate) fn collation(&self) -> Collation {
+        self.collation
     }
 
     pub(crate) fn source(&self) -> &RawDocument {
@@ -65,7 +74,7 @@ impl KeptFilter {
             return compiled.clone();
         }
         let (has_whole_budget, patterns) = (work::remaining() >= WORK_MAX, PatternMeter::start());
-        let compiled = Filter::parse(self.source()).map(Arc::new);
+        let compiled = self.collation.bounded(|| Filter::nested(self.source())).map(Arc::new);
         // A failure within somebody's budget may say nothing of the filter.
         if (compiled.is_ok() || has_whole_budget) && lock(&self.slot.compiled).replace(compiled.clone()).is_none() {
             self.cache.admit(&self.slot, OVERHEAD_BYTES + GROWTH * self.source.len() + patterns.bytes());

@@ -22,7 +22,7 @@ pub(crate) use self::{
     test::{Comparison, Test},
 };
 use crate::{
-    Result,
+    Collation, Result,
     expression::{Draws, Expression, Scope},
     value::{Value, ValueBuf},
     work,
@@ -32,6 +32,7 @@ use crate::{
 #[derive(Clone, Debug, Default)]
 pub struct Filter {
     pub(crate) root: Condition,
+    collation: Collation,
 }
 
 #[derive(Clone, Debug)]
@@ -46,7 +47,23 @@ pub(crate) enum Condition {
 
 impl Filter {
     pub fn parse(filter: &RawDocument) -> Result<Self> {
-        work::bounded(|| Ok(Self { root: Parser::TOP_LEVEL.filter(filter.into())? }))
+        let attached = Collation::of_filter(filter);
+        let clauses = Value::from(filter).fields().skip(attached.is_some().into());
+        attached.unwrap_or_default().bounded(|| Ok(Self::of(Parser::TOP_LEVEL.all_of(clauses)?)))
+    }
+
+    /// For one that is a part of something else, and so has the current collation.
+    pub(crate) fn nested(filter: &RawDocument) -> Result<Self> {
+        Parser::TOP_LEVEL.filter(filter.into()).map(Self::of)
+    }
+
+    /// Under the current collation.
+    pub(crate) fn of(root: Condition) -> Self {
+        Self { root, collation: Collation::current() }
+    }
+
+    pub fn collation(&self) -> Collation {
+        self.collation
     }
 
     /// Whether these can all be parsed in about a millisecond. Finding out takes no longer.
@@ -55,25 +72,28 @@ impl Filter {
     }
 
     pub fn matches(&self, document: &RawDocument) -> Result<bool> {
-        work::bounded(|| self.root.matches_stored(document))
+        self.collation.bounded(|| self.root.matches_stored(document))
     }
 
     /// False only if the document would not match whatever it had at the paths that are `unknown`.
     pub fn may_match(&self, document: &RawDocument, unknown: &dyn Fn(&str) -> bool) -> Result<bool> {
-        work::bounded(|| Ok(self.root.verdict(&Scope::new(document.into(), None), unknown)? != Some(false)))
+        self.collation.bounded(|| Ok(self.root.verdict(&Scope::new(document.into(), None), unknown)? != Some(false)))
     }
 
     /// Fails if an `$expr` has a constant part that does, as MongoDB's optimiser would before anything was matched.
     pub fn check_constants(filter: &RawDocument) -> Result<()> {
         let mut check = |expression: Value| Expression::parse(expression)?.check_constants();
-        match work::bounded(|| for_each_expression(filter.into(), &mut check)) {
+        match Collation::of_filter(filter)
+            .unwrap_or_default()
+            .bounded(|| for_each_expression(filter.into(), &mut check))
+        {
             // This evaluates parts that no document reaches, so it may be too much work when the filter is not.
             Err(error) if error.code == crate::Code::ExceededMemoryLimit => Ok(()),
             checked => checked,
         }
     }
 
-    /// The value that every match must equal at that path.
+    /// The value that every match must equal at that path, by the simple collation.
     pub fn equality(&self, path: &str) -> Option<RawBsonRef<'_>> {
         self.equal_value(path)?.as_raw()
     }
@@ -85,7 +105,8 @@ impl Filter {
     }
 
     pub(crate) fn equal_value(&self, wanted: &str) -> Option<&ValueBuf> {
-        self.equalities().find(|(path, _)| *path == wanted).map(|(_, value)| value)
+        let is_exact = |value: &ValueBuf| self.collation.is_simple() || !value.view().is_collatable();
+        self.equalities().find(|(path, value)| *path == wanted && is_exact(value)).map(|(_, value)| value)
     }
 
     pub(crate) fn equalities(&self) -> impl Iterator<Item = (&str, &ValueBuf)> {
@@ -137,7 +158,7 @@ impl Condition {
             Self::Not(condition) => Ok(!condition.holds(scope)?),
             Self::Path(path, Test::All(values)) => walk::document(scope.root, path, &Tally::new(values), &mut None),
             Self::Path(path, test) => walk::document(scope.root, path, test, position),
-            Self::Schema(schema) => schema.accepts(scope.root),
+            Self::Schema(schema) => Collation::SIMPLE.apply(|| schema.accepts(scope.root)),
             Self::Expression(expression) => {
                 scope.draw_afresh();
                 Ok(expression.evaluate(scope)?.view().is_true())

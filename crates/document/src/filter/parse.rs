@@ -1,7 +1,7 @@
 //! From a filter document to conditions, and the operators that apply to a whole document.
 
 use super::{Comparison, Condition, operators, schema::Schema};
-use crate::{Error, Result, expression::Expression, value::Value, work};
+use crate::{Collation, Error, Result, expression::Expression, value::Value, work};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Parser {
@@ -16,8 +16,12 @@ impl Parser {
     pub(super) const NESTED: Self = Self { refusal: Some(crate::Code::BadValue) };
 
     pub(crate) fn filter(self, filter: Value) -> Result<Condition> {
+        self.all_of(filter.fields())
+    }
+
+    pub(super) fn all_of<'a>(self, clauses: impl Iterator<Item = (&'a str, Value<'a>)>) -> Result<Condition> {
         let mut conditions = Conjunction::default();
-        for (name, operand) in filter.fields() {
+        for (name, operand) in clauses {
             let condition = match name {
                 "$and" => self.clauses(name, operand)?.into_iter().collect(),
                 "$or" => Condition::any_of(self.clauses(name, operand)?),
@@ -28,7 +32,7 @@ impl Parser {
                 }
                 "$jsonSchema" => {
                     self.need_whole_document(name)?;
-                    Condition::Schema(Schema::parse(operand)?.into())
+                    Condition::Schema(Collation::SIMPLE.apply(|| Schema::parse(operand))?.into())
                 }
                 "$alwaysTrue" | "$alwaysFalse" => {
                     ensure!(operand.integer() == Some(1), FailedToParse, "{name} must be an integer value of 1");

@@ -5,6 +5,7 @@ use super::{
     range::{after, before},
 };
 use crate::{
+    Collation,
     filter::{Comparison, Condition, Test},
     key, path,
     regex::Regex,
@@ -202,7 +203,9 @@ fn compared_with(comparison: Comparison, value: Value, intervals: &mut Vec<Inter
 }
 
 fn matching(regex: &Regex) -> [Interval; 2] {
-    let range = KeyRange::prefixed(key::string_prefix(&regex.prefix()));
+    // Strings that share a prefix lie together only in the order of their bytes.
+    let prefix = if Collation::current().is_simple() { regex.prefix() } else { Default::default() };
+    let range = KeyRange::prefixed(key::string_prefix(&prefix));
     [Interval { range, is_point: false }, Interval::of_kind(Kind::Regex)]
 }
 

@@ -4,6 +4,7 @@
 //! so whoever scans them applies the filter again.
 
 mod bounds;
+mod collated;
 mod implication;
 mod long;
 mod old_null;

@@ -3,9 +3,9 @@
 use bson::{RawDocument, RawDocumentBuf};
 use smallvec::SmallVec;
 
-use super::{KeyRange, bounds, for_each_tuple};
+use super::{KeyRange, bounds, collated, for_each_tuple};
 use crate::{
-    Error, Filter, Result, key, path,
+    Collation, Error, Filter, Result, key, path,
     value::{Kind, Value, ValueBuf},
     work,
 };
@@ -132,7 +132,7 @@ impl KeyPattern {
     /// Sorted, disjoint ranges that hold the shard key of every document that matches. That is all keys, if
     /// narrowing them is too much work.
     pub fn ranges(&self, filter: &Filter) -> Vec<KeyRange> {
-        let ranges = work::bounded(|| Ok(bounds::Scan::new(&self.fields, &filter.root, false).ranges));
+        let ranges = work::bounded(|| Ok(scan(&self.fields, filter, false).ranges));
         ranges.unwrap_or_else(|_| vec![KeyRange::full()])
     }
 
@@ -153,7 +153,7 @@ impl KeyPattern {
     /// unless the filter lists the first field's values, and null is not one of them.
     pub fn leading_values_in(&self, filter: &Filter) -> Option<Vec<Vec<u8>>> {
         let list = || {
-            let scan = bounds::Scan::new(&self.fields[..1], &filter.root, true);
+            let scan = scan(&self.fields[..1], filter, true);
             let values: Vec<_> = scan.ranges.into_iter().map(|range| range.start).collect();
             let has_null =
                 [Value::NULL, Value::UNDEFINED].iter().any(|&null| values.contains(&self.fields[0].part(null)));
@@ -161,6 +161,12 @@ impl KeyPattern {
         };
         work::bounded(list).ok()?
     }
+}
+
+/// Of keys that have the simple collation.
+fn scan(fields: &[Field], filter: &Filter, multikey: bool) -> bounds::Scan {
+    let scan = |condition: &_| bounds::Scan::new(fields, condition, multikey);
+    filter.collation().apply(|| collated::under(Collation::SIMPLE, fields, &filter.root, scan))
 }
 
 /// By meaning, so that `{a: 1}` equals `{a: 1.0}`.

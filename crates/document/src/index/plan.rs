@@ -5,7 +5,7 @@ use bson::{RawBsonRef, RawDocument};
 use smallvec::SmallVec;
 
 use super::{IndexSpec, KeyPattern, KeyRange, Order, bounds, bounds::Scan, long};
-use crate::{Filter, Result, Sort, filter::Condition, key, value::Value, work};
+use crate::{Collation, Filter, Result, Sort, filter::Condition, key, value::Value};
 
 const RIVALS_MAX: usize = 3;
 
@@ -57,12 +57,13 @@ impl Plan {
         }
     }
 
-    /// `min` and `max`: scans the keys from one up to the other, whatever the filter. `key` is that of the plan's index.
-    pub fn confine(&mut self, key: &KeyPattern, min: Option<&RawDocument>, max: Option<&RawDocument>) -> Result<()> {
+    /// `min` and `max`: scans the keys from one up to the other, whatever the filter. `index` is the plan's.
+    pub fn confine(&mut self, index: &IndexSpec, min: Option<&RawDocument>, max: Option<&RawDocument>) -> Result<()> {
+        let key = index.pattern();
         let encode = |bound: &RawDocument| {
             let fits = key.paths().eq(Value::from(bound).fields().map(|(path, _)| path));
             ensure!(fits, 51174, "The index chosen is not compatible with min/max");
-            key.encode_bound(bound)
+            index.collation().apply(|| key.encode_bound(bound))
         };
         let full = KeyRange::full();
         let range = KeyRange { start: min.map_or(Ok(full.start), encode)?, end: max.map_or(Ok(full.end), encode)? };
@@ -89,7 +90,7 @@ impl Plan {
 
 /// As in MongoDB, a hint that names a sparse or partial index is obeyed even if the index leaves matches out.
 pub fn plan(filter: &Filter, sort: Option<&Sort>, hint: Option<RawBsonRef>, candidates: &[Candidate]) -> Result<Plan> {
-    work::bounded(|| {
+    filter.collation().bounded(|| {
         let hint = hint.map(|hint| Hint::parse(hint, candidates)).transpose()?.flatten();
         if !matches!(hint, Some(Hint::Index(_)))
             && let Some(id) = filter.equal_value("_id")
@@ -107,7 +108,10 @@ pub fn plan(filter: &Filter, sort: Option<&Sort>, hint: Option<RawBsonRef>, cand
 
 pub(super) fn best(filter: &Condition, sort: Option<&Sort>, candidates: &[Candidate]) -> Plan {
     let by_id = consider(filter, sort, None, Candidate { spec: IndexSpec::primary(), multikey: false });
-    let usable = candidates.iter().enumerate().filter(|(_, c)| c.spec.holds_all(filter, c.multikey));
+    let usable = candidates
+        .iter()
+        .enumerate()
+        .filter(|(_, c)| c.spec.keyed(filter, |filter| c.spec.holds_all(filter, c.multikey)));
     let options = usable.map(|(index, candidate)| consider(filter, sort, Some(index), *candidate));
     let mut options: SmallVec<[_; 2]> = options.filter(|option| option.0 > by_id.0).collect();
     options.sort_by(|a, b| b.0.cmp(&a.0));
@@ -137,7 +141,8 @@ struct Merit {
 
 fn consider(filter: &Condition, sort: Option<&Sort>, index: Option<usize>, candidate: Candidate) -> (Merit, Plan) {
     let fields = &candidate.spec.pattern().fields;
-    let Scan { ranges, listed, fixed, bounded } = Scan::new(fields, filter, candidate.multikey);
+    let Scan { ranges, listed, fixed, bounded } =
+        candidate.spec.keyed(filter, |filter| Scan::new(fields, filter, candidate.multikey));
     let reverse = sort.map_or(Some(false), |sort| direction(filter, sort, candidate));
     let is_unique = (index.is_none() || candidate.spec.is_unique()) && listed == fields.len();
     let ordered = reverse.is_some();
@@ -167,13 +172,17 @@ fn direction(filter: &Condition, sort: &Sort, candidate: Candidate) -> Option<bo
     if candidate.multikey && !sort.fields.is_empty() {
         return None;
     }
+    if candidate.spec.collation() != Collation::current() {
+        return sort.fields.is_empty().then_some(false);
+    }
     let fields = &candidate.spec.pattern().fields;
     let is_constant = |path: &str| {
         fields.iter().any(|field| *field.path == *path)
             && bounds::intervals(filter, path, false).is_some_and(|all| matches!(&all[..], [one] if one.is_point))
     };
-    // Entries with equal keys lie in `_id` order.
-    let scanned = fields.iter().chain(&IndexSpec::primary().pattern().fields);
+    // Entries with equal keys lie in `_id` order, by the simple collation. By any other, even two `_id`s may tie.
+    let is_simple = Collation::current().is_simple();
+    let scanned = fields.iter().chain(IndexSpec::primary().pattern().fields.iter().filter(|_| is_simple));
     let mut scanned = scanned.filter(|field| !is_constant(&field.path));
     let mut reverse = None;
     for wanted in sort.fields.iter().filter(|field| !is_constant(&field.path)) {
@@ -182,7 +191,7 @@ fn direction(filter: &Condition, sort: &Sort, candidate: Candidate) -> Option<bo
         if *reverse.get_or_insert(opposite) != opposite {
             return None;
         }
-        if &*field.path == "_id" {
+        if is_simple && &*field.path == "_id" {
             break;
         }
     }
@@ -197,6 +206,7 @@ enum Hint {
 impl Hint {
     fn parse(hint: RawBsonRef, candidates: &[Candidate]) -> Result<Option<Self>> {
         let find = |is_it: &dyn Fn(&IndexSpec) -> bool| match candidates.iter().position(|c| is_it(c.spec)) {
+            Some(index) if candidates[index].spec.collation() == Collation::current() => Some(Self::Index(index)),
             _ if is_it(IndexSpec::primary()) => Some(Self::Id),
             index => index.map(Self::Index),
         };

@@ -6,9 +6,9 @@ use bson::{RawDocument, RawDocumentBuf, rawdoc};
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use super::{KeyPattern, KeyRange, bounds, for_each_tuple, implication::implies, long, old_null};
+use super::{KeyPattern, KeyRange, bounds, collated, for_each_tuple, implication::implies, long, old_null};
 use crate::{
-    Error, FilterCache, KeptFilter, Result,
+    Collation, Error, FilterCache, KeptFilter, Result,
     filter::{Condition, Test},
     key, trusted,
     value::{Kind, Value, ValueBuf, Writer},
@@ -28,6 +28,8 @@ pub struct IndexSpec {
     background: Option<bool>,
     expire_after_seconds: Option<i32>,
     partial: Option<KeptFilter>,
+    /// One that is asked for without it takes its collection's. One that is stored without it is simple.
+    collation: Option<Collation>,
     /// Set if the partial filter tests for null, unless the index is older than this rule: see `old_null`.
     null_excludes_undefined: bool,
 }
@@ -55,6 +57,10 @@ impl PartialEq for IndexKeys {
 const KEY_BYTES_MAX: usize = 64 << 20;
 /// An option that is stored and never listed.
 const NULL_EXCLUDES_UNDEFINED: &str = "nullExcludesUndefined";
+/// Another, of an index whose keys come from libraries.
+const KEY_VERSION: &str = "keyVersion";
+/// `tests/library_keys.rs` fails if any of those keys changes.
+const LIBRARY_KEYS_VERSION: i32 = 1;
 
 impl IndexSpec {
     /// From an entry of `createIndexes`.
@@ -92,13 +98,15 @@ impl IndexSpec {
             background,
             expire_after_seconds,
             partial,
+            collation: Collation::of_options(trusted(bytes))?,
             null_excludes_undefined: false,
         };
         for (option, value) in spec.fields() {
             if option == "partialFilterExpression" {
                 let filter =
                     value.document().ok_or_else(|| error!(TypeMismatch, "The field '{option}' must be an object"))?;
-                index.partial = Some(KeptFilter::new(bytes.slice_ref(filter.as_bytes()), cache));
+                index.partial =
+                    Some(KeptFilter::new(bytes.slice_ref(filter.as_bytes()), cache).under(index.collation()));
             } else {
                 index.set(option, value)?;
             }
@@ -123,7 +131,15 @@ impl IndexSpec {
             InvalidIndexSpecificationOption,
             "The field 'expireAfterSeconds' is not valid for an _id index specification"
         );
-        Ok(index)
+        index.check_kind().map(|()| index)
+    }
+
+    /// What depends on its collation, which it may inherit.
+    pub fn check_kind(&self) -> Result<()> {
+        if self.global == Some(true) && !self.is_plain() {
+            return Err(Error::unsupported("a global index that has a collation"));
+        }
+        Ok(())
     }
 
     /// Leaves out what MongoDB does not know either. An option that only Waybill lacks stays, to be refused.
@@ -174,9 +190,14 @@ impl IndexSpec {
                 self.expire_after_seconds = seconds;
             }
             "v" => ensure!(matches!(value.integer(), Some(1 | 2)), CannotCreateIndex, "Invalid index version: {value}"),
-            "collation" if value.len() == 1 && value.get("locale").str() == Some("simple") => {}
-            "collation"
-            | "storageEngine"
+            "collation" => ensure!(!value.is_empty(), BadValue, "The field 'collation' cannot be an empty object."),
+            KEY_VERSION => ensure!(
+                value.small_integer() == Some(LIBRARY_KEYS_VERSION),
+                CannotCreateIndex,
+                "the keys of index {} are of version {value}, which this release cannot make",
+                self.name
+            ),
+            "storageEngine"
             | "weights"
             | "default_language"
             | "language_override"
@@ -205,6 +226,46 @@ impl IndexSpec {
         &PRIMARY
     }
 
+    /// Documents are stored by the bytes of their `_id`s. So a collection with a default collation has this index too, which
+    /// is listed in place of `primary`.
+    pub fn collated_id(collation: Collation) -> Self {
+        Self::primary().inheriting(collation)
+    }
+
+    pub fn is_collated_id(&self) -> bool {
+        !self.collation().is_simple() && self.name == Self::primary().name
+    }
+
+    /// As it would be made in a collection with this default.
+    pub fn inheriting(&self, default: Collation) -> Self {
+        let collation = self.collation.unwrap_or(default);
+        Self { collation: Some(collation), partial: self.partial.clone().map(|it| it.under(collation)), ..self.clone() }
+    }
+
+    /// What to ask for, to make a listed index again in a collection with these options. One that shows no collation must not
+    /// inherit any.
+    pub fn to_make_again(listed: &RawDocument, options: &RawDocument) -> RawDocumentBuf {
+        let mut spec = listed.to_owned();
+        if crate::field(options, "collation").is_some() && crate::field(listed, "collation").is_none() {
+            spec.append(bson::cstr!("collation"), Collation::SIMPLE.to_document());
+        }
+        spec
+    }
+
+    pub fn collation(&self) -> Collation {
+        self.collation.unwrap_or_default()
+    }
+
+    /// Whether its keys are just the values at its paths, as `key::encode` writes them.
+    pub fn is_plain(&self) -> bool {
+        self.collation().is_simple()
+    }
+
+    /// Runs `task` under this index's collation, with as much of the condition as its keys can serve.
+    pub(super) fn keyed<T>(&self, condition: &Condition, task: impl FnOnce(&Condition) -> T) -> T {
+        collated::under(self.collation(), &self.pattern.fields, condition, task)
+    }
+
     pub fn name(&self) -> &str {
         &self.name
     }
@@ -216,6 +277,11 @@ impl IndexSpec {
     /// Whether it was declared unique, as `primary` is not.
     pub fn is_unique(&self) -> bool {
         self.unique
+    }
+
+    /// Whether a write may not give a key to a second document. Unless it `is_unique`, a move may still bring two together.
+    pub fn refuses_duplicates(&self) -> bool {
+        self.unique || self.is_collated_id()
     }
 
     pub fn is_sparse(&self) -> bool {
@@ -248,7 +314,7 @@ impl IndexSpec {
     /// Whether the two have the same entries, and refuse the same documents.
     pub fn is_equivalent(&self, other: &Self) -> Result<bool> {
         work::bounded(|| {
-            Ok((self.unique, self.sparse) == (other.unique, other.sparse)
+            Ok((self.unique, self.sparse, self.collation()) == (other.unique, other.sparse, other.collation())
                 && are_same(self.pattern.as_document(), other.pattern.as_document())
                 && match (self.partial_filter(), other.partial_filter()) {
                     (Some(a), Some(b)) => are_same(a, b),
@@ -279,6 +345,12 @@ impl IndexSpec {
         if let Some(document) = self.partial_filter() {
             spec.field("partialFilterExpression", document.into());
         }
+        if !self.collation().is_simple() {
+            spec.field("collation", (&self.collation().to_document()).into());
+        }
+        if !self.is_plain() {
+            spec.field(KEY_VERSION, ValueBuf::from(LIBRARY_KEYS_VERSION).view());
+        }
         if self.null_excludes_undefined {
             spec.field(NULL_EXCLUDES_UNDEFINED, ValueBuf::from(true).view());
         }
@@ -288,7 +360,9 @@ impl IndexSpec {
     /// What `listIndexes` shows of a stored specification, which MongoDB would take too.
     pub fn listed(stored: &RawDocument) -> RawDocumentBuf {
         let mut listed = Writer::new();
-        let shown = Value::from(stored).elements().filter(|option| option.name != NULL_EXCLUDES_UNDEFINED.as_bytes());
+        let shown = Value::from(stored)
+            .elements()
+            .filter(|option| ![NULL_EXCLUDES_UNDEFINED, KEY_VERSION].contains(&option.key()));
         shown.for_each(|option| listed.raw(option.raw));
         listed.finish()
     }
@@ -313,7 +387,7 @@ impl IndexSpec {
         // Before the meter starts, since what it reads must not depend on the cache.
         let partial = self.partial.as_ref().map(KeptFilter::compiled).transpose()?;
         let meter = work::WorkMeter::start();
-        work::bounded(|| {
+        self.collation().bounded(|| {
             if self.partial.is_some() {
                 crate::faults::strike_if_marked(document.into());
             }
@@ -405,6 +479,7 @@ impl PartialEq for IndexSpec {
         };
         (&self.name, &self.pattern, self.unique, self.sparse)
             == (&other.name, &other.pattern, other.unique, other.sparse)
+            && self.collation() == other.collation()
             && have_one_filter()
     }
 }

@@ -6,7 +6,7 @@
 use bson::RawDocument;
 
 use super::{Candidate, Plan, plan::best};
-use crate::{Filter, Result, Sort, filter::Condition, work};
+use crate::{Filter, Result, Sort, filter::Condition};
 
 #[derive(Clone, Debug)]
 pub struct Union {
@@ -29,12 +29,12 @@ impl Union {
             Some((Self { conjunct }, plans.flatten()?))
         };
         // One scan of everything is always right.
-        work::bounded(|| Ok(filter.root.conjuncts().iter().enumerate().find_map(serve))).ok()?
+        filter.collation().bounded(|| Ok(filter.root.conjuncts().iter().enumerate().find_map(serve))).ok()?
     }
 
     /// Whether a document that matches the filter should be given by this branch's scan.
     pub fn assigns(&self, filter: &Filter, document: &RawDocument, branch: usize) -> Result<bool> {
-        work::bounded(|| {
+        filter.collation().bounded(|| {
             let Condition::Or(branches) = &filter.root.conjuncts()[self.conjunct] else { return Ok(false) };
             for (place, condition) in branches.iter().enumerate().take(branch + 1) {
                 if condition.matches_stored(document)? {

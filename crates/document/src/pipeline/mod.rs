@@ -53,7 +53,7 @@ pub use self::{
     source::Source,
 };
 use crate::{
-    DOCUMENT_BYTES_MAX, PatternMeter, Reservation, Resources, Result, Variables,
+    Collation, DOCUMENT_BYTES_MAX, PatternMeter, Reservation, Resources, Result, Variables,
     accumulator::ENTRY_BYTES,
     expression::may_be_random,
     faults,
@@ -67,6 +67,7 @@ pub struct Pipeline {
     destination: Option<Destination>,
     /// For the parsed stages themselves, and any documents that were given.
     memory: Reservation,
+    collation: Collation,
 }
 
 /// What a pipeline shares with those nested in it.
@@ -75,6 +76,7 @@ pub struct Environment {
     /// Where the collections that stages name are.
     pub database: String,
     pub resources: Resources,
+    pub collation: Collation,
     /// For `$sample` and `$rand`.
     pub seed: AtomicU64,
     /// Collections that the caller has made in memory, by namespace. The host is never asked for these.
@@ -94,21 +96,25 @@ pub trait Host {
     fn pause(&mut self, held_bytes: usize) -> Option<Task<'_, ()>>;
 }
 
-/// A host whose panics are its own.
+/// A host whose panics and whose collation are its own.
 struct Exposed<'h>(&'h mut dyn Host);
 
 impl Host for Exposed<'_> {
     fn open<'a>(&'a mut self, namespace: &'a str, source: &'a Source) -> Task<'a, Feed> {
-        Box::pin(faults::expose(self.0.open(namespace, source)))
+        Box::pin(exposed(self.0.open(namespace, source)))
     }
 
     fn next<'a>(&'a mut self, feed: &'a mut Feed) -> Task<'a, Option<Vec<u8>>> {
-        Box::pin(faults::expose(self.0.next(feed)))
+        Box::pin(exposed(self.0.next(feed)))
     }
 
     fn pause(&mut self, held_bytes: usize) -> Option<Task<'_, ()>> {
-        Some(Box::pin(faults::expose(self.0.pause(held_bytes)?)))
+        Some(Box::pin(exposed(self.0.pause(held_bytes)?)))
     }
+}
+
+fn exposed<T>(callback: impl Future<Output = T>) -> impl Future<Output = T> {
+    Collation::SIMPLE.apply_to_future(faults::expose(callback))
 }
 
 /// The host's own state for one source.
@@ -139,7 +145,7 @@ pub const PARSED_GROWTH: usize = 8;
 impl Pipeline {
     /// Without a namespace, the first stage must be `$documents`. Variables must have been bound.
     pub fn parse(namespace: Option<&str>, stages: &RawArray, environment: Environment) -> Result<Self> {
-        work::bounded(|| {
+        environment.collation.bounded(|| {
             let context = Context { environment: Arc::new(environment), depth: 0 };
             let seeded = context.seeded(stages.into())?;
             let mut specs = stages::split(seeded.as_ref().map_or(stages.into(), ValueBuf::view))?;
@@ -180,7 +186,7 @@ impl Pipeline {
     }
 
     pub async fn next(&mut self, host: &mut dyn Host) -> Result<Option<RawDocumentBuf>> {
-        let result = faults::contain_future(self.pull(&mut Exposed(host))).await?;
+        let result = faults::contain_future(self.collation.apply_to_future(self.pull(&mut Exposed(host)))).await?;
         let size = result.as_ref().map_or(0, |document| document.as_bytes().len());
         ensure!(
             size <= DOCUMENT_BYTES_MAX,
@@ -226,7 +232,7 @@ impl Pipeline {
             let patterns = PatternMeter::start();
             let mut stages = stages::parse(specs, context)?;
             let namespace = namespace.ok_or_else(|| error!(InvalidNamespace, "this pipeline needs a collection"))?;
-            let source = Source::take(specs, &mut stages);
+            let source = Source::take(specs, &mut stages).under(context.environment.collation);
             Self::new(
                 Input::Unopened(namespace.to_owned(), Box::new(source)),
                 Chain::new(stages),
@@ -252,7 +258,7 @@ impl Pipeline {
         let bytes = specs.iter().map(|(_, operand)| operand.bytes.len() + 64).sum::<usize>() * PARSED_GROWTH;
         let mut memory = context.reserve();
         memory.resize(bytes + patterns.bytes())?;
-        Ok(Self { input, chain, destination: None, memory })
+        Ok(Self { input, chain, destination: None, memory, collation: context.environment.collation })
     }
 
     /// As `next`, for a pipeline within another, whose documents may be larger than a client's.

@@ -14,9 +14,10 @@ use super::{
     chain::{Chain, Locality, Stage, Step},
     stages,
 };
-use crate::{Resources, Result, value::Value, work};
+use crate::{Collation, Resources, Result, value::Value, work};
 
 pub struct Partial {
+    collation: Collation,
     inputs: Vec<Bytes>,
     input_bytes: usize,
     /// Absent once the page is to be handed over untouched.
@@ -41,19 +42,22 @@ const PROCESSED: &[u8] = &[8, 0, 1, 0];
 impl Partial {
     /// From `Source::partial`.
     pub fn parse(partial: &RawDocument) -> Result<Self> {
-        let context = Context { environment: Arc::new(Environment::default()), depth: 0 };
-        let mut stages = stages::parse(&stages::split(Value::from(partial).get("stages"))?, &context)?;
+        let collation = Collation::of_filter(partial).unwrap_or_default();
+        let context = Context { environment: Arc::new(Environment { collation, ..Environment::default() }), depth: 0 };
+        let specs = stages::split(Value::from(partial).get("stages"))?;
+        let mut stages = collation.apply(|| stages::parse(&specs, &context))?;
         let streams = |stage: &dyn Stage| matches!(stage.locality(), Locality::Anywhere | Locality::Filtering);
         let streaming = stages.iter().take_while(|stage| streams(&***stage)).count();
         let mergeable = stages.drain(streaming..).next().filter(|stage| stage.locality() == Locality::Mergeable);
         let (streaming, resources) = (Chain::new(stages), context.environment.resources.clone());
         let progress = Progress { streaming, mergeable, resources, outputs: Vec::new(), output_bytes: 0 };
-        Ok(Self { inputs: Vec::new(), input_bytes: 0, progress: Some(progress) })
+        Ok(Self { collation, inputs: Vec::new(), input_bytes: 0, progress: Some(progress) })
     }
 
     pub fn add(&mut self, document: Bytes) {
         let allowed = DOCUMENT_WORK_MAX + 4 * document.len();
-        self.progress.take_if(|progress| work::within(allowed, || progress.add(crate::trusted(&document))).is_err());
+        let add = |progress: &mut Progress| work::within(allowed, || progress.add(crate::trusted(&document)));
+        self.progress.take_if(|progress| self.collation.apply(|| add(progress)).is_err());
         self.input_bytes += document.len();
         self.inputs.push(document);
     }
@@ -70,7 +74,9 @@ impl Partial {
             output
         };
         let outputs = match self.progress {
-            Some(Progress { mergeable: Some(mut stage), .. }) => crate::faults::contain(|| stage.take_partials())?,
+            Some(Progress { mergeable: Some(mut stage), .. }) => {
+                crate::faults::contain(|| self.collation.apply(|| stage.take_partials()))?
+            }
             Some(progress) => progress.outputs,
             None => return Ok(self.inputs.iter().map(|input| marked(input, UNTOUCHED)).collect()),
         };

@@ -10,7 +10,7 @@ use super::{
     stages::{self, Spec},
 };
 use crate::{
-    Result,
+    Collation, Result,
     expression::may_be_random,
     path, projection,
     value::{Value, ValueBuf, Writer},
@@ -18,6 +18,7 @@ use crate::{
 
 #[derive(Clone, Debug, Default)]
 pub struct Source {
+    /// With no collation attached it is simple, whatever its collection's default.
     pub filter: RawDocumentBuf,
     pub sort: Option<RawDocumentBuf>,
     pub skip: u64,
@@ -62,6 +63,14 @@ impl Source {
             source.projection = source.needed_fields(stages);
         }
         source
+    }
+
+    pub(super) fn under(self, collation: Collation) -> Self {
+        if collation.is_simple() {
+            return self;
+        }
+        let partial = self.partial.map(|partial| collation.attach(&partial));
+        Self { filter: collation.attach(&self.filter), partial, ..self }
     }
 
     fn absorb<'a>(&mut self, name: &str, operand: Value<'a>, filters: &mut Vec<Value<'a>>) -> Option<()> {

@@ -75,6 +75,11 @@ impl Projection {
         work::bounded(|| Self::parse_as(projection.into(), Dialect::Find))
     }
 
+    /// As `parse`, for the filter that it will be applied with.
+    pub fn of_query(projection: &RawDocument, filter: &Filter) -> Result<Self> {
+        filter.collation().apply(|| Self::parse(projection))
+    }
+
     pub fn is_positional(&self) -> bool {
         self.positional.is_some()
     }
@@ -82,7 +87,7 @@ impl Projection {
     /// The filter is the query's, which a positional projection consults.
     pub fn apply(&self, document: &RawDocument, filter: &Filter) -> Result<RawDocumentBuf> {
         let draws = Draws::of(document.into());
-        work::bounded(|| self.apply_in(&Scope::new(document.into(), None).drawing(&draws), filter))
+        filter.collation().bounded(|| self.apply_in(&Scope::new(document.into(), None).drawing(&draws), filter))
     }
 
     pub(crate) fn apply_in(&self, scope: &Scope, filter: &Filter) -> Result<RawDocumentBuf> {

@@ -148,7 +148,7 @@ impl Parser {
                 ensure!(!path.contains('.'), 31275, "Cannot use $elemMatch projection on a nested field.");
                 self.has_item_match = true;
 
-                Some(Rule::ItemMatch(Filter { root: FilterParser::path(path, value)? }))
+                Some(Rule::ItemMatch(Filter::of(FilterParser::path(path, value)?)))
             }
             _ => None,
         })

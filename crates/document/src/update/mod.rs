@@ -13,7 +13,7 @@ use bson::{RawBsonRef, RawDocument, RawDocumentBuf, oid::ObjectId};
 
 use self::modifications::Modifications;
 use crate::{
-    DOCUMENT_BYTES_MAX, Error, Filter, Result,
+    Collation, DOCUMENT_BYTES_MAX, Error, Filter, Result,
     filter::{Condition, for_each_expression},
     pipeline::Reshape,
     validate::{check_depth, check_id, with_id},
@@ -61,6 +61,11 @@ impl Update {
         })
     }
 
+    /// As `parse`, under the collation of the filter that it will be applied with.
+    pub fn of_query(statement: &RawDocument, filter: &RawDocument) -> Result<Self> {
+        Collation::of_filter(filter).unwrap_or_default().apply(|| Self::parse(statement))
+    }
+
     pub fn is_replacement(&self) -> bool {
         matches!(self.0, Form::Replacement(_))
     }
@@ -98,7 +103,7 @@ impl Update {
 
     /// The filter is the one that the document matched, which the positional operator consults.
     pub fn apply(&self, document: &RawDocument, filter: &Filter, context: &UpdateContext) -> Result<RawDocumentBuf> {
-        work::bounded(|| {
+        filter.collation().bounded(|| {
             let updated = self.run(document.into(), Some(filter), context)?;
             check_size(updated)
         })
@@ -106,7 +111,7 @@ impl Update {
 
     /// The document to insert when nothing matched: the update, applied to the filter's equalities.
     pub fn upsert(&self, filter: &Filter, context: &UpdateContext, new_id: ObjectId) -> Result<RawDocumentBuf> {
-        work::bounded(|| {
+        filter.collation().bounded(|| {
             // MongoDB has simplified such a filter to `false` by now, and so finds no equalities in it.
             let is_false =
                 filter.root.conjuncts().iter().any(|part| matches!(part, Condition::Or(it) if it.is_empty()));
@@ -149,7 +154,7 @@ fn replace(old: Value, new: Value) -> Result<RawDocumentBuf> {
     check_depth(new, 0)?;
     let id = new.get("_id").present().unwrap_or(old.get("_id"));
     check_id(id)?;
-    ensure_id_kept(old.get("_id").present().is_none_or(|old| old.equals(id)))?;
+    ensure_id_kept(old.get("_id").present().is_none_or(|old| Collation::SIMPLE.apply(|| old.equals(id))))?;
     Ok(with_id(id, new))
 }
 

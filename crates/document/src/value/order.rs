@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use bson::RawBsonRef;
 
 use super::{Kind, Value, ValueBuf};
-use crate::{Result, work};
+use crate::{Collation, Result, work};
 
 pub fn compare(a: RawBsonRef, b: RawBsonRef) -> Result<Ordering> {
     work::bounded(|| Ok(ValueBuf::from(a).view().compare(ValueBuf::from(b).view())))
@@ -23,6 +23,9 @@ impl Value<'_> {
             return a.compare(b);
         }
         self.kind.rank().cmp(&other.kind.rank()).then_with(|| match self.kind {
+            Kind::String | Kind::Symbol if !Collation::current().is_simple() => {
+                crate::collation::compare(self.text(), other.text())
+            }
             Kind::String | Kind::Symbol | Kind::Code => self.text().cmp(other.text()),
             Kind::Document | Kind::Array => compare_containers(self, other),
             Kind::Date => self.date().cmp(&other.date()),

@@ -65,6 +65,7 @@ impl Operation {
     ) -> Result<Vec<GroupPlan>> {
         perform!(self, async {
             while let Some(route) = self.route(namespace, false).await? {
+                let query = route.binding().bind(&query).unwrap_or_else(|| query.clone());
                 if let Some(plans) = Fault::unless_moved(self.explain_by(&route, &query, limit, to_the_end).await)? {
                     return Ok(plans);
                 }
@@ -250,7 +251,7 @@ impl Operation {
         self.scope = Scope::Snapshot(Some(self.read_time));
         for (spec, (documents, keys)) in specs.iter().zip(expected) {
             let name = spec.name();
-            found.keys.push((name.to_owned(), keys));
+            found.keys.extend((!spec.is_collated_id()).then(|| (name.to_owned(), keys)));
             // A scan gives a document only at the entry for its first key, so it counts those that are not missing.
             let query = Query { hint: Some(rawdoc! { "hint": name }.into_bytes().into()), ..everything.clone() };
             match self.count(&route.entry().namespace, query, 0, None).await {

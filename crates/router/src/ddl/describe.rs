@@ -53,8 +53,8 @@ pub struct Contents {
 
 impl CollectionInfo {
     pub(crate) fn of(entry: &CollectionEntry) -> Result<Self, Cause> {
-        let built = entry.indexes.iter().filter(|index| !index.building).map(|index| index.id);
-        let index_ids: Vec<_> = std::iter::once(IndexId::PRIMARY).chain(built).collect();
+        let built = entry.secondary_indexes().iter().filter(|index| !index.building).map(|index| index.id);
+        let index_ids: Vec<_> = std::iter::once(entry.id_index()).chain(built).collect();
         let listed = |spec: Document| IndexSpec::listed(trusted(&spec)).into_bytes().into();
         let ranges = entry.layout.ranges.iter().enumerate().map(|(place, range)| {
             let max = entry.layout.max_of(place)?;

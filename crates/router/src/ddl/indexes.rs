@@ -46,7 +46,7 @@ impl Operation {
                     worker.store_entry(&retiring).await?;
                 } else if (Builder { worker, namespace }).remove_retiring(route.entry(), &next).await? {
                     worker.tell_rules(&next).await.map_err(unfinished)?;
-                    return Ok(route.entry().indexes.len() + 1);
+                    return Ok(route.entry().secondary_indexes().len() + 1);
                 }
             }
         })
@@ -104,7 +104,7 @@ impl Ddl {
                 Box::pin(self.give_way_to_moves(route.entry())).await?;
                 has_given_way = true;
             } else if let Some(added) = self.add_indexes(route.entry(), &specs).await? {
-                let indexes_before = route.entry().indexes.len() + 1;
+                let indexes_before = route.entry().secondary_indexes().len() + 1;
                 return Ok(IndexesCreated {
                     created_collection,
                     indexes_before,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bson::RawDocumentBuf;
 use bson::oid::ObjectId;
 use waybill_catalog::{CollectionEntry, Route};
-use waybill_document::{Code, Merge, Unmatched, field, storable, trusted};
+use waybill_document::{Code, Collation, IndexSpec, Merge, Unmatched, field, storable, trusted};
 use waybill_protocol::{Document, Query};
 
 use super::Ddl;
@@ -64,7 +64,9 @@ impl Operation {
         };
         let made = self.change(&temporary.1, create).await?;
         if !definition.indexes.is_empty() {
-            self.create_indexes(&temporary.1, definition.indexes.clone()).await?;
+            let again =
+                |index: &Document| shared(IndexSpec::to_make_again(trusted(index), trusted(&definition.options)));
+            self.create_indexes(&temporary.1, definition.indexes.iter().map(again).collect()).await?;
         }
         while let Some(batch) = self.gather(&mut results).await? {
             let outcomes = self.write(&temporary.1, batch.into_iter().map(WriteOp::Insert).collect(), true).await?;
@@ -104,17 +106,17 @@ impl Operation {
     }
 
     pub(super) async fn merge_into(&mut self, mut results: Aggregation, merge: &Merge) -> Result<(), Cause> {
-        let (on, is_sparse) = self.fields_to_match_on(merge).await?;
+        let on = self.fields_to_match_on(merge).await?;
         while let Some(mut batch) = self.gather(&mut results).await? {
             for result in batch.iter_mut().filter(|result| field(trusted(result), "_id").is_none()) {
-                if on.iter().any(|path| path == "_id") {
+                if on.paths.iter().any(|path| path == "_id") {
                     *result = shared(
                         storable(trusted(result), || ObjectId::from_bytes(self.worker.object_id()))?.into_owned(),
                     );
                 }
             }
-            if is_sparse {
-                batch.iter().try_for_each(|result| Merge::check_present(trusted(result), &on))?;
+            if on.is_sparse {
+                batch.iter().try_for_each(|result| Merge::check_present(trusted(result), &on.paths))?;
             }
             self.merge_batch(merge, &on, batch).await?;
         }
@@ -122,7 +124,7 @@ impl Operation {
     }
 
     /// As `identifying_fields`. Only a refusal needs the catalog, which is the first to know that an index has been built.
-    async fn fields_to_match_on(&self, merge: &Merge) -> Result<(Vec<String>, bool), Cause> {
+    async fn fields_to_match_on(&self, merge: &Merge) -> Result<MergeKey, Cause> {
         let (route, asked) = (self.part().current_route(&merge.namespace).await?, merge.on.as_deref());
         match identifying_fields(route.as_deref(), asked) {
             Err(_) => identifying_fields(Ddl::of(&self.worker).load_ready(&merge.namespace).await?.as_deref(), asked),
@@ -130,7 +132,7 @@ impl Operation {
         }
     }
 
-    async fn merge_batch(&mut self, merge: &Merge, on: &[String], mut batch: Vec<Document>) -> Result<(), Cause> {
+    async fn merge_batch(&mut self, merge: &Merge, on: &MergeKey, mut batch: Vec<Document>) -> Result<(), Cause> {
         for tries in 1.. {
             let (unmatched, may_match) = self.update_matches(merge, on, batch).await?;
             match merge.unmatched {
@@ -159,13 +161,15 @@ impl Operation {
     async fn update_matches(
         &mut self,
         merge: &Merge,
-        on: &[String],
+        on: &MergeKey,
         batch: Vec<Document>,
     ) -> Result<(Vec<Document>, bool), Cause> {
         let (mut unmatched, mut updates, mut bytes, mut sent) = (Vec::new(), Vec::new(), 0, 0);
         let mut pacer = self.worker.pacer();
         for (count, result) in (1..).zip(&batch) {
-            let query = Query { filter: shared(Merge::filter(trusted(result), on)?), sort: None, hint: None };
+            let filter = Merge::filter(trusted(result), &on.paths)?;
+            let filter = on.collation.map(|collation| collation.attach(&filter)).unwrap_or(filter);
+            let query = Query { filter: shared(filter), sort: None, hint: None };
             let Some(update) = merge.update(trusted(result))?.map(shared) else { continue };
             // A pipeline's statement can be far larger than its result.
             bytes += update.len();
@@ -199,9 +203,17 @@ fn temporary_id(namespace: &str) -> Option<ObjectId> {
     ObjectId::parse_str(namespace.split_once('.')?.1.strip_prefix(TEMPORARY)?).ok()
 }
 
-/// The fields that `$merge` matches on, which something must keep unique. By default, `_id` and the shard key. Also
-/// whether only a sparse index does.
-fn identifying_fields(route: Option<&Route>, asked: Option<&[String]>) -> Result<(Vec<String>, bool), Cause> {
+/// The fields that `$merge` matches on, which something must keep unique.
+struct MergeKey {
+    paths: Vec<String>,
+    /// Whether only a sparse index does.
+    is_sparse: bool,
+    /// That index's, unless it is the collection's default.
+    collation: Option<Collation>,
+}
+
+/// By default, `_id` and the shard key.
+fn identifying_fields(route: Option<&Route>, asked: Option<&[String]>) -> Result<MergeKey, Cause> {
     let sorted = |mut paths: Vec<String>| {
         paths.sort();
         paths.dedup();
@@ -209,16 +221,21 @@ fn identifying_fields(route: Option<&Route>, asked: Option<&[String]>) -> Result
     };
     let shard_key = route.and_then(Route::shard_key).into_iter().flat_map(|key| key.paths());
     let default = sorted(shard_key.chain(["_id"]).map(str::to_owned).collect());
-    let Some(asked) = asked.filter(|asked| **asked != default) else { return Ok((default, false)) };
+    let Some(asked) = asked.filter(|asked| **asked != default) else {
+        return Ok(MergeKey { paths: default, is_sparse: false, collation: None });
+    };
     let mut sparse = None;
     for index in route.iter().flat_map(|route| &route.entry().indexes).filter(|index| !index.building) {
         let spec = index.parsed()?;
         let paths = sorted(spec.pattern().paths().map(str::to_owned).collect());
         if spec.is_unique() && spec.partial_filter().is_none() && paths == asked {
-            if !spec.is_sparse() {
-                return Ok((paths, false));
+            let collation =
+                Some(spec.collation()).filter(|own| route.is_some_and(|it| it.binding().collation() != *own));
+            let key = MergeKey { paths, is_sparse: spec.is_sparse(), collation };
+            if !key.is_sparse {
+                return Ok(key);
             }
-            sparse = Some((paths, true));
+            sparse = Some(key);
         }
     }
     sparse.ok_or_else(|| Cause::new(Code(51183), "Cannot find index to verify that join fields will be unique"))

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use waybill_catalog::{CollectionEntry, ComingKey, GroupEntry, Layout, RangeChoice, Route};
-use waybill_document::{Code, IndexSpec, trusted};
+use waybill_document::{Code, Collation, IndexSpec, trusted};
 use waybill_protocol::{Document, GroupId, MoveId};
 
 use super::migration::MOVES_PER_GROUP;
@@ -215,7 +215,7 @@ impl Ddl {
         let indexed = match (index, entry.builds().first()) {
             // The sharding has begun, so it is too late to refuse.
             (Some(index), _) => Self::of(&self.with_quota(false))
-                .add_indexes(entry, &[IndexSpec::parse(trusted(&index.spec))?])
+                .add_indexes(entry, &[IndexSpec::parse(trusted(&index.spec))?.inheriting(Collation::SIMPLE)])
                 .await
                 .map(drop),
             (None, Some(build)) => self.finish_build(entry, build).await.map(drop),

@@ -21,7 +21,7 @@ use super::provisional::IfProvisional;
 use super::{Chore, Ddl};
 use crate::error::{Cause, Result};
 use crate::operation::{Operation, perform};
-use crate::routing::{DEPTH_MAX, too_deep};
+use crate::routing::{DEPTH_MAX, conflicting_collations, too_deep};
 use crate::runtime::lock;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
@@ -45,13 +45,13 @@ pub enum ViewChange {
 }
 
 impl Operation {
-    pub async fn define_view(&mut self, namespace: &str, view: View, change: ViewChange) -> Result<()> {
+    pub async fn define_view(&mut self, namespace: &str, mut view: View, change: ViewChange) -> Result<()> {
         perform!(self, async {
             if change == ViewChange::Restore {
                 return view.check_restored(namespace, self.resources());
             }
             view.check(namespace, self.time(), self.resources())?;
-            Ddl::of(&self.worker).check_nesting(namespace, &view).await
+            Ddl::of(&self.worker).check_nesting(namespace, &mut view, change).await
         })?;
         let replace = change == ViewChange::Replace;
         self.change(namespace, async move |worker, namespace| {
@@ -84,10 +84,14 @@ impl Operation {
 }
 
 impl Ddl {
-    /// Fails if, with this definition, the view or any that is built on it could not be read.
-    async fn check_nesting(&self, namespace: &str, view: &View) -> Result<(), Cause> {
+    /// Fails if, with this definition, the view or any that is built on it could not be read. A replacement is
+    /// given the collation that the view has.
+    async fn check_nesting(&self, namespace: &str, view: &mut View, change: ViewChange) -> Result<(), Cause> {
         let database = database_of(namespace);
         let views = self.list_views(Some(database)).await?;
+        if let Some(old) = views.iter().find(|it| change == ViewChange::Replace && it.namespace == namespace) {
+            view.collation = old.collation()?;
+        }
         let mut sources: BTreeMap<&str, &str> =
             views.iter().filter_map(|it| Some((&it.namespace[database.len() + 1..], it.view_source()?))).collect();
         let name = &namespace[database.len() + 1..];
@@ -95,6 +99,11 @@ impl Ddl {
         let chain = |top| std::iter::successors(Some(top), |view| sources.get(view).copied()).take(DEPTH_MAX + 2);
         if chain(name).skip(1).any(|beneath| beneath == name) {
             return Err(Cause::new(Code::GraphContainsCycle, format!("the view {namespace} would depend on itself")));
+        }
+        let is_next =
+            |it: &&CollectionEntry| it.view_source() == Some(name) || it.namespace[database.len() + 1..] == view.source;
+        if views.iter().filter(is_next).any(|it| it.collation() != Ok(view.collation)) {
+            return Err(conflicting_collations(namespace));
         }
         let is_too_deep = |top| chain(top).any(|view| view == name) && chain(top).count() > DEPTH_MAX + 1;
         if sources.keys().copied().any(is_too_deep) { Err(too_deep()) } else { Ok(()) }

@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use waybill_catalog::Route;
-use waybill_document::{Code, Resources, UpdateContext};
+use waybill_document::{Code, Collation, Resources, UpdateContext};
 use waybill_protocol::{SessionId, Timestamp, TransactionId};
 
 pub use self::cost::{Cost, CostMeter};
@@ -95,6 +95,10 @@ pub struct Operation {
     pub write_options: WriteOptions,
     /// `allowDiskUse`.
     pub may_spill: bool,
+    /// An `aggregate`'s. Any other command's is attached to its filter.
+    pub collation: Option<Collation>,
+    /// The default of the first collection that it has read, since this was cleared.
+    pub(crate) met_collation: Option<Collation>,
     /// Whose memory it uses. The router's own work is nobody's, and never waits for memory.
     pub tenant: Option<Tenant>,
     /// Absent for the router's own work.
@@ -242,6 +246,8 @@ impl Operations {
             needs_same_definition: false,
             write_options: WriteOptions::default(),
             may_spill: true,
+            collation: None,
+            met_collation: None,
             tenant: None,
             cost: None,
             borrower: OnceCell::new(),

@@ -8,11 +8,12 @@ use std::sync::Arc;
 
 use bson::{RawArrayBuf, RawDocumentBuf, rawdoc};
 use waybill_document::{
-    Access, Code, Destination, Environment, Feed, Host, Pipeline, Sorter, Source, Task, Variables, namespaces, trusted,
+    Access, Code, Collation, Destination, Environment, Feed, Host, Pipeline, Sorter, Source, Task, Variables,
+    namespaces, trusted,
 };
 use waybill_protocol::{Document, Query, Timestamp};
 
-use super::commands::Find;
+use super::commands::{Find, Inherits};
 use super::cursor::{Batch, Batching};
 use super::freshness::Confinement;
 use super::results::{Found, Results, shared};
@@ -82,7 +83,7 @@ impl Operation {
                 match self.run_pipeline(namespace, stages, hint.clone(), BTreeMap::new(), batching).await {
                     // Not if it may have written something: the view is then one that it writes to.
                     Err(cause) if cause.code == Code::CommandNotSupportedOnView && self.read_only => {
-                        self.aggregate_view(namespace, stages, hint.clone(), batching).await
+                        Ok(self.aggregate_view(namespace, stages, hint.clone(), self.collation, batching).await?.0)
                     }
                     result => result,
                 }
@@ -109,7 +110,7 @@ impl Operation {
         given: BTreeMap<String, Vec<RawDocumentBuf>>,
         batching: Batching,
     ) -> Result<Batch, Cause> {
-        let started = self.start_pipeline(namespace, stages, hint, given).await?;
+        let started = self.start_pipeline(namespace, stages, hint, given, self.collation).await?;
         self.finish_pipeline(namespace, started, batching).await
     }
 
@@ -120,6 +121,29 @@ impl Operation {
         stages: &[Document],
         hint: Option<Document>,
         given: BTreeMap<String, Vec<RawDocumentBuf>>,
+        collation: Option<Collation>,
+    ) -> Result<Started, Cause> {
+        let given = given.into_iter().map(|(name, documents)| (name, Arc::new(documents))).collect();
+        // Stages are parsed under their collation, but only reading the collection proves what its default is.
+        let cached = || Some(self.worker.routes().get(namespace)?.binding().collation());
+        let mut assumed = collation.or_else(cached).unwrap_or_default();
+        loop {
+            self.met_collation = None;
+            let started = self.start_under(namespace, stages, hint.clone(), &given, assumed).await;
+            match self.met_collation.filter(|met| collation.is_none() && *met != assumed) {
+                Some(met) => assumed = met,
+                None => return started,
+            }
+        }
+    }
+
+    async fn start_under(
+        &mut self,
+        namespace: &str,
+        stages: &[Document],
+        hint: Option<Document>,
+        given: &BTreeMap<String, Arc<Vec<RawDocumentBuf>>>,
+        collation: Collation,
     ) -> Result<Started, Cause> {
         let (database, collection) = namespace.split_once('.').unwrap_or((namespace, NO_COLLECTION));
         let variables = Variables::new(None, self.time())?;
@@ -132,14 +156,20 @@ impl Operation {
             views.insert(name.clone(), Arc::new((view.source.clone(), bind(&variables, &view.stages)?)));
         }
         let own = Some(namespace).filter(|_| collection != NO_COLLECTION || given.contains_key(namespace));
-        let given: BTreeMap<_, _> = given.into_iter().map(|(name, documents)| (name, Arc::new(documents))).collect();
         let (resources, seed) = (self.resources(), self.worker.random());
         let parse = || {
             let (database, resources) = (database.to_owned(), resources.clone());
             let (given, views) = (given.clone(), views.clone());
-            Pipeline::parse(own, &bound, Environment { database, resources, seed: seed.into(), given, views })
+            Pipeline::parse(
+                own,
+                &bound,
+                Environment { database, resources, collation, seed: seed.into(), given, views },
+            )
         };
         let mut pipeline = parse()?;
+        if pipeline.source().is_none() {
+            self.met_collation = Some(collation);
+        }
         let destination = pipeline.take_destination();
         if destination.is_some() {
             self.check_may_write_results()?;
@@ -173,6 +203,7 @@ impl Operation {
         };
         for (name, view) in &resolved {
             Box::pin(self.check_view_held(name, view)).await?;
+            view.collation_for(Some(collation))?;
         }
         Ok(Started { aggregation, destination })
     }
@@ -267,8 +298,10 @@ impl Host for Reader<'_> {
             let find = Find { query, projection: projection.map(shared), skip, limit };
             let mut fixed = self.time.map(|time| self.operation.reading_at(time));
             let operation = fixed.as_mut().unwrap_or(self.operation);
-            let mut found =
-                operation.found(namespace, find, partial.map(shared), Batching::default().first_size()).await?;
+            let first_batch = Batching::default().first_size();
+            let found = operation.found(namespace, find, partial.map(shared), first_batch, Inherits::No).await;
+            self.operation.met_collation = self.operation.met_collation.or(fixed.and_then(|it| it.met_collation));
+            let mut found = found?;
             found.count_pages(&self.operation.resources())?;
             Ok(Box::new(found) as Feed)
         })

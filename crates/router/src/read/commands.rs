@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bson::raw::CStr;
 use bson::{RawArrayBuf, RawBson, RawBsonRef, RawDocumentBuf, cstr};
 use waybill_document::{
-    Code, DOCUMENT_BYTES_MAX, Filter, PARSED_GROWTH, PatternMeter, Projection, Sort, bounded, field, key, trusted,
+    Code, Collation, DOCUMENT_BYTES_MAX, Filter, PARSED_GROWTH, PatternMeter, Projection, Sort, bounded, field, trusted,
 };
 use waybill_protocol::{Document, Query, Yield};
 
@@ -24,10 +24,17 @@ pub struct Find {
     pub limit: Option<u64>,
 }
 
+/// Whether a query with no collation takes its collection's. A pipeline has one for all the collections that it reads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Inherits {
+    Yes,
+    No,
+}
+
 impl Operation {
     pub async fn find(&mut self, namespace: &str, find: Find, batching: Batching) -> Result<Batch> {
         perform_read!(self, async {
-            let found = match self.found(namespace, find.clone(), None, batching.first_size()).await {
+            let found = match self.found(namespace, find.clone(), None, batching.first_size(), Inherits::Yes).await {
                 Err(cause) if cause.code == Code::CommandNotSupportedOnView => {
                     return Box::pin(self.find_in_view(namespace, &find, batching)).await;
                 }
@@ -42,7 +49,7 @@ impl Operation {
             let needed = limit.map(|limit| limit.saturating_add(skip));
             let plan =
                 ScanPlan { limit: needed, ..ScanPlan::whole(Query { sort: None, ..query.clone() }, Yield::Count) };
-            let scan = match self.scan(namespace, plan).await {
+            let scan = match self.scan(namespace, plan, Inherits::Yes).await {
                 Err(cause) if cause.code == Code::CommandNotSupportedOnView => {
                     return Box::pin(self.count_in_view(namespace, &query, skip, limit)).await;
                 }
@@ -60,13 +67,17 @@ impl Operation {
             let path: Vec<_> = path.split('.').collect();
             let plan = ScanPlan::whole(Query { sort: None, ..query.clone() }, only_field(path[0])?);
             let mut values = Distinct::default();
-            let mut gather = |document: &Document| bounded(|| values.gather(trusted(document).into(), &path));
-            match self.scan(namespace, plan).await {
+            let mut gather = |document: &Document, collation| {
+                values.collation = collation;
+                bounded(|| values.gather(trusted(document).into(), &path))
+            };
+            match self.scan(namespace, plan, Inherits::Yes).await {
                 Ok(Some(mut scan)) => {
                     let mut pacer = self.worker.pacer();
+                    let collation = Collation::of_filter(trusted(&scan.query().filter)).unwrap_or_default();
                     while let Some((_, document)) = scan.next(self).await? {
                         pacer.pause_if_due().await;
-                        gather(&document)?;
+                        gather(&document, collation)?;
                     }
                 }
                 Err(cause) if cause.code == Code::CommandNotSupportedOnView => {
@@ -91,14 +102,14 @@ impl Operation {
         find: Find,
         partial: Option<Document>,
         first_batch: u32,
+        inherits: Inherits,
     ) -> Result<Found, Cause> {
         let Find { query, projection, skip, limit } = find;
         let (asked, is_partial) = (projection.clone(), partial.is_some());
-        let (yields, projection) = match (projection, &query.sort) {
+        let (yields, mut projection) = match (projection, &query.sort) {
             (Some(projection), Some(sort)) => {
                 let patterns = PatternMeter::start();
-                let (parsed, filter) =
-                    (Projection::parse(trusted(&projection))?, Filter::parse(trusted(&query.filter))?);
+                let (parsed, filter) = query.parsed_projection(&projection)?;
                 let sort = Sort::parse(trusted(sort))?;
                 if parsed.may_precede(&sort) {
                     (Yield::Projected(projection), None)
@@ -113,21 +124,35 @@ impl Operation {
             }
         };
         let first_page = skip.saturating_add(first_batch.into()).try_into().unwrap_or(u32::MAX);
+        let unbound_bytes = query.filter.len();
         let plan = ScanPlan { query, yields, limit: limit.map(|limit| limit.saturating_add(skip)), first_page };
-        let scan = self.scan(namespace, plan).await?.filter(|_| limit != Some(0));
+        let scan = self.scan(namespace, plan, inherits).await?.filter(|_| limit != Some(0));
         if let Some(query) = scan.as_ref().filter(|_| !is_partial).and_then(Scan::query_for_twins) {
             drop(scan);
             let find = Find { query, projection: asked, skip, limit };
-            return Box::pin(self.found(namespace, find, None, first_batch)).await;
+            return Box::pin(self.found(namespace, find, None, first_batch, inherits)).await;
+        }
+        if let (Some(kept), Some(asked), Some(scan)) = (&mut projection, &asked, &scan)
+            && scan.query().filter.len() != unbound_bytes
+        {
+            (kept.0, kept.1) = scan.query().parsed_projection(asked)?;
         }
         Ok(Found { scan, skip, limit, projection, pages: None })
     }
 
     /// `None` if there is no such collection.
-    async fn scan(&mut self, namespace: &str, plan: ScanPlan) -> Result<Option<Scan>, Cause> {
+    async fn scan(&mut self, namespace: &str, plan: ScanPlan, inherits: Inherits) -> Result<Option<Scan>, Cause> {
         self.read_time = loop {
             if let Some(route) = self.route(namespace, false).await? {
-                if let Some(scan) = Fault::unless_moved(Scan::open(self, route, plan.clone()).await)? {
+                let default = route.binding().collation();
+                self.met_collation.get_or_insert(default);
+                let mut plan = plan.clone();
+                let filter = trusted(&plan.query.filter);
+                if inherits == Inherits::No && !default.is_simple() && Collation::of_filter(filter).is_none() {
+                    plan.query.filter = shared(Collation::SIMPLE.attach(filter));
+                }
+                plan.query = route.binding().bind(&plan.query).unwrap_or(plan.query);
+                if let Some(scan) = Fault::unless_moved(Scan::open(self, route, plan).await)? {
                     return Ok(Some(scan));
                 }
                 continue;
@@ -139,6 +164,7 @@ impl Operation {
                 break time;
             }
         };
+        self.met_collation.get_or_insert_default();
         // No group will look at the query, and a bad one is an error all the same.
         Filter::parse(trusted(&plan.query.filter))?;
         plan.query.sort.map(|sort| Sort::parse(trusted(&sort))).transpose()?;
@@ -163,6 +189,7 @@ fn only_field(name: &str) -> Result<Yield, Cause> {
 
 #[derive(Default)]
 struct Distinct {
+    collation: Collation,
     by_key: BTreeMap<Vec<u8>, RawBson>,
     bytes: usize,
 }
@@ -189,7 +216,7 @@ impl Distinct {
 
     fn add(&mut self, value: RawBsonRef) -> Result<(), Cause> {
         let mut encoded = Vec::new();
-        key::encode(value, &mut encoded)?;
+        self.collation.encode(value, &mut encoded)?;
         if !self.by_key.contains_key(&encoded) {
             self.bytes += encoded.len() + 10;
             self.by_key.insert(encoded, value.into());

@@ -291,6 +291,10 @@ impl Scan {
         Some(Query { sort: Some(shared(sort)), ..query.clone() })
     }
 
+    pub(super) fn query(&self) -> &Query {
+        &self.plan.query
+    }
+
     /// The groups that it reads in, and the query that they run.
     pub(crate) fn parts(&self) -> (Groups, &Query) {
         (self.streams.iter().map(|stream| stream.group).collect(), &self.plan.query)

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_catalog::{Route, database_of};
-use waybill_document::{Code, field, trusted};
+use waybill_document::{Code, Collation, field, trusted};
 use waybill_protocol::{Document, Query};
 
 use super::commands::Find;
@@ -24,11 +24,13 @@ impl Operation {
         namespace: &str,
         stages: &[Document],
         hint: Option<Document>,
+        collation: Option<Collation>,
         batching: Batching,
-    ) -> Result<Batch, Cause> {
+    ) -> Result<(Batch, Collation), Cause> {
         let resolved = self.resolve_met_view(namespace).await?;
+        let collation = resolved.collation_for(collation)?;
         let all = [&resolved.stages, stages].concat();
-        let started = self.start_pipeline(&resolved.source, &all, hint, BTreeMap::new()).await;
+        let started = self.start_pipeline(&resolved.source, &all, hint, BTreeMap::new(), collation).await;
         // What was taken for the collection beneath it may have become a view.
         if started.as_ref().is_err_and(|cause| cause.code == Code::CommandNotSupportedOnView)
             && self.worker.resolve_view(namespace, self.snapshot(), None).await? != resolved
@@ -37,7 +39,19 @@ impl Operation {
         }
         let started = started?;
         self.check_view_held(namespace, &resolved).await?;
-        self.finish_pipeline(namespace, started, batching).await
+        let collation = collation.or(self.met_collation).unwrap_or_default();
+        Ok((self.finish_pipeline(namespace, started, batching).await?, collation))
+    }
+
+    async fn query_view(
+        &mut self,
+        namespace: &str,
+        query: &Query,
+        stages: &[Document],
+        batching: Batching,
+    ) -> Result<(Batch, Collation), Cause> {
+        let collation = Collation::of_filter(trusted(&query.filter));
+        self.aggregate_view(namespace, stages, query.hint.clone(), collation, batching).await
     }
 
     /// Takes the views out of the namespaces that a pipeline reads, and puts in the collections that those read.
@@ -103,7 +117,7 @@ impl Operation {
         }
         let mut stages = stages_of(&find.query, find.skip, find.limit);
         stages.extend(find.projection.as_ref().map(|it| shared(rawdoc! { "$project": trusted(it).to_owned() })));
-        self.aggregate_view(namespace, &stages, find.query.hint.clone(), batching).await
+        Ok(self.query_view(namespace, &find.query, &stages, batching).await?.0)
     }
 
     pub(super) async fn count_in_view(
@@ -116,7 +130,7 @@ impl Operation {
         let mut stages = stages_of(query, skip, limit);
         stages.push(shared(rawdoc! { "$count": "n" }));
         let batching = Batching { single_batch: true, ..Batching::default() };
-        let batch = self.aggregate_view(namespace, &stages, query.hint.clone(), batching).await?;
+        let (batch, _) = self.query_view(namespace, query, &stages, batching).await?;
         let count = batch.documents.first().and_then(|document| field(trusted(document), "n"));
         Ok(count.and_then(|count| count.as_i64().or(count.as_i32().map(i64::from))).map_or(0, i64::unsigned_abs))
     }
@@ -125,16 +139,16 @@ impl Operation {
         &mut self,
         namespace: &str,
         query: &Query,
-        mut visit: impl FnMut(&Document) -> Result<(), Cause>,
+        mut visit: impl FnMut(&Document, Collation) -> Result<(), Cause>,
     ) -> Result<(), Cause> {
         let stages = stages_of(query, 0, None);
-        let mut batch = self.aggregate_view(namespace, &stages, query.hint.clone(), Batching::default()).await?;
+        let (mut batch, collation) = self.query_view(namespace, query, &stages, Batching::default()).await?;
         let mut pacer = self.worker.pacer();
         loop {
             let visit_all = async {
                 for document in &batch.documents {
                     pacer.pause_if_due().await;
-                    visit(document)?;
+                    visit(document, collation)?;
                 }
                 Ok(())
             };
@@ -149,7 +163,7 @@ impl Operation {
 fn stages_of(query: &Query, skip: u64, limit: Option<u64>) -> Vec<Document> {
     let number = |count: u64| i64::try_from(count).unwrap_or(i64::MAX);
     let stages: [Option<RawDocumentBuf>; 4] = [
-        Some(rawdoc! { "$match": trusted(&query.filter).to_owned() }),
+        Some(rawdoc! { "$match": Collation::detach(trusted(&query.filter)) }),
         query.sort.as_ref().map(|sort| rawdoc! { "$sort": trusted(sort).to_owned() }),
         (skip > 0).then(|| rawdoc! { "$skip": number(skip) }),
         limit.map(|limit| rawdoc! { "$limit": number(limit) }),

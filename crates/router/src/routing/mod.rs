@@ -47,7 +47,7 @@ pub(crate) use self::routes::{OR_MOVED_TOO_OFTEN, check_not_view, is_served, is_
 pub(crate) use self::transfer::called_off;
 pub(crate) use self::upward::{CatalogAccess, CatalogWrite, Repair};
 pub(crate) use self::views::Resolved;
-pub(crate) use self::views::{DEPTH_MAX, too_deep};
+pub(crate) use self::views::{DEPTH_MAX, conflicting_collations, too_deep};
 use crate::handle::own_state;
 use crate::runtime::{Chores, Runtime};
 use crate::stats::Stats;

@@ -6,7 +6,7 @@ use bson::rawdoc;
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use waybill_catalog::{CollectionEntry, Route, SystemCollection, View, ViewHolders, database_of};
-use waybill_document::{Code, trusted};
+use waybill_document::{Code, Collation, trusted};
 use waybill_protocol::{CollectionId, Document, GroupId, Occupancy, Probe, Term, Timestamp};
 
 use super::Routing;
@@ -21,6 +21,24 @@ pub(crate) struct Resolved {
     pub(crate) source: String,
     pub(crate) stages: Vec<Document>,
     views: Vec<(String, Edition)>,
+    /// That of every one of them. Absent if the name is no view's after all.
+    collation: Option<Collation>,
+}
+
+impl Resolved {
+    /// For a query that asks for this one, or for none.
+    pub(crate) fn collation_for(&self, asked: Option<Collation>) -> Result<Option<Collation>, Cause> {
+        if asked.zip(self.collation).is_some_and(|(asked, own)| asked != own) {
+            return Err(Cause::new(Code::OptionNotSupportedOnView, "Cannot override a view's default collation"));
+        }
+        Ok(asked.or(self.collation))
+    }
+}
+
+pub(crate) fn conflicting_collations(namespace: &str) -> Cause {
+    let message =
+        format!("the view {namespace} must have the same collation as the views that it is built on or under");
+    Cause::new(Code::OptionNotSupportedOnView, message)
 }
 
 /// Tells one definition of a view from any other, even one that reads the same. It lasts while the view gains view holders.
@@ -40,6 +58,7 @@ impl Routing {
         met: Option<&CollectionEntry>,
     ) -> Result<Resolved, Cause> {
         let (mut source, mut stages, mut views) = (namespace.to_owned(), Vec::new(), Vec::new());
+        let mut collation = None;
         for _ in 0..=DEPTH_MAX {
             // If a collection's route is stale, the read that follows finds that out.
             let without_catalog = async || {
@@ -52,7 +71,10 @@ impl Routing {
                 (None, None) if self.process().routes.get(&source).is_some() => None,
                 _ => self.with_stand_in(self.view_in_catalog(&source, at), without_catalog).await?,
             };
-            let Some((view, edition)) = found else { return Ok(Resolved { source, stages, views }) };
+            let Some((view, edition)) = found else { return Ok(Resolved { source, stages, views, collation }) };
+            if *collation.get_or_insert(view.collation) != view.collation {
+                return Err(conflicting_collations(namespace));
+            }
             stages.splice(..0, view.stages);
             let beneath = format!("{}.{}", database_of(&source), view.source);
             views.push((std::mem::replace(&mut source, beneath), edition));

@@ -237,6 +237,8 @@ impl Operation {
             if room.is_err() && upserts > 1 {
                 break;
             }
+            let mut bound = write.bound(route).map(Box::new);
+            let write = bound.as_deref_mut().unwrap_or(write);
             if let (Some(transaction), Some(query)) = (self.transaction_mut(), write.query()) {
                 transaction.watched_reads.note_write(route.entry().id, query);
             }
@@ -387,7 +389,10 @@ impl Batch {
         let may_reach = |index: usize, group| match &self.writes[index] {
             WriteOp::Insert(document) => route.owner(trusted(document)) == Ok(group),
             WriteOp::Update { query, .. } | WriteOp::Delete { query, .. } => {
-                route.owners(trusted(&query.filter)).is_ok_and(|owners| owners.contains(&group))
+                let bound = route.binding().bind(query);
+                route
+                    .owners(trusted(&bound.as_ref().unwrap_or(query).filter))
+                    .is_ok_and(|owners| owners.contains(&group))
             }
         };
         let is_duplicate = |it: &&WriteOutcome| it.result.as_ref().is_err_and(|cause| cause.code == Code::DuplicateKey);

@@ -36,7 +36,8 @@ impl Operation {
         drop(copies);
         let old = copy.body.clone();
         // Only its group's clock gives a timestamp that is unique there, or a date that follows the document's last.
-        let update = Update::parse(trusted(update)).ok().filter(|update| !update.may_read_clock())?;
+        let update =
+            Update::of_query(trusted(update), trusted(&query.filter)).ok().filter(|update| !update.may_read_clock())?;
         let new = update.apply(trusted(&old), &filter, &self.time()).ok()?;
         let new = Document::from(new.into_bytes());
         if !transaction.copies.has_room_for(&new) || !self.is_sure_to_succeed(route, &old, &new)? {

@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use bson::{RawArrayBuf, cstr, rawdoc};
 use waybill_catalog::Route;
-use waybill_document::{Code, field, trusted};
+use waybill_document::{Code, encode_id, field, trusted};
 use waybill_protocol::{
     Document, DocumentIncarnation, GroupId, Query, Rule, Statement, StatementResult, Timestamp, TransactionId, Yield,
     request,
@@ -359,6 +359,8 @@ impl ManyWrite<'_> {
         yields: Yield,
     ) -> Result<(Vec<Document>, Timestamp), Cause> {
         let ids: RawArrayBuf = ids.iter().filter_map(|id| field(trusted(id), "_id")).collect();
+        // Under a collation, the list finds other `_id`s too.
+        let wanted: BTreeSet<_> = ids.into_iter().flatten().filter_map(|id| encode_id(id).ok()).collect();
         let mut filter = trusted(filter).to_owned();
         filter.append(cstr!("_id"), rawdoc! { "$in": ids });
         let plan = ScanPlan::whole(Query { filter: filter.into_bytes().into(), sort: None, hint: None }, yields);
@@ -371,7 +373,9 @@ impl ManyWrite<'_> {
         };
         let mut found = Vec::new();
         while let Some((_, id)) = scan.next(&reader).await? {
-            found.push(id);
+            if field(trusted(&id), "_id").is_some_and(|id| encode_id(id).is_ok_and(|id| wanted.contains(&id))) {
+                found.push(id);
+            }
         }
         Ok((found, reader.read_time))
     }

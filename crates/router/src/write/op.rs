@@ -77,6 +77,15 @@ impl WriteOp {
         }
     }
 
+    /// As `Binding::bind`.
+    pub(super) fn bound(&self, route: &Route) -> Option<Self> {
+        let (bound, mut write) = (route.binding().bind(self.query()?)?, self.clone());
+        if let WriteOp::Update { query, .. } | WriteOp::Delete { query, .. } = &mut write {
+            *query = bound;
+        }
+        Some(write)
+    }
+
     pub(super) fn is_upsert(&self) -> bool {
         matches!(self, WriteOp::Update { upsert: true, .. })
     }
@@ -216,7 +225,8 @@ impl WriteOp {
         let WriteOp::Update { query, update, upsert: true, image, .. } = self else { return Ok(None) };
         let is_dated = Update::has_current_date(trusted(update));
         let now = if is_dated { Box::pin(worker.checked_date()).await? } else { worker.date() };
-        let (filter, update) = (Filter::parse(trusted(&query.filter))?, Update::parse(trusted(update))?);
+        let (filter, update) =
+            (Filter::parse(trusted(&query.filter))?, Update::of_query(trusted(update), trusted(&query.filter))?);
         let time = worker.tick();
         let timestamp = bson::Timestamp { time: time.seconds(), increment: time.increment() };
         let context = UpdateContext { now, timestamp };

@@ -244,7 +244,7 @@ fn a_reply_of_any_other_kind_fixes_the_snapshot() {
         |cluster| drop(statement(cluster, 1, async |it| it.list_collections(None).await).unwrap()),
         |cluster| statement(cluster, 1, async |_| Ok(())).unwrap(),
         |cluster| {
-            let view = View { source: "tariffs".into(), stages: Vec::new() };
+            let view = View::new("tariffs", Vec::new());
             alone(cluster, async |it| it.define_view("freight.rates", view, ViewChange::Create).await);
             read(cluster, 1, "freight.rates", find(rawdoc! {}));
         },

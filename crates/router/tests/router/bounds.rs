@@ -207,7 +207,7 @@ fn a_new_group_refuses_just_those_of_a_sessions_numbers_that_were_fenced() {
 #[test]
 fn a_view_is_not_forgotten_with_the_dropped_collections() {
     let mut cluster = Cluster::new(1);
-    let view = waybill_catalog::View { source: "stock".into(), stages: Vec::new() };
+    let view = waybill_catalog::View::new("stock", Vec::new());
     cluster
         .run(0, async |client| {
             client.begin().await?.define_view("freight.all", view, waybill_router::ViewChange::Create).await

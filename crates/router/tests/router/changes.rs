@@ -600,7 +600,7 @@ fn with_database() -> Cluster {
 }
 
 fn define_view(cluster: &mut Cluster, name: &'static str, source: &str) -> bool {
-    let view = View { source: source.into(), stages: Vec::new() };
+    let view = View::new(source, Vec::new());
     on(cluster, 2, async |it| it.define_view(name, view, ViewChange::Create).await).is_ok()
 }
 
@@ -1181,7 +1181,7 @@ fn a_listing_shows_all_of_the_collections_that_a_transaction_made_or_none() {
 #[test]
 fn a_database_is_listed_while_a_collection_takes_over_from_its_only_view() {
     let set_up = || {
-        let (mut cluster, view) = (Cluster::new(1), View { source: "c".into(), stages: Vec::new() });
+        let (mut cluster, view) = (Cluster::new(1), View::new("c", Vec::new()));
         on(&mut cluster, 1, async |it| it.define_view(A, view, ViewChange::Create).await).unwrap();
         cluster
     };
@@ -1201,7 +1201,7 @@ fn a_name_that_becomes_a_view_is_not_listed_twice() {
         cluster
     };
     let replace = |cluster: &mut Cluster| {
-        let view = View { source: "c".into(), stages: Vec::new() };
+        let view = View::new("c", Vec::new());
         on(cluster, 1, async |it| it.drop_collection(A).await).unwrap();
         on(cluster, 1, async |it| it.define_view(A, view, ViewChange::Create).await).unwrap();
     };

@@ -268,7 +268,7 @@ const OUTER: &str = "freight.outer";
 
 async fn define(operation: &mut Operation, name: &str, source: &str, sites: i32, change: ViewChange) -> Result<()> {
     let stages = vec![bytes(rawdoc! { "$match": { "site": { "$lt": sites } } })];
-    operation.define_view(name, View { source: source.into(), stages }, change).await
+    operation.define_view(name, View::new(source, stages), change).await
 }
 
 /// `OUTER` is a view of `NEAR`, which shows two sites. The last router has read both.

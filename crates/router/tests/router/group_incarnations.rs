@@ -119,7 +119,7 @@ fn nor_is_it_given_a_definition_that_a_paused_router_had_for_its_predecessor() {
 fn nor_does_it_view_holder_a_view_that_has_been_changed() {
     const SOME: &str = "freight.some";
     let define = |cluster: &mut Cluster, limit: i32, change| {
-        let view = View { source: "stock".into(), stages: vec![bytes(rawdoc! { "$limit": limit })] };
+        let view = View::new("stock", vec![bytes(rawdoc! { "$limit": limit })]);
         cluster.run(0, async move |it| it.begin().await?.define_view(SOME, view, change).await).unwrap();
     };
     let count = async |it: Client| it.begin().await?.count(SOME, query(rawdoc! {}), 0, None).await;
@@ -682,7 +682,7 @@ fn what_a_vouched_catalog_still_has_is_served_in_its_later_elections() {
         let empty = cluster.store_of(GroupId::CATALOG);
         let make = |cluster: &mut Cluster| {
             fill(cluster);
-            let view = View { source: "stock".into(), stages: vec![bytes(rawdoc! { "$limit": 2 })] };
+            let view = View::new("stock", vec![bytes(rawdoc! { "$limit": 2 })]);
             cluster.run(0, async |it| it.begin().await?.define_view(SOME, view, ViewChange::Create).await).unwrap();
         };
         make(&mut cluster);

@@ -150,7 +150,7 @@ fn nor_is_it_refused_because_a_view_has_taken_the_name() {
             let (writing, _) = hold_up(&mut cluster, write.clone(), is_retryable, loss);
             let leave_a_view = async |it: Client| {
                 it.begin().await?.rename_collection(STOCK, OTHER, false).await?;
-                let view = View { source: "other".into(), stages: Vec::new() };
+                let view = View::new("other", Vec::new());
                 it.begin().await?.define_view(STOCK, view, ViewChange::Create).await
             };
             cluster.run(0, leave_a_view).unwrap();

@@ -293,7 +293,7 @@ fn a_write_that_has_run_is_not_refused_because_a_view_has_since_taken_its_name()
         let sent = Sent::new(&cluster, id(1), write.clone());
         let answer = sent.deliver(&mut cluster).unwrap();
         rename_stock(&mut cluster);
-        let view = View { source: "other".into(), stages: Vec::new() };
+        let view = View::new("other", Vec::new());
         cluster
             .run(0, async |client| client.begin().await?.define_view(STOCK, view, ViewChange::Create).await)
             .unwrap();
@@ -311,7 +311,7 @@ fn a_write_that_found_no_collection_is_not_refused_because_a_view_has_since_take
         silent_at_first.into_iter().for_each(|group| cluster.lose_primary(group));
         let answer = sent.deliver(&mut cluster).unwrap();
         silent_at_first.into_iter().for_each(|group| cluster.elect(group));
-        let view = View { source: "other".into(), stages: Vec::new() };
+        let view = View::new("other", Vec::new());
         cluster
             .run(0, async |client| client.begin().await?.define_view(STOCK, view, ViewChange::Create).await)
             .unwrap();
@@ -616,7 +616,7 @@ fn a_retry_with_a_fresh_time_does_not_run_again_once_its_name_is_forgotten() {
 }
 
 fn define_view(cluster: &mut Cluster) {
-    let view = View { source: "other".into(), stages: Vec::new() };
+    let view = View::new("other", Vec::new());
     cluster.run(0, async |client| client.begin().await?.define_view(STOCK, view, ViewChange::Create).await).unwrap();
 }
 

@@ -59,7 +59,7 @@ async fn redefine(client: Client, sites: Option<i32>, is_dropped_first: bool) ->
         operation.drop_collection(RATES).await?;
     }
     let Some(sites) = sites else { return operation.write(RATES, vec![insert(rawdoc! {})], true).await.map(drop) };
-    let view = View { source: "stock".into(), stages: vec![bytes(rawdoc! { "$match": { "site": { "$lt": sites } } })] };
+    let view = View::new("stock", vec![bytes(rawdoc! { "$match": { "site": { "$lt": sites } } })]);
     operation.define_view(RATES, view, if is_dropped_first { ViewChange::Create } else { ViewChange::Replace }).await
 }
 
@@ -107,7 +107,7 @@ async fn switch_source(client: Client, from: &str, to: &str) -> Result<()> {
     let mut operation = client.begin().await?;
     operation.write(&format!("freight.{to}"), vec![insert(rawdoc! {})], true).await?;
     let change = if from.is_empty() { ViewChange::Create } else { ViewChange::Replace };
-    operation.define_view(RATES, View { source: to.into(), stages: Vec::new() }, change).await?;
+    operation.define_view(RATES, View::new(to, Vec::new()), change).await?;
     operation.drop_collection(&format!("freight.{from}")).await.map(drop)
 }
 
@@ -152,7 +152,7 @@ fn a_transaction_reads_no_view_as_it_was_before_a_change_that_had_been_acknowled
     for ((before, after, drops), name) in REDEFINITIONS.into_iter().flat_map(|it| [(it, RATES), (it, ON_RATES)]) {
         for steps in 0.. {
             let mut cluster = with_rates(before);
-            let view = View { source: "rates".into(), stages: Vec::new() };
+            let view = View::new("rates", Vec::new());
             cluster.run(0, async |it| it.begin().await?.define_view(ON_RATES, view, ViewChange::Create).await).unwrap();
             cluster.paused = Some(0);
             let change = cluster.start(1, async move |client| redefine(client, after, drops).await);

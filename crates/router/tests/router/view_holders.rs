@@ -55,7 +55,7 @@ impl History {
                 rawdoc! { "$facet": { "all": [{ "$limit": 1 }] } },
                 rawdoc! { "$project": { "edition": { "$literal": edition } } },
             ];
-            operation.define_view(INNER, View { source: source.into(), stages: stages.map(bytes).into() }, how).await?;
+            operation.define_view(INNER, View::new(source, stages.map(bytes).into()), how).await?;
         } else {
             operation.drop_collection(INNER).await?;
         }
@@ -117,7 +117,7 @@ fn run(seed: u64) {
     };
     let made = change(&mut cluster, 0, Some(dice.pick(&["stock", "other"])), ViewChange::Create);
     cluster.finish(made).unwrap();
-    let outer = View { source: "inner".into(), stages: Vec::new() };
+    let outer = View::new("inner", Vec::new());
     cluster.run(0, async |it| it.begin().await?.define_view(OUTER, outer, ViewChange::Create).await).unwrap();
     cluster.jitter = Jitter::new(seed, dice.pick(&[0, 20, 100]), dice.pick(&[0, 50]));
 

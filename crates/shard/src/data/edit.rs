@@ -162,7 +162,11 @@ impl Data {
             let present = if may_lack_entries { &[] } else { old };
             for (these, others, gained) in [(old, new, false), (new, present, true)] {
                 entries.extend(these.iter().filter(|this| others.binary_search(this).is_err()).map(|this| {
-                    EntryChange { entry: EntryKey::new(index.id, this, &key), gained, unique: index.spec.is_unique() }
+                    EntryChange {
+                        entry: EntryKey::new(index.id, this, &key),
+                        gained,
+                        unique: index.spec.refuses_duplicates(),
+                    }
                 }));
             }
         }

@@ -100,7 +100,7 @@ impl Search {
             .map_err(|error| if has_lost_an_index { killed() } else { error.into() })?;
         if min.is_some() || max.is_some() {
             let spec = plan.index.map_or(IndexSpec::primary(), |chosen| candidates[chosen].spec);
-            plan.confine(spec.pattern(), min.and_then(|it| it.as_document()), max.and_then(|it| it.as_document()))?;
+            plan.confine(spec, min.and_then(|it| it.as_document()), max.and_then(|it| it.as_document()))?;
         }
         let bound = |name| Some(field(trusted(query.hint.as_ref()?), name)?.as_binary()?.bytes.to_vec());
         if let Some((start, end)) = bound("from").zip(bound("until")) {

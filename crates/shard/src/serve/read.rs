@@ -234,7 +234,9 @@ fn page(source: Source<'_>, read: &Read, search: &mut Search, bookmark: Option<B
     let (mut found, mut bytes, mut last_match) = (Vec::new(), 0, None);
     let (mut bytes_matched, mut sort_keys) = (0, Vec::new());
     let projection = match &read.yields {
-        Yield::Projected(projection) | Yield::Distinct(projection) => Some(Projection::parse(trusted(projection))?),
+        Yield::Projected(projection) | Yield::Distinct(projection) => {
+            Some(Projection::of_query(trusted(projection), &search.filter)?)
+        }
         _ => None,
     };
     let mut distinct = matches!(read.yields, Yield::Distinct(_)).then(BTreeSet::new);

@@ -13,7 +13,7 @@ use crate::base::halt::{Result, conflict, disk_full, fail};
 use crate::base::keys::DocumentKey;
 use crate::base::wait::{LockKey, Wait};
 use crate::data::Data;
-use crate::data::collections::CollectionState;
+use crate::data::collections::{CollectionState, Index};
 use crate::data::document_incarnation::DocumentIncarnationTest;
 use crate::data::documents::Version;
 use crate::data::edit::{Edit, key_of};
@@ -86,7 +86,9 @@ fn execute_metered(
             let unchanged = Some(first).filter(|first| *first != edit.key);
             return Ok(Executed { result: done(true, true, None), edit: Some(edit), unchanged });
         }
-        Change::Update { target, update, .. } => (target, Some(Update::parse(trusted(update))?)),
+        Change::Update { target, update, .. } => {
+            (target, Some(Update::of_query(trusted(update), trusted(&target.query.filter))?))
+        }
         Change::Delete { target, .. } => (target, None),
         Change::Lock { .. } => return Err(fail(Code::BadValue, "only a transaction can lock a document")),
         Change::Reserve(id) => return insert::reserve(env, log, data, txns, context, id),
@@ -307,7 +309,10 @@ pub(super) fn checked_edit_as(
         if taken_at.map_or(holder.released_at, |version| version.time) > context.snapshot {
             return Err(conflict());
         }
-        if let Some(index) = context.collection.index(entry.index()).filter(|_| holder.document.is_some()) {
+        // `_id`s that only a collation makes equal may have been in two groups, as twins may.
+        let refuses =
+            |index: &&Index| holder.document.is_some() && (origin != Origin::Restored || index.spec.is_unique());
+        if let Some(index) = context.collection.index(entry.index()).filter(refuses) {
             return Err(index
                 .spec
                 .duplicate_key_error(&context.collection.definition.namespace, trusted(after))

@@ -3,11 +3,11 @@
 use bson::raw::{CStr, CString};
 use bson::{Binary, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_catalog::Action;
-use waybill_document::{Code, Error, Filter, IndexSpec, Validator, WORK_MAX, WorkMeter, field, trusted};
+use waybill_document::{Code, Collation, Error, Filter, IndexSpec, Validator, WORK_MAX, WorkMeter, field, trusted};
 use waybill_protocol::{Document, IMAGES_OPTION};
 use waybill_router::{CollectionInfo, IndexChoice, Listing, Modification, Operation, Result, View, ViewChange};
 
-use super::reads::listing_cursor_option;
+use super::reads::{collation, listing_cursor_option};
 use super::statistics::database_entry;
 use crate::arguments::Arguments;
 use crate::call::{Call, check_database, writable};
@@ -24,15 +24,20 @@ pub(super) async fn create(call: &mut Call<'_>, operation: &mut Operation) -> Re
         let change = if checks_nesting { ViewChange::Create } else { ViewChange::Restore };
         return operation.define_view(&namespace, view, change).await;
     }
+    let collation = collation(&mut call.arguments)?.unwrap_or_default();
     // Restoring tools spell out the index that every collection has.
     if let Some(index) = call.arguments.optional::<&RawDocument>("idIndex")?
-        && IndexSpec::parse(index)? != *IndexSpec::primary()
+        && IndexSpec::parse(index)?.inheriting(collation) != IndexSpec::collated_id(collation)
     {
         return Err(Error::new(Code::BadValue, "idIndex must be the ordinary index on _id").into());
     }
     // Old dumps have this. It tuned a storage engine that MongoDB has since dropped.
     call.arguments.ignore::<i64>(&["flags"])?;
-    let options = take_options(&mut call.arguments, false)?;
+    let mut options = trusted(&take_options(&mut call.arguments, false)?).to_owned();
+    if !collation.is_simple() {
+        options.append(cstr!("collation"), collation.to_document());
+    }
+    let options = options.into_bytes().into();
     call.finish_arguments()?;
     if checks_nesting {
         operation.create_with_options(&namespace, options).await
@@ -91,11 +96,12 @@ fn take_view(call: &mut Call) -> Result<Option<View>, Error> {
     let Some(source) = call.arguments.optional::<&str>("viewOn")? else { return Ok(None) };
     call.arguments.refuse_null(&["pipeline"])?;
     let stages = call.arguments.optional("pipeline")?.unwrap_or_default();
+    let collation = if call.name == "create" { collation(&mut call.arguments)? } else { None };
     call.finish_arguments()?;
     if call.options.in_transaction {
         return Err(Error::new(Code::OperationNotSupportedInTransaction, "Cannot create a view in a transaction."));
     }
-    Ok(Some(View { source: source.to_owned(), stages }))
+    Ok(Some(View { source: source.to_owned(), stages, collation: collation.unwrap_or(Collation::SIMPLE) }))
 }
 
 fn read_index_change(mut fields: Arguments) -> Result<(IndexChoice, Document), Error> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bson::{RawDocument, RawDocumentBuf, rawdoc};
-use waybill_document::{Error, Filter, Projection, Sort, namespaces, trusted};
+use waybill_document::{Error, Filter, Projection, namespaces, trusted};
 use waybill_protocol::Document;
 use waybill_router::{BalancerSettings, CollectionInfo, Find, Operation, Result};
 
@@ -14,8 +14,7 @@ pub(crate) const CONFIG_DATABASE: &str = "config";
 pub(super) async fn find(operation: &mut Operation, namespace: &str, find: &Find) -> Result<Vec<Document>> {
     let filter = Filter::parse(trusted(&find.query.filter))?;
     let mut found = matching(documents(operation, namespace).await?, &filter)?;
-    if let Some(sort) = &find.query.sort {
-        let sort = Sort::parse(trusted(sort))?;
+    if let Some(sort) = find.query.parsed_sort()? {
         let keyed = found.into_iter().map(|document| Ok((sort.key(trusted(&document))?, document)));
         let mut keyed = keyed.collect::<Result<Vec<_>, Error>>()?;
         keyed.sort();
@@ -23,7 +22,7 @@ pub(super) async fn find(operation: &mut Operation, namespace: &str, find: &Find
     }
     let window = found.into_iter().skip(find.skip as usize).take(find.limit.unwrap_or(u64::MAX) as usize);
     let Some(projection) = &find.projection else { return Ok(window.collect()) };
-    let projection = Projection::parse(trusted(projection))?;
+    let projection = Projection::of_query(trusted(projection), &filter)?;
     let meter = waybill_document::WorkMeter::start();
     window
         .map(|document| Ok(owned(meter.check().and_then(|()| projection.apply(trusted(&document), &filter))?)))

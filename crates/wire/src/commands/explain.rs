@@ -4,11 +4,11 @@
 //! changes nothing. A pipeline is explained by the query that feeds it, and by which stages the groups run.
 
 use bson::{RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, rawdoc};
-use waybill_document::{Code, Error, Source, Variables, trusted};
+use waybill_document::{Code, Collation, Error, Source, Variables, trusted};
 use waybill_protocol::{Document, Query};
 use waybill_router::{GroupPlan, Operation, Result, WriteOp};
 
-use super::reads::{hint, read_count, read_find, unsorted_query};
+use super::reads::{collated, hint, read_count, read_find, unsorted_query};
 use super::variables;
 use super::writes::{FindAndModify, read_delete, read_update};
 use crate::arguments::Arguments;
@@ -75,7 +75,7 @@ async fn describe(call: &mut Call<'_>, operation: &mut Operation, with_statistic
         "explainVersion": "1",
         "queryPlanner": {
             "namespace": namespace,
-            "parsedQuery": trusted(&filter).to_owned(),
+            "parsedQuery": Collation::detach(trusted(&filter)),
             "winningPlan": winning_plan,
             "rejectedPlans": [],
         },
@@ -128,7 +128,11 @@ fn read_query(call: &mut Call, variables: &Variables) -> Result<(Query, u64, Opt
             let (near, far) = stages.split_at(source.stages_in_groups);
             call.reply.fields(&rawdoc! { "splitPipeline": { "shardsPart": list(near), "mergerPart": list(far) } });
             let owned = |document: RawDocumentBuf| Document::from(document.into_bytes());
-            let query = Query { filter: owned(source.filter), sort: source.sort.map(owned), hint: hint(arguments)? };
+            let query = Query {
+                filter: collated(owned(source.filter), arguments)?,
+                sort: source.sort.map(owned),
+                hint: hint(arguments)?,
+            };
             return Ok((query, source.skip, source.limit));
         }
         "update" => read_update(&only_statement(arguments, "updates")?)?,

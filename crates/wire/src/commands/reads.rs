@@ -2,7 +2,7 @@
 
 use bson::{RawBsonRef, RawDocument, RawDocumentBuf, cstr};
 use waybill_catalog::{Action, LOCAL_DATABASE};
-use waybill_document::{Access, Code, Error, field, namespaces, trusted};
+use waybill_document::{Access, Code, Collation, Error, field, namespaces, trusted};
 use waybill_protocol::{Document, Query, Timestamp};
 use waybill_router::{Batching, CursorId, Find, NO_COLLECTION, Operation, Result};
 
@@ -54,7 +54,7 @@ pub(super) fn read_find(arguments: &mut Arguments) -> Result<(Find, Batching), E
     arguments.refuse_null(&["filter", "sort", "projection", "min", "max", "collation"])?;
     arguments.refuse_null(&["singleBatch", "noCursorTimeout", "allowPartialResults", "oplogReplay"])?;
     arguments.refuse_null(&["tailable", "awaitData", "returnKey", "showRecordId"])?;
-    let filter = arguments.document_or_empty("filter")?;
+    let filter = collated(arguments.document_or_empty("filter")?, arguments)?;
     let find = Find {
         query: Query { filter, sort: arguments.nonempty("sort")?, hint: confined_hint(arguments)? },
         projection: arguments.nonempty("projection")?,
@@ -92,6 +92,7 @@ pub(super) async fn aggregate(call: &mut Call<'_>, operation: &mut Operation) ->
     }
     let (hint, batching) = (hint(&mut call.arguments)?, cursor_option(&mut call.arguments)?);
     operation.may_spill = call.arguments.optional("allowDiskUse")?.unwrap_or(true);
+    operation.collation = collation(&mut call.arguments)?;
     let reached = namespaces(call.database, stages.last().map(|stage| trusted(stage)));
     let written = reached.iter().find(|(_, access)| *access != Access::Read).map(|(name, _)| name.as_str());
     operation.write_options.unvalidated = call.bypasses_validation_in(written)?;
@@ -106,6 +107,9 @@ pub(super) async fn aggregate(call: &mut Call<'_>, operation: &mut Operation) ->
         check_kept(operation, &joined).await?;
     }
     let batch = if changes::is_change_stream(&stages) {
+        if operation.collation.is_some_and(|it| !it.is_simple()) {
+            return Err(Error::unsupported("a collation in a change stream").into());
+        }
         Box::pin(changes::watch(call, operation, &namespace, &stages, batching)).await?
     } else if let Some(documents) = Box::pin(sources::documents(call, operation, stages.first())).await? {
         operation.aggregate_over(&namespace, [(namespace.clone(), documents)].into(), &stages[1..], batching).await?
@@ -201,7 +205,16 @@ fn snapshot_time(call: &Call, operation: &Operation) -> Option<Timestamp> {
 
 /// The filter under `name`, if any, and the hint.
 pub(super) fn unsorted_query(arguments: &mut Arguments, name: &str) -> Result<Query, Error> {
-    Ok(Query { filter: arguments.document_or_empty(name)?, sort: None, hint: hint(arguments)? })
+    Ok(Query { filter: collated(arguments.document_or_empty(name)?, arguments)?, sort: None, hint: hint(arguments)? })
+}
+
+pub(super) fn collation(arguments: &mut Arguments) -> Result<Option<Collation>, Error> {
+    arguments.optional::<&RawDocument>("collation")?.map_or(Ok(None), Collation::parse)
+}
+
+/// The filter, with the collation that is given beside it.
+pub(super) fn collated(filter: Document, arguments: &mut Arguments) -> Result<Document, Error> {
+    Ok(collation(arguments)?.map(|it| it.attach(trusted(&filter)).into_bytes().into()).unwrap_or(filter))
 }
 
 /// As `Query::hint` holds it.

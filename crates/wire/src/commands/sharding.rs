@@ -66,6 +66,9 @@ pub(super) async fn enable_sharding(call: &mut Call<'_>) -> Result<()> {
 pub(super) async fn shard_collection(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = writable(call.subject()?)?;
     let (key, unique) = (call.arguments.required("key")?, call.arguments.flag("unique")?);
+    if super::reads::collation(&mut call.arguments)?.is_some_and(|it| !it.is_simple()) {
+        return Err(Error::new(Code::BadValue, "The collation for shardCollection must be {locale: 'simple'}").into());
+    }
     // A hashed key is spread over every group at once.
     call.arguments.ignore::<u64>(&["numInitialChunks"])?;
     call.finish_arguments()?;

@@ -5,7 +5,7 @@ use waybill_document::{Code, Error, Filter, Projection, Variables, field, is_tim
 use waybill_protocol::{Document, Image, Query};
 use waybill_router::{Applied, Operation, Result, WriteOp, WriteOutcome};
 
-use super::reads::hint;
+use super::reads::{collated, hint};
 use super::variables::{self, Binding};
 use crate::arguments::Arguments;
 use crate::call::Call;
@@ -48,7 +48,11 @@ pub(super) async fn update(call: &mut Call<'_>, operation: &mut Operation) -> Re
 
 pub(super) fn read_update(statement: &Document) -> Result<WriteOp, Error> {
     let mut fields = Arguments::of("update.updates", statement)?;
-    let query = Query { filter: fields.required("q")?, sort: fields.nonempty("sort")?, hint: hint(&mut fields)? };
+    let query = Query {
+        filter: collated(fields.required("q")?, &mut fields)?,
+        sort: fields.nonempty("sort")?,
+        hint: hint(&mut fields)?,
+    };
     check_update(fields.required("u")?)?;
     fields.refuse_null(&["arrayFilters"])?;
     fields.optional::<&RawArray>("arrayFilters")?;
@@ -91,7 +95,7 @@ pub(super) async fn delete(call: &mut Call<'_>, operation: &mut Operation) -> Re
 
 pub(super) fn read_delete(statement: &Document) -> Result<WriteOp, Error> {
     let mut fields = Arguments::of("delete.deletes", statement)?;
-    let query = Query { filter: fields.required("q")?, sort: None, hint: hint(&mut fields)? };
+    let query = Query { filter: collated(fields.required("q")?, &mut fields)?, sort: None, hint: hint(&mut fields)? };
     let limit: i64 = fields.required("limit")?;
     fields.finish()?;
     if !matches!(limit, 0 | 1) {
@@ -219,7 +223,8 @@ pub(super) enum Shown {
 impl FindAndModify {
     pub(super) fn read(arguments: &mut Arguments) -> Result<Self, Error> {
         let (filter, fields) = (arguments.document_or_empty("query")?, arguments.nonempty("fields")?);
-        let query = Query { filter, sort: arguments.nonempty("sort")?, hint: hint(arguments)? };
+        let query =
+            Query { filter: collated(filter, arguments)?, sort: arguments.nonempty("sort")?, hint: hint(arguments)? };
         let (remove, upsert, new) =
             (arguments.loose_flag("remove")?, arguments.loose_flag("upsert")?, arguments.loose_flag("new")?);
         if let Some(RawBsonRef::Null) = arguments.peek("update") {

@@ -5,7 +5,7 @@
 
 use futures::future::{join, try_join_all};
 use waybill_catalog::Groups;
-use waybill_document::{Code, Filter, Projection, trusted};
+use waybill_document::{Code, trusted};
 use waybill_protocol::{Document, Locked, Page, ReadTime, StatementResult, Timestamp, Yield};
 
 use super::{Fetched, Pages, Scan, first_time};
@@ -167,8 +167,7 @@ impl Scan {
     fn page_of(&self, locked: &Locked, time: Timestamp) -> Result<Option<Fetched>, Cause> {
         let mut documents: Vec<Document> = locked.documents.iter().map(|document| document.body.clone()).collect();
         if let Yield::Projected(projection) = &self.plan.yields {
-            let (projection, filter) =
-                (Projection::parse(trusted(projection))?, Filter::parse(trusted(&self.plan.query.filter))?);
+            let (projection, filter) = self.plan.query.parsed_projection(projection)?;
             for document in &mut documents {
                 *document = projection.apply(trusted(document), &filter)?.into_bytes().into();
             }

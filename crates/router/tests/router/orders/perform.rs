@@ -160,7 +160,7 @@ impl Sending {
             Command::DefineView { name, source, least, replaces } => {
                 let stages = vec![bytes(rawdoc! { "$match": { "n": { "$gte": least } } })];
                 let change = if replaces { ViewChange::Replace } else { ViewChange::Create };
-                it.define_view(NAMES[name], View { source: short(source).into(), stages }, change).await
+                it.define_view(NAMES[name], View::new(short(source), stages), change).await
             }
             Command::Switch { name, feature, is_on } => switch(it, NAMES[name], feature, is_on).await,
             Command::Shard { name, is_hashed, is_unique } => {
