@@ -60,7 +60,7 @@ UNSUPPORTED = {
     "tailable": lambda db: db.things.find_one(cursor_type=CursorType.TAILABLE),
     "capped": lambda db: db.create_collection("log", capped=True),
     "timeseries": lambda db: db.create_collection("readings", timeseries={"timeField": "at"}),
-    "text": lambda db: db.things.create_index([("notes", "text")]),
+    "text": lambda db: db.things.create_index([("notes", "text")], unique=True),
     "$where": lambda db: db.things.find_one({"$where": "true"}),
 }
 

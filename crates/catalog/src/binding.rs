@@ -1,5 +1,5 @@
 //! What a query takes from its collection's definition. A router writes that into the query, which then means the same to
-//! whoever parses it. A group serves only the version that it holds, so nothing is answered by an old definition.
+//! whoever parses it. Only what lasts as long as the collection belongs here, since a request is resent as it is under a later route.
 
 use waybill_document::{Collation, Result, trusted};
 use waybill_protocol::Query;

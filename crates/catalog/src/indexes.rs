@@ -93,6 +93,12 @@ impl CollectionEntry {
                 }
                 continue;
             }
+            if let Some((_, other)) = present.iter().find(|(_, other)| spec.is_text() && other.is_text())
+                && !spec.is_equivalent(other)?
+            {
+                let message = format!("only one text index per collection allowed, found {}", other.name());
+                return Err(Error::new(Code::IndexOptionsConflict, message));
+            }
             if let Some(id) = find_equivalent(spec, &present, &meter)? {
                 ids.push(id);
                 continue;
@@ -196,7 +202,7 @@ impl CollectionEntry {
                 names.iter().map(named).collect::<Result<Vec<_>>>()?
             }
             IndexChoice::Key(key) => {
-                let key = KeyPattern::parse(trusted(key))?;
+                let key = KeyPattern::of_index(trusted(key))?;
                 let keyed = specs.iter().filter(|(_, spec)| same_pattern(spec.pattern(), &key));
                 let ids: Vec<_> = keyed.map(|(id, _)| *id).collect();
                 match ids.len() {

@@ -93,6 +93,11 @@ pub(crate) fn string_prefix(prefix: &str) -> Vec<u8> {
     key
 }
 
+/// The same, for a first byte.
+pub(crate) fn string_start(first: u8) -> [u8; 2] {
+    [Kind::String.rank(), first + 1]
+}
+
 pub(crate) fn invert(bytes: &mut [u8]) {
     bytes.iter_mut().for_each(|byte| *byte = !*byte);
 }

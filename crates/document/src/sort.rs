@@ -131,7 +131,7 @@ pub(crate) fn no_natural_order() -> Error {
 
 fn direction(order: Value) -> Result<Order> {
     if order.is_document() && order.first_key() == Some("$meta") {
-        return Err(Error::unsupported("sorting by $meta"));
+        return Err(crate::metadata::Measure::parse(order.item(0))?.unavailable());
     }
     match order.number().map(|number| number.saturated()) {
         Some(1) => Ok(Order::Ascending),

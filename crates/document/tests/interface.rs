@@ -154,18 +154,17 @@ fn every_collection_that_a_pipeline_names_is_listed() {
 #[test]
 fn what_is_missing_is_refused_by_name() {
     let refusals = [
-        ("$text", Filter::parse(&rawdoc! { "$text": { "$search": "a" } }).err()),
-        ("$near", Filter::parse(&rawdoc! { "a": { "$near": [0, 0] } }).err()),
+        ("$where", Filter::parse(&rawdoc! { "$where": "true" }).err()),
         ("$function", Filter::parse(&rawdoc! { "$expr": { "$function": {} } }).err()),
         ("$$NOW", Filter::parse(&rawdoc! { "$expr": "$$NOW" }).and_then(|filter| filter.matches(&rawdoc! {})).err()),
-        ("$meta", Sort::parse(&rawdoc! { "a": { "$meta": "textScore" } }).err()),
-        ("text", IndexSpec::parse(&rawdoc! { "key": { "a": "text" } }).err()),
-        ("weights", IndexSpec::parse(&rawdoc! { "key": { "a": 1 }, "weights": {} }).err()),
+        ("$meta", Sort::parse(&rawdoc! { "a": { "$meta": "searchScore" } }).err()),
+        ("text", IndexSpec::parse(&rawdoc! { "key": { "a": "text" }, "unique": true }).err()),
+        ("bucketSize", IndexSpec::parse(&rawdoc! { "key": { "a": 1 }, "bucketSize": 1 }).err()),
         (
             "backwards",
             IndexSpec::parse(&rawdoc! { "key": { "a": 1 }, "collation": { "locale": "nb", "backwards": true } }).err(),
         ),
-        ("$geoNear", pipeline(rawdoc! { "pipeline": [{ "$geoNear": {} }] }).err()),
+        ("$listCatalog", pipeline(rawdoc! { "pipeline": [{ "$listCatalog": {} }] }).err()),
     ];
     for (name, error) in refusals {
         let error = error.unwrap();

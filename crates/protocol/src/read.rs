@@ -3,7 +3,7 @@
 use bson::rawdoc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_document::{Filter, Projection, Sort, trusted};
+use waybill_document::{Filter, Measured, Projection, Sort, trusted};
 
 use crate::{CollectionRef, Document, GroupId, IndexId, Participation, Timestamp};
 
@@ -20,6 +20,16 @@ pub struct Query {
 }
 
 impl Query {
+    /// As `Measured::of`: the query and the projection to use in place of these.
+    pub fn measured(&self, projection: Option<&Document>) -> waybill_document::Result<Option<(Self, Document)>> {
+        let shared = |document: bson::RawDocumentBuf| Document::from(document.into_bytes());
+        let measured =
+            Measured::of(trusted(&self.filter), self.sort.as_deref().map(trusted), projection.map(|it| trusted(it)))?;
+        Ok(measured.map(|Measured { filter, sort, projection }| {
+            (Self { filter: shared(filter), sort: sort.map(shared), hint: self.hint.clone() }, shared(projection))
+        }))
+    }
+
     /// With the filter, which applying it takes.
     pub fn parsed_projection(&self, projection: &Document) -> waybill_document::Result<(Projection, Filter)> {
         let filter = Filter::parse(trusted(&self.filter))?;

@@ -16,7 +16,7 @@ pub(super) struct Parser {
 
 /// MongoDB's operators that Waybill lacks, so that they are not called misspellings.
 const UNSUPPORTED: &str = "$accumulator $bottom $bottomN $createObjectId $createUUID $currentDate $deserializeEJSON \
-    $encStrContains $encStrEndsWith $encStrNormalizedEq $encStrStartsWith $function $hash $hexHash $meta $serializeEJSON \
+    $encStrContains $encStrEndsWith $encStrNormalizedEq $encStrStartsWith $function $hash $hexHash $serializeEJSON \
     $sigmoid $similarityCosine $similarityDotProduct $similarityEuclidean $subtype $toArray $toObject \
     $top $topN";
 
@@ -97,6 +97,10 @@ impl Parser {
         };
         if matches!(name, "$literal" | "$const") {
             return Ok(Expression::Constant(operand.into()));
+        }
+        // Where there is any, it has been rewritten as a path.
+        if name == "$meta" {
+            return Err(crate::metadata::Measure::parse(operand)?.unavailable());
         }
         if name == "$rand" {
             return Random::parse(operand).map(Expression::Random);

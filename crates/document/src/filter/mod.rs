@@ -8,21 +8,24 @@ mod operators;
 mod parse;
 mod position;
 mod schema;
+mod special;
 mod test;
 mod walk;
 
 use std::sync::Arc;
 
-use bson::{RawBsonRef, RawDocument};
+use bson::{RawBsonRef, RawDocument, RawDocumentBuf};
 
 pub use self::kept::{FilterCache, KeptFilter};
 use self::test::Tally;
 pub(crate) use self::{
     parse::{Parser, is_rate},
+    special::{Special, Specials, may_be_special},
     test::{Comparison, Test},
+    walk::each_reached,
 };
 use crate::{
-    Collation, Result,
+    Collation, IndexSpec, Result,
     expression::{Draws, Expression, Scope},
     value::{Value, ValueBuf},
     work,
@@ -33,6 +36,7 @@ use crate::{
 pub struct Filter {
     pub(crate) root: Condition,
     collation: Collation,
+    pub(crate) specials: Option<Box<Specials>>,
 }
 
 #[derive(Clone, Debug)]
@@ -43,23 +47,42 @@ pub(crate) enum Condition {
     Path(Box<str>, Test),
     Expression(Arc<Expression>),
     Schema(Arc<schema::Schema>),
+    Special(Special),
 }
 
 impl Filter {
     pub fn parse(filter: &RawDocument) -> Result<Self> {
         let attached = Collation::of_filter(filter);
         let clauses = Value::from(filter).fields().skip(attached.is_some().into());
-        attached.unwrap_or_default().bounded(|| Ok(Self::of(Parser::TOP_LEVEL.all_of(clauses)?)))
+        attached.unwrap_or_default().bounded(|| {
+            let mut root = Parser::TOP_LEVEL.all_of(clauses)?;
+            Ok(Self { specials: Specials::take(&mut root)?, ..Self::of(root) })
+        })
+    }
+
+    /// What to use in its place, on a collection with these indexes, if it has `$text` or `$near`. It was parsed from `source`.
+    pub fn with_indexes<'a>(
+        &self,
+        source: &RawDocument,
+        indexes: impl Iterator<Item = &'a IndexSpec> + Clone,
+    ) -> Result<Option<Self>> {
+        self.specials.as_ref().map(|_| Self::parse(&special::SpecialIndexes::among(indexes).bind(source))).transpose()
     }
 
     /// For one that is a part of something else, and so has the current collation.
     pub(crate) fn nested(filter: &RawDocument) -> Result<Self> {
-        Parser::TOP_LEVEL.filter(filter.into()).map(Self::of)
+        let root = Parser::TOP_LEVEL.filter(filter.into())?;
+        ensure!(
+            !root.has_special(|_| true),
+            BadValue,
+            "$text, $geoNear, $near and $nearSphere are not allowed in this context"
+        );
+        Ok(Self::of(root))
     }
 
     /// Under the current collation.
     pub(crate) fn of(root: Condition) -> Self {
-        Self { root, collation: Collation::current() }
+        Self { root, collation: Collation::current(), specials: None }
     }
 
     pub fn collation(&self) -> Collation {
@@ -72,11 +95,26 @@ impl Filter {
     }
 
     pub fn matches(&self, document: &RawDocument) -> Result<bool> {
-        self.collation.bounded(|| self.root.matches_stored(document))
+        self.collation.bounded(|| self.root.matches_stored(self.as_tested(document)?.as_deref().unwrap_or(document)))
+    }
+
+    /// What its conditions must see, if that is not the document as it is stored.
+    #[inline]
+    pub(crate) fn as_tested(&self, document: &RawDocument) -> Result<Option<RawDocumentBuf>> {
+        self.specials.as_ref().filter(|it| it.is_measured_first).map_or(Ok(None), |it| it.measured(document.into()))
+    }
+
+    /// A match as sorts, projections and stages must see it, if that is not as it is stored: see `Measured`.
+    #[inline]
+    pub fn measured(&self, document: &RawDocument) -> Result<Option<RawDocumentBuf>> {
+        self.specials.as_ref().map_or(Ok(None), |specials| work::bounded(|| specials.measured(document.into())))
     }
 
     /// False only if the document would not match whatever it had at the paths that are `unknown`.
     pub fn may_match(&self, document: &RawDocument, unknown: &dyn Fn(&str) -> bool) -> Result<bool> {
+        if self.specials.as_ref().is_some_and(|specials| specials.is_measured_first) {
+            return Ok(true);
+        }
         self.collation.bounded(|| Ok(self.root.verdict(&Scope::new(document.into(), None), unknown)? != Some(false)))
     }
 
@@ -158,6 +196,7 @@ impl Condition {
             Self::Not(condition) => Ok(!condition.holds(scope)?),
             Self::Path(path, Test::All(values)) => walk::document(scope.root, path, &Tally::new(values), &mut None),
             Self::Path(path, test) => walk::document(scope.root, path, test, position),
+            Self::Special(special) => special.holds(scope.root),
             Self::Schema(schema) => Collation::SIMPLE.apply(|| schema.accepts(scope.root)),
             Self::Expression(expression) => {
                 scope.draw_afresh();
@@ -183,7 +222,7 @@ impl Condition {
                 Ok(verdict)
             }
             Self::Not(condition) => Ok(condition.verdict(scope, unknown)?.map(|holds| !holds)),
-            Self::Path(..) | Self::Expression(_) | Self::Schema(_) => {
+            Self::Path(..) | Self::Expression(_) | Self::Schema(_) | Self::Special(_) => {
                 let mut is_known = true;
                 let is_listed = self.paths(&mut |path| is_known &= !unknown(path));
                 (is_listed && is_known).then(|| self.holds(scope)).transpose()
@@ -223,7 +262,7 @@ impl Condition {
                 true
             }
             Self::Expression(expression) => expression.paths(visit),
-            Self::Schema(_) => false,
+            Self::Schema(_) | Self::Special(_) => false,
         }
     }
 }

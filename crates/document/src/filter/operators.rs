@@ -2,7 +2,8 @@
 
 use super::{Comparison, Condition, Parser, Test};
 use crate::{
-    Error, Result,
+    Result,
+    geo::Region,
     regex::Regex,
     value::{Kind, Kinds, Value, ValueBuf},
     work,
@@ -56,8 +57,8 @@ fn operator(path: &str, name: &str, operand: Value, siblings: Value) -> Result<C
         },
         "$all" => all(path, operand)?,
         "$elemMatch" => on_path(item_match(operand)?),
-        "$near" | "$nearSphere" | "$geoNear" | "$geoWithin" | "$within" | "$geoIntersects" | "$maxDistance"
-        | "$minDistance" => return Err(Error::unsupported(format_args!("geospatial queries ({name})"))),
+        "$geoWithin" | "$within" | "$geoIntersects" => on_path(Test::Geo(Region::parse(name, operand)?.into())),
+        "$near" | "$nearSphere" | "$geoNear" => bail!(BadValue, "geo $near must be top-level expr"),
         _ => bail!(BadValue, "unknown operator: {name}"),
     })
 }

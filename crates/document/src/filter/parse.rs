@@ -1,7 +1,10 @@
 //! From a filter document to conditions, and the operators that apply to a whole document.
 
-use super::{Comparison, Condition, operators, schema::Schema};
-use crate::{Collation, Error, Result, expression::Expression, value::Value, work};
+use super::{Comparison, Condition, Special, operators, schema::Schema, special::GEO_INDEXES};
+use crate::{
+    Collation, Error, Result, expression::Expression, geo::Near, metadata::Measure, text::TextSearch, value::Value,
+    work,
+};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Parser {
@@ -46,9 +49,25 @@ impl Parser {
                     ensure!(is_rate(operand), BadValue, "$sampleRate must be a number from 0 to 1, not {operand}");
                     bail!(QueryFeatureNotAllowed, "$sampleRate can be used only in a query or a pipeline")
                 }
-                "$where" | "$text" => return Err(Error::unsupported(name)),
+                "$where" => return Err(Error::unsupported(name)),
+                "$text" => {
+                    self.need_whole_document(name)?;
+                    Condition::Special(Special::Text(TextSearch::parse(operand)?.into()))
+                }
+                // Rewriting makes these three.
+                "$geoNear" if self.refusal.is_none() => {
+                    Condition::Special(Special::Near(Near::parse_stage(operand)?.into()))
+                }
+                GEO_INDEXES => Condition::Special(Special::GeoIndexes(operand.into())),
+                Measure::CLAUSE => Condition::Special(Special::Measure(Measure::parse(operand)?)),
                 _ if name.starts_with('$') => bail!(BadValue, "unknown top level operator: {name}"),
                 path if operators::are_operators(operand) => {
+                    if self.refusal.is_none()
+                        && let Some(near) = Near::find(path, operand)
+                    {
+                        conditions.push(Condition::Special(Special::Near(near?.into())));
+                        continue;
+                    }
                     for condition in operators::each(path, operand) {
                         conditions.push(condition?);
                     }

@@ -36,6 +36,8 @@ fn simplify(condition: &Condition) -> Condition {
             work::charge_copy(path.len());
             Condition::Path(path.clone(), simplify_test(test))
         }
+        // It sets no position, and a router could not test it.
+        Condition::Special(_) => Condition::default(),
         other => other.clone(),
     }
 }
@@ -123,7 +125,7 @@ fn sort_key(condition: &Condition) -> (u8, &str, &[Condition]) {
         Condition::Path(path, Test::In(..)) => (13, path, &[]),
         Condition::Path(path, Test::Bits { set, all, .. }) => (14 + 2 * u8::from(!all) + u8::from(!set), path, &[]),
         Condition::Not(part) => (18, "", std::slice::from_ref(part)),
-        Condition::Path(path, Test::Type(_)) => (19, path, &[]),
-        Condition::Expression(_) | Condition::Schema(_) => (20, "", &[]),
+        Condition::Path(path, Test::Type(_) | Test::Geo(_)) => (19, path, &[]),
+        Condition::Expression(_) | Condition::Schema(_) | Condition::Special(_) => (20, "", &[]),
     }
 }

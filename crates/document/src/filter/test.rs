@@ -1,10 +1,11 @@
 //! What a filter can ask of one value.
 
-use std::{cell::Cell, cmp::Ordering};
+use std::{cell::Cell, cmp::Ordering, sync::Arc};
 
 use super::{Condition, any, walk::Probe};
 use crate::{
     Result,
+    geo::Region,
     regex::Regex,
     value::{Kind, Kinds, Value, ValueBuf},
     work,
@@ -31,6 +32,7 @@ pub(crate) enum Test {
         all: bool,
     },
     Size(usize),
+    Geo(Arc<Region>),
     /// Some item is a document that matches.
     ItemMatches(Box<Condition>),
     /// Some item passes all of these tests by itself.
@@ -48,7 +50,7 @@ pub(crate) enum Comparison {
 
 impl Probe for Test {
     fn takes_whole_array(&self) -> bool {
-        matches!(self, Self::Size(_) | Self::ItemMatches(_) | Self::ItemPasses(_))
+        matches!(self, Self::Size(_) | Self::Geo(_) | Self::ItemMatches(_) | Self::ItemPasses(_))
     }
 
     fn passes(&self, value: Value, position: &mut Option<usize>) -> Result<bool> {
@@ -104,6 +106,7 @@ impl Test {
                 .and_then(|number| number.truncated())
                 .is_some_and(|n| n.wrapping_rem(*divisor) == *remainder),
             Self::Bits { positions, set, all } => bits(value, positions, *set, *all),
+            Self::Geo(region) => region.accepts(value),
             Self::Size(size) => value.is_array() && value.len() == *size,
             Self::ItemMatches(condition) => {
                 find_item(value, position, |item| Ok(item.is_container() && condition.matches(item)?))?

@@ -1,7 +1,7 @@
 //! Following a filter's path. Each function says whether any value reached passes, and if so sets `position` to its
 //! index in the outermost array that the path fanned out at.
 
-use std::collections::BTreeSet;
+use std::{cell::RefCell, collections::BTreeSet};
 
 use crate::{Result, path, value::Value, work};
 
@@ -13,6 +13,21 @@ pub(super) trait Probe {
 
 pub(super) fn document(document: Value, path: &str, test: &impl Probe, position: &mut Option<usize>) -> Result<bool> {
     Walk { test, numbered: 0, tried: BTreeSet::new() }.document(document, path, position)
+}
+
+/// Visits each value that a test of whole arrays would be given.
+pub(crate) fn each_reached(within: Value, path: &str, visit: impl FnMut(Value) -> Result<()>) -> Result<()> {
+    struct Visitor<F>(RefCell<F>);
+    impl<F: FnMut(Value) -> Result<()>> Probe for Visitor<F> {
+        fn takes_whole_array(&self) -> bool {
+            true
+        }
+
+        fn passes(&self, value: Value, _: &mut Option<usize>) -> Result<bool> {
+            self.0.borrow_mut()(value).map(|()| false)
+        }
+    }
+    document(within, path, &Visitor(visit.into()), &mut None).map(drop)
 }
 
 /// An array at the end of a path offers its items, and then itself.

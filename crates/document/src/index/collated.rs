@@ -43,6 +43,7 @@ fn without_strings(condition: &Condition, fields: &[Field]) -> Condition {
         Condition::Expression(expression) => {
             fields.iter().filter_map(|field| expression.required_values(&field.path)).all(|values| are_free(&values))
         }
+        Condition::Special(_) => true,
         _ => false,
     };
     if is_free { condition.clone() } else { Condition::default() }

@@ -12,6 +12,7 @@ mod pattern;
 mod plan;
 mod range;
 mod spec;
+mod special;
 mod tuples;
 mod union;
 
@@ -21,6 +22,7 @@ pub use self::{
     plan::{Candidate, Plan, plan},
     range::KeyRange,
     spec::{IndexKeys, IndexSpec},
+    special::Rings,
     union::Union,
 };
 pub(crate) use self::{

@@ -27,12 +27,25 @@ pub(crate) enum Order {
     Ascending,
     Descending,
     Hashed,
+    Text,
+    /// `2d`.
+    Flat,
+    /// `2dsphere`.
+    Sphere,
 }
 
 const FIELDS_MAX: usize = 32;
 
 impl KeyPattern {
+    /// Refuses what only a text, geospatial or wildcard index may have.
     pub fn parse(pattern: &RawDocument) -> Result<Self> {
+        let parsed = Self::of_index(pattern)?;
+        let is_ordinary = !parsed.fields.iter().any(Field::is_special);
+        ensure!(is_ordinary, BadValue, "{} must give each of its paths 1, -1 or \"hashed\"", Value::from(pattern));
+        Ok(parsed)
+    }
+
+    pub fn of_index(pattern: &RawDocument) -> Result<Self> {
         let mut fields = Vec::<Field>::new();
         for (path, order) in Value::from(pattern).fields() {
             ensure!(fields.len() < FIELDS_MAX, 13103, "too many compound keys");
@@ -104,7 +117,7 @@ impl KeyPattern {
                     let hash = work::bounded(|| Ok(key::hash_encoded(&key::of(value))))?;
                     bound.field(&*field.path, ValueBuf::from(hash).view());
                 }
-                Order::Ascending | Order::Descending => bound.field(&*field.path, value),
+                _ => bound.field(&*field.path, value),
             }
         }
         Ok(bound.finish())
@@ -180,10 +193,7 @@ impl Eq for KeyPattern {}
 
 fn check_path(path: &str) -> Result<()> {
     ensure!(path::depth(path) <= crate::validate::DEPTH_MAX, CannotCreateIndex, "Index key path is too long.");
-    for name in path.split('.') {
-        if name == "$**" {
-            return Err(Error::unsupported("wildcard indexes"));
-        }
+    for name in path.strip_suffix(".$**").unwrap_or(path).split('.').filter(|_| path != "$**") {
         ensure!(
             path::check_name(name).is_ok(),
             CannotCreateIndex,
@@ -194,20 +204,35 @@ fn check_path(path: &str) -> Result<()> {
 }
 
 impl Order {
+    pub(super) fn is_special(self) -> bool {
+        matches!(self, Self::Text | Self::Flat | Self::Sphere)
+    }
+
     fn parse(order: Value) -> Result<Self> {
         match (order.number(), order.str()) {
             (Some(number), _) if number.is_negative() => Ok(Self::Descending),
             (Some(number), _) if !number.is_zero() && !number.is_nan() => Ok(Self::Ascending),
             (_, Some("hashed")) => Ok(Self::Hashed),
-            (_, Some(kind @ ("text" | "2d" | "2dsphere" | "geoHaystack" | "columnstore"))) => {
+            (_, Some("text")) => Ok(Self::Text),
+            (_, Some("2d")) => Ok(Self::Flat),
+            (_, Some("2dsphere")) => Ok(Self::Sphere),
+            (_, Some(kind @ ("geoHaystack" | "columnstore"))) => {
                 Err(Error::unsupported(format_args!("{kind} indexes")))
             }
-            _ => bail!(CannotCreateIndex, "Values in a key pattern must be 1, -1 or \"hashed\", not {order}"),
+            _ => bail!(CannotCreateIndex, "Values in a key pattern must be 1, -1 or a kind of index, not {order}"),
         }
     }
 }
 
 impl Field {
+    pub(super) fn is_wildcard(&self) -> bool {
+        self.path.rsplit('.').next() == Some("$**")
+    }
+
+    pub(super) fn is_special(&self) -> bool {
+        self.order.is_special() || self.is_wildcard()
+    }
+
     /// Appends this field's part of a key.
     pub(crate) fn append(&self, value: Value, key: &mut Vec<u8>) {
         let start = key.len();
@@ -224,7 +249,7 @@ impl Field {
     /// Turns the value encoded from `start` on into this field's part of a key.
     pub(super) fn arrange(&self, key: &mut Vec<u8>, start: usize) {
         match self.order {
-            Order::Ascending => {}
+            Order::Ascending | Order::Text | Order::Flat | Order::Sphere => {}
             Order::Descending => key::invert(&mut key[start..]),
             Order::Hashed => {
                 let hash = key::hash_encoded(&key[start..]);

@@ -61,7 +61,7 @@ impl Plan {
     pub fn confine(&mut self, index: &IndexSpec, min: Option<&RawDocument>, max: Option<&RawDocument>) -> Result<()> {
         let key = index.pattern();
         let encode = |bound: &RawDocument| {
-            let fits = key.paths().eq(Value::from(bound).fields().map(|(path, _)| path));
+            let fits = index.special().is_none() && key.paths().eq(Value::from(bound).fields().map(|(path, _)| path));
             ensure!(fits, 51174, "The index chosen is not compatible with min/max");
             index.collation().apply(|| key.encode_bound(bound))
         };
@@ -92,6 +92,10 @@ impl Plan {
 pub fn plan(filter: &Filter, sort: Option<&Sort>, hint: Option<RawBsonRef>, candidates: &[Candidate]) -> Result<Plan> {
     filter.collation().bounded(|| {
         let hint = hint.map(|hint| Hint::parse(hint, candidates)).transpose()?.flatten();
+        if let Some(specials) = &filter.specials {
+            ensure!(hint.is_none() || specials.text.is_none(), BadValue, "text and hint not allowed in same query");
+            specials.check_indexed()?;
+        }
         if !matches!(hint, Some(Hint::Index(_)))
             && let Some(id) = filter.equal_value("_id")
         {
@@ -142,7 +146,10 @@ struct Merit {
 fn consider(filter: &Condition, sort: Option<&Sort>, index: Option<usize>, candidate: Candidate) -> (Merit, Plan) {
     let fields = &candidate.spec.pattern().fields;
     let Scan { ranges, listed, fixed, bounded } =
-        candidate.spec.keyed(filter, |filter| Scan::new(fields, filter, candidate.multikey));
+        candidate.spec.keyed(filter, |filter| match candidate.spec.special() {
+            Some(special) => special.scan(filter, candidate.multikey),
+            None => Scan::new(fields, filter, candidate.multikey),
+        });
     let reverse = sort.map_or(Some(false), |sort| direction(filter, sort, candidate));
     let is_unique = (index.is_none() || candidate.spec.is_unique()) && listed == fields.len();
     let ordered = reverse.is_some();
@@ -157,7 +164,7 @@ fn consider(filter: &Condition, sort: Option<&Sort>, index: Option<usize>, candi
             reverse: reverse.unwrap_or(false),
             ordered,
             point: None,
-            listed: listed == fields.len(),
+            listed: listed == fields.len() && candidate.spec.special().is_none(),
             leads_with_values: listed > 0,
             narrowed,
             rivals: Vec::new(),
@@ -172,7 +179,7 @@ fn direction(filter: &Condition, sort: &Sort, candidate: Candidate) -> Option<bo
     if candidate.multikey && !sort.fields.is_empty() {
         return None;
     }
-    if candidate.spec.collation() != Collation::current() {
+    if candidate.spec.collation() != Collation::current() || candidate.spec.special().is_some() {
         return sort.fields.is_empty().then_some(false);
     }
     let fields = &candidate.spec.pattern().fields;
@@ -224,7 +231,7 @@ impl Hint {
                 // Forwards it is the way to ask for a scan of the collection. Backwards it can only be for the order.
                 Some(1) => Some(Self::Id),
                 Some(-1) => return Err(crate::sort::no_natural_order()),
-                _ => KeyPattern::parse(pattern).map_or(Ok(None), find_only)?,
+                _ => KeyPattern::of_index(pattern).map_or(Ok(None), find_only)?,
             },
             _ => bail!(FailedToParse, "hint must be either a string or nested object"),
         };

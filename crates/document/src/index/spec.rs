@@ -1,16 +1,26 @@
 //! What an index is, and which keys a document has in it.
 
-use std::{sync::LazyLock, time::Duration};
+use std::{
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use bson::{RawDocument, RawDocumentBuf, rawdoc};
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use super::{KeyPattern, KeyRange, bounds, collated, for_each_tuple, implication::implies, long, old_null};
+use super::{
+    KeyPattern, KeyRange, bounds, collated, for_each_tuple,
+    implication::implies,
+    long, old_null,
+    special::{self, Special},
+};
 use crate::{
     Collation, Error, FilterCache, KeptFilter, Result,
     filter::{Condition, Test},
-    key, trusted,
+    key,
+    text::TextFields,
+    trusted,
     value::{Kind, Value, ValueBuf, Writer},
     work,
 };
@@ -30,6 +40,7 @@ pub struct IndexSpec {
     partial: Option<KeptFilter>,
     /// One that is asked for without it takes its collection's. One that is stored without it is simple.
     collation: Option<Collation>,
+    special: Option<Arc<Special>>,
     /// Set if the partial filter tests for null, unless the index is older than this rule: see `old_null`.
     null_excludes_undefined: bool,
 }
@@ -85,7 +96,8 @@ impl IndexSpec {
         let key = spec.get("key");
         ensure!(!key.is_missing(), FailedToParse, "The 'key' field is a required property of an index specification");
         let key = key.document().ok_or_else(|| error!(TypeMismatch, "The field 'key' must be an object"))?;
-        let pattern = KeyPattern::parse(key)?;
+        let mut pattern = KeyPattern::of_index(key)?;
+        let special = Special::parse(&mut pattern, spec)?.map(Arc::new);
         let (unique, sparse, hidden, global, background, expire_after_seconds, partial) = Default::default();
         let name = default_name(key);
         let mut index = Self {
@@ -98,6 +110,7 @@ impl IndexSpec {
             background,
             expire_after_seconds,
             partial,
+            special,
             collation: Collation::of_options(trusted(bytes))?,
             null_excludes_undefined: false,
         };
@@ -137,7 +150,19 @@ impl IndexSpec {
     /// What depends on its collation, which it may inherit.
     pub fn check_kind(&self) -> Result<()> {
         if self.global == Some(true) && !self.is_plain() {
-            return Err(Error::unsupported("a global index that has a collation"));
+            return Err(Error::unsupported("a global index that is collated, geospatial, text or wildcard"));
+        }
+        let Some(kind) = self.special().map(Special::name) else { return Ok(()) };
+        let takes_collation = self.collation().is_simple() || !matches!(kind, "text" | "2d");
+        ensure!(
+            takes_collation,
+            CannotCreateIndex,
+            "Index type '{kind}' does not support collation: give it the simple one"
+        );
+        let is_fit = kind != "wildcard" || !(self.unique || self.sparse || self.lifetime().is_some());
+        ensure!(is_fit, CannotCreateIndex, "Index type 'wildcard' cannot be unique, sparse or a TTL index");
+        if self.unique || self.lifetime().is_some() {
+            return Err(Error::unsupported(format_args!("a {kind} index that is unique or expires documents")));
         }
         Ok(())
     }
@@ -197,19 +222,22 @@ impl IndexSpec {
                 "the keys of index {} are of version {value}, which this release cannot make",
                 self.name
             ),
-            "storageEngine"
-            | "weights"
-            | "default_language"
+            "weights" | "wildcardProjection" => {
+                let kind = if option == "weights" { "text" } else { "wildcard" };
+                let is_fit = self.special().is_some_and(|special| special.name() == kind);
+                ensure!(is_fit, CannotCreateIndex, "The field '{option}' can only be specified with {kind} indexes");
+            }
+            // `Special` reads these, and they mean nothing to another kind of index.
+            "default_language"
             | "language_override"
             | "textIndexVersion"
             | "2dsphereIndexVersion"
             | "bits"
             | "min"
             | "max"
-            | "bucketSize"
-            | "wildcardProjection"
-            | "prepareUnique"
-            | "clustered" => {
+            | "finestIndexedLevel"
+            | "coarsestIndexedLevel" => {}
+            "storageEngine" | "bucketSize" | "prepareUnique" | "clustered" => {
                 return Err(Error::unsupported(format_args!("the index option {option}")));
             }
             _ => bail!(InvalidIndexSpecificationOption, "The field '{option}' is not valid for an index specification"),
@@ -258,7 +286,24 @@ impl IndexSpec {
 
     /// Whether its keys are just the values at its paths, as `key::encode` writes them.
     pub fn is_plain(&self) -> bool {
-        self.collation().is_simple()
+        self.collation().is_simple() && self.special.is_none()
+    }
+
+    /// Whether its keys may depend on fields that its pattern does not name.
+    pub fn reads_other_paths(&self) -> bool {
+        self.special().is_some_and(|special| !matches!(special.kind, special::Kind::Geo(_)))
+    }
+
+    pub fn is_text(&self) -> bool {
+        self.text_fields().is_some()
+    }
+
+    pub(crate) fn text_fields(&self) -> Option<&TextFields> {
+        if let special::Kind::Text(fields) = &self.special()?.kind { Some(fields) } else { None }
+    }
+
+    pub(super) fn special(&self) -> Option<&Special> {
+        self.special.as_deref()
     }
 
     /// Runs `task` under this index's collation, with as much of the condition as its keys can serve.
@@ -315,6 +360,7 @@ impl IndexSpec {
     pub fn is_equivalent(&self, other: &Self) -> Result<bool> {
         work::bounded(|| {
             Ok((self.unique, self.sparse, self.collation()) == (other.unique, other.sparse, other.collation())
+                && self.special == other.special
                 && are_same(self.pattern.as_document(), other.pattern.as_document())
                 && match (self.partial_filter(), other.partial_filter()) {
                     (Some(a), Some(b)) => are_same(a, b),
@@ -348,6 +394,7 @@ impl IndexSpec {
         if !self.collation().is_simple() {
             spec.field("collation", (&self.collation().to_document()).into());
         }
+        self.special.iter().for_each(|special| special.write_options(&mut spec));
         if !self.is_plain() {
             spec.field(KEY_VERSION, ValueBuf::from(LIBRARY_KEYS_VERSION).view());
         }
@@ -369,7 +416,12 @@ impl IndexSpec {
 
     /// As they are stored.
     pub fn keys(&self, document: &RawDocument) -> Result<IndexKeys> {
-        let mut listed = self.whole_keys(document)?;
+        self.keys_within(document, None)
+    }
+
+    /// As `keys`, but it may leave out those that are outside these ranges.
+    pub fn keys_within(&self, document: &RawDocument, wanted: Option<&[KeyRange]>) -> Result<IndexKeys> {
+        let mut listed = self.whole_keys(document, wanted)?;
         if listed.keys.iter().any(|key| long::is_long(key)) {
             listed.keys.iter_mut().for_each(|key| *key = long::stored_key(key).into());
             listed.keys.sort_unstable();
@@ -380,10 +432,10 @@ impl IndexSpec {
     }
 
     pub fn has_key_in(&self, document: &RawDocument, range: &KeyRange) -> Result<bool> {
-        Ok(self.whole_keys(document)?.keys.iter().any(|key| range.contains(key)))
+        Ok(self.whole_keys(document, None)?.keys.iter().any(|key| range.contains(key)))
     }
 
-    fn whole_keys(&self, document: &RawDocument) -> Result<IndexKeys> {
+    fn whole_keys(&self, document: &RawDocument, wanted: Option<&[KeyRange]>) -> Result<IndexKeys> {
         // Before the meter starts, since what it reads must not depend on the cache.
         let partial = self.partial.as_ref().map(KeptFilter::compiled).transpose()?;
         let meter = work::WorkMeter::start();
@@ -402,15 +454,27 @@ impl IndexSpec {
             }
             let mut keys = SmallVec::<[Vec<u8>; 1]>::new();
             let mut bytes = 0;
-            let multikey = for_each_tuple(&self.pattern.fields, document.into(), &mut |values| {
-                if bytes <= KEY_BYTES_MAX && !(self.sparse && values.iter().all(|value| value.is_missing())) {
-                    work::charge(work::ENTRY_WORK);
-                    let mut key = Vec::with_capacity(48);
-                    self.pattern.fields.iter().zip(values).for_each(|(field, value)| field.append(*value, &mut key));
-                    bytes += key.len();
-                    keys.push(key);
-                }
-            })?;
+            let multikey = if let Some(special) = &self.special {
+                special.keys(document.into(), wanted, &mut |head, tail| {
+                    work::charge(work::ENTRY_WORK + (head.len() + tail.len()) / 2);
+                    bytes += head.len() + tail.len();
+                    keys.extend((bytes <= KEY_BYTES_MAX).then(|| [head, tail].concat()));
+                })
+            } else {
+                for_each_tuple(&self.pattern.fields, document.into(), &mut |values| {
+                    if bytes <= KEY_BYTES_MAX && !(self.sparse && values.iter().all(|value| value.is_missing())) {
+                        work::charge(work::ENTRY_WORK);
+                        let mut key = Vec::with_capacity(48);
+                        self.pattern
+                            .fields
+                            .iter()
+                            .zip(values)
+                            .for_each(|(field, value)| field.append(*value, &mut key));
+                        bytes += key.len();
+                        keys.push(key);
+                    }
+                })
+            }?;
             ensure!(
                 bytes <= KEY_BYTES_MAX,
                 ExceededMemoryLimit,
@@ -457,7 +521,11 @@ impl IndexSpec {
             limited || implies(condition, &Condition::Path(path.into(), Test::Exists))
         };
         let holds_present = || !(multikey && self.would_seek_absent_key(condition));
-        (!self.sparse || self.pattern.paths().any(is_present) && holds_present())
+        let has_keys = match &self.special {
+            Some(special) => special.serves(condition, multikey),
+            None => !self.sparse || self.pattern.paths().any(is_present) && holds_present(),
+        };
+        has_keys
             && self.partial.as_ref().is_none_or(|it| it.compiled().is_ok_and(|filter| implies(condition, &filter.root)))
     }
 
@@ -479,7 +547,7 @@ impl PartialEq for IndexSpec {
         };
         (&self.name, &self.pattern, self.unique, self.sparse)
             == (&other.name, &other.pattern, other.unique, other.sparse)
-            && self.collation() == other.collation()
+            && (self.collation(), &self.special) == (other.collation(), &other.special)
             && have_one_filter()
     }
 }
@@ -500,7 +568,9 @@ fn suits_partial_index(condition: &Condition) -> bool {
         Condition::Or(conditions) if conditions.is_empty() => false,
         Condition::And(conditions) | Condition::Or(conditions) => conditions.iter().all(suits_partial_index),
         Condition::Path(_, Test::In(_, regexes)) => regexes.is_empty(),
-        Condition::Path(_, test) => matches!(test, Test::Compare(..) | Test::All(_) | Test::Exists | Test::Type(_)),
+        Condition::Path(_, test) => {
+            matches!(test, Test::Compare(..) | Test::All(_) | Test::Exists | Test::Type(_) | Test::Geo(_))
+        }
         _ => false,
     }
 }

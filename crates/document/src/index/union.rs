@@ -36,8 +36,9 @@ impl Union {
     pub fn assigns(&self, filter: &Filter, document: &RawDocument, branch: usize) -> Result<bool> {
         filter.collation().bounded(|| {
             let Condition::Or(branches) = &filter.root.conjuncts()[self.conjunct] else { return Ok(false) };
+            let tested = filter.as_tested(document)?;
             for (place, condition) in branches.iter().enumerate().take(branch + 1) {
-                if condition.matches_stored(document)? {
+                if condition.matches_stored(tested.as_deref().unwrap_or(document))? {
                     return Ok(place == branch);
                 }
             }

@@ -17,6 +17,7 @@ mod group;
 mod holes;
 mod join_key;
 mod lookup;
+mod measured;
 mod namespaces;
 mod output;
 mod partial;
@@ -229,6 +230,10 @@ impl Pipeline {
                 let mut pipeline = Self::on_documents(Vec::from_iter(0..documents.len()), documents, specs, context)?;
                 return pipeline.memory.grow(bytes as isize).map(|()| pipeline);
             }
+            let measured = measured::rewrite(specs)?;
+            let measured =
+                measured.as_ref().map(|it| Vec::from_iter(it.iter().flat_map(|stage| stage.view().fields())));
+            let specs = measured.as_deref().unwrap_or(specs);
             let patterns = PatternMeter::start();
             let mut stages = stages::parse(specs, context)?;
             let namespace = namespace.ok_or_else(|| error!(InvalidNamespace, "this pipeline needs a collection"))?;

@@ -72,7 +72,9 @@ pub(super) fn parse_each(specs: &[Spec], context: &Context, mut past: Past) -> R
             let stage: Box<dyn Stage> = match name {
                 "$match" => {
                     ensure!(operand.is_document(), 15959, "the match filter must be an expression in an object");
-                    Box::new(Match { condition: Parser::TOP_LEVEL.filter(operand)?, has_holes: false })
+                    let condition = Parser::TOP_LEVEL.filter(operand)?;
+                    super::measured::check_place(&condition, index)?;
+                    Box::new(Match { condition, has_holes: false })
                 }
                 "$skip" => Box::new(Skip(skip(operand)?)),
                 "$limit" => Box::new(Limit(limit(operand)?)),
@@ -102,6 +104,7 @@ pub(super) fn parse_each(specs: &[Spec], context: &Context, mut past: Past) -> R
                 "$lookup" => Box::new(Lookup::parse(operand, context)?),
                 "$graphLookup" => Box::new(GraphLookup::parse(operand, context)?),
                 "$unionWith" => Box::new(Union::parse(operand, context)?),
+                "$geoNear" => bail!(40603, "$geoNear is only valid as the first stage in a pipeline"),
                 "$out" | "$merge" => bail!(40601, "{name} can only be the final stage in the pipeline"),
                 "$documents" => bail!(InvalidNamespace, "$documents must come first, in a pipeline with no collection"),
                 _ => {
@@ -139,7 +142,7 @@ pub(super) fn documents(operand: Value) -> Result<Vec<RawDocumentBuf>> {
 }
 
 fn unknown(name: &str) -> Error {
-    const UNSUPPORTED: &str = "$geoNear $listCatalog $listClusterCatalog \
+    const UNSUPPORTED: &str = "$listCatalog $listClusterCatalog \
         $listSampledQueries $listSearchIndexes $listSessions $planCacheStats $querySettings $queryStats $rankFusion $score \
         $scoreFusion $search $searchMeta $vectorSearch";
     // A router makes these stages' documents itself, if they begin a command's own pipeline.

@@ -31,6 +31,7 @@ struct Parser {
     positional: Option<Box<str>>,
     has_item_match: bool,
     has_slice: bool,
+    has_measure: bool,
 }
 
 impl Projection {
@@ -42,13 +43,16 @@ impl Projection {
             positional: None,
             has_item_match: false,
             has_slice: false,
+            has_measure: false,
         };
         for (path, value) in projection.fields() {
             parser.field(path, value)?;
         }
-        let Parser { mut root, excludes, positional, has_item_match, has_slice, .. } = parser;
+        let Parser { mut root, excludes, positional, has_item_match, has_slice, has_measure, .. } = parser;
         ensure!(!(has_item_match && positional.is_some()), 31255, "Cannot specify positional operator and $elemMatch.");
         let includes_id = matches!(root.rule(b"_id"), Some(Rule::Include));
+        // By itself, metadata is added to the whole of a found document, and replaces the whole of a pipeline's.
+        let excludes = excludes.or((has_measure && dialect == Dialect::Project).then_some(false));
         let keeps_others =
             dialect == Dialect::AddFields || excludes.unwrap_or(!includes_id && (has_slice || !has_item_match));
         if !keeps_others && root.rule(b"_id").is_none() {
@@ -94,6 +98,9 @@ impl Parser {
         }
         let rule = if let Some(rule) = self.find_operator(path, value)? {
             rule
+        } else if value.str().and_then(|text| text.strip_prefix('$')).is_some_and(crate::metadata::Measure::is_field) {
+            self.has_measure = true;
+            Rule::Computed(Expression::parse(value)?)
         } else {
             let expression = Expression::parse(value)?;
             if self.excludes.replace(false) == Some(true) {

@@ -64,6 +64,7 @@ impl Operation {
         to_the_end: bool,
     ) -> Result<Vec<GroupPlan>> {
         perform!(self, async {
+            let query = query.measured(None)?.map_or(query.clone(), |(query, _)| query);
             while let Some(route) = self.route(namespace, false).await? {
                 let query = route.binding().bind(&query).unwrap_or_else(|| query.clone());
                 if let Some(plans) = Fault::unless_moved(self.explain_by(&route, &query, limit, to_the_end).await)? {

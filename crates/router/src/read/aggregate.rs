@@ -125,8 +125,7 @@ impl Operation {
     ) -> Result<Started, Cause> {
         let given = given.into_iter().map(|(name, documents)| (name, Arc::new(documents))).collect();
         // Stages are parsed under their collation, but only reading the collection proves what its default is.
-        let cached = || Some(self.worker.routes().get(namespace)?.binding().collation());
-        let mut assumed = collation.or_else(cached).unwrap_or_default();
+        let mut assumed = collation.or_else(|| self.cached_collation(namespace)).unwrap_or_default();
         loop {
             self.met_collation = None;
             let started = self.start_under(namespace, stages, hint.clone(), &given, assumed).await;
@@ -135,6 +134,10 @@ impl Operation {
                 None => return started,
             }
         }
+    }
+
+    fn cached_collation(&self, namespace: &str) -> Option<Collation> {
+        Some(self.worker.routes().get(namespace)?.binding().collation())
     }
 
     async fn start_under(
@@ -188,6 +191,10 @@ impl Operation {
                 if let Some(view) = self.met_view.take_if(|view| start.is_err() && view.entry().namespace != namespace)
                 {
                     return Err(replaced(&view.entry().namespace));
+                }
+                // It has been run apart from this operation, once its own collection had answered a probe.
+                if matches!(start, Ok(Start::Finished(..)) | Err(_)) {
+                    self.met_collation = self.met_collation.or_else(|| self.cached_collation(namespace));
                 }
                 start?
             }

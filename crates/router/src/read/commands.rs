@@ -34,7 +34,11 @@ pub(super) enum Inherits {
 impl Operation {
     pub async fn find(&mut self, namespace: &str, find: Find, batching: Batching) -> Result<Batch> {
         perform_read!(self, async {
-            let found = match self.found(namespace, find.clone(), None, batching.first_size(), Inherits::Yes).await {
+            let measured = match find.query.measured(find.projection.as_ref())? {
+                Some((query, projection)) => Find { query, projection: Some(projection), ..find },
+                None => find.clone(),
+            };
+            let found = match self.found(namespace, measured, None, batching.first_size(), Inherits::Yes).await {
                 Err(cause) if cause.code == Code::CommandNotSupportedOnView => {
                     return Box::pin(self.find_in_view(namespace, &find, batching)).await;
                 }
@@ -145,15 +149,15 @@ impl Operation {
         self.read_time = loop {
             if let Some(route) = self.route(namespace, false).await? {
                 let default = route.binding().collation();
-                self.met_collation.get_or_insert(default);
                 let mut plan = plan.clone();
                 let filter = trusted(&plan.query.filter);
                 if inherits == Inherits::No && !default.is_simple() && Collation::of_filter(filter).is_none() {
                     plan.query.filter = shared(Collation::SIMPLE.attach(filter));
                 }
                 plan.query = route.binding().bind(&plan.query).unwrap_or(plan.query);
-                if let Some(scan) = Fault::unless_moved(Scan::open(self, route, plan).await)? {
-                    return Ok(Some(scan));
+                if let Some(scan) = Fault::unless_moved(Scan::open(self, route, plan).await).transpose() {
+                    self.met_collation.get_or_insert(default);
+                    return scan.map(Some);
                 }
                 continue;
             }

@@ -77,9 +77,11 @@ impl WriteOp {
         }
     }
 
-    /// As `Binding::bind`.
+    /// As `Binding::bind`, after `Query::measured`. A query that fails that fails wherever it is parsed.
     pub(super) fn bound(&self, route: &Route) -> Option<Self> {
-        let (bound, mut write) = (route.binding().bind(self.query()?)?, self.clone());
+        let measured = self.query()?.measured(None).ok().flatten().map(|(query, _)| query);
+        let bound = route.binding().bind(measured.as_ref().or(self.query())?).or(measured)?;
+        let mut write = self.clone();
         if let WriteOp::Update { query, .. } | WriteOp::Delete { query, .. } = &mut write {
             *query = bound;
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_document::{Code, Error, FilterCache, IndexSpec, KeyPattern, Validator, WorkMeter, trusted};
+use waybill_document::{Code, Error, Filter, FilterCache, IndexSpec, KeyPattern, Validator, WorkMeter, trusted};
 use waybill_protocol::{
     Collection, CollectionId, CollectionRef, Failure, GlobalIndex, GroupId, IndexId, NameFilter, NameHash, SessionId,
     Survivors, Timestamp,
@@ -112,6 +112,12 @@ impl CollectionState {
     /// The shard key that a document must have a valid value for, in order to be written.
     pub(crate) fn required_key(&self) -> Option<&KeyPattern> {
         self.shard_key.as_deref().or(self.coming_shard_key.as_deref())
+    }
+
+    /// As `Filter::with_indexes`.
+    pub(crate) fn complete(&self, filter: Arc<Filter>, source: &[u8]) -> Result<Arc<Filter>, Error> {
+        let indexes = self.indexes.iter().map(|index| &*index.spec);
+        Ok(filter.with_indexes(trusted(source), indexes)?.map_or(filter, Arc::new))
     }
 
     pub(crate) fn index(&self, id: IndexId) -> Option<&Index> {

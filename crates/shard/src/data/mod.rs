@@ -29,6 +29,7 @@ mod passed;
 mod postings;
 mod race;
 pub(crate) mod restores;
+mod rings;
 pub(crate) mod scan;
 pub(crate) mod search;
 mod sizes;

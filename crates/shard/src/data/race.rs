@@ -51,7 +51,7 @@ impl Search {
 
 /// Up to `most`. A dead entry counts too, and so does the seek to each range after the first. A long key counts as
 /// many.
-fn count(
+pub(super) fn count(
     view: View<'_>,
     prefix: &[u8],
     ranges: &[KeyRange],

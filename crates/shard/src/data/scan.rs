@@ -16,6 +16,7 @@ use crate::data::documents::{DocumentScan, Documents, Version};
 use crate::data::entries::EntryScan;
 use crate::data::holders::UniqueKey;
 use crate::data::passed::Passed;
+use crate::data::rings::Ring;
 use crate::data::search::{Access, Bookmark, Leg, Search, is_within};
 use crate::data::trail::Trail;
 use crate::data::twins::listed_places;
@@ -34,13 +35,21 @@ const MISSES_MAX: usize = 256;
 pub(crate) const READ_AHEAD: usize = 3;
 
 /// How far a search has got.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Stop {
     legs_done: usize,
     ranges_done: usize,
     /// The last row examined in the next range.
     after: Option<Bytes>,
     passed: Passed,
+    /// For a search by distance, of which the rest is about this ring alone.
+    pub(super) ring: Option<Box<Ring>>,
+}
+
+impl Stop {
+    pub(super) fn within(self, ring: Ring) -> Self {
+        Self { ring: Some(ring.into()), ..self }
+    }
 }
 
 /// What a search runs against.
@@ -76,6 +85,9 @@ pub(crate) type Visit<'a> = &'a mut dyn FnMut(DocumentKey, Document) -> Result<C
 impl Search {
     /// Visits the matches in the plan's order, until told to stop or `rows_max` rows have been examined.
     pub(crate) fn run(&self, source: Source<'_>, bookmark: Option<&Bookmark>, visit: Visit<'_>) -> Result<Searched> {
+        if let Some(rings) = self.rings() {
+            return self.run_rings(&rings, source, bookmark, visit);
+        }
         let searched = Searched { rows: self.planning_rows, ..Searched::default() };
         let rows_max = source.rows_max as usize;
         let mut run = Run {
@@ -280,7 +292,7 @@ impl Run<'_, '_, '_> {
                     // A document is offered once, at the first of its keys in range, and only if it has this one now.
                     let (mut listed, mut is_ahead) = (0, false);
                     let flow = self.offer(key.clone(), version, |body| {
-                        let keys = index.spec.keys(trusted(body))?.keys;
+                        let keys = index.spec.keys_within(trusted(body), Some(&plan.ranges))?.keys;
                         listed = keys.len();
                         let mut in_range = in_direction(keys.iter(), plan.reverse)
                             .filter(|key| keys.len() == 1 || is_within(&plan.ranges, key));
@@ -390,7 +402,7 @@ impl Run<'_, '_, '_> {
     fn stop(&mut self, ranges_done: usize, after: Option<Bytes>) {
         let (legs_done, passed) = (self.legs_done, std::mem::take(&mut self.passed));
         self.searched.trail.note_stop(after.clone());
-        self.searched.stopped_at = Some(Stop { legs_done, ranges_done, after, passed });
+        self.searched.stopped_at = Some(Stop { legs_done, ranges_done, after, passed, ring: None });
     }
 
     fn stops_at(&mut self, row: &Bytes, flow: ControlFlow<()>) -> bool {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 use waybill_document::{
-    Candidate, Code, Filter, IndexSpec, KeyRange, Plan, Sort, Union, encode_id, field, plan, trusted,
+    Candidate, Code, Filter, IndexSpec, KeyRange, Plan, Rings, Sort, Union, encode_id, field, plan, trusted,
 };
 use waybill_protocol::{Document, Expiry, IndexId, Query, Timestamp};
 
@@ -74,7 +74,7 @@ impl Search {
         time: Timestamp,
         bookmark: Option<&Bookmark>,
     ) -> Result<Self> {
-        let filter = Arc::new(Filter::parse(trusted(&query.filter))?);
+        let filter = collection.complete(Filter::parse(trusted(&query.filter))?.into(), &query.filter)?;
         let sort = query.parsed_sort()?;
         let [hint, min, max] = ["hint", "min", "max"].map(|name| field(trusted(query.hint.as_ref()?), name));
         let expiring = Expiry::of(query).map(|expiry| expiry.index);
@@ -231,7 +231,31 @@ impl Search {
     }
 
     pub(crate) fn is_ordered(&self) -> bool {
-        !self.twins_spoil_order && self.legs().iter().all(|leg| leg.plan.ordered)
+        !self.twins_spoil_order && self.legs().iter().all(|leg| leg.plan.ordered) || self.rings().is_some()
+    }
+
+    /// As `Filter::measured`.
+    pub(crate) fn measured(&self, body: Document) -> waybill_document::Result<Document> {
+        Ok(self.filter.measured(trusted(&body))?.map_or(body, |measured| measured.into_bytes().into()))
+    }
+
+    /// If it is sorted by distance, and its index can give that order.
+    pub(super) fn rings(&self) -> Option<Rings> {
+        let [Leg { plan, index: Some(index) }] = self.legs() else { return None };
+        let candidate = Candidate { spec: &index.spec, multikey: self.considered[plan.index?].1 };
+        Rings::of(&self.filter, self.sort.as_ref()?, candidate)
+    }
+
+    /// A part of it, in no order: these ranges of its one index.
+    pub(super) fn over(&self, ranges: Vec<KeyRange>) -> Self {
+        let Leg { plan, index } = &self.legs()[0];
+        let leg = Leg { plan: Plan { ranges, ..plan.clone() }, index: index.clone() };
+        self.through(Access::Ranges { legs: smallvec![leg], union: None, hints_id: false })
+    }
+
+    pub(super) fn through(&self, access: Access) -> Self {
+        let (collection, filter, considered) = (self.collection.clone(), self.filter.clone(), self.considered.clone());
+        Self { collection, filter, planning_rows: 0, sort: None, access, shard_key: None, considered, ..*self }
     }
 
     pub(crate) fn bookmark(&self, stop: Stop, rows: usize) -> Bookmark {

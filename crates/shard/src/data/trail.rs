@@ -53,7 +53,7 @@ impl Trail {
             Some(last) => start..=last,
             None => start..=end,
         };
-        (self.fetched.len() <= DOCUMENTS_MAX).then_some((&self.fetched, passed))
+        (self.fetched.len() <= DOCUMENTS_MAX && search.rings().is_none()).then_some((&self.fetched, passed))
     }
 }
 

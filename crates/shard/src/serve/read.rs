@@ -258,6 +258,7 @@ fn page(source: Source<'_>, read: &Read, search: &mut Search, bookmark: Option<B
         page.matched += 1;
         last_match = Some(key);
         bytes_matched += body.len();
+        let body = search.measured(body)?;
         if let Some(partial) = &mut partial {
             partial.add(body);
             bytes = partial.bytes();

@@ -68,7 +68,7 @@ fn execute_metered(
     let (target, update) = match change {
         Change::Insert(document) | Change::InsertTwin(document) | Change::InsertUnmatched { document, .. } => {
             if let Change::InsertUnmatched { filter, .. } = change {
-                let filter = data.parse_filter(env, filter)?;
+                let filter = context.collection.complete(data.parse_filter(env, filter)?, filter)?;
                 txns.await_upserts(context.collection.id(), &filter)?;
             }
             let first = key_of(context.collection, document)?;
@@ -168,7 +168,7 @@ pub(super) fn search_for(
     let collection = data.collections().known(context.collection.id()).unwrap_or(context.collection).clone();
     match &target.only {
         Some(only) => {
-            let filter = data.parse_filter(env, &target.query.filter)?;
+            let filter = collection.complete(data.parse_filter(env, &target.query.filter)?, &target.query.filter)?;
             let mut search = Search::only(collection, filter, only)?;
             search.document_incarnation = DocumentIncarnation::of(only)
                 .map(|document_incarnation| DocumentIncarnationTest::new(document_incarnation, log.horizon()));
@@ -193,7 +193,7 @@ fn locate(
     let sort = search.sort.as_ref().filter(|_| !search.is_ordered());
     let mut first: Option<(Vec<u8>, DocumentKey, Document)> = None;
     let searched = run_search(env, log, data, txns, context, target, &search, &mut |key, body| {
-        let rank = sort.map(|sort| sort.key(trusted(&body))).transpose()?.unwrap_or_default();
+        let rank = sort.map(|sort| sort.key(trusted(&search.measured(body.clone())?))).transpose()?.unwrap_or_default();
         if first.as_ref().is_none_or(|(best, ..)| rank < *best) {
             first = Some((rank, key, body));
         }

@@ -450,5 +450,7 @@ fn changes_a_key(collection: &CollectionState, roles: &Roles) -> bool {
     let is_partial = |index: &waybill_protocol::Index| field(trusted(&index.spec), "partialFilterExpression").is_some();
     let patterns = collection.indexes.iter().map(|index| index.spec.pattern()).chain(collection.required_key());
     let mut keyed = patterns.flat_map(|pattern| pattern.paths()).chain(["_id"]);
-    collection.definition.indexes.iter().any(is_partial) || keyed.any(|path| roles.may_change(path))
+    collection.definition.indexes.iter().any(is_partial)
+        || collection.indexes.iter().any(|index| index.spec.reads_other_paths())
+        || keyed.any(|path| roles.may_change(path))
 }

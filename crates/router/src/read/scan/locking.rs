@@ -169,7 +169,9 @@ impl Scan {
         if let Yield::Projected(projection) = &self.plan.yields {
             let (projection, filter) = self.plan.query.parsed_projection(projection)?;
             for document in &mut documents {
-                *document = projection.apply(trusted(document), &filter)?.into_bytes().into();
+                let measured = filter.measured(trusted(document))?;
+                *document =
+                    projection.apply(measured.as_deref().unwrap_or(trusted(document)), &filter)?.into_bytes().into();
             }
         }
         let bytes = documents.iter().map(Document::len).sum();

@@ -1,0 +1,190 @@
+//! The conditions that need an index of their own kind, and that can measure a match: `$text`, and `$near` with its kin.
+//!
+//! Only a group knows which of those indexes there are, so only it can test them: see `Filter::with_indexes`.
+
+use std::sync::Arc;
+
+use bson::{RawDocument, RawDocumentBuf};
+
+use super::Condition;
+use crate::{
+    IndexSpec, Result,
+    expression::after_dollars,
+    geo::Near,
+    index::Order,
+    metadata::Measure,
+    path,
+    text::TextSearch,
+    value::{ArrayWriter, Kind, Value, ValueBuf, Writer},
+};
+
+#[derive(Clone, Debug)]
+pub(crate) enum Special {
+    Text(Arc<TextSearch>),
+    Near(Arc<Near>),
+    /// These two hold of every document, and `Specials::take` removes them.
+    GeoIndexes(ValueBuf),
+    Measure(Measure),
+}
+
+/// Those of one filter.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Specials {
+    pub text: Option<Arc<TextSearch>>,
+    pub near: Option<Arc<Near>>,
+    /// What each match is to be given.
+    measures: Vec<Measure>,
+    /// Whether the filter may test one of those.
+    pub is_measured_first: bool,
+}
+
+/// A collection's text and geospatial indexes.
+#[derive(Debug)]
+pub(super) struct SpecialIndexes {
+    text: Option<RawDocumentBuf>,
+    geo: ValueBuf,
+}
+
+pub(super) const GEO_INDEXES: &str = "$geoIndexes";
+
+impl Special {
+    pub(super) fn holds(&self, document: Value) -> Result<bool> {
+        match self {
+            Self::Text(search) => search.matches(document),
+            Self::Near(near) => near.matches(document),
+            Self::GeoIndexes(_) | Self::Measure(_) => Ok(true),
+        }
+    }
+}
+
+impl Condition {
+    pub(crate) fn has_special(&self, is_it: fn(&Special) -> bool) -> bool {
+        match self {
+            Self::And(conditions) | Self::Or(conditions) => conditions.iter().any(|it| it.has_special(is_it)),
+            Self::Not(condition) => condition.has_special(is_it),
+            Self::Special(special) => is_it(special),
+            _ => false,
+        }
+    }
+}
+
+impl Specials {
+    pub(super) fn take(root: &mut Condition) -> Result<Option<Box<Self>>> {
+        if !root.has_special(|_| true) {
+            return Ok(None);
+        }
+        let (mut found, mut kept, mut indexes) = (Self::default(), Vec::new(), ValueBuf::missing());
+        for condition in root.conjuncts() {
+            match condition {
+                Condition::Special(Special::GeoIndexes(given)) => indexes = given.clone(),
+                Condition::Special(Special::Measure(measure)) => found.measures.push(*measure),
+                Condition::Special(Special::Near(near)) => {
+                    ensure!(found.near.replace(near.clone()).is_none(), BadValue, "Too many geoNear expressions");
+                }
+                other => {
+                    found.find_text(other, false)?;
+                    kept.push(other.clone());
+                }
+            }
+        }
+        if let Some(near) = &mut found.near {
+            Arc::make_mut(near).bind(indexes.view().item(0), indexes.view().item(1));
+            kept.push(Condition::Special(Special::Near(near.clone())));
+        }
+        // Text costs far more to test than anything beside it.
+        kept.sort_by_key(|condition| matches!(condition, Condition::Special(_)));
+        ensure!(found.text.is_none() || found.near.is_none(), BadValue, "text and geoNear not allowed in same query");
+        *root = kept.into_iter().collect();
+        Ok(Some(found.into()))
+    }
+
+    fn find_text(&mut self, condition: &Condition, is_negated: bool) -> Result<()> {
+        match condition {
+            Condition::And(parts) | Condition::Or(parts) => {
+                parts.iter().try_for_each(|it| self.find_text(it, is_negated))?
+            }
+            Condition::Not(part) => self.find_text(part, true)?,
+            Condition::Special(Special::Text(search)) => {
+                ensure!(!is_negated, BadValue, "text expression not allowed in nor");
+                ensure!(self.text.replace(search.clone()).is_none(), BadValue, "Too many text expressions");
+            }
+            Condition::Special(_) => bail!(BadValue, "geo $near must be top-level expr"),
+            Condition::Path(path, _) => self.is_measured_first |= Measure::is_field(path),
+            Condition::Expression(_) => self.is_measured_first = true,
+            Condition::Schema(_) => {}
+        }
+        Ok(())
+    }
+
+    pub(crate) fn check_indexed(&self) -> Result<()> {
+        self.text.iter().try_for_each(|search| search.fields().map(drop))?;
+        self.near.as_ref().and_then(|near| near.unindexed.clone()).map_or(Ok(()), Err)
+    }
+
+    /// The document with a field for each measure, if any is wanted.
+    pub(super) fn measured(&self, document: Value) -> Result<Option<RawDocumentBuf>> {
+        let mut measured = None;
+        for &measure in &self.measures {
+            let value = match (measure, &self.text, &self.near) {
+                // One that only matches another branch of an `$or` has none.
+                (Measure::TextScore, Some(search), _) => {
+                    Some(search.score(document)?).filter(|it| *it > 0.0).map(Into::into)
+                }
+                (Measure::Distance, _, Some(near)) => near.nearest(document)?.map(|it| (it.0 * near.multiplier).into()),
+                (Measure::Place, _, Some(near)) => near.nearest(document)?.map(|(_, place)| place),
+                _ => None,
+            };
+            let value = value.unwrap_or_else(ValueBuf::missing);
+            measured = Some(path::with(measured.as_ref().map_or(document, Value::from), measure.field(), value.view()));
+        }
+        Ok(measured)
+    }
+}
+
+impl SpecialIndexes {
+    pub(super) fn among<'a>(indexes: impl Iterator<Item = &'a IndexSpec> + Clone) -> Self {
+        let visible = || indexes.clone().filter(|index| !index.is_hidden());
+        let text = visible().find_map(IndexSpec::text_fields).map(|fields| {
+            let mut options = Writer::new();
+            fields.write_options(&mut options);
+            options.finish()
+        });
+        let paths = [Order::Flat, Order::Sphere].map(|order| {
+            let mut paths = ArrayWriter::new();
+            let fields = visible().flat_map(|index| &index.pattern().fields).filter(|field| field.order == order);
+            fields.for_each(|field| paths.push(ValueBuf::from(&*field.path).view()));
+            paths.finish()
+        });
+        Self { text, geo: ValueBuf::array(paths.iter().map(ValueBuf::view)) }
+    }
+
+    /// The filter, with what it needs to know of them written in.
+    pub(super) fn bind(&self, filter: &RawDocument) -> RawDocumentBuf {
+        let mut bound = Writer::new();
+        self.write_bound(filter.into(), &mut bound);
+        bound.field(GEO_INDEXES, self.geo.view());
+        bound.finish()
+    }
+
+    fn write_bound(&self, clauses: Value, out: &mut Writer) {
+        for element in clauses.elements() {
+            let is_logic = clauses.is_array() || matches!(element.name, b"$and" | b"$or");
+            match &self.text {
+                Some(options) if element.name == b"$text" && element.value.kind == Kind::Document => {
+                    out.field(element.name, (&path::with(element.value, TextSearch::INDEX, options.into())).into());
+                }
+                Some(_) if is_logic && element.value.is_container() => {
+                    let open = out.open(element.name, element.value.kind);
+                    self.write_bound(element.value, out);
+                    out.close(open);
+                }
+                _ => out.raw(element.raw),
+            }
+        }
+    }
+}
+
+/// Of a filter, without parsing it. It errs towards yes.
+pub(crate) fn may_be_special(bytes: &[u8]) -> bool {
+    after_dollars(bytes).any(|name| [&b"text\0"[..], b"near", b"geoNear\0"].iter().any(|it| name.starts_with(it)))
+}

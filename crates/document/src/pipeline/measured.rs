@@ -1,0 +1,146 @@
+//! Pipelines that begin with `$geoNear` or a text search, rewritten as ordinary stages: see `metadata`.
+
+use super::stages::{Spec, split};
+use crate::{
+    Projection, Result,
+    filter::{Condition, Special, may_be_special},
+    metadata::{Measure, Rewriter, map_fields, names_metadata},
+    path,
+    projection::Dialect,
+    value::{Value, ValueBuf},
+};
+
+/// Each is a document of one field.
+type Stages = Vec<ValueBuf>;
+
+/// Nothing if these stages can be parsed as they are.
+pub(super) fn rewrite(specs: &[Spec]) -> Result<Option<Stages>> {
+    let (filter, outputs) = match specs.first() {
+        Some(&("$geoNear", operand)) => geo_near(operand)?,
+        Some(&("$match", filter)) if filter.is_document() && may_be_special(filter.bytes) => (filter.into(), None),
+        _ => return Ok(None),
+    };
+    let (mut rewriter, mut rest) = (Rewriter::of(crate::trusted(filter.view().bytes))?, specs[1..].to_vec());
+    let order = (specs[0].0 == "$geoNear").then(|| rewriter.nearest_first());
+    if let Some(order) = &order {
+        // After any limit, so that the groups are told of it.
+        let place = window(&rest);
+        rest.splice(place..place, outputs.iter().map(|outputs| ("$set", outputs.view())));
+        rest.insert(0, ("$sort", order.view()));
+    }
+    let readers = usize::from(order.is_some());
+    // The first pass finds which measures the earlier stages must carry.
+    carry(&mut rewriter, &rest, readers)?;
+    if rewriter.used().is_empty() {
+        return Ok(None);
+    }
+    let mut stages = carry(&mut rewriter, &rest, readers)?;
+    stages.insert(0, ValueBuf::document([("$match", rewriter.measuring(filter.view()).view())]));
+    Ok(Some(stages))
+}
+
+/// For the filter of a `$match` that has so many stages before it.
+pub(super) fn check_place(condition: &Condition, place: usize) -> Result<()> {
+    let has_near = condition.has_special(|it| matches!(it, Special::Near(near) if !near.is_of_stage));
+    ensure!(!has_near, 5626500, "$near and $nearSphere are not allowed in a $match: use the $geoNear stage");
+    let is_misplaced = place > 0 && condition.has_special(|_| true);
+    ensure!(!is_misplaced, 17313, "$match with $text is only allowed as the first pipeline stage");
+    Ok(())
+}
+
+/// Its filter, and the fields that it sets.
+fn geo_near(operand: Value) -> Result<(ValueBuf, Option<ValueBuf>)> {
+    const SETTINGS: [&str; 6] = ["near", "key", "spherical", "minDistance", "maxDistance", "distanceMultiplier"];
+    ensure!(operand.is_document(), 10065, "$geoNear must be an object");
+    let settings = ValueBuf::document(operand.fields().filter(|(name, _)| SETTINGS.contains(name)));
+    let (mut clauses, mut outputs) = (vec![("$geoNear", settings.view())], Vec::new());
+    for (name, value) in operand.fields().filter(|(name, _)| !SETTINGS.contains(name)) {
+        match name {
+            "query" => {
+                ensure!(value.is_document(), TypeMismatch, "$geoNear's 'query' must be an object");
+                clauses.extend(value.fields());
+            }
+            "distanceField" | "includeLocs" => {
+                let path = value.str().ok_or_else(|| error!(TypeMismatch, "$geoNear's '{name}' must be a string"))?;
+                let measure = if name == "distanceField" { Measure::Distance } else { Measure::Place };
+                path::check(path)?;
+                outputs.push((path, ValueBuf::document([("$meta", ValueBuf::from(measure.name()).view())])));
+            }
+            "limit" | "num" => {
+                bail!(50858, "$geoNear no longer supports the '{name}' parameter. Use a $limit stage instead.")
+            }
+            "uniqueDocs" => {}
+            _ => bail!(BadValue, "Unknown argument to $geoNear: {name}"),
+        }
+    }
+    let set = ValueBuf::document(outputs.iter().map(|(path, measure)| (*path, measure.view())));
+    Ok((ValueBuf::document(clauses), (!outputs.is_empty()).then_some(set)))
+}
+
+/// Keeps the measures as far as the last stage that reads one, and then removes them. The first `readers` are known to.
+fn carry(rewriter: &mut Rewriter, specs: &[Spec], readers: usize) -> Result<Stages> {
+    let last = specs.iter().rposition(|(_, operand)| names_metadata(operand.bytes));
+    let readers = last.map_or(readers, |last| readers.max(last + 1));
+    let (carrying, others) = specs.split_at(readers + window(&specs[readers..]));
+    let mut stages = Stages::new();
+    for &(name, operand) in carrying {
+        stages.push(ValueBuf::document([(name, stage(rewriter, name, operand)?.view())]));
+    }
+    stages.push(ValueBuf::document([("$project", rewriter.flagging(Value::EMPTY_DOCUMENT, false).view())]));
+    stages.extend(others.iter().map(|&spec| ValueBuf::document([spec])));
+    Ok(stages)
+}
+
+fn window(specs: &[Spec]) -> usize {
+    specs.iter().take_while(|(name, _)| matches!(*name, "$skip" | "$limit")).count()
+}
+
+fn stage(rewriter: &mut Rewriter, name: &str, operand: Value) -> Result<ValueBuf> {
+    match name {
+        "$sort" => rewriter.sort(operand),
+        "$match" => filter(rewriter, operand),
+        "$project" if operand.is_document() => {
+            let projection = rewriter.expression(operand)?;
+            let keeps_others = Projection::parse_as(projection.view(), Dialect::Project)?.keeps_others();
+            Ok(if keeps_others { projection } else { rewriter.flagging(projection.view(), true) })
+        }
+        "$replaceWith" => root(rewriter, operand),
+        "$replaceRoot" => map_fields(operand, |_, new| root(rewriter, new)),
+        "$facet" => map_fields(operand, |_, facet| {
+            if !facet.is_array() || facet.is_empty() {
+                return Ok(facet.into());
+            }
+            let stages = carry(rewriter, &split(facet)?, 0)?;
+
+            Ok(ValueBuf::array(stages.iter().map(ValueBuf::view)))
+        }),
+        // The rest is about the other collection's documents.
+        "$lookup" | "$graphLookup" | "$unionWith" => map_fields(operand, |name, part| match name {
+            "let" | "startWith" => rewriter.expression(part),
+            _ => Ok(part.into()),
+        }),
+        "$setWindowFields" => map_fields(operand, |name, part| match name {
+            "sortBy" => rewriter.sort(part),
+            _ => rewriter.expression(part),
+        }),
+        _ => rewriter.expression(operand),
+    }
+}
+
+fn filter(rewriter: &mut Rewriter, clauses: Value) -> Result<ValueBuf> {
+    map_fields(clauses, |name, clause| match name {
+        "$expr" => rewriter.expression(clause),
+        "$and" | "$or" | "$nor" => map_fields(clause, |_, branch| filter(rewriter, branch)),
+        _ => Ok(clause.into()),
+    })
+}
+
+/// An expression for a whole new document, which takes the old one's measures.
+fn root(rewriter: &mut Rewriter, new: Value) -> Result<ValueBuf> {
+    let new = rewriter.expression(new)?;
+    Ok(rewriter.used().iter().fold(new, |new, measure| {
+        let (field, value) = (ValueBuf::from(measure.field()), measure.reference());
+        let operand = ValueBuf::document([("field", field.view()), ("input", new.view()), ("value", value.view())]);
+        ValueBuf::document([("$setField", operand.view())])
+    }))
+}

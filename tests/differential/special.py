@@ -1,0 +1,184 @@
+"""Data and commands for collations, places, text and wildcard indexes. `--family` chooses one.
+
+A family gives a data set, and a function that makes a command for it.
+"""
+
+import math
+from random import choice, randint, sample, uniform
+
+from . import commands, values
+from .values import chance, pick, small, some
+
+SCORE = {"$meta": "textScore"}
+# No two that a collation makes equal may stand for each other in an answer, so only tests and sorts go by the weak ones.
+WEAK = [{"locale": "en", "strength": 1}, {"locale": "en", "strength": 2}, {"locale": "de", "alternate": "shifted"}]
+STRICT = [{"locale": "nb"}, {"locale": "en", "numericOrdering": True, "caseFirst": "upper"}, {"locale": "fr_CA"}]
+STRINGS = ["", "a", "A", "á", "ab", "Ab", "a b", "B", "b", "å", "aa", "z", "9", "12", "côte", "coté"]
+WORDS = """pallet Pallets palletised ship shipping Shipped ships crate CRATES café cafe Café über the and of an it's don't
+    can't will damaged damage wet-goods door_4 3.5 naïve running runs Häuser Haus laufen chevaux cheval skip skipene""".split()
+
+
+def stringy(item):
+    """With strings in place of many of its values."""
+    if isinstance(item, dict):
+        return {name: inner if name == "_id" else stringy(inner) for name, inner in item.items()}
+    if isinstance(item, list):
+        return [stringy(inner) for inner in item]
+    return choice(STRINGS) if isinstance(item, str) or chance(0.6) else item
+
+
+def string_filter():
+    text = lambda: choice(STRINGS)
+    tests = [text(), {"$in": some(text, 1, 4)}, {"$gt": text()}, {"$gte": text(), "$lt": text()}, {"$ne": text()}]
+    tests += [{"$regex": "^a"}, {"$elemMatch": {"$lte": text()}}, {"$all": some(text, 1, 2)}, {"a": text()}, [text()]]
+    return {choice(["k", *values.NAMES, "a.b"]): choice(tests)}
+
+
+def collations():
+    is_weak = chance(0.5)
+    own, other = sample(WEAK if is_weak else STRICT, 2)
+    options = choice([{}, {"collation": own}])
+    given = lambda: choice([{}, {"collation": own}, {"collation": own}, {"collation": other}, {"collation": {"locale": "simple"}}])
+    indexes = [{**index, **given()} for index in commands.indexes()]
+    data = {"collections": stringy(commands.collections()), "indexes": indexes, "options": options}
+
+    def find(main):
+        sort = {choice(["k", *values.NAMES]): choice([1, -1]), "_id": 1}
+        projection = choice([{}, {}, {"a": {"$elemMatch": {"$in": sample(STRINGS, 5)}}}, {"x": {"$lt": ["$k", "B"]}}])
+        window = {name: randint(1, 5) for name in ("limit", "batchSize") if chance(0.3)}
+        filter = choice([string_filter(), string_filter(), {}, {"$or": some(string_filter, 2, 3)}])
+        return {"command": {"find": "main", "filter": filter, "sort": sort, "projection": projection, **window}}
+
+    def update(main):
+        name, text = choice(values.NAMES), choice(STRINGS)
+        changes = [{"$addToSet": {name: text}}, {"$pull": {name: text}}, {"$pullAll": {name: sample(STRINGS, 5)}}]
+        changes += [{"$min": {name: text}}, {"$push": {name: {"$each": [text], "$sort": 1}}}, {"$set": {"d": 1}}]
+        filter = {**string_filter(), name: {"$type": "array"}} if chance(0.5) else string_filter()
+        return {"command": {"update": "main", "updates": [{"q": filter, "u": choice(changes), "multi": True}]}}
+
+    def summary(main):
+        count = {"$group": {"_id": "$k", "n": {"$sum": 1}, "least": {"$min": "$_id"}}}
+        join = {"$lookup": {"from": "other", "localField": "k", "foreignField": choice(["k", "a"]), "as": "j"}}
+        stages = choice([[count, {"$unset": "_id"}], [join, {"$project": {"j": "$j._id"}}]])
+        return {"command": {"aggregate": "main", "pipeline": [{"$match": string_filter()}, *stages], "cursor": {}}, "loose": True}
+
+    makers = [find, find, find, update, summary, commands.find, commands.count, commands.delete]
+    makers += [] if is_weak else [commands.distinct, commands.ordered_pipeline, commands.loose_pipeline, commands.report]
+
+    def make(main):
+        case = choice(makers)(main)
+        for statement in case["command"].get("updates") or case["command"].get("deletes") or [case["command"]]:
+            statement.update(given())
+        return case
+
+    return data, make
+
+
+def places():
+    is_flat = chance(0.35)
+    (x, y), size = choice([(10, 59), (0, 0), (-70, -30)] + [(179.5, 5), (40, 84)] * (not is_flat)), choice([0.01, 2])
+
+    def pair(at=None, reach=1):
+        east, north = (middle + uniform(-size, size) * reach for middle in at or (x, y))
+        return [(east + 180) % 360 - 180, north]
+
+    def ring(at, reach):
+        corners = randint(4, 8)
+        spokes = [(2 * math.pi * corner / corners, size * reach * uniform(0.6, 1)) for corner in range(corners)]
+        ring = [pair((at[0] + length * math.cos(angle), at[1] + length * math.sin(angle)), 0) for angle, length in spokes]
+        return (ring + ring[:1])[:: choice([1, -1])]
+
+    shape = lambda kind, coordinates: {"type": kind, "coordinates": coordinates}
+    point = lambda: shape("Point", pair())
+    rings = lambda at, reach: [ring(at, reach), *([ring(at, reach / 4)] if chance(0.3) else [])]
+    path = lambda at: some(lambda: pair(at, 0.3), 2, 4)
+    line = lambda: shape("LineString", path(pair()))
+    area = lambda reach: choice([shape("Polygon", rings(pair(), reach)), shape("MultiPolygon", [rings(pair(), reach)])])
+    several = lambda: choice([shape("MultiPoint", path(pair())), shape("MultiLineString", [path(pair()), path(pair())])])
+    mixture = lambda: {"type": "GeometryCollection", "geometries": [point(), line(), area(0.2)]}
+    kinds = [pair, pair, lambda: dict(zip("xy", pair()))]
+    if is_flat:
+        kinds += [lambda: [pair(), pair()]] * randint(0, 1)
+    else:
+        kinds += [point] + [line, lambda: area(0.3), several, mixture] * randint(0, 1)
+    main = [{"_id": id, "k": small(), **({"at": choice(kinds)()} if chance(0.9) else {})} for id in range(choice([12, 60]))]
+    keys = [{"at": "2d"}, {"at": "2d", "k": 1}] if is_flat else [{"at": "2dsphere"}, {"k": 1, "at": "2dsphere"}]
+    data = {"collections": {"main": main, "other": []}, "indexes": [{"name": "needed", "key": choice(keys)}]}
+    degrees = lambda: uniform(0, size * 1.5)
+    # MongoDB finds no plan without a test of an index's first field.
+    untested = [{}, {}] * (next(iter(data["indexes"][0]["key"])) == "at")
+    others = lambda: choice([*untested, {"k": small()}, {"k": {"$in": [0, 2]}}, {"k": {"$gt": 0}}])
+
+    def centre():
+        """An operator, its point, and the length of a degree in its units."""
+        return choice([("$nearSphere", pair(), math.radians(1)), ("$near", pair(), 1) if is_flat else ("$near", point(), 111_000)])
+
+    def within(main):
+        figures = [{"$box": [pair(), pair()]}, {"$center": [pair(), degrees()]}, {"$polygon": some(pair, 3, 6)}]
+        figures += [{"$centerSphere": [pair(), math.radians(degrees())]}, {"$geometry": area(1)}, {"$geometry": area(1)}]
+        crossed = choice([point(), line(), area(0.7), several(), mixture()])
+        test = choice([{"$geoWithin": choice(figures)}, {"$geoIntersects": {"$geometry": crossed}}])
+        filter = {"at": test if chance(0.9) else {"$not": test}, **others()}
+        return {"command": {"find": "main", "filter": filter, "sort": {"_id": 1}, "projection": {"_id": 1}}}
+
+    def near(main):
+        operator, at, unit = centre()
+        limits = {name: degrees() * unit * share for name, share in [("$minDistance", 0.3), ("$maxDistance", 1)] if chance(0.4)}
+        test = {operator: {"$geometry": at, **limits}} if isinstance(at, dict) else {operator: at, **limits}
+        filter, window = {"at": test, **others()}, {name: randint(1, 5) for name in ("skip", "limit", "batchSize") if chance(0.3)}
+        if len(kinds) > 4:
+            # Polygons that hold the point tie.
+            return {"command": {"find": "main", "filter": filter, "projection": {"_id": 1}}, "loose": True}
+        find = {"find": "main", "filter": filter, **window, **choice([{}, {"projection": {"k": 1}}, {"sort": {"_id": -1}}])}
+        return {"command": find if chance(0.8) else {"findAndModify": "main", "query": filter, "update": {"$set": {"d": 1}}}}
+
+    def stage(main):
+        operator, at, unit = centre()
+        options = {"query": others(), "maxDistance": degrees() * unit, "distanceMultiplier": 2.5, "key": "at"}
+        options = {name: option for name, option in options.items() if chance(0.4)}
+        first = {"near": at, "spherical": operator == "$nearSphere", "distanceField": "d.far", **options}
+        rounded = {"$project": {"_id": 0, "far": {"$round": [{"$divide": ["$d.far", unit]}, 6]}}}
+        return {"command": {"aggregate": "main", "pipeline": [{"$geoNear": first}, {"$limit": randint(1, 70)}, rounded], "cursor": {}}}
+
+    return data, lambda main: choice([within, within, near, stage])(main)
+
+
+def text():
+    sentence = lambda: choice([" ", ", "]).join(some(lambda: choice(WORDS), 1, 7))
+    language = lambda: {"language": choice(["german", "fr", "none", "nb"])} if chance(0.15) else {}
+    field = lambda: pick(5, sentence, 1, lambda: some(field), 1, lambda: {"c": sentence(), **language()}, 1, small)
+    main = [{"_id": id, "k": small(), "a": field(), "b": field(), **language()} for id in range(choice([12, 40]))]
+    key = choice([{"a": "text"}, {"a": "text", "b.c": "text", "k": 1}, {"$**": "text"}, {"k": 1, "a": "text", "b": "text"}])
+    options = {**choice([{}, {"weights": {"b": 5}}]), **choice([{}, {}, {"default_language": choice(["german", "none"])}])}
+    data = {"collections": {"main": main, "other": []}, "indexes": [{"name": "needed", "key": key, **options}]}
+
+    def make(main):
+        phrase = lambda: '"' + " ".join(some(lambda: choice(WORDS), 1, 2)) + '"'
+        part = lambda: choice(["", "", "", "-"]) + (choice(WORDS) if chance(0.85) else phrase())
+        flags = {name: True for name in ("$caseSensitive", "$diacriticSensitive") if chance(0.15)}
+        search = {"$search": " ".join(some(part, 1, 4)), **flags, **{"$language": name for name in language().values()}}
+        filter = {"$text": search, **({"k": small()} if next(iter(key)) == "k" or chance(0.2) else {})}
+        find, score = {"find": "main", "filter": filter}, {"$set": {"s": SCORE}}
+        best = [{"$sort": {"s": SCORE}}, {"$limit": 3}, {"$project": {"_id": 0, "s": SCORE}}]
+        rest = [best, [{"$project": {"k": 1}}, score], [{"$replaceWith": {"was": "$$ROOT"}}, score], [{"$count": "n"}]]
+        rest += [[score, {"$match": {"s": {"$gt": 0.8}}}], [{"$facet": {"best": best, "all": [{"$match": {"k": 1}}]}}]]
+        aggregate = {"aggregate": "main", "pipeline": [{"$match": filter}, *choice(rest)], "cursor": {}}
+        return choice([
+            {"command": {**find, "sort": {"_id": 1}, "projection": choice([{"_id": 1}, {"_id": 1, "s": SCORE}, {"s": SCORE}])}},
+            {"command": {**find, "sort": {"s": SCORE}, "limit": 4, "projection": {"_id": 0, "z": 1, "s": SCORE}}},
+            {"command": aggregate, "loose": True},
+            {"command": choice([{"count": "main", "query": filter}, {"delete": "main", "deletes": [{"q": filter, "limit": 0}]}])},
+        ])
+
+    return data, make
+
+
+def wildcards():
+    everything = {"key": {"$**": 1}}
+    indexes = [everything, everything, {"key": {"a.$**": 1}}, {"key": {"k": 1, "b.$**": -1}}]
+    indexes += [{**everything, "wildcardProjection": {"a.b": flag, "c": flag}} for flag in (0, 1)]
+    data = {"collections": commands.collections(), "indexes": [{"name": "all", **choice(indexes)}]}
+    return data, lambda main: choice([commands.find, commands.unsorted_find, commands.count, commands.delete])(main)
+
+
+FAMILIES = {family.__name__: family for family in (collations, places, text, wildcards)}
