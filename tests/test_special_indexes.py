@@ -44,6 +44,14 @@ def test_the_nearest_come_first_and_the_rest_are_not_read(collection):
         assert examined(collection.find(filter, limit=5)) < most
 
 
+def test_the_stage_reports_distances_and_places(collection):
+    collection.insert_many([{"_id": 1, "at": [[9, 9], [3, 4]]}, {"_id": 2, "at": [0, 1]}])
+    collection.create_index([("at", "2d")])
+    stages = [{"$geoNear": {"near": [0, 0], "distanceField": "d", "includeLocs": "at", "distanceMultiplier": 2}}]
+    assert list(collection.aggregate(stages)) == [{"_id": 2, "at": [0, 1], "d": 2}, {"_id": 1, "at": [3, 4], "d": 10}]
+    assert "at_2d" in str(collection.database.command("aggregate", collection.name, pipeline=stages, explain=True))
+
+
 def test_a_crowded_point_gives_each_of_its_documents_once(db):
     names = [f"{number:0200}" for number in range(2500)]
     db.pallets.create_index([("at", "2dsphere")])

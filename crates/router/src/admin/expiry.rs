@@ -154,7 +154,7 @@ impl Admin {
             let spec = index.parsed()?;
             let Some(overdue) = overdue(&spec, now)? else { continue };
             let expired = match spec.partial_filter() {
-                Some(partial) => rawdoc! { "$and": [overdue.clone(), partial.to_owned()] },
+                Some(partial) => spec.collation().attach(&rawdoc! { "$and": [overdue.clone(), partial.to_owned()] }),
                 None => overdue.clone(),
             };
             let hint = Some(Expiry { index: index.id, is_costly }.to_hint());

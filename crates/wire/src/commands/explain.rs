@@ -125,7 +125,8 @@ fn read_query(call: &mut Call, variables: &Variables) -> Result<(Query, u64, Opt
             variables::bind_stages(variables, &mut stages)?;
             let list = |stages: &[Document]| stages.iter().map(|stage| trusted(stage)).collect::<RawArrayBuf>();
             let source = Source::of(&namespace, &list(&stages))?;
-            let (near, far) = stages.split_at(source.stages_in_groups);
+            // `$geoNear` counts as several.
+            let (near, far) = stages.split_at(source.stages_in_groups.min(stages.len()));
             call.reply.fields(&rawdoc! { "splitPipeline": { "shardsPart": list(near), "mergerPart": list(far) } });
             let owned = |document: RawDocumentBuf| Document::from(document.into_bytes());
             let query = Query {
