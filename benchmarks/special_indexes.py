@@ -18,11 +18,12 @@ from pymongo.collection import Collection
 
 CASELESS = {"locale": "en", "strength": 2}
 SCORE = {"$meta": "textScore"}
-INDEXES = {
-    "collated": ([("login", 1)], {"collation": CASELESS}),
-    "2dsphere": ([("at", "2dsphere")], {}),
-    "text": ([("note", "text")], {}),
-    "wildcard": ([("of.$**", 1)], {}),
+Task = Callable[[Collection, random.Random], Any]
+INDEXES: dict[str, Task] = {
+    "collated": lambda it, _: it.create_index("login", collation=CASELESS),
+    "2dsphere": lambda it, _: it.create_index([("at", "2dsphere")]),
+    "text": lambda it, _: it.create_index([("note", "text")]),
+    "wildcard": lambda it, _: it.create_index([("of.$**", 1)]),
 }
 SYLLABLES = [consonant + vowel for consonant in "bcdfghklmnprstvw" for vowel in "aou"]
 WORDS = ["".join(random.Random(number).choices(SYLLABLES, k=3)) + "k" for number in range(20_000)]
@@ -50,7 +51,7 @@ def search(draw: random.Random, ranks: range, words: int = 1) -> dict[str, Any]:
     return {"$text": {"$search": " ".join(WORDS[draw.choice(ranks)] for _ in range(words))}}
 
 
-QUERIES: dict[str, Callable[[Collection, random.Random], Any]] = {
+QUERIES: dict[str, Task] = {
     "one by a collated index": lambda it, draw: it.find({"login": f"ÅSE{draw.randrange(1000)}"}, collation=CASELESS),
     "first 10 by a collation, no index": lambda it, draw: it.find(sort=[("login", 1)], limit=10, collation={"locale": "nb"}),
     "nearest 10": lambda it, draw: it.find({"at": {"$near": {"$geometry": point(draw)}}}, limit=10),
@@ -65,12 +66,12 @@ QUERIES: dict[str, Callable[[Collection, random.Random], Any]] = {
 }
 
 
-def report(name: str, collections: list[Collection], task: Callable[[Collection, random.Random], Any], most: int) -> None:
+def report(name: str, collections: list[Collection], task: Task, most: int) -> None:
     times: list[list[float]] = [[] for _ in collections]
     deadline = time.monotonic() + 1.5
     for seed in itertools.takewhile(lambda seed: seed < 3 or time.monotonic() < deadline, range(most)):
         counts = set()
-        for collection, taken in zip(collections, times):
+        for collection, taken in zip(collections, times, strict=False):
             draw, began = random.Random(f"query {seed}"), time.perf_counter()
             counts.add(len(list(task(collection, draw))))
             taken.append(time.perf_counter() - began)
@@ -83,14 +84,14 @@ def main() -> None:
     parser.add_argument("--documents", type=int, default=200_000)
     parser.add_argument("uris", nargs="+")
     options = parser.parse_args()
-    collections = [MongoClient(uri).special_indexes_benchmark.depots for uri in options.uris]
+    collections: list[Collection] = [MongoClient(uri).special_indexes_benchmark.depots for uri in options.uris]
     documents = [document(number) for number in range(options.documents)]
     for collection in collections:
         collection.drop()
         collection.insert_many(documents)
     print("| Median, ms |", " | ".join(options.uris), "|")
-    for name, (key, settings) in INDEXES.items():
-        report(f"build a {name} index", collections, lambda it, _: it.create_index(key, **settings), 1)
+    for name, build in INDEXES.items():
+        report(f"build a {name} index", collections, build, 1)
     for name, query in QUERIES.items():
         report(name, collections, query, 300)
     for collection in collections:

@@ -97,7 +97,10 @@ def test_a_transaction_updates_what_it_read_by_the_same_collation(client, db):
 def test_a_pipeline_joins_by_its_own_collation(db):
     db.create_collection("loose", collation=CASELESS).insert_one({"code": "A"})
     db.exact.insert_one({"code": "a"})
-    join = lambda other: [{"$lookup": {"from": other, "localField": "code", "foreignField": "code", "as": "found"}}]
+
+    def join(other):
+        return [{"$lookup": {"from": other, "localField": "code", "foreignField": "code", "as": "found"}}]
+
     assert len(db.loose.aggregate(join("exact")).next()["found"]) == 1
     assert db.exact.aggregate(join("loose")).next()["found"] == []
 

@@ -64,7 +64,10 @@ def test_shapes_touch_at_their_edges_and_span_the_date_line(collection):
     across = {"type": "Polygon", "coordinates": [[[179, 0], [-179, 0], [-179, 2], [179, 2], [179, 0]]]}
     places = [point(0, 0), point(1, 0), point(1, 1), point(3, 3), square(0.5, 0.5, 1), square(1, 1, 2), across]
     collection.insert_many({"_id": number, "at": at} for number, at in enumerate(places))
-    found = lambda test, shape: sorted(ids(collection.find({"at": {test: {"$geometry": shape}}})))
+
+    def found(test, shape):
+        return sorted(ids(collection.find({"at": {test: {"$geometry": shape}}})))
+
     strict = {"type": "name", "properties": {"name": "urn:x-mongodb:crs:strictwinding:EPSG:4326"}}
     outside = {"type": "Polygon", "coordinates": [square(-1, -1, 3.5)["coordinates"][0][::-1]], "crs": strict}
     for _ in range(2):
@@ -108,7 +111,10 @@ def test_text_is_found_by_stems_and_phrases_and_ranked_by_weight(collection):
     collection.insert_many({"_id": number, "title": title, "body": body} for number, (title, body) in enumerate(notes))
     collection.insert_one({"_id": 3, "title": "Häuser", "language": "german"})
     collection.create_index([("title", "text"), ("body", "text")], weights={"title": 10})
-    ranked = lambda words: ids(collection.find(search(words), sort=[("score", SCORE)]))
+
+    def ranked(words):
+        return ids(collection.find(search(words), sort=[("score", SCORE)]))
+
     assert ranked("damage") == [0, 1] and ranked("raining") == [1, 0] and ranked("the") == []
     assert ranked('"crate is"') == [1] and ranked("crate -left") == [1] and ranked("CAFE") == [2]
     assert ids(collection.find({"$text": {"$search": "Haus", "$language": "de"}})) == [3]
@@ -130,7 +136,10 @@ def test_a_transaction_searches_its_own_writes(client, collection):
     for key in [("at", "2dsphere"), ("note", "text"), ("$**", 1)]:
         collection.create_index([key])
     collection.insert_many({"_id": n, "at": point(n, 0), "note": "dry", "n": 0} for n in range(1, 4))
-    answers = lambda session: [ids(collection.find(it, session=session)) for it in (near(0, 0), search("wet"), {"n": 1})]
+
+    def answers(session):
+        return [ids(collection.find(it, session=session)) for it in (near(0, 0), search("wet"), {"n": 1})]
+
     with client.start_session() as session, session.start_transaction():
         collection.update_one({"_id": 3}, {"$set": {"at": point(0.5, 0)}}, session=session)
         collection.update_one({"_id": 2}, {"$inc": {"n": 1}, "$set": {"note": "wet"}}, session=session)
@@ -146,16 +155,24 @@ def test_each_kind_survives_a_move_a_failover_a_backup_and_an_export(tmp_path):
         depots.create_index([("note", "text")], collation={"locale": "simple"}, default_language="nb")
         for key in [("at", "2dsphere"), ("of.$**", 1), ("name", 1)]:
             depots.create_index([key])
-        move = lambda group: client.admin.command("moveRange", "yard.depots", min={"k": 50}, max={"k": MaxKey()}, toShard=group)
+
+        def move(group):
+            return client.admin.command("moveRange", "yard.depots", min={"k": 50}, max={"k": MaxKey()}, toShard=group)
+
         [home] = {shard["shardName"] for shard in depots.find().explain()["queryPlanner"]["winningPlan"]["shards"]}
         move({"g0": "g1", "g1": "g0"}[home])
+
         # In two groups, `_id`s may differ only in case. The move back brings them together.
-        depot = lambda k: {"k": k, "at": point(k / 10, 0), "note": f"skipene n{k}", "of": {"x": f"X{k}"}, "name": f"D{k}"}
+        def depot(k):
+            return {"k": k, "at": point(k / 10, 0), "note": f"skipene n{k}", "of": {"x": f"X{k}"}, "name": f"D{k}"}
+
         depots.insert_many({"_id": "A7" if k == 57 else f"a{k}", **depot(k)} for k in range(100))
         defined = definition(depots)
 
         def check(twins=(7, 57)):
-            keys = lambda filter, **options: [it["k"] for it in depots.find(filter, **options)]
+            def keys(filter, **options):
+                return [it["k"] for it in depots.find(filter, **options)]
+
             assert keys(near(4.99, 0), limit=3) == [50, 49, 51] and len(keys(search("skip"))) == 98 + len(twins)
             assert keys(search("n70")) == keys({"of.x": "x70"}) == keys({"name": "d70"}) == [70]
             assert sorted(keys({"_id": "a7"})) == list(twins)

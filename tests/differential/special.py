@@ -28,7 +28,9 @@ def stringy(item):
 
 
 def string_filter():
-    text = lambda: choice(STRINGS)
+    def text():
+        return choice(STRINGS)
+
     tests = [text(), {"$in": some(text, 1, 4)}, {"$gt": text()}, {"$gte": text(), "$lt": text()}, {"$ne": text()}]
     tests += [{"$regex": "^a"}, {"$elemMatch": {"$lte": text()}}, {"$all": some(text, 1, 2)}, {"a": text()}, [text()]]
     return {choice(["k", *values.NAMES, "a.b"]): choice(tests)}
@@ -38,7 +40,10 @@ def collations():
     is_weak = chance(0.5)
     own, other = sample(WEAK if is_weak else STRICT, 2)
     options = choice([{}, {"collation": own}])
-    given = lambda: choice([{}, {"collation": own}, {"collation": own}, {"collation": other}, {"collation": {"locale": "simple"}}])
+
+    def given():
+        return choice([{}, {"collation": own}, {"collation": own}, {"collation": other}, {"collation": {"locale": "simple"}}])
+
     indexes = [{**index, **given()} for index in commands.indexes()]
     data = {"collections": stringy(commands.collections()), "indexes": indexes, "options": options}
 
@@ -88,15 +93,31 @@ def places():
         ring = [pair((at[0] + length * math.cos(angle), at[1] + length * math.sin(angle)), 0) for angle, length in spokes]
         return (ring + ring[:1])[:: choice([1, -1])]
 
-    shape = lambda kind, coordinates: {"type": kind, "coordinates": coordinates}
-    point = lambda: shape("Point", pair())
-    rings = lambda at, reach: [ring(at, reach), *([ring(at, reach / 4)] if chance(0.3) else [])]
-    path = lambda at: some(lambda: pair(at, 0.3), 2, 4)
-    line = lambda: shape("LineString", path(pair()))
-    area = lambda reach: choice([shape("Polygon", rings(pair(), reach)), shape("MultiPolygon", [rings(pair(), reach)])])
-    several = lambda: choice([shape("MultiPoint", path(pair())), shape("MultiLineString", [path(pair()), path(pair())])])
-    mixture = lambda: {"type": "GeometryCollection", "geometries": [point(), line(), area(0.2)]}
-    kinds = [pair, pair, lambda: dict(zip("xy", pair()))]
+    def shape(kind, coordinates):
+        return {"type": kind, "coordinates": coordinates}
+
+    def point():
+        return shape("Point", pair())
+
+    def rings(at, reach):
+        return [ring(at, reach), *([ring(at, reach / 4)] if chance(0.3) else [])]
+
+    def path(at):
+        return some(lambda: pair(at, 0.3), 2, 4)
+
+    def line():
+        return shape("LineString", path(pair()))
+
+    def area(reach):
+        return choice([shape("Polygon", rings(pair(), reach)), shape("MultiPolygon", [rings(pair(), reach)])])
+
+    def several():
+        return choice([shape("MultiPoint", path(pair())), shape("MultiLineString", [path(pair()), path(pair())])])
+
+    def mixture():
+        return {"type": "GeometryCollection", "geometries": [point(), line(), area(0.2)]}
+
+    kinds = [pair, pair, lambda: dict(zip("xy", pair(), strict=False))]
     if is_flat:
         kinds += [lambda: [pair(), pair()]] * randint(0, 1)
     else:
@@ -104,10 +125,15 @@ def places():
     main = [{"_id": id, "k": small(), **({"at": choice(kinds)()} if chance(0.9) else {})} for id in range(choice([12, 60]))]
     keys = [{"at": "2d"}, {"at": "2d", "k": 1}] if is_flat else [{"at": "2dsphere"}, {"k": 1, "at": "2dsphere"}]
     data = {"collections": {"main": main, "other": []}, "indexes": [{"name": "needed", "key": choice(keys)}]}
-    degrees = lambda: uniform(0, size * 1.5)
+
+    def degrees():
+        return uniform(0, size * 1.5)
+
     # MongoDB finds no plan without a test of an index's first field.
     untested = [{}, {}] * (next(iter(data["indexes"][0]["key"])) == "at")
-    others = lambda: choice([*untested, {"k": small()}, {"k": {"$in": [0, 2]}}, {"k": {"$gt": 0}}])
+
+    def others():
+        return choice([*untested, {"k": small()}, {"k": {"$in": [0, 2]}}, {"k": {"$gt": 0}}])
 
     def centre():
         """An operator, its point, and the length of a degree in its units."""
@@ -144,31 +170,43 @@ def places():
 
 
 def text():
-    sentence = lambda: choice([" ", ", "]).join(some(lambda: choice(WORDS), 1, 7))
-    language = lambda: {"language": choice(["german", "fr", "none", "nb"])} if chance(0.15) else {}
-    field = lambda: pick(5, sentence, 1, lambda: some(field), 1, lambda: {"c": sentence(), **language()}, 1, small)
+    def sentence():
+        return choice([" ", ", "]).join(some(lambda: choice(WORDS), 1, 7))
+
+    def language(name="language"):
+        return {name: choice(["german", "fr", "none", "nb"])} if chance(0.15) else {}
+
+    def field():
+        return pick(5, sentence, 1, lambda: some(field), 1, lambda: {"c": sentence(), **language()}, 1, small)
+
     main = [{"_id": id, "k": small(), "a": field(), "b": field(), **language()} for id in range(choice([12, 40]))]
     key = choice([{"a": "text"}, {"a": "text", "b.c": "text", "k": 1}, {"$**": "text"}, {"k": 1, "a": "text", "b": "text"}])
     options = {**choice([{}, {"weights": {"b": 5}}]), **choice([{}, {}, {"default_language": choice(["german", "none"])}])}
     data = {"collections": {"main": main, "other": []}, "indexes": [{"name": "needed", "key": key, **options}]}
 
     def make(main):
-        phrase = lambda: '"' + " ".join(some(lambda: choice(WORDS), 1, 2)) + '"'
-        part = lambda: choice(["", "", "", "-"]) + (choice(WORDS) if chance(0.85) else phrase())
+        def phrase():
+            return '"' + " ".join(some(lambda: choice(WORDS), 1, 2)) + '"'
+
+        def part():
+            return choice(["", "", "", "-"]) + (choice(WORDS) if chance(0.85) else phrase())
+
         flags = {name: True for name in ("$caseSensitive", "$diacriticSensitive") if chance(0.15)}
-        search = {"$search": " ".join(some(part, 1, 4)), **flags, **{"$language": name for name in language().values()}}
+        search = {"$search": " ".join(some(part, 1, 4)), **flags, **language("$language")}
         filter = {"$text": search, **({"k": small()} if next(iter(key)) == "k" or chance(0.2) else {})}
         find, score = {"find": "main", "filter": filter}, {"$set": {"s": SCORE}}
         best = [{"$sort": {"s": SCORE}}, {"$limit": 3}, {"$project": {"_id": 0, "s": SCORE}}]
         rest = [best, [{"$project": {"k": 1}}, score], [{"$replaceWith": {"was": "$$ROOT"}}, score], [{"$count": "n"}]]
         rest += [[score, {"$match": {"s": {"$gt": 0.8}}}], [{"$facet": {"best": best, "all": [{"$match": {"k": 1}}]}}]]
         aggregate = {"aggregate": "main", "pipeline": [{"$match": filter}, *choice(rest)], "cursor": {}}
-        return choice([
-            {"command": {**find, "sort": {"_id": 1}, "projection": choice([{"_id": 1}, {"_id": 1, "s": SCORE}, {"s": SCORE}])}},
-            {"command": {**find, "sort": {"s": SCORE}, "limit": 4, "projection": {"_id": 0, "z": 1, "s": SCORE}}},
-            {"command": aggregate, "loose": True},
-            {"command": choice([{"count": "main", "query": filter}, {"delete": "main", "deletes": [{"q": filter, "limit": 0}]}])},
-        ])
+        return choice(
+            [
+                {"command": {**find, "sort": {"_id": 1}, "projection": choice([{"_id": 1}, {"_id": 1, "s": SCORE}, {"s": SCORE}])}},
+                {"command": {**find, "sort": {"s": SCORE}, "limit": 4, "projection": {"_id": 0, "z": 1, "s": SCORE}}},
+                {"command": aggregate, "loose": True},
+                {"command": choice([{"count": "main", "query": filter}, {"delete": "main", "deletes": [{"q": filter, "limit": 0}]}])},
+            ]
+        )
 
     return data, make
 
