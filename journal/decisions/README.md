@@ -163,6 +163,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Why each request ends](why-each-request-ends.md) | 2027-01-05 | current |
 | [Epochs: what a lost group had promised](epochs.md) | 2027-01-08 | current |
 | [Ratifying every commit across groups](ratify-every-commit.md) | 2027-01-08 | current |
+| [Reserving numbers, so that a single write takes one round](reservations.md) | 2027-01-08 | current |
 | [Room for small writes beside a crowd on a large document](headroom.md) | 2027-01-08 | current |
 | [The order of a batch](order-of-a-batch.md) | 2027-01-08 | current |
 | [The shard is eight parts, and its handlers borrow them](shard-parts.md) | 2027-01-08 | current |

@@ -5,7 +5,8 @@
 //! coordinators. `escrow` assumes that in turn, and checks increments that share a document, as
 //! `read_locks` checks updates that a router answers by itself. `replacement` checks that a member's place can pass to a new node.
 //! `claims` checks that only one attempt at an ID gets as far as `commit`, and `claim_replicas` that its arbiters can move.
-//! `loss` checks what becomes of a commit when one of its groups is lost for good, `epochs` of a snapshot, and `lost_claim_replicas` of a claim.
+//! `loss` checks what becomes of a commit when one of its groups is lost for good, `epochs` of a snapshot, `lost_claim_replicas` of a claim,
+//! and `reservations` of a retryable write.
 //!
 //! `cargo test` checks small bounds, and that each rule is needed. `cargo run --release` checks larger ones.
 
@@ -19,6 +20,7 @@ mod loss;
 mod lost_claim_replicas;
 mod read_locks;
 mod replacement;
+mod reservations;
 
 use std::fmt::Debug;
 use std::hash::Hash;
@@ -33,6 +35,7 @@ fn main() {
     report(commit::Commit { groups: 2, elections_max: 3, without: None });
     report(commit::Commit { groups: 3, elections_max: 2, without: None });
     report(loss::Loss { groups: 4, without: None });
+    report(reservations::Reservations { number_max: 3, losses_max: 2, without: None });
     report(epochs::Epochs { time_max: 12, without: None });
     report(lost_claim_replicas::LostClaimReplicas { without: None });
     report(escrow::Escrow { transactions: 4, other_writers: false, without: None });
@@ -69,6 +72,7 @@ impl Checkable for epochs::Epochs {}
 impl Checkable for escrow::Escrow {}
 impl Checkable for group::Group {}
 impl Checkable for loss::Loss {}
+impl Checkable for reservations::Reservations {}
 impl Checkable for lost_claim_replicas::LostClaimReplicas {}
 impl Checkable for read_locks::ReadLocks {}
 impl Checkable for replacement::Replacement {}

@@ -6,7 +6,7 @@
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{Attempt, SessionId, TransactionId};
+use crate::{Attempt, Reservation, Reservations, SessionId, TransactionId};
 
 pub const CLAIM_REPLICAS_PER_BUCKET: usize = 5;
 const BUCKET_BITS: u32 = 6;
@@ -28,6 +28,8 @@ pub struct Claim {
     pub is_contended: bool,
     /// The other claim replicas have not been enough, so a group must rule even if it is short of disk or memory.
     pub insists: bool,
+    /// It is stored whatever the result.
+    pub reservation: Option<Reservation>,
 }
 
 /// In order of gravity. Each states a fact that stays true, so it does not matter how late it comes, or from which primary.
@@ -71,7 +73,7 @@ enum Grant {
 }
 
 /// Some of the rows of claim replicas that are moving.
-pub type ClaimRows = Vec<(ClaimReplica, SessionId, ClaimRow)>;
+pub type ClaimRows = Vec<(ClaimReplica, SessionId, ClaimRow, Reservations)>;
 
 impl ClaimReplica {
     pub const COUNT: usize = CLAIM_REPLICAS_PER_BUCKET << BUCKET_BITS;
@@ -122,6 +124,14 @@ impl ClaimRow {
 }
 
 impl Claim {
+    pub fn to_start(id: TransactionId, attempt: Attempt) -> Self {
+        Self { id, attempt, is_committing: false, is_contended: false, insists: false, reservation: None }
+    }
+
+    pub fn for_write(id: TransactionId, reservation: Option<Reservation>) -> Self {
+        Self { is_committing: true, reservation, ..Self::to_start(id, Attempt::ANY_WRITE) }
+    }
+
     /// A claim replica's claim result, and what its row must first become. Only the highest number is kept, since no lower is granted,
     /// except to a retryable write that only others have overtaken. A group refuses that itself, if it has had those.
     pub fn rule(&self, row: Option<ClaimRow>) -> (ClaimResult, ClaimRow) {

@@ -22,6 +22,7 @@ mod place;
 mod read;
 mod repeats;
 pub mod request;
+mod reservation;
 mod rule;
 mod session;
 mod transfer;
@@ -69,6 +70,7 @@ pub use request::{
     Ask, ChangesRequest, ClusterRequest, CommitRequest, DefinitionRequest, GlobalRequest, LedgerRequest, Records,
     RecordsRequest, Request, Transfer,
 };
+pub use reservation::{Reservation, ReservationState, Reservations};
 pub use rule::Rule;
 pub use session::{Glimpse, LiveSession, NameFilter, NameHash, Outcomes, SessionCursor, SessionPage};
 pub use transfer::{

@@ -104,6 +104,12 @@ pub enum Rule {
     RefuseOldClaims,
     /// A router tells the catalog of an ID that it has called aborted, in case its claim replicas are lost.
     ReportRefusals,
+    /// A number that was reserved when a group was lost counts as used, until its router reports otherwise.
+    RecordReservations,
+    /// A reservation is never lowered beneath a number that was sent under it.
+    KeepUsedNumbers,
+    /// A claim replica's reservations move with it.
+    CarryReservations,
     /// An attempt runs its first statement only once three claim replicas have granted it the ID.
     ClaimToStart,
     /// It is prepared only once three have granted it again.
@@ -194,6 +200,9 @@ impl Rule {
         Rule::CommitInOwnEpoch,
         Rule::RefuseOldClaims,
         Rule::ReportRefusals,
+        Rule::RecordReservations,
+        Rule::KeepUsedNumbers,
+        Rule::CarryReservations,
     ];
 
     /// All the others.

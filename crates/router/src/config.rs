@@ -43,6 +43,10 @@ pub struct Config {
     pub resources: Resources,
     /// The memory for pages, batches and replies on their way to clients.
     pub transit_bytes_max: usize,
+    /// Every retryable write claims its number, so one that a client has also used for a transaction is refused wherever it goes.
+    /// It is off because that doubles a write's rounds, and no driver reuses a number. Turn it on for clients that number their
+    /// own commands. See journal/decisions/reservations.md.
+    pub claims_always: bool,
     /// How long a driver may go on retrying a write.
     pub retry_window: Duration,
     /// With more sessions than this, an idle one is remembered only for `transaction_lifetime`.
@@ -109,6 +113,7 @@ impl Config {
             session_idle_limit: Duration::from_secs(30 * 60),
             resources: Resources::default(),
             transit_bytes_max: 256 << 20,
+            claims_always: false,
             retry_window: Duration::from_secs(30 * 60),
             sessions_ample: 50_000,
             restored_sessions_in_memory: 2_000_000,

@@ -33,6 +33,8 @@ pub struct Settings {
     pub transaction_lifetime_s: u64,
     pub drain_s: u64,
     pub stale_roles_s: u64,
+    /// See the router's `Config::claims_always` for what it gains, and why it is off.
+    pub claims_always: bool,
     pub log_format: LogFormat,
     pub log_file_mib: u64,
     pub slow_command_ms: u64,
@@ -79,6 +81,7 @@ impl Default for Settings {
             // Drivers take up to ten to notice.
             drain_s: 15,
             stale_roles_s: 900,
+            claims_always: false,
             log_format: LogFormat::Text,
             log_file_mib: 32,
             slow_command_ms: 100,
@@ -113,6 +116,7 @@ cursors_max          open cursors of one router; one user, or without auth one a
 global_indexes_from_groups  a collection in this many groups gets global indexes; the same on every router [16]
 busy_requests_per_s  the balancer may spare a group that has this many reads and writes, and far more than others [5000]
 busy_for_s           how long that must last [300]
+claims_always        claim the number of every retryable write and commit; for clients that reuse numbers [false]
 client_timeout_s     for a client to send its first message, finish one, or take a reply [60]
 client_buffers_mib   unfinished messages and unread replies of one router; stalled clients go at a quarter [2048]
 transaction_lifetime_s  the age at which an open transaction is aborted [60]

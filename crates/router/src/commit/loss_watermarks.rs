@@ -7,6 +7,8 @@
 //! the groups that are left. A group has that for every write that it has prepared, and passes it on with the document.
 //! So it is those that routers have reported as unclaimed, which wait in pages of their own until there is a loss.
 //!
+//! The claim replicas' `reservations` are stored too. All of one is old until its router, finding it there, reports what it used.
+//!
 //! Routers also report the IDs that they have refused, which no successor's claim replicas may grant; see `reports`. One that
 //! comes after the loss raises a counter, and every router then reads its copy again within a second.
 //!
@@ -24,16 +26,22 @@ use serde::{Deserialize, Serialize};
 use waybill_catalog::SystemCollection;
 use waybill_document::trusted;
 use waybill_protocol::{
-    ClaimReplica, ClaimResult, ClaimRow, Document, GroupId, SessionId, TransactionId, decode, encode, request,
+    ClaimReplica, ClaimResult, ClaimRow, Document, GroupId, Instant, Reservation, ReservationState, Rule, SessionId,
+    TransactionId, decode, encode, request,
 };
 
-use super::claim::MAJORITY;
+use super::canvass::MAJORITY;
 use super::epochs::Epoch;
+use super::reserved_at_loss::ReservedAtLoss;
 use super::{Chore, Coordinator};
 use crate::error::{Cause, unexpected_reply};
 use crate::runtime::lock;
 
 const READ_PAUSE: Duration = Duration::from_millis(10);
+/// By then every router that is well has heard of the loss, and reported.
+const REPORT_WAIT: Duration = Duration::from_secs(3);
+const REPORT_PAUSE: Duration = Duration::from_millis(100);
+const RESERVATIONS_PER_PAGE: usize = 10_000;
 const LATE_REPORTS: &str = "lateReports";
 
 /// A router's copy, which is read once it hears of each loss.
@@ -54,6 +62,8 @@ struct Highest {
     blind: BTreeSet<ClaimReplica>,
     claimed: BTreeMap<SessionId, u64>,
     refused: BTreeMap<SessionId, u64>,
+    reserved: ReservedAtLoss,
+    reports_due: Instant,
 }
 
 /// One document in the catalog.
@@ -82,13 +92,16 @@ impl Coordinator {
             let mut next = Some(None);
             while let Some(from) = next {
                 let (rows, resume) = self.transfer(group, request::ListClaims { resume: from }).await?;
-                let numbers = rows.iter().filter_map(|(_, session, row)| Some((*session, row.highest_committable()?)));
+                let numbers =
+                    rows.iter().filter_map(|(_, session, row, _)| Some((*session, row.highest_committable()?)));
                 let is_unspent = |row: &ClaimRow| row.highest_committable() != Some(row.number());
-                let claimed = rows.iter().filter(|(claim_replica, _, row)| {
+                let claimed = rows.iter().filter(|(claim_replica, _, row, _)| {
                     blind.contains(claim_replica) || shaken.contains(claim_replica) && is_unspent(row)
                 });
-                let claimed = claimed.map(|(_, session, row)| (*session, row.number())).collect();
+                let claimed = claimed.map(|(_, session, row, _)| (*session, row.number())).collect();
                 self.store_loss_watermarks(Page { numbers: numbers.collect(), claimed, ..Page::default() }).await?;
+                let reserved = rows.iter().flat_map(|(_, session, _, all)| all.iter().map(|it| (*session, it)));
+                self.store_reservations(&Vec::from_iter(reserved.filter(|_| Rule::RecordReservations.holds()))).await?;
                 next = resume.map(Some);
             }
         }
@@ -140,7 +153,19 @@ impl Coordinator {
         self.insert_numbered(SystemCollection::LossWatermarks, rawdoc! { "refused": numbers }).await?;
         // The catalog's reply has named any later epoch.
         if epoch < self.epochs().current().stored() {
-            self.increment_counter(LATE_REPORTS).await?;
+            self.count_late_report().await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn count_late_report(&self) -> Result<(), Cause> {
+        self.increment_counter(LATE_REPORTS).await
+    }
+
+    pub(super) async fn store_reservations(&self, reserved: &[(SessionId, Reservation)]) -> Result<(), Cause> {
+        for page in reserved.chunks(RESERVATIONS_PER_PAGE) {
+            let page = Binary { subtype: BinarySubtype::Generic, bytes: encode(&page) };
+            self.insert_numbered(SystemCollection::LossWatermarks, rawdoc! { "reserved": page }).await?;
         }
         Ok(())
     }
@@ -181,12 +206,45 @@ impl Coordinator {
         let Some(document) = self.read_catalog_page(SystemCollection::LossWatermarks, filter, 1).await?.pop() else {
             return Ok(None);
         };
-        let ids = page_in(&document)?.numbers.into_iter().map(|(session, number)| TransactionId { session, number });
-        Ok(Some((ids.collect(), trusted(&document).get_i64("_id")?)))
+        let ids = match trusted(&document).get_binary("reserved") {
+            Ok(page) => {
+                // This router may not have heard of the loss yet.
+                self.load_groups().await?;
+                let sessions = reservations_in(page.bytes)?.into_iter().map(|(session, _)| session);
+                self.consult_loss_watermarks(|old| sessions.filter_map(|it| old.reserved.highest(it)).collect()).await?
+            }
+            Err(_) => {
+                let numbers = page_in(&document)?.numbers.into_iter();
+                numbers.map(|(session, number)| TransactionId { session, number }).collect()
+            }
+        };
+        Ok(Some((ids, trusted(&document).get_i64("_id")?)))
     }
 
+    /// As a transaction or as a retryable write.
     pub(crate) async fn may_precede_loss(&self, id: TransactionId) -> Result<bool, Cause> {
-        self.consult_loss_watermarks(|old| old.by_session.get(&id.session).is_some_and(|&it| id.number <= it)).await
+        self.is_old(id, &[ReservationState::Open]).await
+    }
+
+    /// A reservation that has been left wide is only for writes, so its session's transactions go on.
+    pub(super) async fn may_be_transaction_before_loss(&self, id: TransactionId) -> Result<bool, Cause> {
+        self.is_old(id, &[]).await
+    }
+
+    /// It is also if a reservation in one of these states covers it, and is not reported in time.
+    async fn is_old(&self, id: TransactionId, unreported: &[ReservationState]) -> Result<bool, Cause> {
+        let look_up = |old: &Highest| {
+            let is_used = old.by_session.get(&id.session).is_some_and(|&it| id.number <= it)
+                || old.reserved.covers(id, ReservationState::Ended);
+            (is_used, unreported.iter().any(|&state| old.reserved.covers(id, state)).then_some(old.reports_due))
+        };
+        loop {
+            match self.consult_loss_watermarks(look_up).await? {
+                (false, Some(due)) if self.now().instant < due => self.read_loss_watermarks_ahead(),
+                (is_used, due) => return Ok(is_used || due.is_some()),
+            }
+            self.sleep(REPORT_PAUSE).await;
+        }
     }
 
     /// What claim replicas that are gone may have said of it. If they refused it, its client was told that it will never commit.
@@ -197,6 +255,15 @@ impl Coordinator {
             Ordering::Equal => ClaimResult::Refused,
             Ordering::Greater => ClaimResult::Passed,
         })
+    }
+
+    /// Also true while this router has still to find out.
+    pub(super) fn may_be_blind(&self, session: SessionId) -> bool {
+        let listed_by = self.group_incarnations().successors_listed_by();
+        listed_by > 0 && {
+            let copy = lock(&self.process().loss_watermarks.copy);
+            copy.successors_listed_by < listed_by || copy.blind.contains(&ClaimReplica::bucket_of(session)[0])
+        }
     }
 
     pub(super) async fn is_blind(&self, session: SessionId) -> Result<bool, Cause> {
@@ -260,9 +327,13 @@ impl Coordinator {
         };
         let late_reports = self.read_counter(LATE_REPORTS).await?;
         let mut old = Highest { successors_listed_by, late_reports, ..Highest::default() };
+        old.reserved.merge(self.process().reports.ended_reservations());
         let note = async |document: Document| {
             if let Ok(refused) = trusted(&document).get_binary("refused") {
                 raise(&mut old.refused, decode(refused.bytes).map_err(|_| unexpected_reply())?);
+                return Ok(());
+            } else if let Ok(page) = trusted(&document).get_binary("reserved") {
+                old.reserved.merge(reservations_in(page.bytes)?);
                 return Ok(());
             }
             let page = page_in(&document)?;
@@ -273,13 +344,26 @@ impl Coordinator {
         };
         let heeded = rawdoc! { "$or": [only_old(), { "refused": { "$exists": true } }] };
         self.walk_catalog(SystemCollection::LossWatermarks, heeded, note).await?;
-        *lock(&known.copy) = old;
+        for (session, open) in old.reserved.unreported_by(self.router_id()) {
+            if let Some(ended) = self.end_reservation(session, open.name) {
+                old.reserved.merge([(session, ended)]);
+                self.note_ended(session, ended);
+            }
+        }
+        let mut copy = lock(&known.copy);
+        let is_new_loss = copy.successors_listed_by < successors_listed_by;
+        old.reports_due = if is_new_loss { self.now().instant + REPORT_WAIT } else { copy.reports_due };
+        *copy = old;
         Ok(())
     }
 }
 
 fn only_old() -> RawDocumentBuf {
-    rawdoc! { "page": { "$exists": true } }
+    rawdoc! { "$or": [{ "page": { "$exists": true } }, { "reserved": { "$exists": true } }] }
+}
+
+fn reservations_in(page: &[u8]) -> Result<Vec<(SessionId, Reservation)>, Cause> {
+    decode(page).map_err(|_| unexpected_reply())
 }
 
 fn page_in(document: &Document) -> Result<Page, Cause> {

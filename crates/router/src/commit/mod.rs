@@ -4,6 +4,7 @@
 //! a group's refusal or loss. So any router that asks the same groups reaches the same decision, and none keeps a record.
 
 mod abort;
+mod canvass;
 mod claim;
 mod claim_replicas;
 mod epochs;
@@ -13,6 +14,8 @@ mod in_doubt_after_loss;
 mod loss_watermarks;
 mod one_round;
 mod reports;
+mod reservations;
+mod reserved_at_loss;
 mod settle;
 mod status;
 mod token;
@@ -30,6 +33,7 @@ pub use self::hold::HoldPoint;
 use self::hold::Holds;
 use self::loss_watermarks::LossWatermarks;
 use self::reports::Reports;
+use self::reservations::Writers;
 pub(crate) use self::settle::{Tally, VoteRequest};
 pub(crate) use self::status::lost_outcome;
 pub use self::status::{Sought, Status};
@@ -51,6 +55,7 @@ pub(crate) struct Shared {
     claim_placement: KnownClaimPlacement,
     loss_watermarks: LossWatermarks,
     reports: Reports,
+    writers: Writers,
     holds: Holds,
     settled: Counter,
 }
@@ -66,6 +71,7 @@ enum Chore {
     LoadGroups,
     ReadLossWatermarks,
     SendReports,
+    EndReservations,
     LoadClaimPlacement,
     MoveClaimReplicas,
     RestateClaimReplicas(GroupId),

@@ -3,11 +3,11 @@
 //! It does so as soon as it can, and nobody waits for that; see `loss_watermarks` for what becomes of a report. It does not tell the
 //! claim replicas, where a late claim would change claim results. A router that dies first leaves nothing to tell such a number from an unused one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::time::Duration;
 
-use waybill_protocol::{Rule, SessionId, TransactionId};
+use waybill_protocol::{Reservation, Rule, SessionId, TransactionId};
 
 use super::epochs::Epoch;
 use super::{Chore, Coordinator};
@@ -24,6 +24,8 @@ const REPORT_PAUSE: Duration = Duration::from_millis(250);
 pub(crate) struct Reports {
     /// Each session's highest number, and the epoch of its first, until the catalog has it.
     unreported: Mutex<BTreeMap<(Fact, SessionId), (u64, Epoch)>>,
+    /// Those that a loss found open.
+    ended: Mutex<Vec<(SessionId, Reservation)>>,
     /// Held by the one task that is reporting.
     reporting: futures::lock::Mutex<()>,
 }
@@ -46,7 +48,11 @@ impl Reports {
     }
 
     fn is_empty(&self) -> bool {
-        lock(&self.unreported).is_empty()
+        lock(&self.unreported).is_empty() && lock(&self.ended).is_empty()
+    }
+
+    pub(super) fn ended_reservations(&self) -> Vec<(SessionId, Reservation)> {
+        lock(&self.ended).clone()
     }
 
     fn list_by_epoch(&self) -> BTreeMap<(Fact, bson::Timestamp), Vec<(SessionId, u64)>> {
@@ -82,6 +88,11 @@ impl Coordinator {
         }
     }
 
+    pub(super) fn note_ended(&self, session: SessionId, reservation: Reservation) {
+        lock(&self.process().reports.ended).push((session, reservation));
+        self.send_reports_if_any();
+    }
+
     pub(crate) fn send_reports_if_any(&self) {
         if !self.process().reports.is_empty() {
             self.start_chore(Chore::SendReports, async |worker| {
@@ -98,6 +109,12 @@ impl Coordinator {
 
     pub(super) async fn send_reports(&self) -> Result<(), Cause> {
         let reports = &self.process().reports;
+        for ended in reports.ended_reservations().chunks(SESSIONS_PER_REPORT) {
+            self.store_reservations(ended).await?;
+            self.count_late_report().await?;
+            let names: BTreeSet<_> = ended.iter().map(|(_, reservation)| reservation.name).collect();
+            lock(&reports.ended).retain(|(_, reservation)| !names.contains(&reservation.name));
+        }
         for ((fact, epoch), all) in reports.list_by_epoch() {
             for numbers in all.chunks(SESSIONS_PER_REPORT) {
                 match fact {

@@ -162,14 +162,17 @@ impl Coordinator {
         let is_unknown = match groups.iter().all(|&group| group_incarnations.is_successor(group)) {
             false => false,
             // No predecessor was sent a prepare. This spares a router's own transactions, of which no claim replica has heard.
-            true if group_incarnations.successors_listed_by() == prepared_after => self.may_precede_loss(id).await?,
+            true if group_incarnations.successors_listed_by() == prepared_after => {
+                self.may_be_transaction_before_loss(id).await?
+            }
             true => self.may_have_committed_before_loss(id).await?,
         };
         if is_unknown { Err(lost_outcome()) } else { Ok(()) }
     }
 
     async fn may_have_committed_before_loss(&self, id: TransactionId) -> Result<bool, Cause> {
-        Ok(self.may_precede_loss(id).await? || Box::pin(self.may_precede_loss_of_claim_replicas(id)).await?)
+        Ok(self.may_be_transaction_before_loss(id).await?
+            || Box::pin(self.may_precede_loss_of_claim_replicas(id)).await?)
     }
 
     /// For an ID that no group has committed. A claim replica that has lost its rows takes any later claim for the ID's first use, so an

@@ -19,6 +19,7 @@ const SILENCE_MAX: Duration = Duration::from_millis(15);
 /// After this long with no word from the primary, its backups are told, again and again.
 const COMPLAIN_AFTER: Duration = Duration::from_millis(250);
 const COMPLAIN_EVERY: Duration = Duration::from_millis(50);
+const LATELY: Duration = Duration::from_secs(1);
 
 /// What a node has said of itself.
 #[derive(Clone, Copy)]
@@ -51,6 +52,7 @@ pub(super) struct Group {
     pub(super) troubled_since: Option<Instant>,
     /// When it was first sent a request after its primary's latest word.
     asked_at: Option<Instant>,
+    replied_at: Option<Instant>,
     pinged_at: Option<Instant>,
     round_trip: Duration,
     /// They ride with the next message to the primary, and so cost no packet of their own.
@@ -75,6 +77,7 @@ impl Group {
             complaint_due: None,
             troubled_since: Some(now),
             asked_at: None,
+            replied_at: None,
             pinged_at: None,
             round_trip: Duration::ZERO,
             location_hints: Vec::new(),
@@ -221,6 +224,15 @@ impl Group {
     pub(super) fn handle_request(&mut self, now: Instant) -> Instant {
         self.expect_word(now);
         *self.asked_at.get_or_insert(now) + self.patience()
+    }
+
+    pub(super) fn note_reply(&mut self, now: Instant) {
+        self.replied_at = Some(now);
+    }
+
+    /// A group that has been asked nothing is not silent, but nor is it known to be well.
+    pub(super) fn has_replied_lately(&self, now: Instant) -> bool {
+        self.replied_at.is_some_and(|then| now < then + LATELY)
     }
 
     /// A suspicion, which comes much sooner than `troubled_since` and is more often wrong.

@@ -32,7 +32,7 @@ impl UnreportedAbort {
 
 impl Transactions {
     pub(crate) fn report_aborts_at_risk(&self) {
-        let is_any_lost = self.directory().groups().into_iter().any(|group| self.is_usurped(group));
+        let is_any_lost = self.is_any_group_usurped();
         if !is_any_lost && !self.group_incarnations().has_successors() {
             return;
         }

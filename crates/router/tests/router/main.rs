@@ -43,6 +43,7 @@ mod receipts;
 mod renames;
 mod replays;
 mod reruns;
+mod reservations;
 mod snapshots;
 mod streams;
 mod transactions;

@@ -76,6 +76,7 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
             ..Sparing::default()
         },
         test_commands: settings.test_commands,
+        claims_always: settings.claims_always,
         cursors_max: settings.cursors_max,
         global_indexes_from_groups: settings.global_indexes_from_groups,
         transaction_lifetime: Duration::from_secs(settings.transaction_lifetime_s),

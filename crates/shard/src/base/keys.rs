@@ -37,6 +37,7 @@
 //!            s, session                               its highest number, with that block and those receipts
 //!            t                                        the ceiling
 //!            u, claim replica, session                         who has claimed its highest number; see `claim_replicas`
+//!            u, claim replica, session, 0             the numbers that routers have reserved
 //!            v                                        the claim replicas that have moved here, or away
 //!            w, session                               a copy of its `x` row, until every group bars its expired write
 //!            x, session                               what is left of an `s` row once its session is idle
@@ -339,6 +340,17 @@ pub(crate) fn receipts(session: SessionId, row: u32) -> Vec<u8> {
 
 pub(crate) fn claim(claim_replica: ClaimReplica, session: SessionId) -> Vec<u8> {
     [claims_prefix(claim_replica).as_slice(), &session.0].concat()
+}
+
+/// It comes straight after the session's claim, and never without one.
+pub(crate) fn reservations(claim_replica: ClaimReplica, session: SessionId) -> Vec<u8> {
+    [claims_prefix(claim_replica).as_slice(), &session.0, &[0]].concat()
+}
+
+/// The session in either key, and whether it is that of its reservations.
+pub(crate) fn claimant(key: &[u8]) -> Option<(SessionId, bool)> {
+    let (session, rest) = key.get(3..)?.split_first_chunk()?;
+    Some((SessionId(*session), !rest.is_empty()))
 }
 
 /// The start and end of a claim replica's rows.

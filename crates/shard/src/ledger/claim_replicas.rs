@@ -11,7 +11,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{
-    CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimReplica, ClaimResult, ClaimRow, ClaimRows, GroupId, Records, Rule, SessionId,
+    CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimReplica, ClaimResult, ClaimRow, ClaimRows, GroupId, Records, Reservations,
+    Rule, SessionId,
 };
 use waybill_storage::{Scan, Store, StoreError, Table};
 
@@ -50,6 +51,7 @@ impl ClaimReplicas {
         claim: &Claim,
     ) -> Result<[Option<ClaimResult>; CLAIM_REPLICAS_PER_BUCKET], StoreError> {
         let (mut claim_results, mut changes) = ([None; CLAIM_REPLICAS_PER_BUCKET], Vec::new());
+        let mut reserved = Vec::new();
         for (claim_replica, claim_result) in
             ClaimReplica::bucket_of(claim.id.session).into_iter().zip(&mut claim_results)
         {
@@ -59,12 +61,20 @@ impl ClaimReplicas {
                 let (verdict, after) = claim.rule(before);
                 *claim_result = Some(verdict);
                 changes.extend((before != Some(after)).then_some((key, after)));
+                if let Some(reservation) = claim.reservation {
+                    let key = keys::reservations(claim_replica, claim.id.session);
+                    let mut all: Reservations = log.view(store).record(&key)?.unwrap_or_default();
+                    all.merge(reservation);
+                    all.prune(after.number());
+                    reserved.push((key, all));
+                }
             }
         }
-        if !changes.is_empty() {
+        if !changes.is_empty() || !reserved.is_empty() {
             log.count_operation();
         }
         changes.into_iter().for_each(|(key, row)| log.put_record(key, &row));
+        reserved.into_iter().for_each(|(key, all)| log.put_record(key, &all));
         Ok(claim_results)
     }
 
@@ -79,9 +89,12 @@ impl ClaimReplicas {
     }
 
     pub(crate) fn import(&self, log: &mut Log, version: u64, rows: &ClaimRows) {
-        for (claim_replica, session, row) in rows.iter().filter(|_| Rule::CarryClaims.holds()) {
+        for (claim_replica, session, row, reservations) in rows.iter().filter(|_| Rule::CarryClaims.holds()) {
             if version > self.orphan_ranges(*claim_replica).version {
                 log.put_record(keys::claim(*claim_replica, *session), row);
+                if !reservations.is_empty() && Rule::CarryReservations.holds() {
+                    log.put_record(keys::reservations(*claim_replica, *session), reservations);
+                }
             }
         }
     }
@@ -118,14 +131,14 @@ pub(crate) fn claiming_namesakes(view: View<'_>, of: SessionId) -> Result<Vec<Se
         let (mut scan, mut passed) = (view.scan(scan), 0);
         while scan.advance()? {
             count_namesake(&mut passed)?;
-            found.push(claimant(scan.key())?);
+            found.push(claimant(scan.key())?.0);
         }
     }
     Ok(found)
 }
 
-fn claimant(key: &[u8]) -> Result<SessionId, StoreError> {
-    key.last_chunk().copied().map(SessionId).ok_or_else(|| damaged("a claim's key"))
+fn claimant(key: &[u8]) -> Result<(SessionId, bool), StoreError> {
+    keys::claimant(key).ok_or_else(|| damaged("a claim's key"))
 }
 
 /// Goes through `claim_replicas` in the order given.
@@ -146,11 +159,16 @@ pub(crate) fn list_claims(
         let scan = Scan { table: Table::Records, start: &start, end: &end, reverse: false, one_document: false };
         let mut scan = view.scan(scan);
         while scan.advance()? {
-            let session = claimant(scan.key())?;
+            let (session, is_reservations) = claimant(scan.key())?;
+            if is_reservations {
+                let claim = rows.last_mut().filter(|last| last.1 == session);
+                claim.ok_or_else(|| damaged("a reservation's key"))?.3 = decode_row(scan.value())?;
+                continue;
+            }
             if rows.len() == rows_max {
                 return Ok(Records::Claims { rows, resume: Some((claim_replica, session)) });
             }
-            rows.push((claim_replica, session, decode_row(scan.value())?));
+            rows.push((claim_replica, session, decode_row(scan.value())?, Reservations::default()));
         }
     }
     Ok(Records::Claims { rows, resume: None })

@@ -73,7 +73,7 @@ fn with_no_room_no_row_is_written_for_a_claim_or_a_status_and_doubts_are_still_s
     primary.shard.set_disk_full(true);
     primary.shard.set_room(0);
     let Participation { id, attempt, .. } = open.participation;
-    let claim = Claim { id, attempt, is_committing: false, is_contended: false, insists: true };
+    let claim = Claim { insists: true, ..Claim::to_start(id, attempt) };
     assert!(matches!(primary.call(claim), Ok(Reply::Done)));
     let status = primary.call(request::Poll { id, attempt: None });
     assert!(matches!(status, Err(Failure::Error(error)) if error.code == Code::OutOfDiskSpace));
@@ -91,7 +91,7 @@ fn the_last_room_is_for_a_status_and_for_a_claim_that_cannot_go_elsewhere() {
     primary.shard.set_room_for_claim_results(SCAN_BYTES * 10);
     assert!(lacks_space(primary.prepare(&prepared, &[GROUP])));
     let Participation { id, attempt, .. } = asked_about.participation;
-    let claim = |insists| Request::from(Claim { id, attempt, is_committing: false, is_contended: false, insists });
+    let claim = |insists| Request::from(Claim { insists, ..Claim::to_start(id, attempt) });
     assert!(matches!(primary.call(claim(false)), Ok(Reply::Done)));
     assert!(matches!(primary.call(claim(true)), Ok(Reply::ClaimResults(_))));
     assert!(matches!(vote(primary.call(request::Poll { id, attempt: None })), Vote::Refused { .. }));

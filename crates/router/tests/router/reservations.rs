@@ -1,0 +1,163 @@
+//! Retryable writes that make no claim of their own, and what a loss makes of them.
+
+use bson::rawdoc;
+use waybill_document::Code;
+use waybill_protocol::{CommitRequest, GroupId, Request, TransactionId};
+use waybill_router::{Config, Inquiry, Sought, Status};
+
+use crate::client::*;
+use crate::cluster::Cluster;
+use crate::losses::{accept_loss_of, restored_from, status_or_code};
+use crate::precommitted::hold_up;
+
+const UNKNOWN: Result<(), Code> = Err(Code::OutcomeUnknown);
+
+fn numbered(number: u64) -> TransactionId {
+    TransactionId { number, ..id(1) }
+}
+
+fn send(cluster: &mut Cluster, router: usize, id: TransactionId, site: i32) -> Result<(), Code> {
+    let sent = cluster.run(router, async move |it| it.retryable(id).write(add(site, 1)).await);
+    sent.map(drop).map_err(|it| it.cause.code)
+}
+
+fn with_fifty_writes_to_g2() -> Cluster {
+    let mut cluster = Cluster::with_stock();
+    (1..=50).for_each(|number| send(&mut cluster, 0, numbered(number), 2).unwrap());
+    cluster
+}
+
+fn lose(cluster: &mut Cluster, group: GroupId) {
+    cluster.form_again(group);
+    accept_loss_of(cluster, group);
+}
+
+#[test]
+fn a_busy_sessions_writes_never_wait_for_a_claim() {
+    let mut cluster = with_fifty_writes_to_g2();
+    let time = |number| {
+        let began = cluster.instant();
+        send(&mut cluster, 0, numbered(number), 2).unwrap();
+        (cluster.instant() - began).as_millis()
+    };
+    assert_eq!((51..5000).step_by(17).map(time).max(), Some(2));
+}
+
+#[test]
+pub(crate) fn a_write_that_made_no_claim_never_runs_again() {
+    for fate in ["alive", "paused", "dead", "restarted", "stopped", "idle", "idle, and sent a late copy"] {
+        let mut cluster = with_fifty_writes_to_g2();
+        match fate {
+            "alive" => {}
+            "paused" => cluster.paused = Some(0),
+            "dead" => cluster.kill_router(0),
+            "restarted" => cluster.restart_router(0),
+            "stopped" => {
+                cluster.worker(0).stop_reserving();
+                cluster.pass(10);
+                cluster.kill_router(0);
+            }
+            _ => {
+                cluster.pass(62_000);
+                (fate != "idle").then(|| send(&mut cluster, 0, numbered(49), 2).unwrap_err());
+            }
+        }
+        lose(&mut cluster, G2);
+        assert_eq!([49, 50].map(|number| send(&mut cluster, 2, numbered(number), 2)), [UNKNOWN; 2], "{fate}");
+        assert_eq!(send(&mut cluster, 2, numbered(50), 0), UNKNOWN, "{fate}");
+        assert_eq!(status_or_code(&mut cluster, 2, numbered(50)), Err(Code::OutcomeUnknown), "{fate}");
+        let is_gone = matches!(fate, "dead" | "restarted");
+        let next = if is_gone || fate == "paused" { UNKNOWN } else { Ok(()) };
+        assert_eq!(send(&mut cluster, 2, numbered(51), 2), next, "{fate}");
+        assert_eq!(send(&mut cluster, 2, id(7), 2), Ok(()), "{fate}");
+        cluster.paused = None;
+        cluster.pass(4000);
+        assert!(send(&mut cluster, 2, numbered(50), 0).is_err() && cluster.counts() == [0, 0], "{fate}");
+        assert_eq!(send(&mut cluster, 2, numbered(52), 2), if is_gone { UNKNOWN } else { Ok(()) }, "{fate}");
+        cluster.write_in(2, numbered(53), vec![add(0, 1)]).unwrap();
+        cluster.commit(2, numbered(53), None).unwrap();
+        assert_eq!(send(&mut cluster, 2, numbered(1026), 2), Ok(()), "{fate}");
+    }
+}
+
+#[test]
+fn nor_does_it_if_the_loss_is_accepted_long_afterwards() {
+    let mut cluster = with_fifty_writes_to_g2();
+    cluster.form_again(G2);
+    cluster.pass(130_000);
+    accept_loss_of(&mut cluster, G2);
+    assert_eq!([49, 50, 51].map(|number| send(&mut cluster, 2, numbered(number), 2)), [UNKNOWN, UNKNOWN, Ok(())]);
+}
+
+#[test]
+fn nor_if_a_second_group_is_lost_before_its_router_has_reported_the_first() {
+    let mut cluster = with_fifty_writes_to_g2();
+    send(&mut cluster, 0, numbered(51), 1).unwrap();
+    cluster.paused = Some(0);
+    [G2, G1].into_iter().for_each(|group| lose(&mut cluster, group));
+    cluster.paused = None;
+    assert_eq!([50, 51, 52].map(|number| send(&mut cluster, 2, numbered(number), 1)), [UNKNOWN, UNKNOWN, Ok(())]);
+}
+
+#[test]
+fn a_report_narrows_no_later_reservation_even_if_the_catalog_forgets_the_first_loss() {
+    for forgets in [false, true] {
+        let mut cluster = with_fifty_writes_to_g2();
+        let old = cluster.store_of(GroupId::CATALOG);
+        lose(&mut cluster, G2);
+        cluster.pass(3000);
+        (51..=60).for_each(|number| send(&mut cluster, 0, numbered(number), 2).unwrap());
+        forgets.then(|| cluster.vouch_for(GroupId::CATALOG, old));
+        (0..3).for_each(|router| cluster.restart_router(router));
+        lose(&mut cluster, G2);
+        assert_eq!([50, 60].map(|number| send(&mut cluster, 2, numbered(number), 2)), [UNKNOWN; 2], "{forgets}");
+    }
+}
+
+#[test]
+pub(crate) fn reservations_follow_their_claim_replicas() {
+    let mut cluster = Cluster::new(1);
+    cluster.run(0, async |it| it.write(insert(rawdoc! { "_id": 0, "site": 0, "count": 0 })).await).unwrap();
+    (1..=50).for_each(|number| send(&mut cluster, 0, numbered(number), 0).unwrap());
+    (1..3).for_each(|group| cluster.add_group(group));
+    (51..=52).for_each(|number| send(&mut cluster, 0, numbered(number), 0).unwrap());
+    cluster.kill_router(0);
+    lose(&mut cluster, G0);
+    assert_eq!(send(&mut cluster, 2, numbered(52), 0), UNKNOWN);
+}
+
+#[test]
+fn a_reservation_that_too_few_hold_is_not_relied_on() {
+    let mut cluster = Cluster::with_stock();
+    hold_up(&mut cluster, |to, it| to != G2 && matches!(it, Request::Commit(CommitRequest::Claim(_))));
+    (1..=4).for_each(|number| send(&mut cluster, 0, numbered(number), 2).unwrap());
+    cluster.pass(1000);
+    cluster.kill_router(0);
+    cluster.heal();
+    lose(&mut cluster, G2);
+    assert_eq!([4, 5].map(|number| send(&mut cluster, 2, numbered(number), 2)), [UNKNOWN, Ok(())]);
+}
+
+#[test]
+fn a_backup_does_not_call_a_reserved_write_aborted() {
+    let mut cluster = with_fifty_writes_to_g2();
+    cluster.restart_router(0);
+    lose(&mut cluster, G2);
+    let mut restored = restored_from(&mut cluster);
+    let (given, sought) = (numbered(50), Sought::TransactionOrWrite);
+    let inquiry = Inquiry { given, sought, user: None, may_ask_of_others: true, ran_here: false };
+    let status = restored.run(1, async move |it| it.worker.restored_status(&inquiry).await);
+    assert_eq!(status.map_err(|it| it.cause.code), Err(Code::OutcomeUnknown));
+}
+
+#[test]
+fn a_reserved_number_that_a_transaction_has_used_is_refused_where_they_meet_or_with_the_setting() {
+    for (claims_always, site, is_refused) in [(false, 0, true), (false, 1, false), (true, 1, true)] {
+        let mut cluster = Cluster::configured(3, |config| Config { claims_always, ..config }).split_by_site();
+        (1..=2).for_each(|number| send(&mut cluster, 1, numbered(number), 2).unwrap());
+        cluster.write_in(0, numbered(3), vec![insert(rawdoc! { "_id": 0, "site": 0, "count": 0 })]).unwrap();
+        cluster.commit(0, numbered(3), None).unwrap();
+        assert_eq!(send(&mut cluster, 1, numbered(3), site).is_err(), is_refused, "{claims_always}, {site}");
+        assert_eq!((cluster.counts(), cluster.status(2, numbered(3))), (vec![0], Status::Committed));
+    }
+}
