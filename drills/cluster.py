@@ -30,6 +30,7 @@ from pathlib import Path
 from typing import TypeVar
 
 REPOSITORY = Path(__file__).resolve().parent.parent
+WAYBILL = os.environ.get("WAYBILL") or str(REPOSITORY / "target/release/waybill")
 T = TypeVar("T")
 
 
@@ -72,7 +73,7 @@ class Cluster(Watched):
     """`settings` are passed as `--set KEY=VALUE`. The binary is `$WAYBILL`, or else the release build."""
 
     def __init__(self, port: int, groups: int = 3, routers: int = 2, settings: dict | None = None):
-        self.binary = os.environ.get("WAYBILL") or str(REPOSITORY / "target/release/waybill")
+        self.binary = WAYBILL
         self.port = port
         self.uri = ""
         self.firewall = Firewall(f"waybill_drill_{port}")

@@ -10,6 +10,7 @@ The problem, the options that were tried, and why one was chosen.
 |---|---|---|
 | [Backups are snapshot reads](backups.md) | 2027-01-04 | current |
 | [Every state can be backed up, and every backup restores](every-backup-restores.md) | 2027-01-04 | current |
+| [A migration carries `_id`s, and reads each document again](migrating-by-id.md) | 2027-01-08 | current |
 | [Checking a backup in one pass](checking-a-backup-in-one-pass.md) | 2027-01-08 | current |
 | [Importing: whole, or not at all](importing-whole-or-not-at-all.md) | 2027-01-08 | current |
 | [Restoring only what a lost group held](restoring-a-lost-group.md) | 2027-01-08 | current |

@@ -21,6 +21,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// No primary, a shutdown, a time limit inside the cluster, or overload.
 const PASSING: [i32; 14] = [6, 7, 24, 89, 91, 134, 189, 262, 462, 9001, 10107, 11600, 11602, 13435];
 
+/// It was killed or forgotten, its collection was dropped, or the shards have changed.
+const CURSOR_ENDED: [i32; 8] = [43, 63, 133, 150, 175, 234, 237, 13388];
+
 const BATCH_BYTES: usize = 1 << 20;
 const BATCH_DOCUMENTS: usize = 2000;
 
@@ -59,7 +62,23 @@ pub(crate) struct Batch {
     bytes: usize,
 }
 
+/// It does not outlive its router.
+pub(crate) struct Cursor {
+    database: String,
+    reply: RawDocumentBuf,
+    has_begun: bool,
+}
+
+/// A cursor's router has gone, or has forgotten it.
+#[derive(Debug, thiserror::Error)]
+#[error("a cursor was lost")]
+struct CursorLost;
+
 impl Target {
+    pub(crate) fn at(uri: &str) -> Self {
+        Self { uri: uri.into() }
+    }
+
     pub(crate) fn connect(&self) -> Result<Deployment> {
         let login = self.uri.trim_start_matches("mongodb://").split('/').next().and_then(|it| it.rsplit_once('@'));
         if login.is_some_and(|(login, _)| login.contains(':')) && std::env::args().any(|it| it.ends_with(&self.uri)) {
@@ -196,18 +215,25 @@ impl Client {
         command: &RawDocument,
         mut visit: impl FnMut(&RawDocument) -> Result<()>,
     ) -> Result<()> {
-        let (mut reply, mut batch) = (self.run(database, command)?, "firstBatch");
-        loop {
-            let cursor = reply.get_document("cursor")?;
-            documents(cursor, batch)?.into_iter().try_for_each(&mut visit)?;
-            let (id, namespace) = (cursor.get_i64("id")?, cursor.get_str("ns")?);
-            if id == 0 {
-                return Ok(());
-            }
-            let collection = namespace.split_once('.').map_or(namespace, |(_, collection)| collection);
-            (reply, batch) =
-                (self.run_once(database, &rawdoc! {"getMore": id, "collection": collection}, &[])?, "nextBatch");
+        let mut cursor = self.open(database, command)?;
+        while let Some(batch) = cursor.next(self, &rawdoc! {})? {
+            batch.into_iter().try_for_each(&mut visit)?;
         }
+        Ok(())
+    }
+
+    pub(crate) fn open(&mut self, database: &str, command: &RawDocument) -> Result<Cursor> {
+        Ok(Cursor { database: database.into(), reply: self.run(database, command)?, has_begun: false })
+    }
+
+    /// The latest that any reply has shown.
+    pub(crate) fn cluster_time(&self) -> Result<bson::Timestamp> {
+        Ok(self.cluster_time.as_ref().context("the server keeps no cluster time")?.get_timestamp("clusterTime")?)
+    }
+
+    /// That time with its signature, which lets another client of the cluster name it.
+    pub(crate) fn signed_time(&mut self) -> &mut Option<RawDocumentBuf> {
+        &mut self.cluster_time
     }
 
     pub(crate) fn all(&mut self, database: &str, command: &RawDocument) -> Result<Vec<RawDocumentBuf>> {
@@ -226,7 +252,6 @@ impl Client {
         batch: &Batch,
         InsertMode { ordered, validated, restores }: InsertMode,
     ) -> Result<Vec<(usize, Refusal)>> {
-        self.writes += 1;
         let mut command = rawdoc! {
             "insert": collection,
             "ordered": ordered,
@@ -240,14 +265,38 @@ impl Client {
         if batch.documents.iter().any(|document| has_empty_timestamp(document)) {
             command.append(cstr!("bypassEmptyTsReplacement"), true);
         }
+        self.write(database, command, &batch.documents)
+    }
+
+    /// Deletes one match of each filter, exactly once.
+    pub(crate) fn delete_each(
+        &mut self,
+        (database, collection): (&str, &str),
+        filters: Vec<RawDocumentBuf>,
+    ) -> Result<()> {
+        if filters.is_empty() {
+            return Ok(());
+        }
+        let deletes: bson::RawArrayBuf = filters.into_iter().map(|filter| rawdoc! {"q": filter, "limit": 1}).collect();
+        let command =
+            rawdoc! {"delete": collection, "deletes": deletes, "ordered": false, "writeConcern": {"w": "majority"}};
+        self.write(database, command, &[])?.pop().map_or(Ok(()), |(_, refusal)| Err(refusal.into()))
+    }
+
+    fn write(
+        &mut self,
+        database: &str,
+        mut command: RawDocumentBuf,
+        documents: &[RawDocumentBuf],
+    ) -> Result<Vec<(usize, Refusal)>> {
+        self.writes += 1;
         if self.has_retryable_writes()? {
             command.append(cstr!("txnNumber"), self.writes);
         }
         let mut patience = Patience::default();
         loop {
-            let refusals = self
-                .run_with_permit(database, &command, &batch.documents)
-                .and_then(|reply| Refusal::of_documents(&reply));
+            let refusals =
+                self.run_with_permit(database, &command, documents).and_then(|reply| Refusal::of_documents(&reply));
             let failure = match &refusals {
                 Ok(refusals) => refusals.iter().map(|(_, it)| Some(it.code)).find(|&code| may_pass(code)),
                 Err(error) => Some(code_of(error)),
@@ -267,6 +316,50 @@ impl Client {
     fn has_retryable_writes(&mut self) -> Result<bool> {
         Ok(self.is_sharded || self.run(ADMIN, &rawdoc! {"hello": 1})?.get_str("setName").is_ok())
     }
+}
+
+impl Cursor {
+    /// `options` are those of `getMore`. `None` once it has ended.
+    pub(crate) fn next(&mut self, client: &mut Client, options: &RawDocument) -> Result<Option<Vec<&RawDocument>>> {
+        if !std::mem::replace(&mut self.has_begun, true) {
+            return documents(self.reply.get_document("cursor")?, "firstBatch").map(Some);
+        }
+        let (id, collection) = self.identity()?;
+        if id == 0 {
+            return Ok(None);
+        }
+        let mut command = rawdoc! {"getMore": id, "collection": collection};
+        options.iter().flatten().for_each(|(name, value)| command.append(name, value));
+        self.reply = client.run_once(&self.database, &command, &[]).map_err(|error| match code_of(&error) {
+            code if may_pass(code) || code.is_some_and(|code| CURSOR_ENDED.contains(&code)) => {
+                error.context(CursorLost)
+            }
+            _ => error,
+        })?;
+        documents(self.reply.get_document("cursor")?, "nextBatch").map(Some)
+    }
+
+    pub(crate) fn resume_token(&self) -> Option<&RawDocument> {
+        self.reply.get_document("cursor").ok()?.get_document("postBatchResumeToken").ok()
+    }
+
+    /// If this fails, the server closes it when it has been idle.
+    pub(crate) fn close(self, client: &mut Client) {
+        if let Ok((id, collection)) = self.identity() {
+            _ = client.run_once(&self.database, &rawdoc! {"killCursors": collection, "cursors": [id]}, &[]);
+        }
+    }
+
+    fn identity(&self) -> Result<(i64, &str)> {
+        let cursor = self.reply.get_document("cursor")?;
+        let namespace = cursor.get_str("ns")?;
+        Ok((cursor.get_i64("id")?, namespace.split_once('.').map_or(namespace, |(_, collection)| collection)))
+    }
+}
+
+/// Whether the work may succeed if it opens its cursors again.
+pub(crate) fn may_restart(error: &anyhow::Error) -> bool {
+    error.is::<CursorLost>() || code_of(error).is_some_and(|code| CURSOR_ENDED.contains(&code))
 }
 
 #[derive(Clone, Copy)]

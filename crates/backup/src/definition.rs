@@ -39,7 +39,10 @@ impl ShardKeys {
         };
         let mut keys = BTreeMap::new();
         for entry in entries {
-            if let (Ok(namespace), Ok(key)) = (entry.get_str("_id"), entry.get_document("key")) {
+            if let (Ok(namespace), Ok(key)) = (entry.get_str("_id"), entry.get_document("key"))
+ // MongoDB gives a key to an unsharded collection that has been moved.
+ && !entry.get_bool("unsplittable").unwrap_or(false)
+            {
                 keys.insert(namespace.to_owned(), key.try_into()?);
             }
         }
@@ -221,7 +224,7 @@ impl Definition {
     }
 }
 
-fn count_in(reply: &RawDocument, field: &str) -> Result<u64> {
+pub(crate) fn count_in(reply: &RawDocument, field: &str) -> Result<u64> {
     Ok(reply.get_i64(field).or(reply.get_i32(field).map(i64::from))?.try_into()?)
 }
 

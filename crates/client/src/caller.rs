@@ -27,6 +27,11 @@ impl Deployment {
         block_on(Topology::discover(uri, None)).map(Self)
     }
 
+    /// Those that a connection string names, as `host:port`.
+    pub fn hosts_in(uri: &str) -> anyhow::Result<Vec<String>> {
+        Ok(crate::uri::Uri::parse(uri)?.hosts)
+    }
+
     pub fn is_sharded(&self) -> bool {
         self.0.is_sharded
     }

@@ -40,6 +40,8 @@ enum Command {
     Restore(waybill_backup::RestoreArgs),
     /// Load mongodump's files, or JSON lines
     Import(waybill_backup::ImportArgs),
+    /// Copy a live MongoDB to Waybill, or back, and follow it until the cut-over
+    Migrate(waybill_backup::MigrateArgs),
     /// Write collections as mongodump's files, or as JSON lines
     Export(waybill_backup::ExportArgs),
     /// Print the writes that a member set aside, after an operator vouched for another's old disk
@@ -61,6 +63,7 @@ fn main() -> ExitCode {
         Command::Certificates(args) => certificates::run(&args).map(|()| ExitCode::SUCCESS),
         Command::Backup(args) => args.run().map(|()| ExitCode::SUCCESS),
         Command::Restore(args) => args.run().map(|()| ExitCode::SUCCESS),
+        Command::Migrate(args) => args.run().map(|()| ExitCode::SUCCESS),
         Command::Import(args) => args.run().map(|()| ExitCode::SUCCESS),
         Command::Export(args) => args.run().map(|()| ExitCode::SUCCESS),
         Command::GivenUp(args) => given_up::run(args).map(|()| ExitCode::SUCCESS),

@@ -1,0 +1,169 @@
+//! Making the target's documents under some `_id`s the same as the source's, byte for byte.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::mpsc::{Sender, channel};
+
+use anyhow::{Context, Result};
+use bson::{RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, Timestamp, cstr, rawdoc};
+use parking_lot::Mutex;
+use waybill_client::Deployment;
+use waybill_document::field;
+
+use crate::client::{Batch, Client, InsertMode};
+use crate::definition::Definition;
+
+/// Of one side's documents. More are taken in halves.
+const BYTES_MAX: usize = 32 << 20;
+
+/// Threads that keep their connections from one batch to the next.
+pub(super) struct Mirrors(Sender<(Job, Sender<Result<Unsettled>>)>);
+
+pub(super) struct Job {
+    pub(super) collection: Definition,
+    /// Each is an `{_id}`.
+    pub(super) ids: Vec<RawDocumentBuf>,
+    /// The source is read no earlier than this.
+    pub(super) after: Timestamp,
+    pub(super) signed_time: Option<RawDocumentBuf>,
+}
+
+/// Each `{_id}` that still differs, and why.
+type Unsettled = Vec<(RawDocumentBuf, String)>;
+
+struct Mirror {
+    source: Client,
+    target: Client,
+    allows_twins: bool,
+}
+
+impl Mirrors {
+    pub(super) fn start(sides: [&Deployment; 2], threads: u16, allows_twins: bool) -> Self {
+        let (sender, jobs) = channel::<(Job, Sender<_>)>();
+        let jobs = Arc::new(Mutex::new(jobs));
+        for number in 0..threads.into() {
+            let (jobs, sides) = (jobs.clone(), sides.map(Deployment::clone));
+            std::thread::spawn(move || -> Result<()> {
+                let (source, target) = (Client::new(&sides[0], number)?, Client::new(&sides[1], number)?);
+                let mut mirror = Mirror { source, target, allows_twins };
+                loop {
+                    let (job, outcome) = jobs.lock().recv()?;
+                    *mirror.source.signed_time() = job.signed_time;
+                    _ = outcome.send(mirror.copy(&job.collection, &job.ids, job.after));
+                }
+            });
+        }
+        Self(sender)
+    }
+
+    /// It waits for all even if one fails, since what is left running would race with the next attempt.
+    pub(super) fn run(&self, jobs: impl Iterator<Item = Job>) -> Result<Vec<(String, Unsettled)>> {
+        let send = |job: Job| {
+            let (namespace, (sender, outcome)) = (job.collection.namespace(), channel());
+            _ = self.0.send((job, sender));
+            (namespace, outcome)
+        };
+        let sent: Vec<_> = jobs.map(send).collect();
+        let ended: Vec<_> = sent.into_iter().map(|(namespace, outcome)| (namespace, outcome.recv())).collect();
+        let outcomes = ended.into_iter().map(|(namespace, outcome)| {
+            let unsettled = outcome.context("no thread could be started")?;
+            unsettled.with_context(|| format!("cannot copy {namespace}")).map(|it| (namespace, it))
+        });
+        outcomes.collect()
+    }
+}
+
+impl Mirror {
+    fn copy(&mut self, collection: &Definition, ids: &[RawDocumentBuf], after: Timestamp) -> Result<Unsettled> {
+        let sides =
+            (fetch(&mut self.source, collection, ids, Some(after))?, fetch(&mut self.target, collection, ids, None)?);
+        let (Some(wanted), Some(held)) = sides else {
+            let (first, second) = ids.split_at(ids.len() / 2);
+            return Ok([self.copy(collection, first, after)?, self.copy(collection, second, after)?].concat());
+        };
+        let (stale, missing) = (lacking(&held, &wanted), lacking(&wanted, &held));
+        if stale.is_empty() && missing.is_empty() {
+            return Ok(Vec::new());
+        }
+        // An update could not always give a document its new shard key, nor two documents each other's unique keys.
+        let names = (collection.database.as_str(), collection.name.as_str());
+        self.target
+            .delete_each(names, stale.iter().map(|document| exactly(collection, document)).collect::<Result<_>>()?)?;
+        let mut unsettled = self.insert(names, &missing)?;
+
+        let held = fetch(&mut self.target, collection, ids, None)?.unwrap_or_default();
+        for id in lacking(&held, &wanted).into_iter().chain(lacking(&wanted, &held)).map(|it| id_of(it)) {
+            if unsettled.iter().all(|(known, _)| *known != id) {
+                unsettled.push((id, "it does not read back as it was written".into()));
+            }
+        }
+        Ok(unsettled)
+    }
+
+    fn insert(&mut self, names: (&str, &str), documents: &[&RawDocumentBuf]) -> Result<Unsettled> {
+        let (mut refused, mut documents) = (Vec::new(), documents.iter().peekable());
+        while documents.peek().is_some() {
+            let mut batch = Batch::default();
+            while let Some(document) = documents.next_if(|document| batch.has_room_for(document)) {
+                batch.push((*document).clone());
+            }
+            let mode = InsertMode { ordered: false, validated: false, restores: self.allows_twins };
+            let refusals = self.target.insert(names, &batch, mode)?;
+            refused.extend(refusals.into_iter().map(|(place, why)| (id_of(&batch.documents[place]), why.to_string())));
+        }
+        Ok(refused)
+    }
+}
+
+/// `None` if there are several `ids`, and their documents are too large to hold.
+fn fetch(
+    client: &mut Client,
+    collection: &Definition,
+    ids: &[RawDocumentBuf],
+    after: Option<Timestamp>,
+) -> Result<Option<Vec<RawDocumentBuf>>> {
+    let values: RawArrayBuf = ids.iter().filter_map(|id| field(id, "_id")).collect();
+    if ids.len() > 1 && values.as_bytes().len() > BYTES_MAX / 8 {
+        return Ok(None);
+    }
+    let mut command =
+        rawdoc! {"find": collection.name.as_str(), "filter": {"_id": {"$in": values}}, "batchSize": i32::MAX};
+    after.into_iter().for_each(|time| command.append(cstr!("readConcern"), read_concern(time)));
+    let (mut cursor, mut found, mut bytes) = (client.open(&collection.database, &command)?, Vec::new(), 0);
+    while let Some(batch) = cursor.next(client, &rawdoc! {})? {
+        bytes += batch.iter().map(|document| document.as_bytes().len()).sum::<usize>();
+        found.extend(batch.into_iter().map(ToOwned::to_owned));
+        if bytes > BYTES_MAX && ids.len() > 1 {
+            cursor.close(client);
+            return Ok(None);
+        }
+    }
+    Ok(Some(found))
+}
+
+/// What could roll back would have no event to undo it.
+pub(super) fn read_concern(after: Timestamp) -> RawDocumentBuf {
+    rawdoc! {"level": "majority", "afterClusterTime": after}
+}
+
+/// Those of `documents` that `others` lacks.
+fn lacking<'a>(documents: &'a [RawDocumentBuf], others: &[RawDocumentBuf]) -> Vec<&'a RawDocumentBuf> {
+    let others: BTreeSet<_> = others.iter().map(|it| it.as_bytes()).collect();
+    documents.iter().filter(|it| !others.contains(it.as_bytes())).collect()
+}
+
+fn id_of(document: &RawDocument) -> RawDocumentBuf {
+    field(document, "_id").map(|id| (cstr!("_id"), id)).into_iter().collect()
+}
+
+/// A filter that matches none of the document's twins.
+fn exactly(collection: &Definition, document: &RawDocument) -> Result<RawDocumentBuf> {
+    let key = collection.shard_key.iter().flat_map(|key| key.keys()).map(String::as_str);
+    let mut filter = RawDocumentBuf::new();
+    for path in key.filter(|path| *path != "_id").chain(["_id"]) {
+        let value = path.split('.').try_fold(RawBsonRef::Document(document), |it, name| field(it.as_document()?, name));
+        let equal = RawDocumentBuf::from_iter([(cstr!("$eq"), value.unwrap_or(RawBsonRef::Null))]);
+        filter.append(<&bson::raw::CStr>::try_from(path)?, equal);
+    }
+    Ok(filter)
+}

@@ -1,0 +1,89 @@
+//! `waybill migrate`: copying a live cluster to another, and following it until the cut-over. Either may be MongoDB.
+//!
+//! Neither the copy nor the change stream carries documents. Each only names `_id`s, and `mirror` then makes the target's
+//! documents under those `_id`s the same as the source's are by then. So any step can be repeated, in any order.
+//!
+//! Invariant: a document that differs is one that the copy has not reached, or has an event after the saved token, or is
+//! listed as unsettled. The target shows no consistent time until the cut-over.
+
+mod comparison;
+mod mirror;
+mod run;
+mod schema;
+mod state;
+mod stream;
+mod survey;
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use waybill_client::Deployment;
+
+use self::run::Migration;
+use self::state::StateFile;
+use self::survey::Selection;
+use crate::client::{Client, Target, may_restart};
+use crate::local_path::local_path;
+
+/// So many failures in a row, each soon after the last, end the run.
+const RESTARTS_MAX: u32 = 5;
+const CALM: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct MigrateArgs {
+    /// The source: a MongoDB replica set or sharded cluster, or Waybill. It is only read
+    #[arg(long, value_name = "URI", env = "WAYBILL_FROM", hide_env_values = true)]
+    from: String,
+    /// The target
+    #[arg(long, value_name = "URI", env = "WAYBILL_TO", hide_env_values = true)]
+    to: String,
+    /// Where progress is kept. Give the same directory to resume
+    #[arg(long, value_name = "DIR", value_parser = local_path())]
+    state: PathBuf,
+    #[command(flatten)]
+    selection: Selection,
+    /// Only list what cannot be carried
+    #[arg(long, conflicts_with = "cut_over")]
+    check: bool,
+    /// Replace collections that the target has already
+    #[arg(long)]
+    drop: bool,
+    /// Once nothing writes to the source: catch up, compare both sides, start expiry, and end
+    #[arg(long)]
+    cut_over: bool,
+    /// At the cut-over compare only counts, which is quicker. Each document was read back when it was written
+    #[arg(long, requires = "cut_over")]
+    counts_only: bool,
+    /// Connections to each side
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=256))]
+    threads: u16,
+}
+
+impl MigrateArgs {
+    pub fn run(self) -> Result<()> {
+        let [from, to] = [&self.from, &self.to].map(|uri| Target::at(uri));
+        let (source, target) = (from.connect()?, to.connect()?);
+        let survey = || survey::check(&self, &mut Client::new(&source, 0)?, &mut Client::new(&target, 0)?);
+        if self.check {
+            return survey();
+        }
+        let hosts = [Deployment::hosts_in(&self.from)?, Deployment::hosts_in(&self.to)?];
+        let mut file = StateFile::open(&self.state, hosts, &self.selection)?;
+        if file.state.token.is_none() {
+            survey()?;
+        }
+        let mut restarts = 0;
+        loop {
+            let began = Instant::now();
+            let Err(error) = Migration::run(&self, [&source, &target], &mut file) else { return Ok(()) };
+            restarts = if began.elapsed() < CALM { restarts + 1 } else { 1 };
+            if !may_restart(&error) || restarts > RESTARTS_MAX {
+                return Err(error);
+            }
+            eprintln!("warning: {error:#}. Resuming.");
+            std::thread::sleep(Duration::from_secs(1));
+            file.reload()?;
+        }
+    }
+}

@@ -1,0 +1,287 @@
+//! One run of a migration. It copies and follows by turns, so that the source need not keep its history for the whole copy.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use bson::{RawDocumentBuf, Timestamp, cstr, rawdoc};
+use waybill_client::Deployment;
+use waybill_document::field;
+
+use super::mirror::{Job, Mirrors, read_concern};
+use super::state::{Carried, Exact, StateFile};
+use super::stream::{Stream, Touched};
+use super::{MigrateArgs, comparison, schema, survey};
+use crate::client::{ADMIN, Client, Cursor};
+use crate::definition::{Definition, count_in};
+
+/// For one thread at a time.
+const IDS_AT_ONCE: usize = 500;
+/// Of one collection.
+const UNSETTLED_MAX: usize = 10_000;
+const ALIGN_EVERY: Duration = Duration::from_secs(30);
+const REPORT_EVERY: Duration = Duration::from_secs(2);
+
+pub(super) struct Migration<'a> {
+    args: &'a MigrateArgs,
+    sides: [&'a Deployment; 2],
+    file: &'a mut StateFile,
+    source: Client,
+    target: Client,
+    mirrors: Mirrors,
+    stream: Stream,
+    /// The source's, as they were last seen.
+    definitions: BTreeMap<String, Definition>,
+    /// The `_id`s of the collection that is being copied.
+    scan: Option<(String, Cursor)>,
+    /// About how many documents the source had when this run began.
+    documents: u64,
+    aligned_at: Instant,
+    reported_at: Instant,
+}
+
+type Ids = BTreeMap<String, Vec<RawDocumentBuf>>;
+
+impl<'a> Migration<'a> {
+    pub(super) fn run(args: &'a MigrateArgs, sides: [&'a Deployment; 2], file: &'a mut StateFile) -> Result<()> {
+        let (mut source, mut target) = (Client::new(sides[0], 0)?, Client::new(sides[1], 0)?);
+        survey::begin_changes(&mut target)?;
+        let allows_twins = target.is_waybill()?;
+        if !file.state.is_cut_over {
+            let stream = Stream::open(&mut source, file.state.token.as_ref().map(|token| &*token.0))?;
+            file.state.token = Some(Exact(stream.token().clone()));
+            let (mirrors, now) = (Mirrors::start(sides, args.threads, allows_twins), Instant::now());
+            let mut migration = Migration {
+                args,
+                sides,
+                file,
+                source,
+                target,
+                mirrors,
+                stream,
+                definitions: BTreeMap::new(),
+                scan: None,
+                documents: 0,
+                aligned_at: now,
+                reported_at: now,
+            };
+            migration.carry()?;
+            Migration { source, target, .. } = migration;
+        }
+        // Applications may be writing to the target by now, so a later run does no more than this.
+        ensure!(args.cut_over, "this migration has been cut over; to begin another, use a new --state");
+        if !file.state.collections.is_empty() {
+            let definitions = file.selection().list(&mut source, allows_twins)?;
+            definitions.iter().try_for_each(|definition| definition.start_expiry(&mut target))?;
+            file.state.collections.clear();
+            file.save()?;
+        }
+        println!("The migration is done. Start the applications on the target.");
+        Ok(())
+    }
+
+    /// Ends only at the cut-over.
+    fn carry(&mut self) -> Result<()> {
+        self.align()?;
+        for definition in self.definitions.values().filter(|it| !it.is_view()) {
+            self.documents +=
+                count_in(&self.source.run(&definition.database, &rawdoc! {"count": definition.name.as_str()})?, "n")?;
+        }
+        while !self.args.cut_over {
+            self.step()?;
+        }
+        self.catch_up()?;
+        // Whatever held a unique key has given it up by now.
+        self.step()?;
+        self.check_unsettled(0)?;
+        let waiting = self.align()?;
+        ensure!(waiting.is_empty(), "cannot build {}", waiting.join("; "));
+        self.catch_up()?;
+        self.compare()?;
+        self.file.state.is_cut_over = true;
+        self.file.save()
+    }
+
+    /// Carries all that the source had acknowledged before this call. Returns what that touched.
+    fn catch_up(&mut self) -> Result<BTreeSet<String>> {
+        // MongoDB's routers learn a shard's time only from its replies, and this asks them all.
+        self.source.run(ADMIN, &rawdoc! {"listDatabases": 1})?;
+        let (goal, mut touched) = (self.source.cluster_time()?, BTreeSet::new());
+        while self.stream.time()? <= goal || self.uncopied().is_some() {
+            touched.extend(self.step()?);
+        }
+        Ok(touched)
+    }
+
+    fn compare(&mut self) -> Result<()> {
+        eprintln!("Caught up. Comparing both sides.");
+        let before = self.definitions.clone();
+        let collections: Vec<_> = before.values().filter(|it| !it.is_view()).collect();
+        let summaries = comparison::summarise(&collections, self.sides, self.args.counts_only, self.args.threads)?;
+        let mut touched = self.catch_up()?;
+        self.align()?;
+        let is_redefined = |name: &&String| before.get(*name) != self.definitions.get(*name);
+        touched.extend(before.keys().chain(self.definitions.keys()).filter(is_redefined).cloned());
+        ensure!(
+            touched.is_empty(),
+            "the source is still changing, in {}. Stop whatever writes there, its expiry included, and run this again",
+            Vec::from_iter(touched).join(", ")
+        );
+        let mut differing = Vec::new();
+        for (collection, [source, target]) in
+            collections.iter().zip(&summaries).filter(|(_, [one, other])| one != other)
+        {
+            differing.push(format!(
+                "{} ({} documents, and {} in the target)",
+                collection.namespace(),
+                source.0,
+                target.0
+            ));
+            self.file.state.collections.insert(collection.namespace(), Carried::default());
+        }
+        self.file.save()?;
+        ensure!(differing.is_empty(), "these differ, and the next run copies them again: {}", differing.join(", "));
+        let documents: u64 = summaries.iter().map(|[source, _]| source.0).sum();
+        let what = if self.args.counts_only { "count" } else { "hold the same" };
+        println!("Both sides {what} {documents} documents, in {} collections.", collections.len());
+        Ok(())
+    }
+
+    /// One batch of changes and one of the copy. Returns the carried collections that the changes touched.
+    fn step(&mut self) -> Result<BTreeSet<String>> {
+        let (mut ids, mut renamed, waits) = (Ids::new(), BTreeSet::new(), self.uncopied().is_none());
+        for touched in self.stream.next(&mut self.source, waits)? {
+            match touched {
+                Touched::Document(namespace, id) => ids.entry(namespace).or_default().push(id),
+                Touched::Name(namespace) => _ = renamed.insert(namespace),
+            }
+        }
+        // A collection that is not yet known will be copied whole, after these changes.
+        renamed.retain(|name| self.file.state.collections.get_mut(name).map(|it| *it = Carried::default()).is_some());
+        ids.retain(|namespace, _| self.definitions.contains_key(namespace));
+        let touched = ids.keys().chain(&renamed).cloned().collect();
+        if !renamed.is_empty() || self.aligned_at.elapsed() >= ALIGN_EVERY {
+            self.align()?;
+            ids.retain(|namespace, _| self.definitions.contains_key(namespace));
+        }
+        self.scan_on(&mut ids)?;
+        for (namespace, carried) in self.file.state.collections.iter_mut().filter(|(_, it)| !it.unsettled.is_empty()) {
+            ids.entry(namespace.clone()).or_default().extend(carried.unsettled.drain(..).map(|(id, _)| id.0));
+        }
+        self.mirror(ids)?;
+        self.check_unsettled(UNSETTLED_MAX)?;
+        self.file.state.token = Some(Exact(self.stream.token().clone()));
+        self.file.save()?;
+        self.report().map(|()| touched)
+    }
+
+    fn align(&mut self) -> Result<Vec<String>> {
+        let definitions = self.file.selection().list(&mut self.source, self.target.is_waybill()?)?;
+        let waiting = schema::align(self.file, &definitions, &mut self.target, self.args.drop)?;
+        self.definitions = definitions.into_iter().map(|it| (it.namespace(), it)).collect();
+        let collections = &self.file.state.collections;
+        if let Some((_, cursor)) =
+            self.scan.take_if(|(name, _)| collections.get(name).is_none_or(|it| it.copied_to.is_none()))
+        {
+            cursor.close(&mut self.source);
+        }
+        self.aligned_at = Instant::now();
+        Ok(waiting)
+    }
+
+    fn uncopied(&self) -> Option<&String> {
+        self.file.state.collections.iter().find(|(_, carried)| !carried.is_copied).map(|(namespace, _)| namespace)
+    }
+
+    /// Adds the copy's next `_id`s.
+    fn scan_on(&mut self, ids: &mut Ids) -> Result<()> {
+        let page = (IDS_AT_ONCE * 2 * usize::from(self.args.threads)) as i32;
+        let (namespace, mut cursor) = match (self.scan.take(), self.uncopied().cloned()) {
+            (Some(scan), _) => scan,
+            (None, Some(namespace)) => self.open_scan(&namespace, page).map(|cursor| (namespace, cursor))?,
+            (None, None) => return Ok(()),
+        };
+        let carried = self.file.state.collections.entry(namespace.clone()).or_default();
+        let Some(found) = cursor.next(&mut self.source, &rawdoc! {"batchSize": page})? else {
+            carried.is_copied = true;
+            return Ok(());
+        };
+        carried.copied += found.len() as u64;
+        found.last().into_iter().for_each(|id| carried.copied_to = Some(Exact((*id).to_owned())));
+        ids.entry(namespace.clone()).or_default().extend(found.into_iter().map(ToOwned::to_owned));
+        self.scan = Some((namespace, cursor));
+        Ok(())
+    }
+
+    fn open_scan(&mut self, namespace: &str, page: i32) -> Result<Cursor> {
+        let (definition, last) = (&self.definitions[namespace], &self.file.state.collections[namespace].copied_to);
+        // A plain `$gt` would stop at the end of that `_id`'s type.
+        let filter = last.as_ref().and_then(|id| field(&id.0, "_id")).map_or(rawdoc! {}, |last| {
+            rawdoc! {"$expr": {"$gt": ["$_id", RawDocumentBuf::from_iter([(cstr!("$literal"), last)])]}}
+        });
+        let command = rawdoc! {
+            "find": definition.name.as_str(),
+            "filter": filter,
+            "sort": {"_id": 1},
+            "projection": {"_id": 1},
+            "batchSize": page,
+            "readConcern": read_concern(self.read_time()?),
+        };
+        self.source.open(&definition.database, &command)
+    }
+
+    /// It covers every event so far. An idle stream's token may be ahead of any time that the source has signed.
+    fn read_time(&self) -> Result<Timestamp> {
+        Ok(self.stream.time()?.min(self.source.cluster_time()?))
+    }
+
+    fn mirror(&mut self, mut ids: Ids) -> Result<()> {
+        for ids in ids.values_mut() {
+            let mut seen = BTreeSet::new();
+            ids.retain(|id| seen.insert(id.as_bytes().to_vec()));
+        }
+        let (after, signed_time) = (self.read_time()?, self.source.signed_time());
+        let parts = ids.iter().flat_map(|(name, ids)| ids.chunks(IDS_AT_ONCE).map(move |ids| (name, ids.to_vec())));
+        let job = |(name, ids)| Job {
+            collection: self.definitions[name].clone(),
+            ids,
+            after,
+            signed_time: signed_time.clone(),
+        };
+        for (namespace, unsettled) in self.mirrors.run(parts.map(job))? {
+            let carried = self.file.state.collections.entry(namespace).or_default();
+            carried.unsettled.extend(unsettled.into_iter().map(|(id, why)| (Exact(id), why)));
+        }
+        Ok(())
+    }
+
+    fn check_unsettled(&self, limit: usize) -> Result<()> {
+        match self.file.state.collections.iter().find(|(_, it)| it.unsettled.len() > limit) {
+            Some((namespace, Carried { unsettled, .. })) => {
+                let (count, (Exact(id), why)) = (unsettled.len(), &unsettled[0]);
+                bail!(
+                    "the target refuses {count} documents of {namespace}, such as {}: {why}",
+                    bson::Document::try_from(id)?
+                )
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn report(&mut self) -> Result<()> {
+        if self.reported_at.elapsed() < REPORT_EVERY {
+            return Ok(());
+        }
+        let lag = self.source.cluster_time()?.time.saturating_sub(self.stream.time()?.time);
+        let copied: u64 = self.file.state.collections.values().map(|it| it.copied).sum();
+        let refused = self.check_unsettled(0).err().map_or(String::new(), |it| format!(" For now {it}"));
+        match self.uncopied() {
+            Some(name) => {
+                eprintln!("Copying {name}: {copied} of about {} documents, {lag} s behind.{refused}", self.documents)
+            }
+            None => eprintln!("Following, {lag} s behind.{refused}"),
+        }
+        self.reported_at = Instant::now();
+        Ok(())
+    }
+}

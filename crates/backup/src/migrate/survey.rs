@@ -1,0 +1,144 @@
+//! What is to be carried, and what cannot be. The target itself is the judge: each definition is tried on it, empty.
+
+use anyhow::{Result, ensure};
+use bson::{Uuid, rawdoc};
+use serde::{Deserialize, Serialize};
+
+use super::MigrateArgs;
+use crate::client::{Client, code_of};
+use crate::definition::{Definition, ShardKeys, list_databases, list_names, without};
+
+const SCRATCH: &str = "waybill-migrate";
+
+#[derive(Clone, Default, clap::Args, Serialize, Deserialize)]
+pub(super) struct Selection {
+    /// Carry only this DATABASE.COLLECTION, or all of DATABASE.*. May be repeated
+    #[arg(long, short, value_name = "NAMESPACE")]
+    collection: Vec<String>,
+    /// Leave out this DATABASE.COLLECTION, or all of DATABASE.*. May be repeated
+    #[arg(long, value_name = "NAMESPACE")]
+    exclude: Vec<String>,
+    /// Leave out the index DATABASE.COLLECTION/NAME. May be repeated
+    #[arg(long, value_name = "INDEX")]
+    exclude_index: Vec<String>,
+}
+
+impl Selection {
+    /// A later run remembers what was chosen, and may exclude more.
+    pub(super) fn narrow_to(&mut self, given: &Self) -> Result<()> {
+        let is_same = given.collection.is_empty() || given.collection == self.collection;
+        ensure!(is_same, "--collection cannot change once a migration has begun; use another --state");
+        for (kept, more) in [(&mut self.exclude, &given.exclude), (&mut self.exclude_index, &given.exclude_index)] {
+            kept.retain(|name| !more.contains(name));
+            kept.extend_from_slice(more);
+        }
+        Ok(())
+    }
+
+    /// The source's definitions, as the target is to have them.
+    pub(super) fn list(&self, source: &mut Client, is_for_waybill: bool) -> Result<Vec<Definition>> {
+        let mut definitions = Vec::new();
+        for database in list_databases(source)? {
+            if !["admin", "local", SCRATCH].contains(&database.as_str()) {
+                definitions.extend(Definition::list(source, &database, None)?);
+            }
+        }
+        definitions.retain(|it| {
+            let is_among = |choices: &[String]| choices.iter().any(|choice| names(choice, it));
+            !it.name.starts_with("system.")
+                && (self.collection.is_empty() || is_among(&self.collection))
+                && !is_among(&self.exclude)
+        });
+        let keys = if source.is_sharded { ShardKeys::list(source)? } else { None };
+        ensure!(
+            keys.is_some() || !source.is_sharded,
+            "the source's user needs `clusterMonitor`, to see the shard keys"
+        );
+        for definition in &mut definitions {
+            let namespace = definition.namespace();
+            definition.shard_key = keys.as_ref().and_then(|keys| keys.of(definition));
+            definition.indexes.retain(|it| !self.exclude_index.contains(&index_name(&namespace, it)));
+            if !is_for_waybill {
+                definition.indexes.iter_mut().for_each(|index| *index = without(index, "global"));
+            }
+        }
+        Ok(definitions)
+    }
+}
+
+fn names(choice: &str, it: &Definition) -> bool {
+    choice.split_once('.').is_some_and(|(database, name)| database == it.database && (name == "*" || name == it.name))
+}
+
+fn index_name(namespace: &str, index: &bson::RawDocument) -> String {
+    format!("{namespace}/{}", index.get_str("name").unwrap_or_default())
+}
+
+/// Lists whatever cannot be carried, and fails if there is any.
+pub(super) fn check(args: &MigrateArgs, source: &mut Client, target: &mut Client) -> Result<()> {
+    let definitions = args.selection.list(source, target.is_waybill()?)?;
+    for choice in &args.selection.collection {
+        let is_there = definitions.iter().any(|it| names(choice, it));
+        ensure!(is_there, "the source has no {choice}; name a collection as DATABASE.COLLECTION");
+    }
+    super::stream::Stream::open(source, None)?.close(source);
+    target.begin_changes(SCRATCH)?;
+    let probe = in_scratch(&Definition::default());
+    probe.create(target)?;
+    let is_same = list_names(source, SCRATCH)?.contains(&probe.name);
+    probe.drop(target)?;
+    ensure!(!is_same, "--from and --to are one cluster");
+
+    let mut problems = Vec::new();
+    for definition in &definitions {
+        if !args.drop && definition.look_up(target)?.is_some() {
+            problems.push(format!("{}: the target has it already; --drop replaces it", definition.namespace()));
+        }
+        problems.extend(rehearse(definition, target)?);
+    }
+    target.change(SCRATCH, &rawdoc! {"dropDatabase": 1})?;
+    eprintln!("Not carried: users and roles, the databases admin, config and local, and system collections.");
+    problems.iter().for_each(|problem| eprintln!("Cannot carry {problem}"));
+    ensure!(problems.is_empty(), "nothing was copied; mend those, or leave them out with --exclude or --exclude-index");
+    eprintln!("All {} collections and views can be carried.", definitions.len());
+    Ok(())
+}
+
+pub(super) fn begin_changes(target: &mut Client) -> Result<()> {
+    target.begin_changes(SCRATCH)
+}
+
+/// Why its documents cannot be followed by `_id`.
+pub(super) fn obstacle(definition: &Definition) -> Option<&'static str> {
+    match definition.kind.as_str() {
+        "timeseries" => Some("a time series collection has no change stream"),
+        _ if definition.options.get_bool("capped").unwrap_or(false) => Some("a capped collection would lose its order"),
+        _ => None,
+    }
+}
+
+fn rehearse(definition: &Definition, target: &mut Client) -> Result<Vec<String>> {
+    let (namespace, trial) = (definition.namespace(), in_scratch(definition));
+    let refusal = |what: &str, outcome: Result<()>| match outcome {
+        Err(error) if code_of(&error).is_some() => Ok(Some(format!("{what}: {error}"))),
+        outcome => outcome.map(|()| None),
+    };
+    if let Some(obstacle) = obstacle(definition) {
+        return Ok(vec![format!("{namespace}: {obstacle}")]);
+    } else if let Some(problem) = refusal(&namespace, trial.create(target))? {
+        return Ok(vec![problem]);
+    }
+    let mut problems = Vec::new();
+    for index in trial.secondary_indexes() {
+        problems.extend(refusal(
+            &format!("the index {}", index_name(&namespace, index)),
+            trial.create_index(target, index),
+        )?);
+    }
+    problems.extend(refusal(&format!("the shard key of {namespace}"), trial.shard(target))?);
+    trial.drop(target).map(|()| problems)
+}
+
+fn in_scratch(definition: &Definition) -> Definition {
+    Definition { database: SCRATCH.into(), name: Uuid::new().to_string(), ..definition.clone() }
+}

@@ -1,0 +1,167 @@
+"""`waybill migrate`, between two Waybill clusters. `make drill NAME=migrate` has MongoDB on one side."""
+
+import contextlib
+import datetime
+import random
+import threading
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from bson import ObjectId
+from harness import Cluster, eventually
+from pymongo import MongoClient
+from pymongo.collection import Collection
+from tools import awkward_documents, contents, definition, started, wait_for, waybill
+
+
+@pytest.fixture(scope="module")
+def pair():
+    with Cluster.running(groups=2) as source, Cluster.running(groups=3) as target:
+        yield source, target
+
+
+class Migration:
+    def __init__(self, pair, clients, state):
+        name = f"m{uuid.uuid4().hex}"
+        self.old, self.new = (client[name] for client in clients)
+        self.flags = ["migrate", "--from", pair[0].uri, "--to", pair[1].uri, "--state", state, "-c", f"{name}.*"]
+
+    @contextlib.contextmanager
+    def following(self):
+        with started(*self.flags) as process:
+            wait_for(process, "Following")
+            yield process
+
+    def cut_over(self, *flags, succeeds=True):
+        return waybill(*self.flags, "--cut-over", *flags, succeeds=succeeds)
+
+    def check(self):
+        assert sorted(self.new.list_collection_names()) == sorted(self.old.list_collection_names())
+        for name in self.old.list_collection_names():
+            describe = Collection.options if name == "view" else definition
+            assert describe(self.new[name]) == describe(self.old[name])
+            assert contents(self.new[name]) == contents(self.old[name]), name
+            keys = [it.client.config.collections.find_one(it[name].full_name, {"key": 1}) for it in (self.old, self.new)]
+            assert keys[0] == keys[1]
+
+
+@pytest.fixture
+def migration(pair, tmp_path):
+    with MongoClient(pair[0].uri) as source, MongoClient(pair[1].uri) as target:
+        yield Migration(pair, (source, target), tmp_path)
+
+
+def churn(db, stop):
+    """Transfers, changes of shard key, and swaps of unique keys."""
+    choose = random.Random(7)
+
+    def swap(session):
+        pair = [db.plates.find_one(n, session=session) for n in choose.sample(range(2000), 2)]
+        for plate, document in (("held", pair[0]), (pair[0]["plate"], pair[1]), (pair[1]["plate"], pair[0])):
+            db.plates.update_one({"_id": document["_id"]}, {"$set": {"plate": plate}}, session=session)
+
+    def transfer(session):
+        account = db.accounts.find_one(choose.randrange(5000), session=session)
+        db.accounts.update_one(account, {"$inc": {"cents": 1}, "$set": {"site": choose.randrange(9)}}, session=session)
+        db.ledger.insert_one({"account": account["_id"]}, session=session)
+
+    while not stop.is_set():
+        with db.client.start_session() as session:
+            session.with_transaction(swap)
+            session.with_transaction(transfer)
+        db.ledger.delete_one({"account": {"$lt": 500}})
+
+
+def test_a_busy_source_arrives_whole_through_kills(pair, migration):
+    old, stop = migration.old, threading.Event()
+    old.client.admin.command("shardCollection", old.accounts.full_name, key={"site": "hashed"})
+    old.accounts.insert_many({"_id": n, "site": n % 9, "cents": 0} for n in range(5000))
+    old.plates.create_index("plate", unique=True)
+    old.plates.insert_many({"_id": n, "plate": n} for n in range(2000))
+    old.mixed.insert_many({"_id": key} for n in range(1500) for key in (n, str(n), ObjectId(), {"n": n}))
+    old.awkward.insert_many(awkward_documents())
+    with ThreadPoolExecutor() as pool:
+        writer = pool.submit(churn, old, stop)
+        try:
+            for name in ("accounts", "mixed", "plates"):
+                with started(*migration.flags, "--threads", 1):
+                    eventually(migration.new[name].find_one, f"{name} is being copied")
+            with migration.following() as process:
+                for cluster in pair:
+                    with cluster.killed("router-0"), cluster.killed(cluster.primary("g0")):
+                        marker = old.mixed.insert_one({}).inserted_id
+                        eventually(lambda marker=marker: migration.new.mixed.find_one(marker), "the marker has come")
+                assert process.poll() is None
+        finally:
+            stop.set()
+        writer.result()
+    migration.cut_over()
+    migration.check()
+
+
+def test_changes_of_definition_are_followed(migration):
+    old = migration.old
+    for name in ("kept", "dropped", "renamed", "returns", "remade"):
+        old[name].insert_one({"from": name})
+    old.kept.create_index("gone")
+    old.command("collMod", "kept", validator={"from": {"$exists": True}})
+    with migration.following():
+        old.dropped.drop()
+        old.renamed.rename("arrived")
+    old.returns.rename("away")
+    old.away.insert_one({})
+    old.away.rename("returns")
+    old.kept.aggregate([{"$out": "remade"}])
+    old.kept.drop_index("gone_1")
+    old.kept.create_index("from", unique=True)
+    old.command("collMod", "kept", validator={"never": 1})
+    old.kept.insert_one({"from": "beyond the validator"}, bypass_document_validation=True)
+    old.create_collection("view", viewOn="kept", pipeline=[{"$project": {"_id": 0}}])
+    migration.cut_over()
+    migration.check()
+
+
+def test_expiry_starts_at_the_cut_over_and_nothing_is_copied_after_it(migration):
+    migration.old.scans.create_index("at", expireAfterSeconds=3600)
+    migration.old.scans.insert_one({"at": datetime.datetime.now(datetime.UTC)})
+    with migration.following():
+        assert "expireAfterSeconds" not in migration.new.scans.index_information()["at_1"]
+        assert "stop it first" in migration.cut_over(succeeds=False)
+    migration.cut_over("--counts-only")
+    migration.check()
+    migration.old.scans.delete_many({})
+    assert "has been cut over" in waybill(*migration.flags, succeeds=False)
+    migration.cut_over()
+    assert migration.new.scans.count_documents({}) == 1
+
+
+def test_a_target_that_differs_is_not_called_done(migration):
+    migration.old.things.insert_one({"cents": 1})
+    with migration.following():
+        migration.new.things.update_one({}, {"$set": {"cents": 2}})
+    assert "these differ" in migration.cut_over(succeeds=False)
+    migration.cut_over()
+    migration.check()
+
+
+def test_a_source_that_is_still_written_is_not_called_done(migration):
+    migration.old.things.insert_one({})
+    with ThreadPoolExecutor() as pool:
+        attempt = pool.submit(migration.cut_over, succeeds=False)
+        while not attempt.done():
+            migration.old.things.update_one({}, {"$inc": {"n": 1}})
+    assert "still changing" in attempt.result()
+
+
+def test_nothing_is_replaced_by_mistake(pair, migration, tmp_path):
+    migration.old.things.insert_one({"_id": "old"})
+    migration.new.things.insert_one({"_id": "new"})
+    assert "the target has it already" in migration.cut_over(succeeds=False)
+    same = ["--from", pair[0].uri, "--to", pair[0].uri, "--state", tmp_path / "same"]
+    assert "one cluster" in waybill("migrate", *same, "--drop", succeeds=False)
+    assert migration.new.things.find_one() == {"_id": "new"}
+    migration.cut_over("--drop")
+    swapped = ["--from", pair[1].uri, "--to", pair[0].uri, "--state", tmp_path]
+    assert "is of a migration from" in waybill("migrate", *swapped, "--drop", succeeds=False)
+    assert migration.old.things.find_one() == migration.new.things.find_one() == {"_id": "old"}
