@@ -18,6 +18,7 @@ from drills.bugs import SCRIPTS, WAYBILL
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--rounds", type=int, default=6)
 parser.add_argument("--file-system", choices=["ext4", "xfs"], default="ext4")
+parser.add_argument("--log-writes", choices=["direct", "buffered"], default="direct")
 parser.add_argument("--seed", default="1")
 options = parser.parse_args()
 ROUNDS, FILE_SYSTEM, dice = options.rounds, options.file_system, random.Random(options.seed)
@@ -82,7 +83,7 @@ CUTS = [everything, everything_again_while_it_starts, a_primary, two_members_whi
 
 def finding():
     settings = {"cache_mib": 16, "log_retention_mib": 2, "disk_reserve_mib": 16, "resync_mib_per_s": 32, "history_s": 10}
-    with ClusterOnDisks(groups=2, file_system=FILE_SYSTEM, **settings) as cluster:
+    with ClusterOnDisks(groups=2, file_system=FILE_SYSTEM, log_writes=options.log_writes, **settings) as cluster:
         ledger = Ledger(cluster)
         ledger.start()
         try:

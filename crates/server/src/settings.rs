@@ -16,6 +16,7 @@ pub struct Settings {
     pub cache_mib: u64,
     pub history_s: u64,
     pub log_retention_mib: u64,
+    pub log_writes: LogWrites,
     pub disk_reserve_mib: u64,
     pub resync_mib_per_s: u64,
     pub move_mib_per_s: u64,
@@ -55,6 +56,13 @@ pub enum LogFormat {
     Json,
 }
 
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogWrites {
+    Direct,
+    Buffered,
+}
+
 impl Default for Settings {
     fn default() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -62,6 +70,7 @@ impl Default for Settings {
             cache_mib: 1024,
             history_s: 300,
             log_retention_mib: 1024,
+            log_writes: LogWrites::Direct,
             disk_reserve_mib: 256,
             resync_mib_per_s: 64,
             move_mib_per_s: 12,
@@ -104,6 +113,7 @@ A setting. No setting can cost a right answer. Repeat the flag for more than one
 cache_mib            a node's memory for caching its store [1024; `cluster up` shares out the machine]
 history_s            how long old versions stay readable, and a backup can go without a router [300]
 log_retention_mib    log kept for a member that is away, before it must resync [1024; likewise]
+log_writes           direct, on io_uring where the system allows it; or buffered, by a thread. Both sync [direct]
 disk_reserve_mib     free space below which a group refuses writes [256]
 resync_mib_per_s     the pace of copying a store to another member [64]
 move_mib_per_s       the pace of moving ranges into or out of a group that has traffic [12]

@@ -69,7 +69,13 @@ impl Disk {
     }
 
     pub(super) fn open_log(&self) -> anyhow::Result<LogDirectory> {
-        Ok(LogDirectory::open(self.data_dir.join("log"))?)
+        let files = LogDirectory::open(self.log_path())?;
+        super::log_writer::await_earlier_writes(&files)?;
+        Ok(files)
+    }
+
+    pub(super) fn log_path(&self) -> PathBuf {
+        self.data_dir.join("log")
     }
 
     pub(super) fn is_new(&self) -> anyhow::Result<bool> {

@@ -1,17 +1,17 @@
 //! The thread that owns a node's sockets and its core.
 
-use std::sync::mpsc::{Receiver, Sender};
+use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 use waybill_node::{Effect, Fatal, PeerMessage, Prefetch};
 use waybill_protocol::{LARGE_MESSAGE_BYTES, LinkId, MemberId, NodeMessage, Now, RouterMessage, encode};
-use waybill_storage::LogJob;
 
 use super::disk::Disk;
+use super::log_writer::LogWriter;
 use super::peers::Peers;
-use super::vitals::ProcessorShare;
+use super::vitals::{ProcessorShare, Vitals};
 use super::{Core, Mail};
 use crate::mailbox::Mailbox;
 use crate::net::{self, LinkEvent, Links, Listener, MemberMessage, Party, SCRATCH_BYTES, Source};
@@ -37,7 +37,8 @@ pub(super) struct EventLoop {
     pub is_newcomer: bool,
     pub mailbox: Mailbox<Mail>,
     pub inbox: Receiver<Mail>,
-    pub log_jobs: Sender<LogJob>,
+    pub log: LogWriter,
+    pub vitals: Vitals,
 }
 
 /// What the links have for the core.
@@ -133,9 +134,13 @@ impl EventLoop {
     }
 
     fn read_mail(&mut self, now: Now) {
+        if let Some((result, took)) = self.log.poll() {
+            self.vitals.log_write_seconds.observe(took.as_secs_f64());
+            self.core.handle_log_done(now, result);
+        }
         for mail in self.inbox.try_iter() {
             match mail {
-                Mail::LogDone(result) => self.core.handle_log_done(now, result),
+                Mail::LogDone => {}
                 Mail::Prefetched(id) => self.core.handle_prefetched(now, id),
                 Mail::Visit(visit) => visit(&mut self.core, now),
                 Mail::Stop => {
@@ -212,7 +217,7 @@ impl EventLoop {
         let mut links = lock(&self.links);
         while let Some(effect) = self.core.poll_effect() {
             match effect {
-                Effect::WriteLog(job) => self.log_jobs.send(job).expect("the log's thread never ends"),
+                Effect::WriteLog(job) => self.log.start(job),
                 Effect::Prefetch(Prefetch { id, misses }) => {
                     let mailbox = self.mailbox.clone();
                     self.core.store_mut().prefetch(misses, move || mailbox.post(Mail::Prefetched(id)));

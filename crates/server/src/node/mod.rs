@@ -1,17 +1,17 @@
-//! A node's process. One thread owns the sockets and the core; another writes and syncs the log, so that requests
+//! A node's process. One thread owns the sockets and the core; it never waits for the log to sync, so that requests
 //! keep being executed, and gathered into the next sync, while the disk works.
 
 mod admin;
 mod disk;
 mod event_loop;
 mod last_words;
+mod log_writer;
 mod peers;
 mod report;
 mod vitals;
 mod watchdog;
 
 use std::net::{TcpStream, ToSocketAddrs};
-use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex};
 
 use anyhow::Context;
@@ -19,7 +19,7 @@ use mio::Poll;
 use waybill_node::{Node, PrefetchId, ReplicaConfig};
 use waybill_protocol::Place;
 use waybill_rocks::RocksStore;
-use waybill_storage::{LogDirectory, LogError, LogJob, TmpfsMark};
+use waybill_storage::{LogDirectory, TmpfsMark};
 
 pub use admin::{NodeState, NodeStatus};
 
@@ -32,6 +32,7 @@ use crate::{Settings, http};
 use admin::Admin;
 use disk::Disk;
 use event_loop::EventLoop;
+use log_writer::LogWriter;
 use peers::Peers;
 use vitals::Vitals;
 
@@ -41,7 +42,8 @@ type Core = Node<RocksStore, LogDirectory, TmpfsMark>;
 type Visit = Box<dyn FnOnce(&mut Core, waybill_protocol::Now) + Send>;
 
 enum Mail {
-    LogDone(Result<(), LogError>),
+    /// Only wakes the loop, which asks the `LogWriter` at every turn.
+    LogDone,
     Prefetched(PrefetchId),
     Visit(Visit),
     Stop,
@@ -72,7 +74,9 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     let activity = core_config.shard.activity.clone();
     let core = Node::open(core_config, store, log, mark, clocks.read().1)
         .with_context(|| format!("cannot start on {}", config.data_dir.display()))?;
-    let log_jobs = start_log_writer(disk.open_log()?, mailbox.clone(), vitals)?;
+    let on_done = mailbox.clone();
+    let wake = move || on_done.post(Mail::LogDone);
+    let log = LogWriter::open(&disk.log_path(), settings.log_writes, poll.registry(), wake)?;
     let on_signal = mailbox.clone();
     process::on_termination(move |_| on_signal.post(Mail::Stop))?;
     opened.store(true, std::sync::atomic::Ordering::Relaxed);
@@ -86,7 +90,8 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     tracing::info!(%listen, zone, machine, version = env!("CARGO_PKG_VERSION"), "started as {own}");
 
     let (peers, is_newcomer) = (Peers::new(group, member), config.replaces.is_some());
-    match (EventLoop { core, disk, clocks, poll, listener, links, peers, is_newcomer, mailbox, inbox, log_jobs }).run()
+    match (EventLoop { core, disk, clocks, poll, listener, links, peers, is_newcomer, mailbox, inbox, log, vitals })
+        .run()
     {
         Ok(()) => {
             tracing::info!("stopped");
@@ -134,22 +139,6 @@ fn core_config(config: &NodeConfig, settings: &Settings) -> waybill_node::NodeCo
     ]);
     core.shard.cache_bytes = 3 * settings.quarter_cache_bytes();
     core
-}
-
-fn start_log_writer(
-    mut files: LogDirectory,
-    mailbox: Mailbox<Mail>,
-    vitals: Vitals,
-) -> std::io::Result<Sender<LogJob>> {
-    let (jobs, inbox) = mpsc::channel::<LogJob>();
-    process::spawn("log", move || {
-        for job in inbox {
-            let started = std::time::Instant::now();
-            mailbox.post(Mail::LogDone(job.run(&mut files)));
-            vitals.log_write_seconds.observe(started.elapsed().as_secs_f64());
-        }
-    })?;
-    Ok(jobs)
 }
 
 #[cfg(test)]

@@ -48,7 +48,7 @@ impl LogDirectory {
         Ok(Self { path, current: None, last_piece: Vec::new() })
     }
 
-    fn path_of(&self, file: FileNumber) -> PathBuf {
+    pub fn path_of(&self, file: FileNumber) -> PathBuf {
         self.path.join(format!("{:08}{EXTENSION}", file.0))
     }
 
