@@ -79,6 +79,17 @@ def test_shapes_touch_at_their_edges_and_span_the_date_line(collection):
         collection.create_index([("at", "2dsphere")])
 
 
+def test_a_hole_is_no_part_of_its_polygon(db):
+    frame = {"type": "Polygon", "coordinates": square(0, 0, 9)["coordinates"] + square(3, 3, 3)["coordinates"]}
+    corners = {"solid": (1, 1, 1), "hollow": (4, 4, 1), "across": (2, 2.5, 2), "around": (2, 2.5, 5), "outside": (10, 1, 1)}
+    for name, (x, y, side) in corners.items():
+        diagonal = {"type": "LineString", "coordinates": [[x, y], [x + side, y + side]]}
+        db.zones.insert_one({"_id": name, "area": square(x, y, side), "line": diagonal})
+    for path in ["area", "line"]:
+        assert ids(db.zones.find({path: {"$geoWithin": {"$geometry": frame}}})) == ["solid"]
+        assert sorted(ids(db.zones.find({path: {"$geoIntersects": {"$geometry": frame}}}))) == ["across", "around", "solid"]
+
+
 def test_an_index_refuses_a_malformed_place(db):
     db.zones.create_index([("at", "2dsphere")])
     bow = {"type": "Polygon", "coordinates": [[[0, 0], [1, 1], [1, 0], [0, 1], [0, 0]]]}

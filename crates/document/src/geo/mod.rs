@@ -5,6 +5,7 @@
 mod cells;
 mod geojson;
 mod near;
+mod outline;
 mod plane;
 mod region;
 mod sphere;

@@ -2,12 +2,10 @@
 //!
 //! As in MongoDB, a point stands for the smallest cell that holds it, about a centimetre wide. So one on an edge touches that edge.
 
-use s2rst::s2::{
-    Cell, Point, Polygon, Region, edge_crossings::Crossing, edge_crossings::crossing_sign, polyline::Polyline,
-};
+use s2rst::s2::{Cell, Point, Polygon, Region, polyline::Polyline};
 use smallvec::SmallVec;
 
-use super::Pair;
+use super::{Pair, outline::Outline};
 use crate::{Result, work};
 
 /// The parts of one geometry.
@@ -18,10 +16,10 @@ pub(crate) struct Shapes {
     pub polygons: Vec<Polygon>,
 }
 
-/// Indexing a vertex of a polygon, or clipping by one.
-pub(super) const VERTEX_WORK: usize = 3000;
-const EDGE_WORK: usize = 60;
-const POINT_WORK: usize = 300;
+/// Indexing a vertex of a polygon.
+const VERTEX_WORK: usize = 3000;
+pub(super) const EDGE_WORK: usize = 60;
+pub(super) const POINT_WORK: usize = 300;
 
 impl Pair {
     pub(super) fn on_sphere(self) -> Result<Point> {
@@ -57,7 +55,8 @@ impl Shapes {
 
     pub(super) fn intersects(&self, other: &Self) -> bool {
         let one_way = |a: &Self, b: &Self| {
-            a.points.iter().any(|&point| b.touches(&Cell::from_point(point))) || any_pair(&a.lines, &b.polygons, enters)
+            a.points.iter().any(|&point| b.touches(&Cell::from_point(point)))
+                || any_pair(&a.lines, &b.polygons, |line, polygon| Outline::of(polygon).meets_line(line))
         };
         one_way(other, self)
             || one_way(self, other)
@@ -65,7 +64,7 @@ impl Shapes {
                 work::charge(EDGE_WORK / 4 * a.len() * b.len());
                 a.intersects(b)
             })
-            || any_pair(&self.polygons, &other.polygons, |a, b| may_overlap(a, b) && a.intersects_polygon(b))
+            || any_pair(&self.polygons, &other.polygons, |a, b| Outline::of(a).meets_polygon(b))
     }
 
     /// Whether each part of `other` is within one of its polygons.
@@ -74,9 +73,9 @@ impl Shapes {
             work::charge(POINT_WORK * self.polygons.len());
             self.polygons.iter().any(holds)
         };
-        other.points.iter().map(|&point| Cell::from_point(point)).all(|cell| any(&|it| touches(it, &cell)))
-            && other.lines.iter().all(|line| any(&|it| encloses(it, line)))
-            && other.polygons.iter().all(|inner| any(&|it| may_overlap(it, inner) && it.contains_polygon(inner)))
+        other.points.iter().all(|&point| any(&|it| touches_point(it, point)))
+            && other.lines.iter().all(|line| any(&|it| Outline::of(it).holds_line(line)))
+            && other.polygons.iter().all(|inner| any(&|it| Outline::of(it).holds_polygon(inner)))
     }
 
     /// To its nearest part, in radians.
@@ -112,39 +111,12 @@ fn touches(polygon: &Polygon, cell: &Cell) -> bool {
     polygon.intersects_cell(cell)
 }
 
-/// If so, it pays for comparing them.
-fn may_overlap(a: &Polygon, b: &Polygon) -> bool {
-    let may_overlap = a.bound().intersects(b.bound());
-    if may_overlap {
-        charge_crossings(a.num_vertices() + b.num_vertices());
-    }
-    may_overlap
+pub(super) fn touches_point(polygon: &Polygon, point: Point) -> bool {
+    work::charge(POINT_WORK);
+    touches(polygon, &Cell::from_point(point))
 }
 
 /// For finding which of so many edges cross. That is quadratic if they are long and lie close together.
 pub(super) fn charge_crossings(edges: usize) {
     work::charge(VERTEX_WORK * edges + edges * edges);
-}
-
-fn enters(line: &Polyline, polygon: &Polygon) -> bool {
-    let crosses = |edge: &[Point]| {
-        work::charge(EDGE_WORK * polygon.num_vertices());
-        polygon.loops().iter().map(|ring| ring.vertices()).any(|ring| {
-            let mut sides = ring.iter().zip(ring.iter().cycle().skip(1));
-            sides.any(|(&a, &b)| crossing_sign(edge[0], edge[1], a, b) == Crossing::Cross)
-        })
-    };
-    work::charge(POINT_WORK * line.len());
-    line.rect_bound().intersects(polygon.bound())
-        && (line.iter().any(|vertex| polygon.contains_point(vertex)) || line.windows(2).any(crosses))
-}
-
-fn encloses(polygon: &Polygon, line: &Polyline) -> bool {
-    work::charge(POINT_WORK * line.len());
-    line.iter().all(|&vertex| touches(polygon, &Cell::from_point(vertex))) && {
-        // Clipping makes a vertex of every crossing.
-        charge_crossings(polygon.num_vertices() + line.len());
-        work::charge(POINT_WORK * polygon.num_vertices() * line.len());
-        polygon.clone().contains_polyline(line)
-    }
 }
