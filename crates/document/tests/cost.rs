@@ -396,3 +396,50 @@ fn joins_and_groups_make_their_keys_within_the_budget() {
     let input = [raw(&doc! { "a": 1.1e-300 }), raw(&doc! { "a": tiny_decimals(1)[0] })];
     assert_eq!(run(doc! { "$group": sums }, &input, 1 << 30), Some(BUDGET));
 }
+
+/// Every other corner is `inner` degrees from the centre, and the rest ten.
+fn star(corners: i32, inner: f64, turn: f64) -> Vec<Bson> {
+    let corner = |number: i32| {
+        let angle = turn + std::f64::consts::TAU * f64::from(number % corners) / f64::from(corners);
+        let reach = if number % 2 == 0 { 10.0 } else { inner };
+        bson!([turn + reach * angle.cos(), reach * angle.sin()])
+    };
+    (0..=corners).map(corner).collect()
+}
+
+fn keyed(spec: Document, a: impl Into<Bson>) -> Result<usize, Code> {
+    let (spec, document) = (IndexSpec::parse(&raw(&spec)).unwrap(), raw(&doc! { "a": a.into() }));
+    measured(|| Ok(spec.keys(&document)?.keys.len()))
+}
+
+#[test]
+fn shapes_draw_on_the_budget() {
+    let polygon = |corners, inner, turn| doc! { "type": "Polygon", "coordinates": [star(corners, inner, turn)] };
+    let line = |corners, inner| doc! { "type": "LineString", "coordinates": star(corners, inner, 0.5) };
+    let test = |operator: &str, shape| doc! { "a": { operator: { "$geometry": shape } } };
+    assert_eq!(matches(test("$geoWithin", polygon(10_000, 10.0, 0.0)), vec![0, 0]), Ok(true));
+    assert_eq!(matches(test("$geoWithin", polygon(10_000, 0.001, 0.0)), vec![0, 0]), Ok(true));
+    assert_eq!(matches(test("$geoWithin", polygon(100_000, 10.0, 0.0)), vec![0, 0]), Err(BUDGET));
+    assert_eq!(matches(test("$geoWithin", polygon(400, 0.001, 0.0)), polygon(400, 0.001, 0.0)), Ok(true));
+    assert_eq!(matches(test("$geoIntersects", polygon(3000, 9.99, 0.0)), polygon(3000, 9.99, 0.5)), Ok(true));
+    assert_eq!(matches(test("$geoIntersects", line(50_000, 9.0)), line(50_000, 8.0)), Err(BUDGET));
+    assert!(keyed(doc! { "key": { "a": "2dsphere" } }, polygon(10_000, 10.0, 0.0)).is_ok());
+    assert!(keyed(doc! { "key": { "a": "2dsphere" } }, line(10_000, 10.0)).is_ok());
+}
+
+#[test]
+fn words_and_collations_draw_on_the_budget() {
+    let (text, collated) =
+        (doc! { "key": { "a": "text" } }, doc! { "key": { "a": 1 }, "collation": { "locale": "vi" } });
+    assert_eq!(keyed(text.clone(), names(100_000).join("ingly ")), Ok(100_000));
+    assert_eq!(keyed(text.clone(), "ay".repeat(1 << 20)), Err(BUDGET));
+    assert_eq!(keyed(text.clone(), "ay".repeat(20_000)), Ok(1));
+    assert_eq!(keyed(text, "éΣ ".repeat(2 << 20)), Err(BUDGET));
+    assert_eq!(keyed(collated.clone(), "Ålesund ".repeat(1 << 17)), Ok(1));
+    assert_eq!(keyed(collated.clone(), "\u{fdfa}".repeat(1 << 17)), Ok(1));
+    assert_eq!(keyed(collated.clone(), format!("a{}", "\u{301}\u{323}".repeat(1 << 10))), Ok(1));
+    assert_eq!(keyed(collated, "\u{f71}".repeat(1 << 15)), Err(BUDGET));
+    let numeric = doc! { "key": { "a": 1 }, "collation": { "locale": "en", "numericOrdering": true } };
+    assert_eq!(keyed(numeric, "1".repeat(1 << 20)), Ok(1));
+    assert_eq!(keyed(doc! { "key": { "$**": 1 } }, fields(100_000, 1)), Ok(100_000));
+}

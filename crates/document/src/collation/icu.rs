@@ -8,6 +8,7 @@ use icu_collator::{
     preferences::{CollationCaseFirst as CaseFirst, CollationNumericOrdering as Numeric},
 };
 use icu_locale_core::Locale;
+use icu_properties::props::{BinaryProperty, CanonicalCombiningClass as Class, EnumeratedProperty, GraphemeExtend};
 
 use super::{Collation, locales, options::Setting};
 use crate::work;
@@ -24,6 +25,8 @@ const ALTERNATES: [AlternateHandling; 2] = [AlternateHandling::NonIgnorable, Alt
 const MAX_VARIABLES: [MaxVariable; 2] = [MaxVariable::Punctuation, MaxVariable::Space];
 
 const BYTE_WORK: usize = 16;
+/// One outside ASCII may stand for many letters.
+const CHARACTER_WORK: usize = 128;
 const KEPT_MAX: usize = 16;
 
 thread_local! {
@@ -32,16 +35,29 @@ thread_local! {
 
 #[inline(never)]
 pub(crate) fn compare(a: &[u8], b: &[u8]) -> Ordering {
-    work::charge(work::STEP_WORK + BYTE_WORK / 2 * (a.len() + b.len()));
+    work::charge(work::STEP_WORK + work_for(a) + work_for(b));
     with_collator(|collator| collator.compare_utf8(a, b))
 }
 
 /// A sort key has no zero byte, so one ends it.
 #[inline(never)]
 pub(crate) fn append_key(text: &[u8], out: &mut Vec<u8>) {
-    work::charge(work::ENTRY_WORK + BYTE_WORK * text.len());
+    work::charge(work::ENTRY_WORK + work_for(text));
     let Ok(()) = with_collator(|collator| collator.write_sort_key_utf8_to(text, out));
     out.push(0);
+}
+
+fn work_for(text: &[u8]) -> usize {
+    let (mut work, mut marks) = (BYTE_WORK * text.len(), 0);
+    if !text.is_ascii() {
+        for it in String::from_utf8_lossy(text).chars() {
+            // A contraction may pass over combining marks, so each of a run can be tried with every later one.
+            let is_mark = GraphemeExtend::for_char(it) || Class::for_char(it) != Class::NotReordered;
+            marks = if is_mark { marks + 1 } else { 0 };
+            work += if it.is_ascii() { 0 } else { CHARACTER_WORK + BYTE_WORK * marks };
+        }
+    }
+    work
 }
 
 pub(super) fn default_of(locale: u8) -> Collation {
