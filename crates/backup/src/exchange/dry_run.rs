@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use bson::RawDocumentBuf;
 use waybill_catalog::{Layout, View, check_namespace};
-use waybill_document::{IndexSpec, Validator};
+use waybill_document::{Collation, IndexSpec, Validator};
 
 use super::archive::Archive;
 use super::input::TextOptions;
@@ -63,13 +63,12 @@ fn check_definition(definition: &Definition, problems: &Problems) -> Result<()> 
         if definition.is_view() {
             return View::from_options(options).map(drop);
         }
-        match options
-            .iter()
-            .flatten()
-            .find(|(name, _)| !Validator::OPTIONS.contains(&name.as_str()) && name.as_str() != "idIndex")
-        {
+        match options.iter().flatten().find(|(name, _)| {
+            !Validator::OPTIONS.contains(&name.as_str())
+                && !matches!(name.as_str(), "idIndex" | "collation" | "changeStreamPreAndPostImages")
+        }) {
             Some((name, _)) => Err(waybill_document::Error::unsupported(format_args!("the option {name}"))),
-            None => Validator::parse(options).map(drop),
+            None => Collation::of_options(options).and(Validator::parse(options)).map(drop),
         }
     };
     report("the whole collection", check_options());
