@@ -151,3 +151,13 @@ def test_a_sharded_collection_cannot_keep_a_collated_key_unique(db):
 def test_a_malformed_collation_is_refused(db, code, change):
     with fails(code):
         db.command("find", "things", collation={**CASELESS, **change})
+
+
+def test_a_change_stream_matches_by_its_collation(db):
+    db.create_collection("users")
+    # PyMongo's `watch` takes a collation, but does not send it.
+    stages = [{"$changeStream": {}}, {"$match": {"fullDocument.name": {"$in": ["ADA", "last"]}}}]
+    with db.users.aggregate(stages, collation=CASELESS) as stream:
+        for name in ["bo", "ada", "last"]:
+            db.users.insert_one({"name": name})
+        assert stream.next()["fullDocument"]["name"] == "ada"

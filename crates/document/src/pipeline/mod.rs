@@ -202,7 +202,7 @@ impl Pipeline {
         self.chain.push(document);
         let mut result = None;
         loop {
-            match self.chain.step()? {
+            match self.collation.apply(|| self.chain.step())? {
                 Step::Document(document) => result = Some(document),
                 Step::Again => {}
                 Step::Hungry | Step::Fetch | Step::End => return Ok(result),

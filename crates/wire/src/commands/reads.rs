@@ -107,9 +107,6 @@ pub(super) async fn aggregate(call: &mut Call<'_>, operation: &mut Operation) ->
         check_kept(operation, &joined).await?;
     }
     let batch = if changes::is_change_stream(&stages) {
-        if operation.collation.is_some_and(|it| !it.is_simple()) {
-            return Err(Error::unsupported("a collation in a change stream").into());
-        }
         Box::pin(changes::watch(call, operation, &namespace, &stages, batching)).await?
     } else if let Some(documents) = Box::pin(sources::documents(call, operation, stages.first())).await? {
         operation.aggregate_over(&namespace, [(namespace.clone(), documents)].into(), &stages[1..], batching).await?

@@ -38,6 +38,7 @@ impl Output {
         let environment = Environment {
             resources: operation.resources(),
             seed: operation.worker.random().into(),
+            collation: operation.collation.unwrap_or_default(),
             database: "events".to_owned(),
             given: [(String::new(), Default::default())].into(),
             ..Environment::default()
