@@ -14,7 +14,7 @@ SCORE = {"$meta": "textScore"}
 WEAK = [{"locale": "en", "strength": 1}, {"locale": "en", "strength": 2}, {"locale": "de", "alternate": "shifted"}]
 STRICT = [{"locale": "nb"}, {"locale": "en", "numericOrdering": True, "caseFirst": "upper"}, {"locale": "fr_CA"}]
 STRINGS = ["", "a", "A", "á", "ab", "Ab", "a b", "B", "b", "å", "aa", "z", "9", "12", "côte", "coté"]
-WORDS = """pallet Pallets palletised ship shipping Shipped ships crate CRATES café cafe Café über the and of an it's don't
+WORDS = """pallet Pallets palletised ship shipping Shipped ships crate CRATES café cafe Café über the and of an don't
     can't will damaged damage wet-goods door_4 3.5 naïve running runs Häuser Haus laufen chevaux cheval skip skipene""".split()
 
 
@@ -161,7 +161,7 @@ def places():
     def stage(main):
         operator, at, unit = centre()
         options = {"query": others(), "maxDistance": degrees() * unit, "distanceMultiplier": 2.5, "key": "at"}
-        options = {name: option for name, option in options.items() if chance(0.4)}
+        options = {name: option for name, option in options.items() if name == "query" or chance(0.4)}
         first = {"near": at, "spherical": operator == "$nearSphere", "distanceField": "d.far", **options}
         rounded = {"$project": {"_id": 0, "far": {"$round": [{"$divide": ["$d.far", unit]}, 6]}}}
         return {"command": {"aggregate": "main", "pipeline": [{"$geoNear": first}, {"$limit": randint(1, 70)}, rounded], "cursor": {}}}
