@@ -8,7 +8,7 @@ use std::time::Duration;
 use waybill_protocol::{ChangeHistory, ChangesRead, ChangesRequest, Position, Reply, Rule, Timestamp, request};
 use waybill_storage::Store;
 
-use crate::base::halt::Result;
+use crate::base::halt::{Result, disk_full};
 use crate::base::wait::{Progress, Wait};
 use crate::data::Data;
 use crate::data::changes::Changes;
@@ -18,6 +18,8 @@ use crate::log::safety::Safety;
 use crate::txn::Transactions;
 
 const LOOK_AGAIN: Duration = Duration::from_millis(5);
+/// A removed group's history must not fill the catalog's disks. The removal waits instead.
+const ROOM_BYTES_MIN: u64 = 256 << 20;
 
 pub(super) fn serve_changes(
     env: &mut Env,
@@ -51,6 +53,9 @@ pub(super) fn serve_changes(
             (Reply::Changes(ChangesRead::Page(page)), safety)
         }
         ChangesRequest::AdoptChanges(request::AdoptChanges { rows, complete_from }) => {
+            if !rows.is_empty() && (env.disk_full() || env.room_bytes() < ROOM_BYTES_MIN) {
+                return Err(disk_full());
+            }
             data.changes_mut().adopt(env, log, rows, *complete_from);
             env.charge(rows.len());
             (Reply::Done, Safety::Fresh)

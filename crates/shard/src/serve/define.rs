@@ -294,7 +294,7 @@ pub(super) fn redefine(
         }
     }
     if (state.definition.dropped || state.definition.is_suspended()) && txns.prepared().is_writing_to(id) {
-        data.keep_name_for_changes(log, id);
+        data.keep_name_for_changes(log, id, txns.prepared().edits_in(id).map(|(edit, _)| edit));
     }
     data.replace_collection(env, log, state);
     jobs.begin_builds(data, id);

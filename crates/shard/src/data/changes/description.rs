@@ -11,6 +11,8 @@ use waybill_document::trusted;
 
 /// A description may outgrow its document by this much. Long names above many small changes would otherwise multiply.
 const GROWTH_BYTES_MAX: usize = 4096;
+/// A value with more fields changed than this is given whole.
+const PATHS_MAX: usize = 4096;
 
 /// Nothing if only the whole document will do.
 pub(super) fn describe(old: &[u8], new: &[u8]) -> Option<RawDocumentBuf> {
@@ -41,15 +43,14 @@ struct Field<'a> {
     bytes: &'a [u8],
 }
 
-fn fields(document: &[u8]) -> Vec<Field<'_>> {
-    let (mut next, mut fields) = (size_of::<i32>(), Vec::with_capacity(24));
-    for element in trusted(document).iter_elements().map_while(Result::ok) {
+fn fields(document: &[u8]) -> impl Iterator<Item = Field<'_>> {
+    let mut next = size_of::<i32>();
+    trusted(document).iter_elements().map_while(Result::ok).map(move |element| {
         let name = element.key().as_str();
         let start = next + 1 + name.len() + 1;
         next = start + element.size();
-        fields.push(Field { name, element, bytes: &document[start..next] });
-    }
-    fields
+        Field { name, element, bytes: &document[start..next] }
+    })
 }
 
 impl Field<'_> {
@@ -65,34 +66,34 @@ impl Field<'_> {
 impl<'a> Description<'a> {
     /// False, with nothing noted, if the new value must be given whole. Nothing once there is no room.
     fn compare(&mut self, old: &'a [u8], new: &'a [u8], is_array: bool) -> Option<bool> {
-        let (old, new) = (fields(old), fields(new));
-        let (mut added, mut gone, mut changed) = (&new[..], Vec::new(), SmallVec::<[_; 8]>::new());
-        for field in &old {
-            match added.split_first().filter(|(next, _)| next.name == field.name) {
-                Some((next, rest)) => {
-                    changed.extend((!field.is_same(next)).then_some((field, next)));
-                    added = rest;
+        let mut new = fields(new).peekable();
+        let (mut kept, mut gone, mut changed) = (0, Vec::new(), SmallVec::<[_; 4]>::new());
+        for field in fields(old) {
+            match new.next_if(|next| next.name == field.name) {
+                Some(next) => {
+                    kept += 1;
+                    changed.extend((!field.is_same(&next)).then_some((Some(field), next)));
                 }
                 None => gone.push(field),
             }
+            if gone.len() + changed.len() > PATHS_MAX {
+                return Some(false);
+            }
         }
-        if is_array {
-            // As MongoDB gives a `$pull`, and the first `$push`.
-            if old.is_empty() || new.is_empty() || !gone.is_empty() && !changed.is_empty() {
-                return Some(false);
-            }
-            if !gone.is_empty() {
-                let path = self.spell(0)?;
-                self.truncated.push(rawdoc! { "field": path.as_str(), "newSize": new.len() as i32 });
-                gone.clear();
-            }
-        } else {
-            gone.sort_unstable_by_key(|field| field.name);
-            let has_moved = |field: &Field| gone.binary_search_by_key(&field.name, |it| it.name).is_ok();
-            let mut touched = gone.iter().copied().chain(added).chain(changed.iter().map(|pair| pair.1));
-            if added.iter().any(has_moved) || !touched.all(Field::has_path) {
-                return Some(false);
-            }
+        changed.extend(new.take(PATHS_MAX + 1).map(|added| (None, added)));
+        gone.sort_unstable_by_key(|field| field.name);
+        let has_moved = |field: &Field| gone.binary_search_by_key(&field.name, |it| it.name).is_ok();
+        let has_paths =
+            gone.iter().all(Field::has_path) && changed.iter().all(|(_, it)| it.has_path() && !has_moved(it));
+        // MongoDB too gives the whole array for the first `$push`, and for a `$pull`.
+        let is_rebuilt = is_array && (kept == 0 || !gone.is_empty() && !changed.is_empty());
+        if !has_paths || is_rebuilt || changed.len() > PATHS_MAX {
+            return Some(false);
+        }
+        if is_array && !gone.is_empty() {
+            let path = self.spell(0)?;
+            self.truncated.push(rawdoc! { "field": path.as_str(), "newSize": kept });
+            return Some(true);
         }
         for field in gone {
             self.path.push((field.name, false));
@@ -100,8 +101,7 @@ impl<'a> Description<'a> {
             self.removed.push(path.as_str());
             self.path.pop();
         }
-        let added = added.iter().map(|field| (None, field));
-        for (old, new) in changed.into_iter().map(|(old, new)| (Some(old), new)).chain(added) {
+        for (old, new) in changed {
             self.path.push((new.name, is_array));
             let kind = new.element.element_type();
             let is_nested = matches!(kind, ElementType::EmbeddedDocument | ElementType::Array);

@@ -22,6 +22,7 @@ use self::record::Departed;
 use crate::base::halt::{damaged, decode_row};
 use crate::base::keys;
 use crate::data::Data;
+use crate::data::edit::FinishedEdit;
 use crate::env::Env;
 use crate::env::budget::{KEYS_PER_ROW, rows_in};
 use crate::log::Log;
@@ -144,10 +145,15 @@ impl Data {
     }
 
     /// For a collection that is about to lose its name, and that a prepared transaction has still to write to.
-    pub(crate) fn keep_name_for_changes(&mut self, log: &mut Log, id: CollectionId) {
+    pub(crate) fn keep_name_for_changes<'a>(
+        &mut self,
+        log: &mut Log,
+        id: CollectionId,
+        prepared: impl Iterator<Item = &'a FinishedEdit>,
+    ) {
         let held = self.collections.live(id).filter(|held| !held.definition.is_suspended());
         if let Some(held) = held.filter(|_| self.changes.is_recording()) {
-            self.changes.departed.insert(id, Departed::of(&held.definition));
+            self.changes.departed.insert(id, Departed::of(held, prepared));
             self.changes.save_departed(log);
         }
     }

@@ -1,5 +1,7 @@
 //! Turning an edit into its row.
 
+use std::collections::BTreeSet;
+
 use bson::{RawDocumentBuf, cstr};
 use serde::{Deserialize, Serialize};
 use waybill_document::{field, trusted};
@@ -8,7 +10,9 @@ use waybill_protocol::{
 };
 
 use super::{catalog, description, put_row};
+use crate::base::keys::DocumentKey;
 use crate::data::Data;
+use crate::data::collections::CollectionState;
 use crate::data::edit::{FinishedEdit, VersionRow};
 use crate::env::Env;
 use crate::log::Log;
@@ -26,13 +30,27 @@ pub(super) struct Departed {
     namespace: String,
     shard_key: Option<Document>,
     has_images: bool,
+    /// The places where a prepared edit writes over an orphan.
+    orphans: BTreeSet<DocumentKey>,
 }
 
 impl Departed {
-    pub(super) fn of(definition: &Collection) -> Self {
-        let Collection { namespace, shard_key, .. } = definition;
-        Self { namespace: namespace.clone(), shard_key: shard_key.clone(), has_images: has_images(definition) }
+    pub(super) fn of<'a>(held: &CollectionState, prepared: impl Iterator<Item = &'a FinishedEdit>) -> Self {
+        let orphans = prepared.filter(|edit| is_over_orphan(held, edit)).map(|edit| edit.stored.key.clone()).collect();
+        let Collection { namespace, shard_key, .. } = &held.definition;
+        Self {
+            namespace: namespace.clone(),
+            shard_key: shard_key.clone(),
+            has_images: has_images(&held.definition),
+            orphans,
+        }
     }
+}
+
+/// An insert may take the place of a document whose range has left. To a client there was nothing there. The edit's lock keeps
+/// the answer from changing, since a handover and a sweep both wait for it.
+fn is_over_orphan(held: &CollectionState, edit: &FinishedEdit) -> bool {
+    edit.before.body.as_ref().is_some_and(|body| !held.shows(body, Timestamp::MAX))
 }
 
 fn has_images(definition: &Collection) -> bool {
@@ -64,11 +82,16 @@ impl Data {
         time: Timestamp,
         author: Option<Author>,
     ) {
-        let (key, before, after) = (&edit.stored.key, edit.before.body.as_deref(), edit.after.as_deref());
+        let (key, collection) = (&edit.stored.key, edit.stored.key.collection());
+        let (live, departed) = (self.collections.live(collection), self.changes.departed.get(&collection));
+        let was_orphan = match live {
+            Some(held) => is_over_orphan(held, edit),
+            None => departed.is_some_and(|departed| departed.orphans.contains(key)),
+        };
+        let (before, after) = (edit.before.body.as_deref().filter(|_| !was_orphan), edit.after.as_deref());
         let (Some(history), Some(either)) = (&mut self.changes.history, after.or(before)) else { return };
-        let collection = key.collection();
-        let held = self.collections.live(collection).map(|held| &held.definition).filter(|it| !it.is_suspended());
-        let (namespace, shard_key, has_images) = match (held, self.changes.departed.get(&collection)) {
+        let held = live.map(|held| &held.definition).filter(|it| !it.is_suspended());
+        let (namespace, shard_key, has_images) = match (held, departed) {
             (Some(held), _) => (&held.namespace, &held.shard_key, has_images(held)),
             (None, Some(departed)) => (&departed.namespace, &departed.shard_key, departed.has_images),
             // It lost its name before recording began. The history is not complete until after this commit.
