@@ -33,6 +33,7 @@ The problem, the options that were tried, and why one was chosen.
 | [One request fails alone](containment.md) | 2027-01-04 | current |
 | [Watching a cluster](watching.md) | 2027-01-04 | current |
 | [A randomised test that looks for one order](randomised-orders.md) | 2027-01-05 | current |
+| [Change streams](change-streams.md) | 2027-01-08 | current |
 | [Packages, and what a build says about itself](packages.md) | 2027-01-08 | current |
 | [Windows, percentiles and the other stages of reports](reports.md) | 2027-01-08 | current |
 

@@ -1,0 +1,59 @@
+# Change streams
+
+*2027-01-08 · operations · current*
+
+Nothing could feed tracking or billing, and continuous backup needs the same ordered feed. The aims were a p99 of 50 ms from commit to event, no cost while nobody watches,
+at most 10% of the main job's CPU while recording, and work in primaries that follows routers and not watchers.
+
+## What was chosen
+
+Only the chosen designs were built. The alternatives were rejected by reasoning, and have no figures.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Where rows live | A prefix of the records table | A column family of their own, which an older build could not open |
+| What an update stores | Its `updateDescription`, made exact to the byte | That and the byte delta. Pointers to versions would tie retention to five minutes of history |
+| How routers learn | One request to each group every 15 ms, shared by all streams | Long polls. Any steady traffic makes every group resolve each round anyway, so they save only in a wholly idle cluster |
+| A row's name | The namespace, when it is staged. While recording, a rename waits for its source's prepared writes | The id alone. A router would need the whole catalog as of any token's time |
+| A removed group's rows | Copied to the catalog's group, under keys that name the old group, so the merge drops repeats | A data group, which can be removed in its turn |
+| A group out of reach | Empty batches | A resumable error. Drivers resume once, and that `aggregate` would fail too |
+| Age | Monotonic time with a primary | Cluster time, which an accepted loss moves by an hour, and a wrong clock by years |
+| A transaction's last event | Marked after the pipeline | Before it, where a `$match` would drop the mark |
+| Named consumers | They report their own place | The cursor's place: sent is not processed |
+
+A replacement must survive a prepare as such, so it has a variant of its own in the prepare record. That is written only while recording, and stores the whole document.
+
+## Figures
+
+`benchmarks/change_streams.py`, on 16 cores of a machine that was shared with builds, with the `quick` profile.
+
+| Main job, five groups, 4,000 writes/s for 7 s | Writes per CPU-second, three alternating runs |
+|---|---|
+| Not recording | 897, 902, 891 |
+| Recording, with no reader | 892, 846, 930 |
+
+The means differ by 1%, which is within the noise. These runs are too short to include compacting the rows, and at this rate a write costs more than it does flat out, so the share at the peak will be larger.
+
+| Otherwise idle cluster | Acknowledgement to event, p50 and p99 of about 400 | Cores in all nodes, before and while streams wait |
+|---|---|---|
+| 5 groups, 1 stream | 9.8 and 18 ms | 0.07, 0.14 |
+| 5 groups, 1,000 streams on two routers | 10.0 and 25 ms | 0.07, 0.21 |
+| 60 groups, 1 stream | 10.8 and 20 ms | 0.53, 1.37 |
+
+So each router that has streams costs each group 1.4% of a core. With dozens of such routers that would matter, and one router should then read for the others.
+
+## What went wrong
+
+**An insert may write over an orphan.** Its edit then has a document before it, and was recorded as an update of something that no client could see. Reading the code had missed that, and so had the first 64 seeds.
+It takes a range move and a change of shard key back into the donor before the sweep. Recording now asks whether the group owns the earlier document.
+
+An aborted transaction's provisional collection is dropped like any other, which would have invalidated its watchers. Its entry now says that it was never used.
+
+Add `WATCHED_SEEDS` to any of the simulator's seeds, and clients follow its stream under faults. Each of the six new rules is caught within 24 seeds of being switched off.
+
+## For an archiver
+
+Be a client. `holdChanges` gives a token; take the base at a later snapshot time; then watch the cluster from the token with `showExpandedEvents`, and leave out the events up to the base's time.
+Every event earlier than the time in a `postBatchResumeToken` has been sent, so that is where to cut a file. Store it, and then call `holdChanges` with it. Fold by `collectionUUID` and `documentKey`.
+Error 286 means a new base. A cluster's stream leaves out `admin`, `system.` collections, users and transactions' outcomes.
+One cursor carries everything, so an archiver that outgrows it needs a command that passes on one group's `ReadChanges` pages unmerged.
