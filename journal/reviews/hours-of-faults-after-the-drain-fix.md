@@ -12,7 +12,10 @@ but not the restructuring or the later fixes for lost groups. The two shared 32 
 
 **The failure.** At 958 s, g0's primary was cut from its peers. Then g2, which was not touched, took no plain probe for 3.2 s and no transaction for 6.8 s, against a limit of 3 s.
 The machine's load was about 115 in those minutes. The cluster was making about 180 operations a second, against 1,200 over the hour, and in the three seconds before the cut, transactions on g0, g2 and g4
-already took up to 2.3 s. So starvation is the likely cause, but **that is not shown**, and the run was not repeated. It is owed on a quiet machine.
+already took up to 2.3 s. So starvation is the likely cause, but that run alone does not show it.
+
+**A test of that cause.** Seed 70100 was run once more, unchanged, on the release build of `c3f80d03`, with the scheduler favouring it over the machine's other work. The load was 20 to 90, and the disk was within 2 GB of full for a quarter of an hour.
+**It holds:** 166 faults, and ten removals in 29 to 90 s. That supports starvation, but does not prove it, since a seed does not fix the processes' timing.
 
 The first runs' command was not recorded. This one was rebuilt from their table, so the schedules may differ:
 
