@@ -43,7 +43,7 @@ free. So runs that we took to be in memory read from disk, up to 60 times a seco
 
 **Reading ahead.** A turn of a busy primary begins with dozens of requests in hand. It first notes the `_id`s that they name and that are not cached,
 and another thread loads those while it runs the first requests. Nothing waits or runs twice: rows that are late are read as before. The rows are
-dropped whenever a write is reported as applied, since only the overlay makes up for their age. The code is in `rocks/src/read_ahead.rs`; the simulator does not run it.
+dropped whenever a write is reported as applied, since only the overlay makes up for their age. The simulator did not run it. [Workers](../decisions/workers.md) have since replaced it.
 
 | One group flat out, 256 clients, run alternately | Without | With |
 |---|---|---|

@@ -29,7 +29,10 @@ pub use waybill_replica::{
     Counters, Event, Fatal, PeerMessage, ProcessorUse, Progress, ReplicaConfig, ReplicaStatus, ResyncProgress, State,
 };
 use waybill_replica::{Relayed, Replica, RouterLinks};
-pub use waybill_shard::{Activity, HotDocument, Job, Prefetch, PrefetchId, Requester, ShardConfig, ShardStatus};
+pub use waybill_shard::{
+    Activity, Drafter, Drafts, HotDocument, Job, Prefetch, PrefetchId, Requester, ScanJob, Scanned, ShardConfig,
+    ShardStatus,
+};
 use waybill_shard::{Successor, count_prepared};
 use waybill_storage::{LogError, LogFiles, LogJob, MarkFile, ReplicaStore, StoreError};
 
@@ -90,6 +93,8 @@ pub enum Effect {
     WriteLog(LogJob),
     /// Repeat these reads away from the node's thread, then call `handle_prefetched`.
     Prefetch(Prefetch),
+    /// Run it away from the node's thread, beside any others, then call `handle_scanned`.
+    Scan(ScanJob),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -137,6 +142,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     }
 
     pub fn handle_router_message(&mut self, now: Now, link: LinkId, message: RouterMessage) {
+        self.handle_drafted(now, link, message, Drafts::default());
+    }
+
+    /// As `handle_router_message`, with what a `Drafter` made of it. A link's messages must keep their order.
+    pub fn handle_drafted(&mut self, now: Now, link: LinkId, message: RouterMessage, drafts: Drafts) {
         self.links.insert(link);
         match message {
             RouterMessage::Relay { .. } if Tunnels::owns(link) => return,
@@ -169,14 +179,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         if misdirected || matches!(message, RouterMessage::Ping { .. }) {
             self.to_tell.insert(link);
         }
-        self.with_primary(|primary, replica| primary.shard.handle_message(replica.store(), now, link, message));
+        self.with_primary(|primary, replica| primary.shard.handle_drafted(replica.store(), now, link, message, drafts));
     }
 
-    /// Adds the keys of documents that this message is likely to read, for a store that can begin on them meanwhile.
-    pub fn foresee(&self, message: &RouterMessage, documents: &mut Vec<Vec<u8>>) {
-        if let (Some(primary), RouterMessage::Request { request, .. }) = (&self.primary, message) {
-            primary.shard.foresee(request, documents);
-        }
+    /// For a driver with many requests in hand, and other threads to start on them. Only a primary has one.
+    pub fn drafter(&self) -> Option<Drafter> {
+        self.primary.as_ref().map(|primary| primary.shard.drafter())
     }
 
     pub fn handle_link_closed(&mut self, now: Now, link: LinkId) {
@@ -244,6 +252,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         self.starting.iter_mut().for_each(|successor| successor.handle_prefetched(id));
         self.drop_deposed_primary();
         self.with_primary(|primary, replica| primary.shard.handle_prefetched(replica.store(), now, id));
+    }
+
+    pub fn handle_scanned(&mut self, now: Now, scanned: Scanned) {
+        self.drop_deposed_primary();
+        self.with_primary(|primary, replica| primary.shard.handle_scanned(replica.store(), now, scanned));
     }
 
     /// Report the free space on the data directory's disk about once a second. Until then it counts as ample.
@@ -314,6 +327,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         let prefetch = self.primary.as_mut().and_then(|primary| primary.shard.poll_prefetch());
         if let Some(prefetch) = prefetch.or_else(|| self.starting.as_mut()?.poll_prefetch()) {
             return Some(Effect::Prefetch(prefetch));
+        }
+        if let Some(job) = self.primary.as_mut().and_then(|primary| primary.shard.poll_scan()) {
+            return Some(Effect::Scan(job));
         }
         loop {
             if let Some(message) = self.replica.poll_message() {

@@ -50,6 +50,8 @@ pub enum Rule {
     ProlongOnlyUnchanged,
     /// A page that is kept is checked against the later writes that had been staged before it was read.
     KeptPagesHeedStaged,
+    /// An edit that a worker has drafted is used only if its document is still the one that it was made from.
+    CheckDraft,
     /// A kept page ends when a document that it fetched changes.
     KeptPagesHeedVersions,
     /// A kept page ends when the part of the index that it passed gains an entry.
@@ -224,6 +226,7 @@ impl Rule {
         Rule::FreshAboveDecided,
         Rule::ProlongOnlyUnchanged,
         Rule::KeptPagesHeedStaged,
+        Rule::CheckDraft,
         Rule::KeptPagesHeedVersions,
         Rule::KeptPagesHeedEntries,
         Rule::CountStatements,

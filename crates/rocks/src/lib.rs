@@ -17,10 +17,10 @@ mod manifest;
 mod no_wait;
 mod options;
 mod prefetcher;
-mod read_ahead;
 mod reader;
 mod rows;
 mod scrub;
+mod shared;
 mod store;
 mod translate;
 mod upkeep;
@@ -34,6 +34,7 @@ use waybill_storage::StoreError;
 
 pub use given_up::SetAside;
 pub use options::Budget;
+pub use shared::SharedStore;
 pub use store::RocksStore;
 
 /// RocksDB's C interface reports an error as text, with the system's own words at its end.

@@ -5,7 +5,6 @@ use waybill_storage::{Rows, Scan, Store, StoreError, Table};
 
 use crate::database::Database;
 use crate::no_wait::Reach;
-use crate::read_ahead::ReadAhead;
 use crate::rows::{self, RocksRows};
 use crate::store_error;
 use crate::versions::Versions;
@@ -14,8 +13,8 @@ use crate::versions::Versions;
 pub(crate) struct Reader<'a> {
     pub database: &'a Database,
     pub reach: Reach,
-    /// Only on the node's own thread.
-    pub versions: Option<(&'a Versions, &'a ReadAhead)>,
+    /// Only on the threads that serve requests.
+    pub versions: Option<&'a Versions>,
 }
 
 impl Store for Reader<'_> {
@@ -25,12 +24,13 @@ impl Store for Reader<'_> {
 
     fn scan<'a>(&'a self, scan: Scan<'_>) -> Box<dyn Rows + 'a> {
         match self.versions.filter(|_| scan.one_document && !scan.reverse) {
-            Some((versions, ahead)) => match ahead.take(scan) {
-                Some(rows) => Box::new(rows),
-                None => Box::new(versions.scan(self.reach, scan)),
-            },
+            Some(versions) => Box::new(versions.scan(self.reach, scan)),
             None => Box::new(RocksRows::open(*self, scan)),
         }
+    }
+
+    fn cached(&self) -> Option<Box<dyn Store + '_>> {
+        Some(Box::new(Self { reach: Reach::Memory, ..*self }))
     }
 
     fn holds_at_least(&self, scan: Scan<'_>, rows: u32) -> Result<bool, StoreError> {

@@ -15,9 +15,9 @@ use crate::database::Database;
 use crate::directories::Directories;
 use crate::no_wait::Reach;
 use crate::prefetcher::Prefetcher;
-use crate::read_ahead::ReadAhead;
 use crate::reader::Reader;
 use crate::rows::RocksRows;
+use crate::shared::{SharedStore, Sharing};
 use crate::upkeep::{Chore, Upkeep};
 use crate::versions::Versions;
 use crate::writer::Writer;
@@ -39,7 +39,7 @@ struct Open {
     upkeep: Upkeep,
     prefetcher: Prefetcher,
     versions: Versions,
-    ahead: ReadAhead,
+    sharing: Sharing,
     database: Arc<Database>,
     checkpoint: Option<Checkpoint>,
 }
@@ -76,17 +76,9 @@ impl RocksStore {
         }
     }
 
-    /// Has another thread read these documents' latest rows, for `cached` to hand out once each. They are kept until the
-    /// next write is reported as applied.
-    pub fn read_ahead(&mut self, documents: Vec<Vec<u8>>) {
-        if let Ok(open) = &mut self.open {
-            open.ahead.want(documents);
-        }
-    }
-
-    /// How many of those are waiting to be handed out.
-    pub fn documents_read_ahead(&self) -> usize {
-        self.open.as_ref().map_or(0, |open| open.ahead.ready())
+    /// For other threads, until this store is replaced.
+    pub fn shared(&self) -> SharedStore {
+        self.open.as_ref().map(|open| open.sharing.store()).unwrap_or_default()
     }
 
     /// Compacts everything now, and waits for it. Ordinary running never needs this.
@@ -134,8 +126,8 @@ impl Open {
         let database = Arc::new(Database::open(path, budget)?);
         let (writer, upkeep) = (Writer::start(database.clone())?, Upkeep::start(database.clone())?);
         let (prefetcher, versions) = (Prefetcher::new(database.clone()), Versions::new(database.clone()));
-        let ahead = ReadAhead::new(database.clone());
-        Ok(Self { writer, upkeep, prefetcher, versions, ahead, database, checkpoint: None })
+        let sharing = Sharing::new(database.clone());
+        Ok(Self { writer, upkeep, prefetcher, versions, sharing, database, checkpoint: None })
     }
 }
 
@@ -152,8 +144,8 @@ impl Store for RocksStore {
     }
 
     fn cached(&self) -> Option<Box<dyn Store + '_>> {
-        let Open { database, versions, ahead, .. } = self.open.as_ref().ok()?;
-        Some(Box::new(Reader { database, reach: Reach::Memory, versions: Some((versions, ahead)) }))
+        let Open { database, versions, .. } = self.open.as_ref().ok()?;
+        Some(Box::new(Reader { database, reach: Reach::Memory, versions: Some(versions) }))
     }
 
     fn holds_at_least(&self, scan: Scan<'_>, rows: u32) -> Result<bool, StoreError> {
@@ -178,7 +170,7 @@ impl ReplicaStore for RocksStore {
 
     fn finish_apply(&mut self) -> Option<Result<(), StoreError>> {
         match &self.open {
-            Ok(open) => open.writer.take_result().inspect(|_| open.ahead.forget()),
+            Ok(open) => open.writer.take_result(),
             Err(error) => Some(Err(error.clone())),
         }
     }

@@ -411,36 +411,31 @@ fn scans_of_one_document_from_memory_see_every_write_and_survive_misses() {
 }
 
 #[test]
-fn rows_that_were_read_ahead_are_right_or_a_miss_and_never_outlive_a_write() {
+fn a_shared_reader_shows_every_write_that_has_been_applied_and_ends_with_its_store() {
     let directory = tempfile::tempdir().unwrap();
     let (mut store, mut model) = (open(directory.path()), MemoryStore::default());
-    let documents: Vec<_> = (0..200).map(document).collect();
-    for index in 1..=300 {
-        store.read_ahead(documents.clone());
-        // The others race with the write, or follow it.
-        if index % 3 == 0 {
-            eventually(|| (store.documents_read_ahead() > 0).then_some(()));
-        }
-        fill(&mut store, index);
-        model.apply_entry(&entry(index)).unwrap();
-        if index % 3 == 1 {
-            store.read_ahead(documents.clone());
-            eventually(|| (store.documents_read_ahead() > 0).then_some(()));
-        }
-        let cached = store.cached().unwrap();
-        for key in &documents {
-            let (start, end) = (version_key(key, Timestamp::MAX, VersionKind::Whole), versions_end(key));
-            let scan = Scan { start: &start, end: &end, one_document: true, ..whole(Table::Documents) };
-            let (mut found, mut expected) = (cached.scan(scan), model.scan(scan));
-            while let Ok(has_row) = found.advance() {
-                assert_eq!(has_row, expected.advance().unwrap(), "{scan:?} after {index}");
-                if !has_row {
-                    break;
+    let (shared, documents) = (store.shared(), Vec::from_iter((0..200).map(document)));
+    shared.read(|reader| {
+        for index in 1..=300 {
+            fill(&mut store, index);
+            model.apply_entry(&entry(index)).unwrap();
+            for key in &documents {
+                let (start, end) = (version_key(key, Timestamp::MAX, VersionKind::Whole), versions_end(key));
+                let scan = Scan { start: &start, end: &end, one_document: true, ..whole(Table::Documents) };
+                let (mut found, mut expected) = (reader.unwrap().scan(scan), model.scan(scan));
+                while expected.advance().unwrap() {
+                    assert!(found.advance().unwrap(), "{scan:?} after {index}");
+                    assert!(
+                        (found.key(), found.value()) == (expected.key(), expected.value()),
+                        "{scan:?} after {index}"
+                    );
                 }
-                assert!((found.key(), found.value()) == (expected.key(), expected.value()), "{scan:?} after {index}");
+                assert!(!found.advance().unwrap(), "{scan:?} after {index}");
             }
         }
-    }
+    });
+    store.wipe().unwrap();
+    assert!(shared.read(|reader| reader.is_none()) && store.shared().read(|reader| reader.is_some()));
 }
 
 #[test]

@@ -29,6 +29,7 @@ mod txn;
 
 pub use base::wait::Round;
 pub use data::collections::Definitions;
+pub use data::draft::Drafts;
 pub use data::lingering::is_lingering;
 pub use env::activity::{Activity, Job, Requester};
 pub use env::config::ShardConfig;
@@ -37,6 +38,8 @@ pub use format_samples::format_samples;
 pub use log::overlay::EntryNumber;
 pub use salvage::{Salvage, SalvagedWrite};
 pub use schedule::prefetch::{Prefetch, PrefetchId};
+pub use schedule::workers::{ScanJob, Scanned};
+pub use serve::drafter::Drafter;
 pub use serve::hot::HotDocument;
 pub use shard::Shard;
 pub use shard::successor::Successor;

@@ -61,6 +61,8 @@ paths! {
     Abandoned,
     Replayed,
     KeptPageServed,
+    WorkerPage,
+    DraftedEdit,
     Overloaded,
     DiskWait,
     RangeHandedOver,

@@ -9,6 +9,8 @@ use crate::world::{Shape, World};
 impl Shape {
     /// Production settings.
     pub(crate) fn new(groups: u32, routers: usize) -> Self {
+        let mut node = NodeConfig::new(ReplicaConfig::new(GroupId(0), MemberId(1), 0));
+        node.shard.has_workers = true;
         Self {
             groups,
             routers,
@@ -18,7 +20,8 @@ impl Shape {
             client_latency: None,
             sync_time_max: millis(1),
             miss_chance: 0.0,
-            node: NodeConfig::new(ReplicaConfig::new(GroupId(0), MemberId(1), 0)),
+            draft_chance: 0.0,
+            node,
             router: waybill_router::Config::new(World::addresses(GroupId::CATALOG)),
         }
     }
@@ -56,6 +59,8 @@ impl Shape {
         shape.router.lock_reads_after = dice.pick(&[0, 1, 1, 16]);
         vary(dice, &mut shape.miss_chance, &[0.02, 0.3]);
         shape.router.follows_fastest_clock = dice.chance(0.2);
+        (shape.node.shard.has_workers, shape.draft_chance) =
+            dice.clone().fork().pick(&[(false, 0.0), (true, 0.0), (true, 0.5), (true, 1.0)]);
         shape
     }
 }

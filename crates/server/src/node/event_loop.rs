@@ -6,12 +6,14 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 use waybill_node::{Effect, Fatal, PeerMessage, Prefetch};
-use waybill_protocol::{LARGE_MESSAGE_BYTES, LinkId, MemberId, NodeMessage, Now, RouterMessage, encode};
+use waybill_protocol::{LARGE_MESSAGE_BYTES, MemberId, NodeMessage, Now, RouterMessage, encode};
 
 use super::disk::Disk;
+use super::intake::{FromRouter, Intake};
 use super::log_writer::LogWriter;
 use super::peers::Peers;
 use super::vitals::{ProcessorShare, Vitals};
+use super::workers::Workers;
 use super::{Core, Mail};
 use crate::mailbox::Mailbox;
 use crate::net::{self, LinkEvent, Links, Listener, MemberMessage, Party, SCRATCH_BYTES, Source};
@@ -19,10 +21,6 @@ use crate::process::Clocks;
 
 const MEASURE_EVERY: Duration = Duration::from_millis(500);
 const REPORT_EVERY: Duration = Duration::from_secs(2);
-/// A turn's first requests would have run before another thread could read for them.
-const READ_AHEAD_AFTER: usize = 4;
-/// Fewer are not worth waking it for.
-const READ_AHEAD_DOCUMENTS_MIN: usize = 2;
 
 pub(super) struct EventLoop {
     pub core: Core,
@@ -33,6 +31,8 @@ pub(super) struct EventLoop {
     /// Never locked while the core works, so that the watchdog can speak if that does not end.
     pub links: Arc<Mutex<Links>>,
     pub peers: Peers,
+    pub intake: Intake,
+    pub workers: Workers,
     /// It was started as a replacement, and has not yet said that it has caught up.
     pub is_newcomer: bool,
     pub mailbox: Mailbox<Mail>,
@@ -41,11 +41,8 @@ pub(super) struct EventLoop {
     pub vitals: Vitals,
 }
 
-/// What the links have for the core.
+/// What the links with other members have for the core.
 enum Arrival {
-    RouterCame(LinkId),
-    FromRouter(LinkId, RouterMessage),
-    RouterLeft(LinkId),
     FromPeer(PeerMessage),
     PeerLost(MemberId),
     /// From another member's watchdog.
@@ -70,14 +67,16 @@ impl EventLoop {
             self.note(instant, &events);
             self.read_mail(now);
             self.read_links(instant, &mut scratch, &mut arrivals);
-            self.read_ahead(&arrivals);
+            self.share_out();
             // Or, after a pause, a ping that has just been read would make its router's clock seem ahead.
             let (instant, now) = self.clocks.read();
             self.deliver(now, &mut arrivals);
             // No wake-up is spent on this: heartbeats come more often.
             if measure_at <= instant {
                 measure_at = instant + MEASURE_EVERY;
-                self.core.handle_processor_use(processor.measure());
+                let latest = processor.measure();
+                self.workers.handle_processor_use(&latest);
+                self.core.handle_processor_use(latest);
                 self.disk.free_bytes().into_iter().for_each(|bytes| self.core.handle_free_space(bytes));
             }
             if report_at <= instant {
@@ -95,6 +94,10 @@ impl EventLoop {
             });
             if self.core.is_retired() {
                 return Ok(());
+            }
+            self.workers.await_overdue(instant);
+            if self.intake.is_full() {
+                self.workers.await_drafts();
             }
             let core_deadline = self.clocks.to_machine(self.core.poll_timeout());
             let deadlines = [core_deadline, lock(&self.links).deadline(instant), self.listener.retry_at()];
@@ -142,6 +145,8 @@ impl EventLoop {
             match mail {
                 Mail::LogDone => {}
                 Mail::Prefetched(id) => self.core.handle_prefetched(now, id),
+                Mail::Drafted(serial, arrivals) => self.intake.handle_decoded(serial, arrivals),
+                Mail::Scanned(scanned) => self.core.handle_scanned(now, scanned),
                 Mail::Visit(visit) => visit(&mut self.core, now),
                 Mail::Stop => {
                     tracing::info!("asked to stop");
@@ -152,14 +157,12 @@ impl EventLoop {
     }
 
     fn read_links(&mut self, instant: Instant, scratch: &mut [u8], arrivals: &mut Vec<Arrival>) {
-        let peers = &mut self.peers;
+        let Self { peers, intake, .. } = self;
         lock(&self.links).receive(instant, scratch, |link, party, event| {
             match (party, event) {
-                (Party::Router, LinkEvent::Up) => arrivals.push(Arrival::RouterCame(link)),
-                (Party::Router, LinkEvent::Message(bytes)) => {
-                    arrivals.push(Arrival::FromRouter(link, RouterMessage::decode(bytes).map_err(net::invalid)?))
-                }
-                (Party::Router, LinkEvent::Down) => arrivals.push(Arrival::RouterLeft(link)),
+                (Party::Router, LinkEvent::Up) => intake.push(link, FromRouter::Came),
+                (Party::Router, LinkEvent::Message(bytes)) => intake.push_message(link, bytes),
+                (Party::Router, LinkEvent::Down) => intake.push(link, FromRouter::Left),
                 (Party::Node(_, peer), LinkEvent::Up) => peers.add(peer, link),
                 (Party::Node(_, peer), LinkEvent::Message(bytes)) => match net::decode(bytes)? {
                     MemberMessage::ForCore(message) if message.from != peer => {
@@ -176,32 +179,30 @@ impl EventLoop {
         });
     }
 
-    fn read_ahead(&mut self, arrivals: &[Arrival]) {
-        let mut documents = Vec::new();
-        for arrival in arrivals.iter().skip(READ_AHEAD_AFTER) {
-            if let Arrival::FromRouter(_, message) = arrival {
-                self.core.foresee(message, &mut documents);
-            }
-        }
-        if documents.len() >= READ_AHEAD_DOCUMENTS_MIN {
-            self.core.store_mut().read_ahead(documents);
-        }
+    fn share_out(&mut self) {
+        let Self { core, workers, intake, .. } = self;
+        intake.share_out(workers.exist().then_some(|serial, batch| workers.draft(core, serial, batch)));
     }
 
     fn deliver(&mut self, now: Now, arrivals: &mut Vec<Arrival>) {
         let (core, mut inspections) = (&mut self.core, Vec::new());
         for arrival in arrivals.drain(..) {
             match arrival {
-                Arrival::RouterCame(link) => core.handle_link_opened(link),
-                Arrival::FromRouter(link, RouterMessage::Inspect { id }) => inspections.push((link, id)),
-                Arrival::FromRouter(link, message) => core.handle_router_message(now, link, message),
-                Arrival::RouterLeft(link) => core.handle_link_closed(now, link),
                 Arrival::FromPeer(message) => core.handle_peer_message(now, message),
                 Arrival::PeerLost(peer) => core.handle_peer_lost(now, peer),
                 Arrival::ForRouters(from, message) => {
                     let relayed = NodeMessage::Relayed { from, message: encode(&message).into() };
                     lock(&self.links).send_to_each(|party| party == Party::Router, &relayed);
                 }
+            }
+        }
+        for (link, arrival) in std::iter::from_fn(|| self.intake.poll()).flatten() {
+            match arrival {
+                FromRouter::Came => core.handle_link_opened(link),
+                FromRouter::Message(RouterMessage::Inspect { id }, _) => inspections.push((link, id)),
+                FromRouter::Message(message, drafts) => core.handle_drafted(now, link, message, drafts),
+                FromRouter::Garbled(error) => lock(&self.links).fail(link, net::invalid(error)),
+                FromRouter::Left => core.handle_link_closed(now, link),
             }
         }
         if !inspections.is_empty() {
@@ -222,6 +223,7 @@ impl EventLoop {
                     let mailbox = self.mailbox.clone();
                     self.core.store_mut().prefetch(misses, move || mailbox.post(Mail::Prefetched(id)));
                 }
+                Effect::Scan(job) => self.workers.scan(&self.core, job),
                 Effect::ToRouter { link, message } => match &message {
                     NodeMessage::Relayed { message: bytes, .. } if bytes.len() >= LARGE_MESSAGE_BYTES => {
                         links.relay(link, &message);

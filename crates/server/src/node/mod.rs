@@ -1,22 +1,25 @@
 //! A node's process. One thread owns the sockets and the core; it never waits for the log to sync, so that requests
-//! keep being executed, and gathered into the next sync, while the disk works.
+//! keep being executed, and gathered into the next sync, while the disk works. A primary also has `workers`.
 
 mod admin;
 mod disk;
 mod event_loop;
+mod intake;
 mod last_words;
 mod log_writer;
 mod peers;
+mod pool;
 mod report;
 mod vitals;
 mod watchdog;
+mod workers;
 
 use std::net::{TcpStream, ToSocketAddrs};
 use std::sync::{Arc, Mutex};
 
 use anyhow::Context;
 use mio::Poll;
-use waybill_node::{Node, PrefetchId, ReplicaConfig};
+use waybill_node::{Node, PrefetchId, ReplicaConfig, Scanned};
 use waybill_protocol::Place;
 use waybill_rocks::RocksStore;
 use waybill_storage::{LogDirectory, TmpfsMark};
@@ -32,9 +35,11 @@ use crate::{Settings, http};
 use admin::Admin;
 use disk::Disk;
 use event_loop::EventLoop;
+use intake::{Arrivals, Intake};
 use log_writer::LogWriter;
 use peers::Peers;
 use vitals::Vitals;
+use workers::Workers;
 
 type Core = Node<RocksStore, LogDirectory, TmpfsMark>;
 
@@ -45,6 +50,8 @@ enum Mail {
     /// Only wakes the loop, which asks the `LogWriter` at every turn.
     LogDone,
     Prefetched(PrefetchId),
+    Drafted(u64, Arrivals),
+    Scanned(Scanned),
     Visit(Visit),
     Stop,
 }
@@ -89,9 +96,25 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     let NodeConfig { listen, zone, machine, .. } = &config;
     tracing::info!(%listen, zone, machine, version = env!("CARGO_PKG_VERSION"), "started as {own}");
 
+    let (intake, workers) = (Intake::default(), Workers::new(settings.worker_threads, mailbox.clone()));
     let (peers, is_newcomer) = (Peers::new(group, member), config.replaces.is_some());
-    match (EventLoop { core, disk, clocks, poll, listener, links, peers, is_newcomer, mailbox, inbox, log, vitals })
-        .run()
+    match (EventLoop {
+        intake,
+        workers,
+        core,
+        disk,
+        clocks,
+        poll,
+        listener,
+        links,
+        peers,
+        is_newcomer,
+        mailbox,
+        inbox,
+        log,
+        vitals,
+    })
+    .run()
     {
         Ok(()) => {
             tracing::info!("stopped");
@@ -137,6 +160,7 @@ fn core_config(config: &NodeConfig, settings: &Settings) -> waybill_node::NodeCo
         &mut core.shard.session_timeout,
         &mut core.shard.feed_lifetime,
     ]);
+    core.shard.has_workers = settings.worker_threads > 0;
     core.shard.cache_bytes = 3 * settings.quarter_cache_bytes();
     core
 }

@@ -1,7 +1,7 @@
 //! A thread that names the work which is stopping the node, while there is still time to say so.
 //!
 //! A router cannot tell which of its unanswered requests stopped a primary, and would give them all to the next. So
-//! when one job keeps the core's thread or swells the process, or the process crashes in the middle of it, routers are
+//! when one job keeps its thread or swells the process, or the process crashes in the middle of it, routers are
 //! told which. A process that is killed for memory can say nothing then, so it must have spoken before.
 //!
 //! The measure is that thread's processor time. A request that merely happened to be running when the process was
@@ -18,6 +18,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use procfs::process::{Process, Task};
+use rustix::thread::{Pid, gettid};
 use waybill_node::{Activity, Job, Requester};
 use waybill_protocol::NodeMessage;
 
@@ -37,9 +38,16 @@ const STALLED_PERIODS: u32 = 10;
 
 static PERIODS_SINCE_TURN: AtomicU32 = AtomicU32::new(0);
 
+/// The core's thread, and then its workers.
+static WATCHED: parking_lot::Mutex<Vec<Watched>> = parking_lot::Mutex::new(Vec::new());
+
 struct Watchdog {
-    activity: Activity,
     links: Arc<Mutex<Links>>,
+}
+
+struct Watched {
+    activity: Activity,
+    id: Pid,
     thread: Option<Task>,
     /// The job that was running at the last look, and what had been used when it was first seen.
     seen: Option<(u64, Usage)>,
@@ -54,11 +62,9 @@ struct Usage {
 
 /// Watches the calling thread.
 pub(super) fn start(activity: Activity, links: Arc<Mutex<Links>>) -> std::io::Result<()> {
-    let id = rustix::thread::gettid().as_raw_nonzero().get();
-    let thread = Process::myself().and_then(|process| process.task_from_tid(id));
-    let thread = thread.inspect_err(|error| tracing::warn!(%error, "cannot watch for requests that never end")).ok();
+    watch(activity);
     last_words::reserve()?;
-    let mut watchdog = Watchdog { activity, links, thread, seen: None, reported: None };
+    let watchdog = Watchdog { links };
     process::spawn("watchdog", move || {
         loop {
             sleep(PERIOD);
@@ -67,24 +73,36 @@ pub(super) fn start(activity: Activity, links: Arc<Mutex<Links>>) -> std::io::Re
     })
 }
 
-/// The watched thread calls this at each turn of its loop.
+/// Watches the calling thread as well.
+pub(super) fn watch(activity: Activity) {
+    let id = gettid();
+    let thread = Process::myself().and_then(|process| process.task_from_tid(id.as_raw_nonzero().get()));
+    let thread = thread.inspect_err(|error| tracing::warn!(%error, "cannot watch for requests that never end")).ok();
+    last_words::watch();
+    WATCHED.lock().push(Watched { activity, id, thread, seen: None, reported: None });
+}
+
+/// The core's thread calls this at each turn of its loop.
 pub(super) fn note_turn() {
     PERIODS_SINCE_TURN.store(0, Relaxed);
 }
 
 impl Watchdog {
-    fn look(&mut self) {
-        let is_crashing = last_words::are_awaited();
-        if let Some(job) = self.activity.current().filter(|job| self.reported != Some(job.serial))
-            && let Some(complaint) = self.complaint_about(&job, is_crashing)
-        {
-            self.report(&job, complaint);
+    fn look(&self) {
+        let (crashing, mut threads) = (last_words::awaited_by(), WATCHED.lock());
+        for watched in threads.iter_mut() {
+            if let Some(job) = watched.activity.current().filter(|job| watched.reported != Some(job.serial))
+                && let Some(complaint) = watched.complaint_about(&job, crashing == Some(watched.id))
+            {
+                watched.reported = Some(job.serial);
+                self.report(&job, complaint);
+            }
         }
         let periods = PERIODS_SINCE_TURN.fetch_add(1, Relaxed) + 1;
         if periods == STALLED_PERIODS {
-            self.report_stall();
+            threads[0].report_stall();
         }
-        if is_crashing {
+        if crashing.is_some() {
             if lock(&self.links).flush_blindly() {
                 last_words::note_spoken();
             }
@@ -93,6 +111,22 @@ impl Watchdog {
         }
     }
 
+    fn report(&self, job: &Job, complaint: &str) {
+        if let Some(Requester { id, term }) = job.requester {
+            self.tell_routers(NodeMessage::Suspect { id, term });
+        }
+        tracing::warn!(work = job.kind, namespace = job.namespace(), "{complaint}");
+    }
+
+    fn tell_routers(&self, message: NodeMessage) {
+        let mut links = lock(&self.links);
+        links.send_to_each(|party| party == Party::Router, &message);
+        links.send_to_each(|party| party != Party::Router, &MemberMessage::ForRouters(message));
+        links.flush_blindly();
+    }
+}
+
+impl Watched {
     /// The kernel's state letter tells a thread that wants a processor (R) from one that waits for a disk (D).
     fn report_stall(&self) {
         let state = self.thread.as_ref().and_then(|thread| thread.stat().ok()).map(|stat| stat.state.to_string());
@@ -114,20 +148,5 @@ impl Watchdog {
         }
         (now.processor_time >= first.processor_time + PROCESSOR_TIME_MAX)
             .then_some("this work is holding up the primary")
-    }
-
-    fn report(&mut self, job: &Job, complaint: &str) {
-        self.reported = Some(job.serial);
-        if let Some(Requester { id, term }) = job.requester {
-            self.tell_routers(NodeMessage::Suspect { id, term });
-        }
-        tracing::warn!(work = job.kind, namespace = job.namespace(), "{complaint}");
-    }
-
-    fn tell_routers(&self, message: NodeMessage) {
-        let mut links = lock(&self.links);
-        links.send_to_each(|party| party == Party::Router, &message);
-        links.send_to_each(|party| party != Party::Router, &MemberMessage::ForRouters(message));
-        links.flush_blindly();
     }
 }

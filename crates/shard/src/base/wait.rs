@@ -33,6 +33,9 @@ pub(crate) enum Wait {
     Link(Need),
     /// For a backup to have answered; see `dating`.
     Round(Round),
+    /// For its turn with the workers, and then for the page that one is reading; see `workers`.
+    FreeWorker,
+    Worker,
 }
 
 /// Names one spell of waiting.

@@ -25,10 +25,12 @@ use crate::log::overlay::EntryNumber;
 /// For one slice of reading definitions: a thousand or two ordinary ones.
 const SLICE_BYTES: usize = 256 << 10;
 
+pub(crate) type CollectionsById = BTreeMap<CollectionId, Arc<CollectionState>>;
+
 pub(crate) struct Collections {
     group: GroupId,
     /// Shared, so that a request can hold one while it changes the rest of the shard.
-    by_id: BTreeMap<CollectionId, Arc<CollectionState>>,
+    by_id: Arc<CollectionsById>,
     dropped: Dropped,
     pub(crate) filters: FilterCache,
     pub(crate) lingering: Lingering,
@@ -148,6 +150,10 @@ impl CollectionState {
         true
     }
 
+    pub(crate) fn has_compiled_indexes(&self) -> bool {
+        self.indexes.iter().filter_map(|index| index.spec.kept_filter()).all(|filter| filter.is_ready())
+    }
+
     pub(crate) fn maintained_indexes(&self) -> impl Iterator<Item = &Index> {
         self.indexes.iter().filter(|index| !matches!(index.state.build, Build::Failed(_)))
     }
@@ -209,7 +215,18 @@ impl Collections {
             definitions.read_more(store)?;
         }
         let Definitions { by_id, filters, .. } = definitions;
-        Ok(Self { group, by_id, filters, dropped: Dropped::load(store)?, lingering: Lingering::load(store)? })
+        Ok(Self {
+            group,
+            by_id: by_id.into(),
+            filters,
+            dropped: Dropped::load(store)?,
+            lingering: Lingering::load(store)?,
+        })
+    }
+
+    /// As they are now, for another thread.
+    pub(crate) fn shared(&self) -> Arc<CollectionsById> {
+        self.by_id.clone()
     }
 
     pub(crate) fn was_dropped(&self, id: CollectionId) -> bool {
@@ -283,7 +300,7 @@ impl Collections {
     }
 
     pub(crate) fn save(&mut self, log: &mut Log, mut state: CollectionState) {
-        let (id, held) = (state.id(), self.by_id.remove(&state.id()));
+        let (id, held) = (state.id(), Arc::make_mut(&mut self.by_id).remove(&state.id()));
         for gone in held.iter().flat_map(|held| &held.indexes).filter(|index| state.index(index.id).is_none()) {
             log.append(Mutation::Delete { table: Table::Records, key: &keys::index_state(id, gone.id) });
         }
@@ -297,7 +314,7 @@ impl Collections {
         }
         log.append_record(&keys::collection(id), &state.definition);
         (state.revision, state.written_in) = (held.map_or(0, |held| held.revision + 1), log.latest());
-        self.by_id.insert(id, Arc::new(state));
+        Arc::make_mut(&mut self.by_id).insert(id, Arc::new(state));
     }
 
     pub(crate) fn condense_dropped(&mut self, log: &mut Log, survivors: &Survivors) {
@@ -307,7 +324,7 @@ impl Collections {
     /// A row of its own, since it changes with every step of a migration.
     pub(crate) fn save_orphan_ranges(&mut self, log: &mut Log, id: CollectionId, orphan_ranges: OrphanRanges) {
         log.append_record(&keys::orphan_ranges(id), &orphan_ranges);
-        if let Some(state) = self.by_id.get_mut(&id).map(Arc::make_mut) {
+        if let Some(state) = Arc::make_mut(&mut self.by_id).get_mut(&id).map(Arc::make_mut) {
             if !orphan_ranges.is_a_step_from(&state.orphan_ranges) {
                 (state.revision, state.written_in) = (state.revision + 1, log.latest());
             }
@@ -323,7 +340,7 @@ impl Collections {
         index: IndexId,
         change: impl FnOnce(&mut IndexState),
     ) {
-        let state = Arc::make_mut(self.by_id.get_mut(&collection).expect("the caller found it"));
+        let state = Arc::make_mut(Arc::make_mut(&mut self.by_id).get_mut(&collection).expect("the caller found it"));
         let changed = &mut state.indexes.iter_mut().find(|held| held.id == index).expect("the caller found it").state;
         change(changed);
         log.append_record(&keys::index_state(collection, index), changed);

@@ -45,10 +45,6 @@ impl Documents {
         Self { latest: Cache::new(cache_bytes).into(), holders: Holders::new().into() }
     }
 
-    pub(crate) fn is_cached(&self, key: &DocumentKey) -> bool {
-        self.latest.lock().peek(key).is_some()
-    }
-
     /// The latest version, if that needs no reading. It is only for deciding what to wait for.
     pub(crate) fn peek(&self, key: &DocumentKey) -> Option<Document> {
         self.latest.lock().get(key)?.body.clone()
@@ -67,8 +63,7 @@ impl Documents {
         remember: bool,
     ) -> Result<Version, StoreError> {
         let latest = if remember {
-            let cached = self.latest.lock().get(key).cloned();
-            Some(cached.map_or_else(|| self.load_latest(view, key), Ok)?)
+            Some(self.cached_or_loaded(view, key, false)?)
         } else {
             self.latest.lock().peek(key).cloned()
         };
@@ -80,10 +75,18 @@ impl Documents {
         Ok(version)
     }
 
-    fn load_latest(&self, view: View<'_>, key: &DocumentKey) -> Result<Version, StoreError> {
+    /// For a document that is about to be inserted. That there is none is remembered too.
+    pub(crate) fn latest_or_vacancy(&self, view: View<'_>, key: &DocumentKey) -> Result<Version, StoreError> {
+        self.cached_or_loaded(view, key, true)
+    }
+
+    fn cached_or_loaded(&self, view: View<'_>, key: &DocumentKey, keeps_vacancy: bool) -> Result<Version, StoreError> {
+        if let Some(cached) = self.latest.lock().get(key) {
+            return Ok(cached.clone());
+        }
         let began = view.staged().sequence(Table::Documents);
         let latest = load(view, key, Timestamp::MAX)?;
-        if latest.body.is_some() {
+        if latest.body.is_some() || keeps_vacancy {
             let (start, end) = (key.bytes(), &versions_end(key.bytes()));
             let versions = Scan { table: Table::Documents, start, end, reverse: false, one_document: true };
             // A version is staged before it is remembered, so one that this check is too early for will replace ours.

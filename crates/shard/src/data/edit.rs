@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waybill_document::{Code, EntryBytes, Error, IndexKeys, KeptFilter, field, trusted};
-use waybill_protocol::{Document, Timestamp};
+use waybill_protocol::{Document, IndexId, Timestamp};
 use waybill_storage::{IndexEntry, StoreError, Table, VersionKind, version_key};
 
 use crate::base::halt::{Result, damaged};
@@ -35,6 +35,8 @@ pub(crate) struct Edit {
     pub(crate) follows_deletion: bool,
     /// Changes are being recorded, and its client replaced the document.
     pub(crate) is_replacement: bool,
+    /// From `before` to `after`, if that has been worked out.
+    pub(crate) delta: Option<Bytes>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,6 +77,53 @@ pub(crate) struct FinishedEdit {
 }
 
 impl Edit {
+    /// Works out what replacing `before` with `after` does to the collection's indexes. Also returns the cost, in rows.
+    pub(crate) fn plan(
+        collection: &CollectionState,
+        key: DocumentKey,
+        before: Version,
+        after: Option<Document>,
+        mut note_multikey: impl FnMut(IndexId),
+    ) -> Result<(Self, usize)> {
+        let (mut entries, mut entry_bytes) = (Vec::new(), EntryBytes::new(key.encoded_id()));
+        // An index that was built while it was an orphan has passed it by.
+        let may_lack_entries = before.body.as_ref().is_some_and(|body| !collection.shows(body, Timestamp::MAX));
+        let meter = waybill_document::WorkMeter::start();
+        for index in collection.maintained_indexes() {
+            meter.check()?;
+            // Or a deletion would take the failure for a document that has no entries.
+            index.spec.kept_filter().map(KeptFilter::compiled).transpose()?;
+            let keys_of = |document: &Option<Document>| document.as_ref().map(|body| index_keys(index, &key, body));
+            let new = keys_of(&after).transpose()?;
+            new.iter().try_for_each(|keys| entry_bytes.add(keys))?;
+            // An old version that cannot be indexed has no entries: it will fail the index's build.
+            let old = keys_of(&before.body).and_then(Result::ok);
+            if new.as_ref().is_some_and(|new| new.multikey) && !index.state.multikey {
+                note_multikey(index.id);
+            }
+            let (old, new) = (sorted_keys(&old), sorted_keys(&new));
+            let present = if may_lack_entries { &[] } else { old };
+            for (these, others, gained) in [(old, new, false), (new, present, true)] {
+                entries.extend(these.iter().filter(|this| others.binary_search(this).is_err()).map(|this| {
+                    EntryChange {
+                        entry: EntryKey::new(index.id, this, &key),
+                        gained,
+                        unique: index.spec.refuses_duplicates(),
+                    }
+                }));
+            }
+        }
+        entries.sort_by(|a: &EntryChange, b| a.entry.cmp(&b.entry));
+        let rows = entries.len() + rows_in(entry_bytes.total() + after.as_ref().map_or(0, Bytes::len));
+        Ok((Self { key, before, after, entries, follows_deletion: false, is_replacement: false, delta: None }, rows))
+    }
+
+    /// Does the costly part of `finish` now.
+    pub(crate) fn with_delta(self) -> Self {
+        let bodies = self.before.body.as_ref().zip(self.after.as_ref().filter(|it| it.len() >= DELTA_WORTHWHILE_BYTES));
+        Self { delta: bodies.map(|(before, after)| delta::diff(before, after).into()), ..self }
+    }
+
     /// Whether it gains this entry or loses it, if it does either.
     pub(crate) fn gains(&self, entry: &EntryKey) -> Option<bool> {
         let place = self.entries.binary_search_by(|change| change.entry.cmp(entry)).ok()?;
@@ -87,12 +136,8 @@ impl Edit {
             (Some(_), Some(after)) if self.follows_deletion => VersionRow::Successor(after.clone()),
             (Some(_), Some(after)) if self.is_replacement => VersionRow::Replacement(after.clone()),
             (Some(before), Some(after)) if self.before.deltas < deltas_max && after.len() >= DELTA_WORTHWHILE_BYTES => {
-                let delta = delta::diff(before, after);
-                if delta.len() < after.len() / 2 {
-                    VersionRow::Delta(delta.into())
-                } else {
-                    VersionRow::Whole(after.clone())
-                }
+                let delta = self.delta.unwrap_or_else(|| delta::diff(before, after).into());
+                if delta.len() < after.len() / 2 { VersionRow::Delta(delta) } else { VersionRow::Whole(after.clone()) }
             }
             (_, Some(after)) => VersionRow::Whole(after.clone()),
         };
@@ -132,7 +177,7 @@ impl StoredEdit {
 }
 
 impl Data {
-    /// Works out what replacing `before` with `after` does to the collection's indexes.
+    /// As `Edit::plan`, and logs what that finds out about the indexes.
     pub(crate) fn plan_edit(
         &mut self,
         env: &mut Env,
@@ -142,37 +187,12 @@ impl Data {
         before: Version,
         after: Option<Document>,
     ) -> Result<Edit> {
-        let (mut entries, mut entry_bytes) = (Vec::new(), EntryBytes::new(key.encoded_id()));
-        // An index that was built while it was an orphan has passed it by.
-        let may_lack_entries = before.body.as_ref().is_some_and(|body| !collection.shows(body, Timestamp::MAX));
-        let meter = waybill_document::WorkMeter::start();
-        for index in collection.maintained_indexes() {
-            meter.check()?;
-            // Or a deletion would take the failure for a document that has no entries.
-            index.spec.kept_filter().map(KeptFilter::compiled).transpose()?;
-            let keys_of = |document: &Option<Document>| document.as_ref().map(|body| index_keys(index, &key, body));
-            let new = keys_of(&after).transpose()?;
-            new.iter().try_for_each(|keys| entry_bytes.add(keys))?;
-            // An old version that cannot be indexed has no entries: it will fail the index's build.
-            let old = keys_of(&before.body).and_then(Result::ok);
-            if new.as_ref().is_some_and(|new| new.multikey) && !index.state.multikey {
-                self.collections.change_index(log, key.collection(), index.id, |state| state.multikey = true);
-            }
-            let (old, new) = (sorted_keys(&old), sorted_keys(&new));
-            let present = if may_lack_entries { &[] } else { old };
-            for (these, others, gained) in [(old, new, false), (new, present, true)] {
-                entries.extend(these.iter().filter(|this| others.binary_search(this).is_err()).map(|this| {
-                    EntryChange {
-                        entry: EntryKey::new(index.id, this, &key),
-                        gained,
-                        unique: index.spec.refuses_duplicates(),
-                    }
-                }));
-            }
-        }
-        entries.sort_by(|a: &EntryChange, b| a.entry.cmp(&b.entry));
-        env.charge(entries.len() + rows_in(entry_bytes.total() + after.as_ref().map_or(0, Bytes::len)));
-        Ok(Edit { key, before, after, entries, follows_deletion: false, is_replacement: false })
+        let id = key.collection();
+        let (edit, rows) = Edit::plan(collection, key, before, after, |index| {
+            self.collections.change_index(log, id, index, |state| state.multikey = true);
+        })?;
+        env.charge(rows);
+        Ok(edit)
     }
 
     /// Makes an edit part of the group's state at `time`.

@@ -78,6 +78,14 @@ struct Change<T> {
 #[derive(PartialEq, Eq, Hash)]
 pub(crate) struct PageKey(Vec<u8>);
 
+/// What must be noted before a search runs, if its page is to be kept.
+pub(crate) struct Candidacy {
+    key: PageKey,
+    compiled_bytes: usize,
+    /// A worker may not see the entries after these, whatever their times.
+    gained_before: u64,
+}
+
 impl PageKey {
     /// Only for a first page that is the same for every reader. One with a limit of one may name a pin.
     pub(crate) fn of(read: &Read) -> Option<Self> {
@@ -135,13 +143,16 @@ impl KeptPages {
         if Rule::ProlongOnlyUnchanged.holds() { first().unwrap_or(Timestamp::ZERO) } else { Timestamp::MAX }
     }
 
+    pub(crate) fn candidacy(&self, key: PageKey, compiled_bytes: usize) -> Candidacy {
+        Candidacy { key, compiled_bytes, gained_before: self.gained.count }
+    }
+
     /// For a complete page.
     pub(crate) fn offer(
         &mut self,
-        key: PageKey,
+        Candidacy { key, compiled_bytes, gained_before }: Candidacy,
         page: &Page,
         search: Search,
-        compiled_bytes: usize,
         trail: &Trail,
         reveal_after: EntryNumber,
     ) {
@@ -155,6 +166,7 @@ impl KeptPages {
         else {
             return;
         };
+        let gained_checked = gained_checked.min(gained_before);
         let ranges =
             search.legs().iter().flat_map(|leg| leg.plan.rivals.iter().chain([&leg.plan])).flat_map(|it| &it.ranges);
         let range_bytes = ranges.map(|range| size_of_val(range) + range.start.len() + range.end.len());

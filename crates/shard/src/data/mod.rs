@@ -11,6 +11,7 @@ mod definition;
 mod delta;
 pub(crate) mod document_incarnation;
 pub(crate) mod documents;
+pub(crate) mod draft;
 pub(crate) mod dropped;
 pub(crate) mod edit;
 mod entries;
@@ -58,7 +59,7 @@ use crate::data::filters::ParsedFilters;
 use crate::data::footprint::IndexUses;
 use crate::data::global::{Newcomers, Traffic};
 use crate::data::growth::Growth;
-use crate::data::kept_pages::{KeptPage, KeptPages, PageKey};
+use crate::data::kept_pages::{Candidacy, KeptPage, KeptPages, PageKey};
 use crate::data::location_hints::LocationHints;
 use crate::data::scan::Source;
 use crate::data::search::Search;
@@ -73,7 +74,7 @@ use crate::log::overlay::{EntryNumber, View};
 
 pub(crate) struct Data {
     collections: Collections,
-    documents: Documents,
+    documents: Arc<Documents>,
     filters: ParsedFilters,
     kept_pages: KeptPages,
     sizes: Sizes,
@@ -95,7 +96,7 @@ impl Data {
             (Collections::load(store, env.group(), definitions)?, env.config().cache_bytes);
         let unswept = collections.all_live().filter(|held| !held.orphan_ranges.sweeps.is_empty());
         Ok(Self {
-            documents: Documents::new(cache_bytes / 32 * 25),
+            documents: Documents::new(cache_bytes / 32 * 25).into(),
             filters: ParsedFilters::default(),
             kept_pages: KeptPages::new(cache_bytes / 32, log.clock()),
             sizes: Sizes::load(store, &collections)?,
@@ -115,7 +116,7 @@ impl Data {
         &self.collections
     }
 
-    pub(crate) fn documents(&self) -> &Documents {
+    pub(crate) fn documents(&self) -> &Arc<Documents> {
         &self.documents
     }
 
@@ -262,14 +263,13 @@ impl Data {
     /// For a complete page.
     pub(crate) fn offer_page(
         &mut self,
-        key: PageKey,
+        candidacy: Candidacy,
         page: &Page,
         search: Search,
-        compiled_bytes: usize,
         trail: &Trail,
         reveal_after: EntryNumber,
     ) {
-        self.kept_pages.offer(key, page, search, compiled_bytes, trail, reveal_after)
+        self.kept_pages.offer(candidacy, page, search, trail, reveal_after)
     }
 
     pub(crate) fn note_index_use(&mut self, search: &Search) {

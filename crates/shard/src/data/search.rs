@@ -226,6 +226,10 @@ impl Search {
         }
     }
 
+    pub(crate) fn finds_one_at_most(&self) -> bool {
+        self.point().is_some() || self.unique_key().is_some()
+    }
+
     pub(super) fn is_by_one_id(&self) -> bool {
         self.legs().iter().all(|leg| leg.plan.point.is_some())
     }

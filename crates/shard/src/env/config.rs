@@ -46,6 +46,8 @@ pub struct ShardConfig {
     pub router_silence_max: Duration,
     /// A prepare or an outcome that has stood this long is reported as in doubt, even if its router is alive.
     pub decision_overdue: Duration,
+    /// Whether its driver runs `ScanJob`s. Otherwise long reads take turns on the thread.
+    pub has_workers: bool,
     /// Where the shard shows what it is doing.
     pub activity: Activity,
 }
@@ -73,6 +75,7 @@ impl Default for ShardConfig {
             lock_lease: Duration::from_millis(100),
             router_silence_max: Duration::from_secs(2),
             decision_overdue: Duration::from_secs(1),
+            has_workers: false,
             activity: Activity::default(),
         }
     }

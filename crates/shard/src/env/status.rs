@@ -26,6 +26,10 @@ pub struct ShardCounters {
     pub pages: u64,
     /// Pages that needed no search.
     pub kept_pages_served: u64,
+    /// Pages that were read by a worker thread.
+    pub worker_pages: u64,
+    /// Edits that a worker thread had worked out in advance.
+    pub drafted_edits: u64,
     /// Statements that were applied.
     pub statements: u64,
     /// Retries answered from their receipts.

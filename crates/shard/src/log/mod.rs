@@ -17,6 +17,7 @@ pub(crate) mod staged;
 mod timeline;
 pub(crate) mod view_rows;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -33,6 +34,7 @@ use crate::log::marks::Marks;
 use crate::log::outbox::{Addressed, Outbox};
 use crate::log::overlay::{EntryNumber, Overlay, Secrecy, View};
 use crate::log::size_changes::SizeChanges;
+use crate::log::staged::StagedRows;
 use crate::log::timeline::Timeline;
 
 /// How long an entry that no client is waiting for may wait for one to share its sync.
@@ -143,6 +145,11 @@ impl Log {
         assert!(through <= taken, "{through:?} is said to be committed, and only {taken:?} has been proposed");
         self.acknowledged.note_committed(through);
         self.outbox.handle_committed(through);
+    }
+
+    /// For a view on another thread.
+    pub(crate) fn staged(&self) -> &Arc<StagedRows> {
+        self.overlay.staged()
     }
 
     pub(crate) fn view<'a>(&'a self, store: &'a dyn Store) -> View<'a> {

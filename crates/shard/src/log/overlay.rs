@@ -178,6 +178,10 @@ impl Overlay {
         self.seen.take()
     }
 
+    pub(crate) fn staged(&self) -> &Arc<StagedRows> {
+        &self.rows
+    }
+
     pub(crate) fn view<'a>(&'a self, store: &'a dyn Store) -> View<'a> {
         View::new(store, &self.rows, &self.seen)
     }

@@ -1,13 +1,13 @@
 //! Requests that cannot run yet, and the routers that they come from.
 //!
 //! Invariant: a parked request is filed, once, under something that will wake it: a lock that is held, a time, a
-//! prefetch, a check of the lead that is still to end, or a place in a queue. `Scheduler::park` asserts it.
+//! prefetch, a worker, a check of the lead that is still to end, or a place in a queue.
+//! `Scheduler::park` asserts it.
 
 mod backlog;
 mod dating;
 pub(crate) mod deadlock;
 mod expiry;
-pub(crate) mod foresight;
 mod load;
 pub(crate) mod prefetch;
 mod routers;
@@ -15,6 +15,7 @@ mod shedding;
 pub(crate) mod task;
 pub(crate) mod waiting;
 mod windows;
+pub(crate) mod workers;
 
 use std::time::Duration;
 
@@ -31,6 +32,7 @@ use crate::schedule::prefetch::{Prefetch, PrefetchId, Prefetches};
 use crate::schedule::routers::Routers;
 use crate::schedule::task::Task;
 use crate::schedule::waiting::Waiting;
+use crate::schedule::workers::{ScanJob, Scanned, Scanning};
 use crate::txn::{Transactions, Waiters};
 
 pub(crate) struct Scheduler {
@@ -79,7 +81,7 @@ impl Scheduler {
     }
 
     pub(crate) fn poll_timeout(&self, env: &Env) -> Option<Instant> {
-        let may_run = self.waiting.has_backlog() || self.waiting.windows.first_with_room().is_some();
+        let may_run = self.waiting.has_backlog() || self.waiting.first_with_room().is_some();
         may_run.then_some(env.now().instant).into_iter().chain(self.waiting.next_review()).min()
     }
 
@@ -87,10 +89,10 @@ impl Scheduler {
         self.waiting.windows.set_unsent(unsent);
     }
 
-    /// The first that there is now room for on its link.
+    /// The first that there is now room for, on its link or with the workers.
     pub(crate) fn take_with_room(&mut self, txns: &mut Transactions) -> Option<Task> {
-        let ticket = self.waiting.windows.first_with_room()?;
-        Some(self.waiting.take(txns, ticket).expect("only a parked request waits for its link"))
+        let ticket = self.waiting.first_with_room()?;
+        Some(self.waiting.take(txns, ticket).expect("only a parked request waits for room"))
     }
 
     /// Expiry pays for its work; see `expiry`.
@@ -150,6 +152,18 @@ impl Scheduler {
     /// Returns the request that was parked for it.
     pub(crate) fn end_prefetch(&mut self, id: PrefetchId) -> Option<Ticket> {
         self.prefetches.end(id)
+    }
+
+    pub(crate) fn poll_scan(&mut self) -> Option<ScanJob> {
+        self.waiting.workers.poll()
+    }
+
+    /// Returns the request that was parked for it, with the page.
+    pub(crate) fn end_scan(&mut self, env: &Env, txns: &mut Transactions, scanned: Scanned) -> Option<Task> {
+        (scanned.term == env.term()).then(|| self.waiting.workers.end(&scanned))?;
+        let mut task = self.waiting.take(txns, scanned.ticket)?;
+        task.scanning = Scanning::Done(scanned.found);
+        Some(task)
     }
 
     pub(crate) fn hear_router(&mut self, link: LinkId, now: Instant) {

@@ -16,7 +16,8 @@ use std::collections::{BTreeMap, VecDeque};
 use waybill_protocol::{CommitRequest, Instant, Request, Term};
 use waybill_storage::{Miss, Rows, Scan, Store, StoreError, Table};
 
-use crate::base::wait::Ticket;
+use crate::base::halt::Halt;
+use crate::base::wait::{Ticket, Wait};
 use crate::data::scan::READ_AHEAD;
 
 /// How often a read, or each statement of a batch, may be parked for a miss.
@@ -131,6 +132,10 @@ impl Parks {
         self.causes.drain(..self.causes.len().saturating_sub(PARKS_MAX));
     }
 
+    pub(crate) fn has_missed(&self) -> bool {
+        self.count > 0
+    }
+
     /// Whether the next run may end in another. A repeat rules that out for one run, so a batch's later ones still can.
     fn allow_another(&mut self, request: &Request) -> bool {
         let statements = match request {
@@ -157,11 +162,11 @@ impl<'a> Cached<'a> {
     }
 
     /// It reads ahead as if it had read this many rows already.
-    fn new(store: &'a dyn Store, rows: usize) -> Option<Self> {
+    pub(crate) fn new(store: &'a dyn Store, rows: usize) -> Option<Self> {
         Some(Self { store: store.cached()?, rows_read: Cell::new(rows), misses: RefCell::default() })
     }
 
-    pub(crate) fn into_misses(self) -> Vec<Miss> {
+    fn into_misses(self) -> Vec<Miss> {
         self.misses.into_inner()
     }
 
@@ -170,6 +175,14 @@ impl<'a> Cached<'a> {
             self.misses.borrow_mut().push(miss());
         }
         read
+    }
+}
+
+/// Turns a run that missed into a wait for all that it missed.
+pub(crate) fn wait_for_misses<T>(outcome: Result<T, Halt>, cached: Option<Cached<'_>>) -> Result<T, Halt> {
+    match (outcome, cached) {
+        (Err(Halt::Store(StoreError::Miss)), Some(cached)) => Err(Wait::Disk(cached.into_misses()).into()),
+        (outcome, _) => outcome,
     }
 }
 

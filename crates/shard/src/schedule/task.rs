@@ -9,6 +9,7 @@ use waybill_storage::StoreError;
 use crate::base::halt::{Halt, Result};
 use crate::base::wait::{Need, Progress, Wait};
 use crate::data::Data;
+use crate::data::draft::Drafts;
 use crate::env::Env;
 use crate::env::activity::Requester;
 use crate::ledger::Ledger;
@@ -17,6 +18,7 @@ use crate::log::safety::Safety;
 use crate::schedule::Scheduler;
 use crate::schedule::dating::DateCheck;
 use crate::schedule::prefetch::Parks;
+use crate::schedule::workers::Scanning;
 use crate::txn::Transactions;
 use crate::txn::rank::{priority_batch, rank};
 
@@ -34,6 +36,8 @@ pub(crate) struct Task {
     pub(crate) reported: (usize, Instant),
     pub(crate) progress: Progress,
     pub(crate) parks: Parks,
+    pub(crate) drafts: Drafts,
+    pub(crate) scanning: Scanning,
     date_check: DateCheck,
     /// For want of room on its link.
     dropped_pages: u8,
@@ -87,6 +91,8 @@ impl Scheduler {
             reported: (0, arrived),
             progress,
             parks: Parks::default(),
+            drafts: Drafts::default(),
+            scanning: Scanning::No,
             date_check: DateCheck::default(),
             dropped_pages: 0,
             effort: Effort::default(),
@@ -103,6 +109,7 @@ impl Scheduler {
         }
         let wait = task.date_check.advance(&task.request, log, env.peer_clocks(), env.now().instant);
         wait.or_else(|| self.expiry.rest_before(&task.request, data.collections(), env.now().instant).map(Wait::Until))
+            .or_else(|| self.waiting.workers.hold_back(env, task))
     }
 
     pub(crate) fn finish(

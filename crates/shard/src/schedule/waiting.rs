@@ -8,11 +8,13 @@ use waybill_protocol::{Attempt, Instant, LinkId, NodeMessage, Request, RequestId
 
 use crate::base::keys;
 use crate::base::wait::{LockKey, Round, Ticket, Wait};
+use crate::data::draft::Drafts;
 use crate::env::Env;
 use crate::log::Log;
 use crate::schedule::Scheduler;
 use crate::schedule::task::Task;
 use crate::schedule::windows::Windows;
+use crate::schedule::workers::Workers;
 use crate::txn::Transactions;
 use crate::txn::rank::priority_batch;
 use crate::txn::stalls::SUSPECT_OUTAGE;
@@ -22,6 +24,9 @@ const SUSPECT_DEADLOCK: Duration = Duration::from_millis(1);
 
 /// Well within the silence after which a router suspects an outage.
 const REPORT_PROGRESS_EVERY: Duration = Duration::from_millis(5);
+
+/// Beyond this, a request that is parked gives up its drafts.
+const DRAFT_BYTES_MAX: usize = 32 << 20;
 
 const NEVER: Instant = Instant(Duration::MAX);
 
@@ -33,6 +38,8 @@ pub(crate) struct Waiting {
     backlog: BTreeSet<(Instant, Ticket)>,
     for_rounds: BTreeSet<(Round, Ticket)>,
     pub(crate) windows: Windows,
+    pub(crate) workers: Workers,
+    draft_bytes: usize,
     last_ticket: Ticket,
 }
 
@@ -80,6 +87,10 @@ impl Waiting {
         self.take(txns, ticket)
     }
 
+    pub(super) fn first_with_room(&self) -> Option<Ticket> {
+        self.windows.first_with_room().or_else(|| self.workers.first_with_room())
+    }
+
     pub(crate) fn next_review(&self) -> Option<Instant> {
         self.reviews.first().map(|&(at, _)| at)
     }
@@ -93,8 +104,10 @@ impl Waiting {
             Wait::Backlog(rank) => drop(self.backlog.remove(&(*rank, ticket))),
             Wait::Link(need) => self.windows.dequeue(task.link, *need, (task.arrived, ticket)),
             Wait::Round(round) => drop(self.for_rounds.remove(&(*round, ticket))),
-            Wait::ToRead(_) | Wait::Until(_) | Wait::Disk(_) => {}
+            Wait::FreeWorker => self.workers.dequeue((task.arrived, ticket)),
+            Wait::ToRead(_) | Wait::Until(_) | Wait::Disk(_) | Wait::Worker => {}
         }
+        self.draft_bytes -= task.drafts.bytes;
         Some(task)
     }
 
@@ -182,7 +195,13 @@ impl Scheduler {
         self.report_progress(env, log, txns, &mut task);
         self.waiting.last_ticket.0 += 1;
         let ticket = self.waiting.last_ticket;
+        self.waiting.workers.note_parked(env, &mut task, &wait, ticket);
+        if self.waiting.draft_bytes + task.drafts.bytes > DRAFT_BYTES_MAX {
+            task.drafts = Drafts::default();
+        }
+        self.waiting.draft_bytes += task.drafts.bytes;
         let review_at = match wait {
+            Wait::FreeWorker | Wait::Worker => NEVER,
             Wait::Until(at) => at,
             Wait::Backlog(rank) => {
                 self.waiting.backlog.insert((rank, ticket));

@@ -15,6 +15,7 @@ use crate::log::safety::Safety;
 use crate::migration::Migrations;
 use crate::schedule::Scheduler;
 use crate::schedule::task::Task;
+use crate::serve::read::Reading;
 use crate::serve::{changes, cluster, define, read, sessions, transfer, voting, write};
 use crate::txn::Transactions;
 use crate::txn::context::Liberties;
@@ -60,7 +61,7 @@ fn serve(
     if let Request::Write(write) = &task.request {
         txns.give_way(env, scheduler, write, task.rank)?;
     }
-    let progress = &mut task.progress;
+    let (progress, drafts) = (&mut task.progress, &task.drafts);
     Ok(match &task.request {
         Request::Undecodable => {
             tracing::error!("a router's request cannot be decoded, and has been refused");
@@ -68,14 +69,16 @@ fn serve(
             return Err(fail(Code::Undecodable, message));
         }
         Request::Read(read) => {
-            let page = read::read(env, log, data, txns, cached, read, progress).map_err(Halt::contained)?;
+            let reading = Reading { read, progress, draft: drafts.get(0), scanning: &mut task.scanning };
+            let page = read::read(env, log, data, txns, cached, reading).map_err(Halt::contained)?;
             env.counters_mut().pages += 1;
             (Reply::Page(page), if read.time.is_fresh() { Safety::FreshlySeen } else { Safety::Seen })
         }
         Request::Write(write) => match write.scope {
             WriteScope::Alone { id, floor } => {
                 let written = write::write_alone(
-                    env, log, data, ledger, txns, scheduler, migrations, store, cached, write, id, floor, progress,
+                    env, log, data, ledger, txns, scheduler, migrations, store, cached, write, id, floor, drafts,
+                    progress,
                 )?;
                 // Whoever has the document next is answered only once this is majority-committed.
                 if progress.first_blocked.is_some() {
@@ -95,7 +98,8 @@ fn serve(
                 ref deferred,
                 ..
             } => {
-                let liberties = Liberties { may_refresh, may_share, wants_notice, pins, deferred, rank: task.rank };
+                let liberties =
+                    Liberties { may_refresh, may_share, wants_notice, pins, deferred, drafts, rank: task.rank };
                 scheduler.identify_router(task.link, participation.attempt.router, env.now().instant);
                 let written = write::write_in_transaction(
                     env,

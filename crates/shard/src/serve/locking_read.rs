@@ -151,6 +151,7 @@ fn overwrite(
         prepared_by: snapshot,
         reads: (&[], snapshot),
         passes_shares: None,
+        draft: None,
     };
     let before = txns.claim(env, log, data, context, &key)?;
     let own = txns.open().get(attempt).ok_or_else(conflict)?.writes.edits.get(&key);

@@ -11,17 +11,18 @@ use waybill_protocol::{
 use waybill_storage::Store;
 
 use crate::base::halt::{Result, fail};
-use crate::base::keys::DocumentKey;
 use crate::base::wait::{Progress, Wait};
 use crate::data::Data;
 use crate::data::collections::CollectionState;
 use crate::data::document_incarnation::DocumentIncarnationTest;
+use crate::data::draft::Draft;
 use crate::data::kept_pages::{KeptPage, PageKey};
 use crate::data::scan::{Searched, Source};
 use crate::data::search::{Bookmark, Search};
 use crate::env::Env;
 use crate::env::budget::{ROWS_PER_STATEMENT, rows_in};
 use crate::log::Log;
+use crate::schedule::workers::{Admitted, Found, PageRead, PageWork, Scanning};
 use crate::serve::explain::plan_page;
 use crate::txn::Transactions;
 use crate::txn::open::aborted;
@@ -30,23 +31,42 @@ use crate::txn::open::aborted;
 const PINNED_ROWS_MAX: usize = 128;
 const PAGE_BYTES: usize = 4 << 20;
 
+/// A read, with what its request has kept from earlier runs and from workers.
+pub(super) struct Reading<'a> {
+    pub(super) read: &'a Read,
+    pub(super) progress: &'a mut Progress,
+    pub(super) draft: Option<&'a Draft>,
+    pub(super) scanning: &'a mut Scanning,
+}
+
 pub(super) fn read(
     env: &mut Env,
     log: &mut Log,
     data: &mut Data,
     txns: &mut Transactions,
     store: &dyn Store,
-    read: &Read,
-    progress: &mut Progress,
+    Reading { read, progress, draft, scanning }: Reading<'_>,
 ) -> Result<Page> {
     let collection = match read.yields {
         Yield::Stored => data.collections().as_stored(read.collection.id)?,
         _ => data.collections().routed(log, read.collection)?,
     };
+    let has_writes = txns.own_writes(read.transaction.map(|participation| participation.attempt)).is_some();
+    let offer = match std::mem::take(scanning) {
+        Scanning::Done(found) if found.admitted.search.collection.revision == collection.revision => {
+            return take_from_worker(env, log, data, txns, read, &collection, *found);
+        }
+        Scanning::Done(_) | Scanning::NotAgain => {
+            *scanning = Scanning::NotAgain;
+            None
+        }
+        Scanning::Offered(offer) if !has_writes => Some(offer),
+        _ => None,
+    };
     let bookmark: Option<Bookmark> =
         read.resume.as_deref().map(decode).transpose().map_err(|error| fail(Code::BadValue, error.to_string()))?;
     // A transaction may hold locks, so it does not rest.
-    if let (Some(bookmark), None) = (&bookmark, read.transaction) {
+    if let (Some(bookmark), None, None) = (&bookmark, read.transaction, offer) {
         env.check_rested(bookmark.rows)?;
     }
     let time = match (read.time, progress.read_time) {
@@ -71,19 +91,59 @@ pub(super) fn read(
         return Ok(page);
     }
     let meter = PatternMeter::start();
-    let mut search = Search::new(collection, &read.query, time, bookmark.as_ref())?;
+    let mut search = match draft.and_then(|draft| draft.take_search(&collection, time)) {
+        Some(search) => search,
+        None => Search::new(collection, &read.query, time, bookmark.as_ref())?,
+    };
     if let Yield::IdsPresentSince(time) = read.yields {
         search.document_incarnation = Some(DocumentIncarnationTest::new(DocumentIncarnation(time), log.horizon()));
     }
-    let compiled_bytes = meter.bytes();
+    let candidacy = key.map(|key| data.kept_pages().candidacy(key, meter.bytes()));
     let clear_through = admit(env, log, data, txns, read, &search, time, progress)?;
+    let mut admitted = Admitted { search, time, clear_through, candidacy };
+    if let Some(offer) = offer {
+        // Or a transaction could be prepared beneath that time while the worker reads.
+        log.read_at(env, clear_through);
+        let (seen, staged, documents) = (log.seen(), log.staged().clone(), data.documents().clone());
+        let work = PageWork { admitted, read: read.clone(), bookmark, offer, seen, staged, documents };
+        *scanning = Scanning::Accepted(work.into());
+        return Err(Wait::Worker.into());
+    }
     let own = txns.own_writes(read.transaction.map(|participation| participation.attempt));
     let source = data.source(log.view(store), own, time, env.slice_rows());
-    let PageRead { mut page, searched, pinned, rows } = page(source, read, &mut search, bookmark)?;
-    env.charge(rows);
+    let found = page(source, read, &mut admitted.search, bookmark)?;
+    env.charge(found.rows);
+    note_slice(env, read, &found.page, &found.searched);
+    conclude(env, log, data, txns, read, admitted, found)
+}
+
+/// Makes again those checks of `admit` that can have come to fail, even if the worker met an error.
+fn take_from_worker(
+    env: &mut Env,
+    log: &mut Log,
+    data: &mut Data,
+    txns: &mut Transactions,
+    read: &Read,
+    collection: &CollectionState,
+    Found { admitted, seen, outcome }: Found,
+) -> Result<Page> {
+    read_at(env, log, data, txns, collection, admitted.time)?;
+    check_open(env, txns, read)?;
+    log.note_seen(seen);
+    conclude(env, log, data, txns, read, admitted, outcome?)
+}
+
+fn conclude(
+    env: &mut Env,
+    log: &mut Log,
+    data: &mut Data,
+    txns: &mut Transactions,
+    read: &Read,
+    Admitted { search, time, clear_through, candidacy }: Admitted,
+    PageRead { mut page, searched, pinned, .. }: PageRead,
+) -> Result<Page> {
     env.note_effort(super::explain::effort(&search, &searched));
     txns.check_unshared(env, &searched)?;
-    note_slice(env, read, &page, &searched);
     page.contended = pinned.is_some_and(|key| txns.read_then_written().contains(&key));
     page.unchanged_since = page.unchanged_since.max(log.horizon());
     let trail = searched.trail;
@@ -96,8 +156,8 @@ pub(super) fn read(
     if clear_through > time {
         prolong(env, log, &mut page, clear_through, data.kept_pages().first_change_after(time, &search, &trail));
     }
-    if let Some(key) = key {
-        data.offer_page(key, &page, search, compiled_bytes, &trail, log.seen());
+    if let Some(candidacy) = candidacy {
+        data.offer_page(candidacy, &page, search, &trail, log.seen());
     }
     Ok(page)
 }
@@ -133,10 +193,15 @@ fn admit(
     if progress.arrival_time != Some(time) {
         wait_for_prepared(env, time)?;
     }
+    check_open(env, txns, read)?;
+    Ok(if is_clear { present } else { time })
+}
+
+fn check_open(env: &Env, txns: &Transactions, read: &Read) -> Result<()> {
     if let Some(participation) = read.transaction.filter(|participation| participation.sequence > 0) {
         txns.held_for(env, &participation).map_err(aborted)?;
     }
-    Ok(if is_clear { present } else { time })
+    Ok(())
 }
 
 /// Makes a page good for later times too, in case another group has seen a later change.
@@ -200,16 +265,13 @@ fn note_slice(env: &mut Env, read: &Read, page: &Page, searched: &Searched) {
     }
 }
 
-struct PageRead {
-    page: Page,
-    searched: Searched,
-    pinned: Option<DocumentKey>,
-    /// The whole cost.
-    rows: usize,
-}
-
 /// For a read that has been admitted. It changes nothing but caches, so any thread may run it.
-fn page(source: Source<'_>, read: &Read, search: &mut Search, bookmark: Option<Bookmark>) -> Result<PageRead> {
+pub(super) fn page(
+    source: Source<'_>,
+    read: &Read,
+    search: &mut Search,
+    bookmark: Option<Bookmark>,
+) -> Result<PageRead> {
     let time = source.time;
     let mut cost = if begins_query(read) { search.race(source.view, time, read.limit.is_some())? } else { 0 };
     let search = &*search;

@@ -16,6 +16,7 @@ use crate::data::Data;
 use crate::data::collections::{CollectionState, Index};
 use crate::data::document_incarnation::DocumentIncarnationTest;
 use crate::data::documents::Version;
+use crate::data::draft::Draft;
 use crate::data::edit::{Edit, key_of};
 use crate::data::scan::{Searched, Visit};
 use crate::data::search::Search;
@@ -65,6 +66,7 @@ fn execute_metered(
     if context.collection.has_moved_under(change, context.snapshot) {
         return Err(fail(Code::WriteConflict, "Write conflict: a range was moved after this transaction's snapshot"));
     }
+    let mut parsed = None;
     let (target, update) = match change {
         Change::Insert(document) | Change::InsertTwin(document) | Change::InsertUnmatched { document, .. } => {
             if let Change::InsertUnmatched { filter, .. } = change {
@@ -86,9 +88,10 @@ fn execute_metered(
             let unchanged = Some(first).filter(|first| *first != edit.key);
             return Ok(Executed { result: done(true, true, None), edit: Some(edit), unchanged });
         }
-        Change::Update { target, update, .. } => {
-            (target, Some(Update::of_query(trusted(update), trusted(&target.query.filter))?))
-        }
+        Change::Update { target, update, .. } => match context.draft.and_then(Draft::update) {
+            Some(update) => (target, Some(update)),
+            None => (target, Some(&*parsed.insert(parse_update(update, target)?))),
+        },
         Change::Delete { target, .. } => (target, None),
         Change::Lock { .. } => return Err(fail(Code::BadValue, "only a transaction can lock a document")),
         Change::Reserve(id) => return insert::reserve(env, log, data, txns, context, id),
@@ -105,16 +108,19 @@ fn execute_metered(
         (Located::Found(key, old), Change::Update { image, .. }, Some(update)) => {
             let before = txns.claim(env, log, data, context, &key)?;
             meter.check()?;
-            let new = Document::from(
-                update.apply(trusted(&old), &search.filter, &clock_for(env, log, &update))?.into_bytes(),
-            );
+            let drafted = context.draft.and_then(|draft| draft.updated(context.collection, &old));
+            let is_drafted = drafted.is_some();
+            let new = match drafted {
+                Some(new) => new,
+                None => update.apply(trusted(&old), &search.filter, &clock_for(env, log, update))?.into_bytes().into(),
+            };
             meter.check()?;
             let modified = new != old || update.rewrites(trusted(&old));
             let image = image.map(|image| if image == Image::Before { old.clone() } else { new.clone() });
             let edit = if modified {
                 context.validate(Some(&old), &new, env.date())?;
                 meter.check()?;
-                if changes_shard_key(context.collection, &old, &new)? {
+                if !is_drafted && changes_shard_key(context.collection, &old, &new)? {
                     // It will arrive as a twin may, under the looser limit of a restore.
                     check_stored(trusted(&new), None)?;
                     let deletion = checked_edit(env, log, data, txns, context, key, before, None)?;
@@ -138,7 +144,7 @@ fn execute_metered(
             if context.attempt.is_none() {
                 txns.await_upserts(context.collection.id(), &search.filter)?;
             }
-            let new = update.upsert(&search.filter, &clock_for(env, log, &update), ObjectId::from_bytes(*new_id))?;
+            let new = update.upsert(&search.filter, &clock_for(env, log, update), ObjectId::from_bytes(*new_id))?;
             let new = Document::from(new.into_bytes());
             let image = (*image == Some(Image::After)).then(|| new.clone());
             let result =
@@ -155,6 +161,10 @@ fn execute_metered(
         (Located::Nothing, ..) => (done(false, false, None), None),
     };
     Ok(Executed { result, edit, unchanged })
+}
+
+pub(super) fn parse_update(update: &Document, target: &Target) -> Result<Update, Error> {
+    Update::of_query(trusted(update), trusted(&target.query.filter))
 }
 
 pub(super) fn search_for(
@@ -174,7 +184,10 @@ pub(super) fn search_for(
                 .map(|document_incarnation| DocumentIncarnationTest::new(document_incarnation, log.horizon()));
             Ok(search)
         }
-        None => Search::new(collection, &target.query, context.snapshot, None),
+        None => match context.draft.and_then(|draft| draft.take_search(&collection, context.snapshot)) {
+            Some(search) => Ok(search),
+            None => Search::new(collection, &target.query, context.snapshot, None),
+        },
     }
 }
 
@@ -277,10 +290,20 @@ pub(super) fn checked_edit_as(
     before: Version,
     after: Option<Document>,
 ) -> Result<Edit> {
-    if let Some(after) = &after {
-        check_stored_as(origin, trusted(after), context.collection.required_key())?;
-    }
-    let edit = data.plan_edit(env, log, context.collection, key, before, after)?;
+    let draft = context.draft.filter(|_| matches!(origin, Origin::Written));
+    let edit = match draft.and_then(|draft| draft.take_edit(context.collection, &key, &before, after.as_ref())) {
+        Some((edit, rows)) => {
+            env.charge(rows);
+            env.counters_mut().drafted_edits += 1;
+            edit
+        }
+        None => {
+            if let Some(after) = &after {
+                check_stored_as(origin, trusted(after), context.collection.required_key())?;
+            }
+            data.plan_edit(env, log, context.collection, key, before, after)?
+        }
+    };
     for change in edit.entries.iter().filter(|change| change.unique) {
         txns.locks().check_free(LockKey::unique(&change.entry), context.attempt)?;
     }

@@ -12,6 +12,7 @@ use waybill_storage::Store;
 use crate::base::halt::{Halt, Result, fail};
 use crate::base::wait::{Progress, Wait};
 use crate::data::Data;
+use crate::data::draft::Drafts;
 use crate::data::global::unposted;
 use crate::data::observer::Observer;
 use crate::env::Env;
@@ -44,6 +45,7 @@ pub(super) fn write_alone(
     write: &Write,
     id: TransactionId,
     floor: Timestamp,
+    drafts: &Drafts,
     progress: &mut Progress,
 ) -> Result<Written> {
     if write.statements.len() == 1 {
@@ -55,7 +57,7 @@ pub(super) fn write_alone(
     let session = ledger.take(log.view(cached), id.session);
     let mut session = session.map_err(|error| Halt::from(error).contained())?;
     let (mut receipts, bytes_before) = (Receipts::new(), log.pending_bytes());
-    let ran = run_alone(env, log, data, txns, migrations, cached, write, id, &session, &mut receipts, progress)
+    let ran = run_alone(env, log, data, txns, migrations, cached, write, id, &session, &mut receipts, drafts, progress)
         .map_err(Halt::contained);
     // Also when the rest must wait: a statement and its receipt belong in one entry.
     if !receipts.is_empty() {
@@ -88,6 +90,7 @@ fn run_alone(
     id: TransactionId,
     session: &Session,
     receipts: &mut Receipts,
+    drafts: &Drafts,
     progress: &mut Progress,
 ) -> Result<Vec<Posting>> {
     // Another copy of this write is being carried out as a transaction, and will leave a receipt if it commits.
@@ -116,6 +119,7 @@ fn run_alone(
         prepared_by,
         reads: (&[], Timestamp::MAX),
         passes_shares: None,
+        draft: None,
     };
     let (spent_before, mut receipt_bytes) = (env.spent(), session.receipt_bytes(id.number));
     for statement in &write.statements[progress.results.len()..] {
@@ -142,7 +146,8 @@ fn run_alone(
             continue;
         }
         let context = Context { explains: receipt_bytes.has_room_for_errors(), ..context };
-        let executed = share::execute_alone(env, log, data, txns, context, change, &mut progress.first_blocked);
+        let drafted = Context { draft: drafts.get(progress.results.len()), ..context };
+        let executed = share::execute_alone(env, log, data, txns, drafted, change, &mut progress.first_blocked);
         let Executed { result, edit, .. } = executed.or_else(as_result)?;
         if context.explains
             && matches!(&result, StatementResult::Failed(error) if error.code == Code::DocumentValidationFailure)
@@ -264,6 +269,7 @@ pub(super) fn write_in_transaction(
         prepared_by: snapshot,
         reads: (liberties.pins, snapshot),
         passes_shares: None,
+        draft: None,
     };
     let ran = run_in_transaction(env, log, data, txns, context, attempt, write, liberties);
     txns.end_write(env, log, waiters, attempt, snapshot, write, liberties, ran)
@@ -301,12 +307,13 @@ fn run_in_transaction(
     }
     // Counted from here, or a request could spend every slice on its deferred writes.
     let spent_before = env.spent();
-    for statement in write.statements.iter().skip(finished) {
+    for (place, statement) in write.statements.iter().enumerate().skip(finished) {
         if env.has_used_slice(spent_before) {
             return Err(Wait::Until(env.now().instant).into());
         }
         let context =
             context.at(txns.open().get(attempt).and_then(|open| open.refreshed_to).unwrap_or(context.snapshot));
+        let context = Context { draft: liberties.drafts.get(place), ..context };
         if let Change::Lock { .. } = statement.change {
             let may_refresh = liberties.may_refresh && write.statements.len() == 1;
             let result =

@@ -5,7 +5,7 @@ pub(crate) mod successor;
 
 use bytes::Bytes;
 use waybill_protocol::{
-    GroupId, GroupIncarnation, Instant, LinkId, NodeMessage, Now, PeerClocks, Request, RouterMessage, Term, Timestamp,
+    GroupId, GroupIncarnation, Instant, LinkId, NodeMessage, Now, PeerClocks, RouterMessage, Term, Timestamp,
 };
 use waybill_storage::{Store, StoreError};
 
@@ -14,6 +14,7 @@ use crate::base::keys::DocumentKey;
 use crate::base::wait::Round;
 use crate::data::Data;
 use crate::data::collections::Definitions;
+use crate::data::draft::Drafts;
 use crate::env::Env;
 use crate::env::config::ShardConfig;
 use crate::env::status::ShardStatus;
@@ -22,14 +23,16 @@ use crate::ledger::Ledger;
 use crate::log::Log;
 use crate::log::overlay::EntryNumber;
 use crate::migration::Migrations;
+use crate::schedule::Scheduler;
 use crate::schedule::prefetch::{Prefetch, PrefetchId};
-use crate::schedule::{Scheduler, foresight};
+use crate::schedule::workers::{ScanJob, Scanned};
+use crate::serve::drafter::Drafter;
 use crate::serve::hot::{self, HotDocument};
 use crate::shard::successor::Successor;
 use crate::txn::Transactions;
 
-/// One term's primary. After any `handle_*` call, ask `take_entry`, `take_confirmation`, `poll_prefetch` and
-/// `poll_message`.
+/// One term's primary. After any `handle_*` call, ask `take_entry`, `take_confirmation`, `poll_prefetch`,
+/// `poll_scan` and `poll_message`.
 pub struct Shard {
     env: Env,
     log: Log,
@@ -105,6 +108,18 @@ impl Shard {
         link: LinkId,
         message: RouterMessage,
     ) -> Result<(), StoreError> {
+        self.handle_drafted(store, now, link, message, Drafts::default())
+    }
+
+    /// `drafts` must be this very message's. They may be of any age, and from any primary.
+    pub fn handle_drafted(
+        &mut self,
+        store: &dyn Store,
+        now: Now,
+        link: LinkId,
+        message: RouterMessage,
+        drafts: Drafts,
+    ) -> Result<(), StoreError> {
         self.env.set_now(now);
         self.scheduler.hear_router(link, now.instant);
         match message {
@@ -114,7 +129,8 @@ impl Shard {
             }
             RouterMessage::Request { id, .. } if self.scheduler.waiting().contains(link, id) => {}
             RouterMessage::Request { id, request } => {
-                let task = self.scheduler.new_task(&self.env, &self.log, &self.data, link, id, request);
+                let mut task = self.scheduler.new_task(&self.env, &self.log, &self.data, link, id, request);
+                task.drafts = drafts;
                 if let Some(failure) = self.scheduler.reason_to_shed(&self.env, &self.log, &task.request) {
                     self.env.counters_mut().overloaded += 1;
                     self.scheduler.finish(
@@ -153,9 +169,8 @@ impl Shard {
         run::run_woken(self, store)
     }
 
-    /// Adds the keys of documents that this request is likely to read from the store.
-    pub fn foresee(&self, request: &Request, documents: &mut Vec<Vec<u8>>) {
-        foresight::note_uncached(self.data.documents(), request, documents);
+    pub fn drafter(&self) -> Drafter {
+        Drafter::new(&self.env, &self.log, &self.data)
     }
 
     /// The incarnation of the catalog that has enrolled this group.
@@ -179,6 +194,14 @@ impl Shard {
             self.scheduler.end_prefetch(id).and_then(|ticket| self.scheduler.take(&mut self.txns, ticket))
         {
             run::run_or_defer(self, store, task)?;
+        }
+        run::run_woken(self, store)
+    }
+
+    pub fn handle_scanned(&mut self, store: &dyn Store, now: Now, scanned: Scanned) -> Result<(), StoreError> {
+        self.env.set_now(now);
+        if let Some(task) = self.scheduler.end_scan(&self.env, &mut self.txns, scanned) {
+            run::run(self, store, task)?;
         }
         run::run_woken(self, store)
     }
@@ -255,6 +278,10 @@ impl Shard {
 
     pub fn poll_prefetch(&mut self) -> Option<Prefetch> {
         self.scheduler.poll_prefetch()
+    }
+
+    pub fn poll_scan(&mut self) -> Option<ScanJob> {
+        self.scheduler.poll_scan()
     }
 
     pub fn poll_message(&mut self) -> Option<(LinkId, NodeMessage)> {

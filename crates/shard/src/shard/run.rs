@@ -7,7 +7,7 @@ use crate::base::halt::{Halt, Result};
 use crate::base::wait::Wait;
 use crate::env::budget::ROWS_PER_STATEMENT;
 use crate::schedule::deadlock::Reviewed;
-use crate::schedule::prefetch::Cached;
+use crate::schedule::prefetch::{Cached, wait_for_misses};
 use crate::schedule::task::{self, Task};
 use crate::serve::dispatch;
 use crate::shard::Shard;
@@ -19,7 +19,7 @@ pub(super) fn run_or_defer(shard: &mut Shard, store: &dyn Store, task: Task) -> 
         .map_or(Ok(()), |task| run(shard, store, task))
 }
 
-fn run(shard: &mut Shard, store: &dyn Store, mut task: Task) -> Result<(), StoreError> {
+pub(super) fn run(shard: &mut Shard, store: &dyn Store, mut task: Task) -> Result<(), StoreError> {
     if let Some(wait) = shard.scheduler.hold_back(&shard.env, &mut shard.log, &shard.data, &mut task) {
         shard.scheduler.park(&mut shard.env, &mut shard.log, &mut shard.txns, task, wait);
         return Ok(());
@@ -27,9 +27,10 @@ fn run(shard: &mut Shard, store: &dyn Store, mut task: Task) -> Result<(), Store
     shard.log.take_seen();
     task::show_activity(&shard.env, &shard.data, task.id, &task.request);
     let cached = Cached::for_request(store, &task.request, &mut task.parks);
+    shard.scheduler.waiting().workers.offer(&shard.env, &mut task, cached.is_some());
     let in_memory = cached.as_ref().map_or(store, |cached| cached);
     let spent_before = shard.env.spent();
-    let mut outcome = dispatch::serve_metered(
+    let outcome = dispatch::serve_metered(
         &mut shard.env,
         &mut shard.log,
         &mut shard.data,
@@ -42,10 +43,9 @@ fn run(shard: &mut Shard, store: &dyn Store, mut task: Task) -> Result<(), Store
         in_memory,
         &mut task,
     );
-    if let (Err(Halt::Store(StoreError::Miss)), Some(cached)) = (&outcome, cached) {
-        let misses = cached.into_misses();
-        task.parks.note(&misses);
-        outcome = Err(Wait::Disk(misses).into());
+    let outcome = wait_for_misses(outcome, cached);
+    if let Err(Halt::Wait(Wait::Disk(misses))) = &outcome {
+        task.parks.note(misses);
     }
     // One decision can wake thousands, each of which may only find that it must wait again.
     if let Err(Halt::Wait(_)) = outcome {

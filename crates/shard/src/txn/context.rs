@@ -12,6 +12,7 @@ use crate::base::wait::LockKey;
 use crate::data::Data;
 use crate::data::collections::CollectionState;
 use crate::data::documents::Version;
+use crate::data::draft::{Draft, Drafts};
 use crate::data::edit::Edit;
 use crate::data::writes::Writes;
 use crate::env::Env;
@@ -37,6 +38,8 @@ pub(crate) struct Context<'a> {
     pub(crate) reads: (&'a [Pin], Timestamp),
     /// A document whose pending increments need not be waited for; see `serve::share::execute_alone`.
     pub(crate) passes_shares: Option<&'a DocumentKey>,
+    /// Of the very statement that is being run.
+    pub(crate) draft: Option<&'a Draft>,
 }
 
 impl Context<'_> {
@@ -79,6 +82,7 @@ pub(crate) struct Liberties<'a> {
     pub(crate) wants_notice: bool,
     pub(crate) pins: &'a [Pin],
     pub(crate) deferred: &'a [DeferredWrite],
+    pub(crate) drafts: &'a Drafts,
     /// Its place in queues.
     pub(crate) rank: Timestamp,
 }

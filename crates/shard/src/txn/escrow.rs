@@ -360,8 +360,16 @@ impl Transactions {
         // Two groups can give out the same time. A whole version sorts before a delta, and so replaces it.
         let deltas_max = if before.time == time { 0 } else { env.config().deltas_max };
         Ok(Some(
-            Edit { key, before, after, entries: Vec::new(), follows_deletion: false, is_replacement: false }
-                .finish(deltas_max),
+            Edit {
+                key,
+                before,
+                after,
+                entries: Vec::new(),
+                delta: None,
+                follows_deletion: false,
+                is_replacement: false,
+            }
+            .finish(deltas_max),
         ))
     }
 

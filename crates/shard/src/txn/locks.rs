@@ -229,7 +229,13 @@ impl Locks {
                 let yields_to = if is_patient { behind(rank, LONE_WRITE_PATIENCE) } else { rank };
                 self.by_key.entry(key.clone()).or_default().writers.insert((rank, ticket), yields_to);
             }
-            Wait::Until(_) | Wait::Backlog(_) | Wait::Disk(_) | Wait::Link(_) | Wait::Round(_) => {}
+            Wait::Until(_)
+            | Wait::Backlog(_)
+            | Wait::Disk(_)
+            | Wait::Link(_)
+            | Wait::Round(_)
+            | Wait::FreeWorker
+            | Wait::Worker => {}
         }
     }
 

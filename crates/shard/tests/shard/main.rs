@@ -22,3 +22,4 @@ mod reserve;
 mod transactions;
 mod uncommitted;
 mod undecodable;
+mod workers;

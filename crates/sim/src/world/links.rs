@@ -93,6 +93,7 @@ impl World {
         let bytes = Bytes::from(encode(message));
         self.record(&bytes, |world| format!("{} > {} on {link}: {message:?}", world.name(router), world.name(node)));
         self.watch_router_message(router, node, message);
+        self.draft(self.links[link.0 as usize].host, link, &bytes);
         self.send(router, node, Packet::ToNode { link, bytes: Some(bytes) });
     }
 
@@ -114,7 +115,9 @@ impl World {
                 let Link { host: node, open_at_node, .. } = self.links[link.0 as usize];
                 match bytes {
                     Some(bytes) if open_at_node => {
-                        self.tell_node(node, nodes::Input::Router(link, decode(&bytes).expect(DECODES)))
+                        let undrafted = || (decode(&bytes).expect(DECODES), Default::default());
+                        let (message, drafts) = self.take_drafted(node, link, &bytes).unwrap_or_else(undrafted);
+                        self.tell_node(node, nodes::Input::Router(link, message, drafts))
                     }
                     Some(_) if self.nodes[node].is_running() => self.hang_up_on_router(link),
                     None if open_at_node => {

@@ -11,6 +11,7 @@ mod renewals;
 mod replacements;
 mod routers;
 mod watch;
+mod workers;
 
 use std::fmt;
 use std::hash::Hasher;
@@ -52,6 +53,8 @@ pub(crate) struct Shape {
     pub sync_time_max: Duration,
     /// The chance that any one row is not in memory, whatever has been prefetched.
     pub miss_chance: f64,
+    /// That a worker drafts a request.
+    pub draft_chance: f64,
     /// Each node's identity and seed are filled in when it starts.
     pub node: NodeConfig,
     pub router: waybill_router::Config,
@@ -83,6 +86,7 @@ enum Event {
     Dial(links::Dialer),
     LogJobDone { node: usize, run: u32 },
     Prefetched { node: usize, run: u32, id: waybill_node::PrefetchId },
+    WorkerStep { node: usize, run: u32 },
     Upkeep { node: usize },
     Restart { node: usize },
     ToRouter { router: usize, run: u32, input: routers::Input },
@@ -193,6 +197,7 @@ impl World {
             Event::Dial(dialer) => self.dial(dialer),
             Event::LogJobDone { node, run } => self.finish_log_job(node, run),
             Event::Prefetched { node, run, id } => self.finish_prefetch(node, run, id),
+            Event::WorkerStep { node, run } => self.step_worker(node, run),
             Event::Upkeep { node } => return self.keep_up(node),
             Event::Restart { node } => return self.start_node(node),
             Event::ToRouter { router, run, input } if self.routers[router].machine.run == run => {

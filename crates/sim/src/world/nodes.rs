@@ -4,11 +4,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use waybill_node::{Effect, Fatal, Node, NodeStatus, PeerMessage, Prefetch, PrefetchId, ReplicaStatus, State};
+use waybill_node::{
+    Drafts, Effect, Fatal, Node, NodeStatus, PeerMessage, Prefetch, PrefetchId, ReplicaStatus, Scanned, State,
+};
 use waybill_protocol::{GroupId, LinkId, LogIndex, MemberId, Request, RouterMessage, encode};
 use waybill_storage::{LogError, LogJob};
 
 use super::links::Packet;
+use super::workers::Workers;
 use super::{Death, Event, MEMBERS, Machine, World};
 use crate::coverage::Path;
 use crate::dice::{Dice, micros, millis};
@@ -26,23 +29,25 @@ pub(crate) struct NodeHost {
     pub disk: Disk,
     /// While set, a sync may take this long.
     pub slow_disk: Option<Duration>,
-    process: Option<NodeProcess>,
+    pub(super) process: Option<NodeProcess>,
 }
 
-struct NodeProcess {
-    core: Node<SimulatedStore, Disk, Disk>,
+pub(super) struct NodeProcess {
+    pub workers: Workers,
+    pub core: Node<SimulatedStore, Disk, Disk>,
     inbox: Vec<Input>,
     log_job: Option<LogJob>,
     retiring: bool,
 }
 
 pub(super) enum Input {
-    Router(LinkId, RouterMessage),
+    Router(LinkId, RouterMessage, Drafts),
     LinkClosed(LinkId),
     Peer(PeerMessage),
     PeerLost(MemberId),
     LogDone(Result<(), LogError>),
     Prefetched(PrefetchId),
+    Scanned(Scanned),
     FreeSpace(u64),
     Retire,
 }
@@ -137,7 +142,15 @@ impl World {
         config.replica.place.zone = if self.shape.has_zones { host.member.0 as u32 } else { 0 };
         let store = SimulatedStore::open(host.disk.clone(), self.shape.miss_chance);
         match Node::open(config, store, host.disk.clone(), host.disk.clone(), host.machine.clock.read(now)) {
-            Ok(core) => host.process = Some(NodeProcess { core, inbox: Vec::new(), log_job: None, retiring: false }),
+            Ok(core) => {
+                host.process = Some(NodeProcess {
+                    core,
+                    workers: Workers::default(),
+                    inbox: Vec::new(),
+                    log_job: None,
+                    retiring: false,
+                })
+            }
             Err(fatal) => return self.fail_node(node, &fatal),
         }
         self.note(format_args!("{} starts", self.nodes[node].name()));
@@ -190,13 +203,16 @@ impl World {
         let now = host.machine.clock.read(self.agenda.now());
         let mut settling = self.watch.renewals.as_mut().map(|renewals| (renewals, core.status().replica.last_index));
         for input in inbox.drain(..) {
-            if let (Some((renewals, _)), Input::Router(_, RouterMessage::Request { request: Request::Read(_), .. })) =
-                (&mut settling, &input)
+            if let (
+                Some((renewals, _)),
+                Input::Router(_, RouterMessage::Request { request: Request::Read(_), .. }, _),
+            ) = (&mut settling, &input)
             {
                 renewals.note_read(host.group, host.member, self.agenda.now());
             }
             match input {
-                Input::Router(link, message) => core.handle_router_message(now, link, message),
+                Input::Router(link, message, drafts) => core.handle_drafted(now, link, message, drafts),
+                Input::Scanned(scanned) => core.handle_scanned(now, scanned),
                 Input::LinkClosed(link) => core.handle_link_closed(now, link),
                 Input::Peer(message) => core.handle_peer_message(now, message),
                 Input::PeerLost(member) => core.handle_peer_lost(now, member),
@@ -258,6 +274,7 @@ impl World {
                 let duration = self.dice.span(micros(100)..=host.slow_disk.unwrap_or(self.shape.sync_time_max));
                 self.agenda.after(duration, Event::LogJobDone { node, run: host.machine.run });
             }
+            Effect::Scan(job) => self.begin_scan(node, job),
             Effect::Prefetch(Prefetch { id, misses }) => {
                 let host = &self.nodes[node];
                 assert!(!misses.is_empty(), "{} parked a request with nothing to fetch", host.name());

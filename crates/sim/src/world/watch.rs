@@ -402,6 +402,8 @@ impl World {
             coverage.add(Path::Abandoned, shard.abandoned);
             coverage.add(Path::Replayed, shard.replayed_statements);
             coverage.add(Path::KeptPageServed, shard.kept_pages_served);
+            coverage.add(Path::WorkerPage, shard.worker_pages);
+            coverage.add(Path::DraftedEdit, shard.drafted_edits);
             coverage.add(Path::Overloaded, shard.overloaded);
             coverage.add(Path::DiskWait, shard.disk_waits);
             coverage.add(Path::RangeHandedOver, shard.ranges_handed_over);

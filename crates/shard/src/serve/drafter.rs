@@ -1,0 +1,181 @@
+//! A worker's head start on the requests of a busy primary.
+//!
+//! It plans their searches, brings their documents into the cache, and works out the edits that they would make to the
+//! latest versions. It knows nothing of locks, receipts or snapshots, and gives up at any error: the request then runs
+//! as ever, and uses whichever parts still hold; see `data::draft`.
+
+use std::cell::Cell;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use waybill_document::{Origin, PatternMeter, Update, WorkMeter, check_stored_as, trusted};
+use waybill_protocol::{Change, Document, Query, Read, Request, RequestId, Term, Timestamp, Yield};
+use waybill_storage::Store;
+
+use crate::base::keys::DocumentKey;
+use crate::data::Data;
+use crate::data::collections::{CollectionState, CollectionsById};
+use crate::data::documents::{Documents, Version};
+use crate::data::draft::{Draft, Drafts};
+use crate::data::edit::{Edit, key_of};
+use crate::data::scan::Source;
+use crate::data::search::Search;
+use crate::env::Env;
+use crate::env::activity::{Activity, Requester};
+use crate::log::Log;
+use crate::log::overlay::View;
+use crate::log::staged::StagedRows;
+use crate::serve::statement::{changes_shard_key, parse_update};
+use crate::txn::context::update_context;
+
+/// Later requests wait for these, so it stops after a few milliseconds' work.
+const WORK_MAX: usize = 4_000_000;
+const BYTES_MAX: usize = 1 << 20;
+const STATEMENTS_MAX: usize = 64;
+/// Of a filter or an update.
+const TEXT_BYTES_MAX: usize = 4 << 10;
+const DOCUMENT_BYTES_MAX: usize = 64 << 10;
+/// A guess at what each byte of text takes when parsed, and at the rest of a draft.
+const PARSED_BYTES_PER_BYTE: usize = 16;
+const DRAFT_BYTES: usize = 2 << 10;
+/// How far it looks for a statement's documents.
+const ROWS_MAX: u32 = 8;
+
+/// Drafts one batch of requests, on any thread.
+pub struct Drafter {
+    term: Term,
+    collections: Arc<CollectionsById>,
+    staged: Arc<StagedRows>,
+    documents: Arc<Documents>,
+    work: usize,
+    bytes: usize,
+}
+
+/// One request's.
+struct Drafting<'a> {
+    collection: &'a Arc<CollectionState>,
+    source: Source<'a>,
+    bytes: usize,
+}
+
+impl Drafter {
+    pub(crate) fn new(env: &Env, log: &Log, data: &Data) -> Self {
+        let (collections, documents) = (data.collections().shared(), data.documents().clone());
+        Self { term: env.term(), collections, staged: log.staged().clone(), documents, work: 0, bytes: 0 }
+    }
+
+    /// `store` is as for `ScanJob::run`, and is not waited for. `activity` is this thread's own.
+    pub fn draft(&mut self, store: &dyn Store, activity: &Activity, id: RequestId, request: &Request) -> Drafts {
+        let (collection, count) = match request {
+            Request::Read(read) => (read.collection, 1),
+            Request::Write(write) => (write.collection, write.statements.len().min(STATEMENTS_MAX)),
+            _ => return Drafts::default(),
+        };
+        let Some(collection) = self.collections.get(&collection.id).filter(|it| it.has_compiled_indexes()) else {
+            return Drafts::default();
+        };
+        let kind = if matches!(request, Request::Read(_)) { "a read" } else { "a write" };
+        activity.begin(kind, Some(collection.clone()), Some(Requester { id, term: self.term }));
+        let (cached, seen, meter) = (store.cached(), Cell::default(), WorkMeter::start());
+        let view = View::new(cached.as_deref().unwrap_or(store), &self.staged, &seen);
+        let source = Source { view, documents: &self.documents, own: None, time: Timestamp::MAX, rows_max: ROWS_MAX };
+        let (mut drafting, mut statements) = (Drafting { collection, source, bytes: 0 }, Vec::with_capacity(count));
+        let has_time = || self.work + meter.read() < WORK_MAX;
+        while statements.len() < count && has_time() && self.bytes + drafting.bytes < BYTES_MAX {
+            let patterns = PatternMeter::start();
+            let draft = match request {
+                Request::Read(read) => drafting.read(read),
+                Request::Write(write) => drafting.change(&write.statements[statements.len()].change),
+                _ => None,
+            };
+            // A costly statement is worked out again where its budget and its memory are counted.
+            let Some(draft) = draft.filter(|_| has_time() && patterns.bytes() == 0) else { break };
+            drafting.bytes += DRAFT_BYTES;
+            statements.push(draft);
+        }
+        activity.end();
+        (self.work, self.bytes) = (self.work + meter.read(), self.bytes + drafting.bytes);
+        Drafts { statements, bytes: drafting.bytes }
+    }
+}
+
+impl Drafting<'_> {
+    fn read(&mut self, read: &Read) -> Option<Draft> {
+        if read.resume.is_some() || matches!(read.yields, Yield::Stored) {
+            return None;
+        }
+        let search = self.plan(&read.query)?;
+        // Any other will come back to a worker once it has been admitted, unless its page has been kept.
+        let is_sought = search.finds_one_at_most() || read.transaction.is_some();
+        if let Some(key) = search.point() {
+            self.source.documents.latest(self.source.view, key).ok();
+        } else if is_sought {
+            self.seek(&search, read.limit.unwrap_or(u64::MAX));
+        }
+        let draft = Draft::new(self.collection.clone(), Some(search), None);
+        Some(if is_sought { draft } else { draft.unsearched() })
+    }
+
+    fn change(&mut self, change: &Change) -> Option<Draft> {
+        let (target, update, limit) = match change {
+            Change::Insert(document) => {
+                let key = key_of(self.collection, document).ok()?;
+                let before = self.source.documents.latest_or_vacancy(self.source.view, &key).ok()?;
+                let edit = self.edit(key, before, document.clone());
+                return Some(Draft::new(self.collection.clone(), None, None).with_edit(edit));
+            }
+            Change::Update { target, update, .. } => (target, Some(parse_update(self.admit(update)?, target).ok()?), 1),
+            Change::Delete { target, .. } => (target, None, 1),
+            Change::Lock { target, limit } => (target, None, *limit),
+            _ => return None,
+        };
+        let search = target.only.is_none().then(|| self.plan(&target.query))??;
+        let found = self.seek(&search, limit);
+        let edit = found.zip(update.as_ref()).and_then(|(key, update)| self.update(&search, update, key));
+        Some(Draft::new(self.collection.clone(), Some(search), update).with_edit(edit))
+    }
+
+    fn admit<'t>(&mut self, text: &'t Document) -> Option<&'t Document> {
+        (text.len() <= TEXT_BYTES_MAX).then(|| self.bytes += PARSED_BYTES_PER_BYTE * text.len()).map(|()| text)
+    }
+
+    fn plan(&mut self, query: &Query) -> Option<Search> {
+        self.admit(&query.filter)?;
+        Search::new(self.collection.clone(), query, Timestamp::MAX, None).ok()
+    }
+
+    /// Loads its first matches, and returns the last of them.
+    fn seek(&self, search: &Search, limit: u64) -> Option<DocumentKey> {
+        let (mut last, mut found) = (None, 0);
+        let visit = &mut |key, _| {
+            (last, found) = (Some(key), found + 1);
+            Ok(if found < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+        };
+        search.run(self.source, None, visit).ok()?;
+        last
+    }
+
+    fn update(&mut self, search: &Search, update: &Update, key: DocumentKey) -> Option<(Edit, usize)> {
+        let before = self.source.documents.latest(self.source.view, &key).ok()?;
+        let old = before.body.as_ref().filter(|old| old.len() <= DOCUMENT_BYTES_MAX && !update.may_read_clock())?;
+        let no_clock = update_context(Timestamp::ZERO, Timestamp::ZERO);
+        let new = Document::from(update.apply(trusted(old), &search.filter, &no_clock).ok()?.into_bytes());
+        let stays = !changes_shard_key(self.collection, old, &new).ok()?;
+        stays.then(|| self.edit(key, before, new))?
+    }
+
+    fn edit(&mut self, key: DocumentKey, before: Version, after: Document) -> Option<(Edit, usize)> {
+        let body_bytes = after.len() + before.body.as_ref().map_or(0, Document::len);
+        if body_bytes > 2 * DOCUMENT_BYTES_MAX {
+            return None;
+        }
+        check_stored_as(Origin::Written, trusted(&after), self.collection.required_key()).ok()?;
+        let mut changes_an_index = false;
+        let (edit, rows) = Edit::plan(self.collection, key, before, Some(after), |_| changes_an_index = true).ok()?;
+        let entry_bytes: usize = edit.entries.iter().map(|it| size_of_val(it) + it.entry.bytes().len()).sum();
+        (!changes_an_index && entry_bytes <= DOCUMENT_BYTES_MAX).then(|| {
+            self.bytes += body_bytes + entry_bytes;
+            (edit.with_delta(), rows)
+        })
+    }
+}

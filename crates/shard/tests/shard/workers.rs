@@ -1,0 +1,148 @@
+//! The primary's thread goes on in the middle of a worker's job. The simulator runs each job whole, so it cannot show this.
+
+use std::cell::RefCell;
+
+use bson::rawdoc;
+use waybill_document::Code;
+use waybill_protocol::*;
+use waybill_shard::{Activity, ScanJob, ShardConfig};
+use waybill_storage::{MemoryStore, Rows, Scan, Store, StoreError, Table};
+
+use crate::primary::*;
+
+const DRAFTED: RequestId = RequestId(1 << 40);
+
+/// The primary's store. Just after the first scan has been opened, the primary does something.
+struct Overtaken<'a, F>(RefCell<&'a mut Primary>, RefCell<Option<F>>);
+
+/// The rows as they were when the scan was opened, and how many it has come to.
+struct Opened(Vec<(Vec<u8>, Vec<u8>)>, usize);
+
+impl<F: FnOnce(&mut Primary)> Store for Overtaken<'_, F> {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        self.0.borrow().store.get(table, key)
+    }
+
+    fn scan<'a>(&'a self, scan: Scan<'_>) -> Box<dyn Rows + 'a> {
+        let opened = Opened::of(&self.0.borrow().store, scan);
+        self.1.take().into_iter().for_each(|meanwhile| meanwhile(&mut self.0.borrow_mut()));
+        Box::new(opened)
+    }
+}
+
+impl Opened {
+    fn of(store: &MemoryStore, scan: Scan<'_>) -> Self {
+        let mut rows = store.scan(scan);
+        let next = || rows.advance().unwrap().then(|| (rows.key().to_vec(), rows.value().to_vec()));
+        Self(std::iter::from_fn(next).collect(), 0)
+    }
+}
+
+impl Rows for Opened {
+    fn advance(&mut self) -> Result<bool, StoreError> {
+        self.1 += 1;
+        Ok(self.1 <= self.0.len())
+    }
+
+    fn key(&self) -> &[u8] {
+        &self.0[self.1 - 1].0
+    }
+
+    fn value(&self) -> &[u8] {
+        &self.0[self.1 - 1].1
+    }
+}
+
+fn overtaken<F: FnOnce(&mut Primary)>(primary: &mut Primary, meanwhile: F) -> Overtaken<'_, F> {
+    Overtaken(primary.into(), Some(meanwhile).into())
+}
+
+fn with_workers() -> Primary {
+    Primary::new(ShardConfig { has_workers: true, rows_per_turn: 100_000, ..ShardConfig::default() })
+}
+
+fn insert(id: i32) -> Change {
+    Change::Insert(bytes(rawdoc! { "_id": id, "units": 0 }))
+}
+
+fn add(units: i32) -> Change {
+    update(rawdoc! { "_id": 1 }, rawdoc! { "$inc": { "units": units } })
+}
+
+fn fresh(primary: &Primary, filter: bson::RawDocumentBuf) -> Read {
+    let read = primary.read_request(query(filter), ReadTime::Fresh { floor: Timestamp::ZERO }, None);
+    Read { page_documents_max: 1000, ..read }
+}
+
+/// A read of everything, as far as its job.
+fn begin_scan(primary: &mut Primary) -> ScanJob {
+    let request = Request::Read(fresh(primary, rawdoc! {}));
+    let drafts = primary.shard.drafter().draft(&primary.store, &Activity::default(), DRAFTED, &request);
+    let message = RouterMessage::Request { id: DRAFTED, request };
+    primary.shard.handle_drafted(&primary.store, primary.now, LINK, message, drafts).unwrap();
+    primary.shard.poll_scan().unwrap()
+}
+
+fn scan(primary: &mut Primary, meanwhile: impl FnOnce(&mut Primary)) -> Answer {
+    let scanned = begin_scan(primary).run(&overtaken(primary, meanwhile), &Activity::default());
+    primary.shard.handle_scanned(&primary.store, primary.now, scanned).unwrap();
+    primary.await_answer(DRAFTED)
+}
+
+#[test]
+fn a_version_that_is_replaced_while_a_worker_loads_it_is_neither_cached_nor_edited() {
+    for is_applied in [false, true] {
+        let mut primary = with_workers();
+        primary.write(insert(1));
+        primary.fail_over();
+        let (request, rival, mut drafter) = (primary.alone(add(1)), primary.alone(add(10)), primary.shard.drafter());
+        let store = overtaken(&mut primary, |primary| {
+            primary.send(rival);
+            if is_applied {
+                primary.replicate();
+            }
+        });
+        let drafts = drafter.draft(&store, &Activity::default(), DRAFTED, &request);
+        drop(store);
+        let message = RouterMessage::Request { id: DRAFTED, request };
+        primary.shard.handle_drafted(&primary.store, primary.now, LINK, message, drafts).unwrap();
+        primary.await_answer(DRAFTED).unwrap();
+        let (found, _) = primary.read(fresh(&primary, rawdoc! { "_id": 1 }));
+        assert_eq!(found, [bytes(rawdoc! { "_id": 1, "units": 11 })]);
+    }
+}
+
+#[test]
+fn a_page_misses_no_row_that_goes_from_the_overlay_to_the_store_under_it() {
+    let mut primary = with_workers();
+    for id in 0..300 {
+        let request = primary.alone(insert(id));
+        primary.send(request);
+    }
+    let answer = scan(&mut primary, |primary| drop(primary.write(insert(300))));
+    assert_eq!(page(answer).documents.len(), 300);
+}
+
+#[test]
+fn a_document_that_is_inserted_among_deleted_ones_while_a_worker_passes_them_is_not_leapt_over_later() {
+    let mut primary = with_workers();
+    for id in 0..100 {
+        primary.write(insert(id));
+        primary.write(delete(rawdoc! { "_id": id }));
+    }
+    assert!(page(scan(&mut primary, |primary| drop(primary.write(insert(50))))).documents.is_empty());
+    assert_eq!(primary.read(fresh(&primary, rawdoc! {})).0.len(), 1);
+}
+
+#[test]
+fn a_page_is_refused_if_the_horizon_passes_its_time_while_it_is_read() {
+    let mut primary = with_workers();
+    primary.write(insert(1));
+    let answer = scan(&mut primary, |primary| {
+        for _ in 0..100 {
+            primary.write(add(1));
+            primary.pass(10_000);
+        }
+    });
+    assert!(matches!(&answer, Err(Failure::Error(error)) if error.code == Code::SnapshotTooOld), "{answer:?}");
+}
