@@ -133,3 +133,8 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is near its limit on open files"}
+
+      - alert: WaybillAuditLogFailing
+        expr: increase(waybill_audit_write_failures_total[10m]) > 0 or increase(waybill_audit_files_deleted_total[1h]) > 1
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is losing records of its audit log"}

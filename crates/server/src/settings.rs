@@ -40,6 +40,8 @@ pub struct Settings {
     pub log_format: LogFormat,
     pub log_file_mib: u64,
     pub slow_command_ms: u64,
+    pub audit_dir: Option<PathBuf>,
+    pub audit_file_mib: u64,
     pub cursor_history_hours: u64,
     pub test_commands: bool,
     test_expiry_speedup: u32,
@@ -96,6 +98,9 @@ impl Default for Settings {
             log_format: LogFormat::Text,
             log_file_mib: 32,
             slow_command_ms: 100,
+            // systemd gives it to a unit that has `LogsDirectory`.
+            audit_dir: std::env::var_os("LOGS_DIRECTORY").map(|logs| PathBuf::from(logs).join("audit")),
+            audit_file_mib: 32,
             cursor_history_hours: 48,
             test_commands: false,
             test_expiry_speedup: 1,
@@ -139,6 +144,8 @@ log_format           text or json; the environment's WAYBILL_LOG sets the level 
 log_file_mib         if standard error is a file, it is renamed NAME.1 at this size; 0 for never [32]
 cursor_history_hours the longest that old versions are kept for a cursor or a backup [48]
 slow_command_ms      a router logs commands that take this long, without their values [100]
+audit_dir            this router's own directory for its audit log [/var/log/waybill/audit under systemd, D/audit/NAME with `cluster up`, or else standard error]
+audit_file_mib       each of the audit log's five categories keeps five files of this size; 0 to keep everything [32]
 auth                 deny every command unless the user's roles allow it; see docs/security.md [false]
 tls                  require TLS of drivers and of HTTP callers [false]
 secrets_dir          this machine's, from `waybill certificates`; links then use mutual TLS [`cluster up` makes them]
@@ -199,6 +206,7 @@ test_commands        allow fail points; never in production [false]";
             ("move_mib_per_s", settings.move_mib_per_s, 1..=1 << 24),
             ("election_timeout_ms", settings.election_timeout_ms, 300..=60_000),
             ("log_file_mib", settings.log_file_mib, 0..=1 << 24),
+            ("audit_file_mib", settings.audit_file_mib, 0..=1 << 24),
             ("cursor_history_hours", settings.cursor_history_hours, 1..=1 << 16),
             ("test_expiry_speedup", settings.test_expiry_speedup.into(), 1..=1000),
             ("worker_threads", settings.worker_threads as u64, 0..=256),

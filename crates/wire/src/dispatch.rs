@@ -9,12 +9,14 @@ use std::time::Duration;
 
 use bson::{RawBsonRef, RawDocument};
 use bytes::Bytes;
+use futures::future::LocalBoxFuture;
 use waybill_catalog::Action;
 use waybill_document::{Code, DOCUMENT_BYTES_MAX, Error, trusted};
 use waybill_protocol::{SessionId, TransactionId};
 use waybill_router::{Advice, CursorId, Mode, Result};
 
 use crate::arguments::{Argument, Arguments};
+use crate::audit::Change;
 use crate::call::{Call, Subject};
 use crate::commands::{self, Command, Handler, Kind};
 use crate::connection::Connection;
@@ -58,7 +60,10 @@ pub(crate) async fn answer(
     if let Err(error) = &outcome {
         // An error that carries advice came from an operation, or from the end of a transaction.
         let body = message.as_ref().map_or_else(|invalid| &invalid.unchecked_body, |message| &message.body);
-        if let Ok(Message { body, .. }) = message {
+        if let Ok(message @ Message { body, .. }) = message {
+            if error.cause.code == Code::Unauthorized {
+                connection.audit_refusal(message);
+            }
             let name = trusted(body).iter().flatten().next().map_or("", |(name, _)| name.as_str());
             connection.note_if_missing(name, trusted(body).get_str("$db").unwrap_or(""), &error.cause);
         }
@@ -220,6 +225,16 @@ fn read_fields(message: &Message) -> Result<(&str, RawBsonRef<'_>, Options<'_>, 
     Ok((name.as_str(), subject, options, arguments))
 }
 
+fn audited<'a>(
+    change: Option<Box<Change<'a>>>,
+    handler: LocalBoxFuture<'a, Result<()>>,
+) -> LocalBoxFuture<'a, Result<()>> {
+    match change {
+        Some(change) => Box::pin(change.around(handler)),
+        None => handler,
+    }
+}
+
 async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
     if command.admin_only && call.database != "admin" {
         let message = format!("{} may only be run against the admin database.", call.name);
@@ -240,7 +255,7 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
         }
     }
     match command.handler {
-        Handler::Direct(handler) => handler(call).await,
+        Handler::Direct(handler) => audited(Change::of(command, call), handler(call)).await,
         Handler::Operation(handler) => {
             if let (Some(session), Mode::Transaction { number, .. }) = (context.session, context.mode) {
                 pace_new_session(call.connection, session).await?;
@@ -259,7 +274,7 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
                 call.require(|user| user.may(Action::CreateCollection, &permit.database))?;
                 operation.require_permit(permit);
             }
-            handler(call, &mut operation).await?;
+            audited(Change::of(command, call), handler(call, &mut operation)).await?;
             call.bind_to_rights(&operation);
             if let (Some(cursor), Some(pinned)) = (operation.opened_cursor(), &mut *call.connection.pinned.borrow_mut())
             {

@@ -19,6 +19,7 @@ use crate::finished::Finished;
 use crate::frame::Malformed;
 use crate::leaving::LeavingFlag;
 use crate::missing::MissingFeatures;
+use crate::process::Process;
 use crate::refusal::{Refusal, UNAUTHENTICATED_CLIENT_BYTES_MAX};
 
 /// The client connections of one router thread. Commands run as tasks of that thread's `Worker`.
@@ -68,6 +69,7 @@ pub enum Effect {
 #[derive(Default)]
 pub(crate) struct Shared {
     pub(crate) machine: Machine,
+    pub(crate) process: Option<Box<dyn Process>>,
     pub(crate) activities: Activities,
     pub(crate) fail_points: FailPoints,
     pub(crate) leaving: LeavingFlag,
@@ -94,8 +96,8 @@ pub(crate) struct Host {
 }
 
 impl Service {
-    pub fn new(machine: Machine) -> Self {
-        Self(Arc::new(Shared { machine, ..Shared::default() }))
+    pub fn new(machine: Machine, process: impl Process + 'static) -> Self {
+        Self(Arc::new(Shared { machine, process: Some(Box::new(process)), ..Shared::default() }))
     }
 }
 
@@ -133,6 +135,7 @@ impl Frontend {
 
     /// For a password that the driver has checked itself. Gives how long to wait before answering.
     pub fn record_login(&self, attempt: &LoginAttempt) -> Duration {
+        self.host.shared.audit_login(attempt, None);
         self.host.shared.logins.record(attempt, self.host.worker.now().instant)
     }
 

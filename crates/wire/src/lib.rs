@@ -7,6 +7,7 @@
 mod access;
 mod activity;
 mod arguments;
+mod audit;
 mod call;
 mod commands;
 mod compression;
@@ -20,15 +21,20 @@ mod leaving;
 mod local;
 mod missing;
 mod options;
+mod outline;
 mod pinned;
+mod process;
 mod refusal;
 mod reply;
 mod stable_api;
 mod writer;
 
 pub use access::LoginAttempt;
+pub use audit::{AuditRecord, Category};
 pub use finished::{Finished, Outcome};
 pub use frame::{MESSAGE_BYTES_MAX, Malformed, frame_length, unpacked_length};
 pub use frontend::{ConnectionId, Effect, Frontend, Machine, Service};
 pub use leaving::Leaving;
+pub use outline::Outline;
+pub use process::Process;
 pub use refusal::Refusal;

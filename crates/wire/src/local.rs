@@ -1,6 +1,6 @@
 //! Commands from inside the router's own process, such as the console's. They pass every check that a driver's do.
 
-use std::net::Ipv4Addr;
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use bson::RawDocumentBuf;
@@ -17,10 +17,11 @@ impl Frontend {
     pub fn run_local(
         &self,
         caller: Option<Arc<Account>>,
+        address: IpAddr,
         command: RawDocumentBuf,
         reply: impl FnOnce(Vec<u8>) + 'static,
     ) {
-        let connection = Connection::new(self.host.clone(), ConnectionId(0), 0, Ipv4Addr::UNSPECIFIED.into());
+        let connection = Connection::new(self.host.clone(), ConnectionId(0), 0, address);
         connection.login.borrow_mut().account = caller;
         self.host.worker.spawn(async move {
             let message = Ok(Message { body: command.into_bytes().into(), sequences: Default::default() });

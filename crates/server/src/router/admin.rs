@@ -1,6 +1,7 @@
 //! A router's HTTP endpoint: `GET /status`, `/metrics`, `/health` and `/ready`, and the console.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
@@ -9,6 +10,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use serde::{Deserialize, Serialize};
 use waybill_router::{Reach, Router};
 
+use super::audit::AuditLog;
 use super::console::Console;
 use super::visits::{Mail, visit};
 use crate::http::{Request, Response};
@@ -40,6 +42,7 @@ pub(super) struct Admin {
     pub connections: Vec<Gauge>,
     pub workers: Vec<Mailbox<Mail>>,
     pub console: Console,
+    pub audit: Arc<AuditLog>,
 }
 
 impl Admin {
@@ -98,6 +101,7 @@ impl Admin {
                 page.add("refused_features", "Requests for what MongoDB has and Waybill lacks", refused);
                 page.identity("router", vec![("cluster", self.console.cluster.clone())]);
                 self.console.traffic.write(&mut page);
+                self.audit.write_metrics(&mut page);
                 page.into_response()
             }
             ("GET", "/health" | "/healthz") if self.workers.iter().all(|worker| reach(worker).is_some()) => {

@@ -3,6 +3,7 @@
 
 mod admin;
 mod allowance;
+mod audit;
 mod burdens;
 mod clients;
 mod console;
@@ -11,6 +12,7 @@ mod drain;
 mod event_loop;
 mod scratch;
 mod slow_log;
+mod surroundings;
 mod traffic;
 mod unauthenticated_clients;
 mod visits;
@@ -35,12 +37,14 @@ use crate::process::{self, Clocks};
 use crate::{Settings, http};
 use admin::Admin;
 use allowance::Allowance;
+use audit::AuditLog;
 use clients::Clients;
 use console::Console;
 use door::WorkerThread;
 use drain::Drain;
 use event_loop::EventLoop;
 use scratch::TemporaryFiles;
+use surroundings::Surroundings;
 use traffic::Traffic;
 
 /// What one sort or group may hold before it goes to the disk, as in MongoDB.
@@ -97,7 +101,9 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         connections_max: settings.connections_max,
         resident_bytes: Some(|| process::memory_figure("/proc/self/status", "VmRSS:")),
     };
-    let (service, clocks, links) = (Service::new(machine), Clocks::start(), LinkMetrics::default());
+    let audit = AuditLog::start(&machine.address, settings)?;
+    let service = Service::new(machine, Surroundings { audit: audit.clone() });
+    let (clocks, links) = (Clocks::start(), LinkMetrics::default());
     let own_ip = config.dial_from.unwrap_or(Ipv4Addr::UNSPECIFIED.into());
 
     let traffic = Traffic::start(Duration::from_millis(settings.slow_command_ms))?;
@@ -123,7 +129,15 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
     let logins = settings.auth.then(console::Logins::new).transpose()?;
     let console = Console { cluster, listen: config.listen, http: config.http, worker, traffic, logins };
     let drain = Drain { router: router.clone(), service: service.clone(), workers: workers.clone() };
-    let admin = Admin { router: router.clone(), service, links, connections, workers: mailboxes, console };
+    let admin = Admin {
+        router: router.clone(),
+        service,
+        links,
+        connections,
+        workers: mailboxes,
+        console,
+        audit: audit.clone(),
+    };
     http::serve(config.http, settings, move |request| admin.respond(&request))?;
     // Whatever the drain leaves, the groups settle once the links close.
     let drain_time = Duration::from_secs(settings.drain_s);
@@ -131,6 +145,7 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         if signal == signal_hook::consts::SIGTERM {
             drain.run(drain_time);
         }
+        audit.close();
         tracing::info!("stopped");
         process::exit(0)
     })?;

@@ -42,8 +42,9 @@ impl SlowLog {
             _ => return,
         };
         if self.harm_ration.lock().expect("a panic ends the process").draw(now.0.as_secs()).is_some() {
-            let (namespace, shape, connection) = (command.namespace(), command.shape(), command.connection);
-            tracing::error!(command = command.name(), namespace, shape, connection, "{harm}");
+            let (namespace, shape, connection) =
+                (command.outline().namespace(), command.outline().shape(), command.connection);
+            tracing::error!(command = command.outline().name(), namespace, shape, connection, "{harm}");
         }
     }
 
@@ -62,13 +63,13 @@ impl SlowLog {
         };
         tracing::info!(
             target: "waybill::slow",
-            command = command.name(),
-            namespace = command.namespace(),
+            command = command.outline().name(),
+            namespace = command.outline().namespace(),
             duration_ms = took.as_millis() as u64,
             outcome,
             code,
-            shape = Some(command.shape()).filter(|shape| !shape.is_empty()),
-            transaction = command.transaction(),
+            shape = Some(command.outline().shape()).filter(|shape| !shape.is_empty()),
+            transaction = command.outline().transaction(),
             connection = command.connection,
             skipped = (skipped > 0).then_some(skipped),
             "slow command"

@@ -137,7 +137,7 @@ impl Meter {
         for command in self.finished.drain(..) {
             let took = now - command.started;
             let new = || Tally { micros: histogram(), sum_micros: 0, failures: 0 };
-            let tally = tallies.entry(command.name()).or_insert_with(new);
+            let tally = tallies.entry(command.outline().name()).or_insert_with(new);
             tally.micros.saturating_record(took.as_micros() as u64);
             tally.sum_micros += took.as_micros() as u64;
             tally.failures += u64::from(command.outcome != Outcome::Succeeded);

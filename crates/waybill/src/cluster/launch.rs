@@ -52,6 +52,11 @@ fn command(layout: &Layout, process: &Process, start: Start) -> anyhow::Result<C
     for (key, value) in sizing::shares(layout).into_iter().chain(layout.settings.clone()) {
         command.args(["--set", &format!("{key}={value}")]);
     }
+    if process.group().is_none() {
+        let all = layout.dir.join(layout.settings.get("audit_dir").and_then(toml::Value::as_str).unwrap_or("audit"));
+        let own = toml::Value::from(&*all.join(&process.name).to_string_lossy());
+        command.args(["--set", &format!("audit_dir={own}")]);
+    }
     if let Some(secrets) = layout.secrets() {
         let own = secrets.admit(&process.name, &[process.ip.to_string(), "127.0.0.1".into(), "localhost".into()])?;
         command.args(["--set", &format!("secrets_dir={}", toml::Value::from(&*own.0.to_string_lossy()))]);

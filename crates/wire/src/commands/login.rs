@@ -61,6 +61,7 @@ pub(super) async fn sasl_continue(call: &mut Call<'_>) -> Result<()> {
     let last = challenge.verify(&proof).ok().filter(|_| is_current == Some(true));
     let (address, user_exists) = (call.connection.address, account.is_some());
     let attempt = LoginAttempt { address, name: &name, user_exists, succeeded: last.is_some(), through: "driver" };
+    call.connection.host.shared.audit_login(&attempt, Some(call.connection));
     let worker = call.worker();
     worker.sleep(call.connection.host.shared.logins.record(&attempt, worker.now().instant)).await;
     let last = last.ok_or_else(failed)?;

@@ -5,7 +5,7 @@
 
 mod login;
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,8 +50,11 @@ pub(super) struct Console {
     pub logins: Option<Logins>,
 }
 
-/// Absent without authentication.
-type Caller = Option<Arc<Account>>;
+struct Caller {
+    /// Absent without authentication.
+    account: Option<Arc<Account>>,
+    address: IpAddr,
+}
 
 impl Console {
     pub(super) fn respond(&self, request: &Request<'_>) -> Response {
@@ -59,9 +62,10 @@ impl Console {
         if is_open_to_loopback && request.names_another_host() {
             return Response::text("403 Forbidden", "On loopback, open the console by its address or as localhost.");
         }
+        let caller = |account| Caller { account, address: request.address };
         match self.logins.as_ref().map(|logins| logins.admit(request, &self.worker)) {
-            None => self.serve(request, None),
-            Some(Ok((account, delay))) => self.serve(request, Some(account)).delayed(delay),
+            None => self.serve(request, caller(None)),
+            Some(Ok((account, delay))) => self.serve(request, caller(Some(account))).delayed(delay),
             Some(Err(refusal)) => refusal,
         }
     }
@@ -92,7 +96,7 @@ impl Console {
     }
 
     fn overview(&self, caller: Caller) -> Response {
-        let user = caller.as_ref().map(|account| account.name.to_string());
+        let user = caller.account.as_ref().map(|account| account.name.to_string());
         self.run(caller, rawdoc! { "clusterStatus": 1, "$db": "admin" }, |status| {
             json!({
                 "cluster": self.cluster,
@@ -106,8 +110,8 @@ impl Console {
     }
 
     fn run(&self, caller: Caller, command: RawDocumentBuf, present: impl FnOnce(Document) -> Value) -> Response {
-        let reply = visit(&self.worker, PATIENCE, |_, frontend, answer| {
-            frontend.run_local(caller, command, move |reply| drop(answer.send(reply)));
+        let reply = visit(&self.worker, PATIENCE, move |_, frontend, answer| {
+            frontend.run_local(caller.account, caller.address, command, move |reply| drop(answer.send(reply)));
         });
         let Some(reply) = reply.and_then(|reply| Document::from_reader(&reply[..]).ok()) else {
             return Response::text("503 Service Unavailable", "The router did not answer in time.");
