@@ -13,6 +13,7 @@ mod net;
 mod node;
 mod private;
 mod process;
+mod recent_log;
 mod router;
 mod secrets;
 mod settings;

@@ -12,6 +12,7 @@ use tracing_subscriber::prelude::*;
 use waybill_protocol::{Now, Timestamp};
 
 use crate::log_file::LogFile;
+use crate::recent_log::RecentLog;
 use crate::{LogFormat, Settings};
 
 /// Call this once, before starting any thread.
@@ -28,7 +29,8 @@ pub(crate) fn prepare(settings: &Settings) -> anyhow::Result<()> {
         LogFormat::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
         LogFormat::Json => lines.json().flatten_event(true).boxed(),
     };
-    tracing_subscriber::registry().with(lines).with(levels).try_init()?;
+    let recent = tracing_subscriber::fmt::layer().with_writer(|| RecentLog).json().flatten_event(true);
+    tracing_subscriber::registry().with(lines).with(recent).with(levels).try_init()?;
 
     // A node that has lost a thread could look alive and never sync again. Its peers cope better with a dead one.
     let report = std::panic::take_hook();

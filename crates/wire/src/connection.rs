@@ -11,7 +11,7 @@ use std::task::{Poll, Waker};
 
 use bytes::Bytes;
 use waybill_protocol::Timestamp;
-use waybill_router::ReplyMemory;
+use waybill_router::{CostMeter, CursorId, ReplyMemory};
 
 use crate::access::Login;
 use crate::activity::Tracker;
@@ -43,6 +43,8 @@ pub(crate) struct Connection {
     pub(crate) time_shown: Cell<Timestamp>,
     /// Of its latest command.
     pub(crate) outcome: Cell<Outcome>,
+    pub(crate) cost: CostMeter,
+    pub(crate) cursor: Cell<Option<CursorId>>,
     pub(crate) login: RefCell<Login>,
     /// Only in load-balanced mode.
     pub(crate) pinned: RefCell<Option<Pinned>>,
@@ -76,6 +78,8 @@ impl Connection {
             reply_memory: Cell::default(),
             tracker,
             outcome,
+            cost: CostMeter::default(),
+            cursor: Cell::default(),
             time_shown,
             login,
             pinned: RefCell::default(),

@@ -266,6 +266,7 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
             let mut operation = worker.begin(context).await?;
             call.options.check(call.name, command.kind, context.mode)?;
             operation.tenant = Some(call.connection.tenant());
+            operation.cost = Some(call.connection.cost.clone());
             operation.note_client(call.connection.address);
             if call.connection.has_quota() {
                 operation.hold_to_quota();
@@ -276,6 +277,7 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
             }
             audited(Change::of(command, call), handler(call, &mut operation)).await?;
             call.bind_to_rights(&operation);
+            call.connection.cursor.update(|continued| continued.or(operation.opened_cursor()));
             if let (Some(cursor), Some(pinned)) = (operation.opened_cursor(), &mut *call.connection.pinned.borrow_mut())
             {
                 pinned.add_cursor(cursor, worker);

@@ -1,18 +1,32 @@
 //! Commands that have ended, for the driver to time and to log: it has the clock.
 
+use std::net::IpAddr;
+use std::sync::Arc;
+
 use waybill_document::Code;
 use waybill_protocol::Instant;
+use waybill_router::{Account, Cost, CursorId};
 
+use crate::activity::{Activity, lock};
 use crate::commands::{Command, Kind};
 use crate::connection::Connection;
 use crate::frame::{Invalid, Message};
 use crate::outline::Outline;
+use crate::queries::{self, Shape};
 
 pub struct Finished {
     pub started: Instant,
     pub outcome: Outcome,
     /// The `connectionId` of its handshake.
     pub connection: u64,
+    pub client: IpAddr,
+    pub cost: Cost,
+    /// The one that it opened or continued.
+    pub(crate) cursor: Option<CursorId>,
+    /// For a `getMore`, that of the query which opened its cursor.
+    pub(crate) cursor_shape: Option<Arc<Shape>>,
+    account: Option<Arc<Account>>,
+    activity: Arc<Activity>,
     command: Option<&'static Command>,
     message: Message,
 }
@@ -48,15 +62,27 @@ impl<'a> Running<'a> {
 
 impl Drop for Running<'_> {
     fn drop(&mut self) {
-        let Connection { host, serial, outcome, .. } = self.connection;
+        let Connection { host, serial, outcome, address, cost, cursor, login, tracker, .. } = self.connection;
+        let (cost, cursor) = (cost.take(), cursor.take());
         let (Some(finished), Some(Ok(message))) = (&mut *host.finished.borrow_mut(), self.message.take()) else {
             return;
         };
         let command = Outline::of(&message).command;
         // A driver's monitor asks to be kept waiting, and so does a change stream.
         if !self.connection.is_watching.take() && command.is_none_or(|command| command.kind != Kind::Handshake) {
-            let (started, outcome) = (self.started, outcome.get());
-            finished.push(Finished { started, outcome, connection: *serial, command, message });
+            finished.push(Finished {
+                started: self.started,
+                outcome: outcome.get(),
+                connection: *serial,
+                client: *address,
+                cost,
+                cursor,
+                cursor_shape: None,
+                account: login.borrow().account.clone(),
+                activity: tracker.activity.clone(),
+                command,
+                message,
+            });
         }
     }
 }
@@ -64,5 +90,22 @@ impl Drop for Running<'_> {
 impl Finished {
     pub fn outline(&self) -> Outline<'_> {
         Outline { command: self.command, message: &self.message }
+    }
+
+    pub fn shape(&self) -> String {
+        self.cursor_shape.as_ref().map_or_else(|| self.outline().shape(), |shape| shape.text.clone())
+    }
+
+    /// The costliest way in which any group searched, such as `COLLSCAN`.
+    pub fn plan_summary(&self) -> Option<String> {
+        queries::plan_summary(&self.cost)
+    }
+
+    pub fn user(&self) -> Option<String> {
+        self.account.as_ref().map(|account| account.name.to_string())
+    }
+
+    pub fn application(&self) -> Option<String> {
+        lock(&self.activity.application).as_ref().map(|name| format!("{name:.128}"))
     }
 }

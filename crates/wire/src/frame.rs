@@ -94,6 +94,10 @@ impl Sequence {
         str::from_utf8(&self.name).unwrap_or("(a name that is not UTF-8)")
     }
 
+    pub(crate) fn first(&self) -> Option<&bson::RawDocument> {
+        Reader(&self.documents).sized().ok().map(waybill_document::trusted)
+    }
+
     pub(crate) fn documents(&self) -> impl Iterator<Item = Document> {
         let mut reader = Reader(&self.documents);
         std::iter::from_fn(move || Some(self.documents.slice_ref(reader.sized().ok()?)))

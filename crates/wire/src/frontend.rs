@@ -3,16 +3,17 @@
 use std::cell::{Cell, RefCell};
 use std::net::IpAddr;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use waybill_protocol::Instant;
 use waybill_router::{ReplyMemory, TaskId, Worker};
 
 use crate::access::{LoginAttempt, LoginThrottle, Ration};
-use crate::activity::{Activities, Review};
+use crate::activity::{Activities, Review, lock};
 use crate::connection::Connection;
 use crate::fail_point::FailPoints;
 use crate::finished::Finished;
@@ -20,6 +21,7 @@ use crate::frame::Malformed;
 use crate::leaving::LeavingFlag;
 use crate::missing::MissingFeatures;
 use crate::process::Process;
+use crate::queries::{QueryStats, Table};
 use crate::refusal::{Refusal, UNAUTHENTICATED_CLIENT_BYTES_MAX};
 
 /// The client connections of one router thread. Commands run as tasks of that thread's `Worker`.
@@ -28,6 +30,7 @@ use crate::refusal::{Refusal, UNAUTHENTICATED_CLIENT_BYTES_MAX};
 pub struct Frontend {
     pub(crate) host: Rc<Host>,
     pub(crate) review: Review,
+    queries: Arc<Mutex<Table>>,
     pub(crate) connections: FxHashMap<ConnectionId, (Rc<Connection>, TaskId)>,
 }
 
@@ -71,6 +74,7 @@ pub(crate) struct Shared {
     pub(crate) machine: Machine,
     pub(crate) process: Option<Box<dyn Process>>,
     pub(crate) activities: Activities,
+    pub(crate) queries: QueryStats,
     pub(crate) fail_points: FailPoints,
     pub(crate) leaving: LeavingFlag,
     pub(crate) missing_features: MissingFeatures,
@@ -110,7 +114,8 @@ impl Frontend {
             has_worked: Cell::default(),
             finished: RefCell::default(),
         };
-        Self { host: Rc::new(host), review: Review::default(), connections: FxHashMap::default() }
+        let queries = service.0.queries.add_table();
+        Self { host: Rc::new(host), review: Review::default(), queries, connections: FxHashMap::default() }
     }
 
     pub fn handle_opened(&mut self, id: ConnectionId, address: IpAddr) {
@@ -177,9 +182,17 @@ impl Frontend {
     }
 
     /// Swaps `finished`, which must be empty, for the commands that have ended since the last call. None are kept
-    /// before the first.
-    pub fn collect_finished(&mut self, finished: &mut Vec<Finished>) {
+    /// before the first. If there are any, it adds them to the statistics, and returns the time that `clock` gave.
+    pub fn collect_finished(
+        &mut self,
+        finished: &mut Vec<Finished>,
+        clock: impl FnOnce() -> Instant,
+    ) -> Option<Instant> {
         std::mem::swap(self.host.finished.borrow_mut().get_or_insert_default(), finished);
+        let ended = (!finished.is_empty()).then(clock)?;
+        let (mut table, wall) = (lock(&self.queries), self.host.worker.now().wall);
+        finished.iter_mut().for_each(|command| self.host.shared.queries.record(&mut table, command, ended, wall));
+        Some(ended)
     }
 
     /// `apply` may call this frontend.

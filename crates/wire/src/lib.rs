@@ -24,6 +24,7 @@ mod options;
 mod outline;
 mod pinned;
 mod process;
+mod queries;
 mod refusal;
 mod reply;
 mod stable_api;

@@ -1,15 +1,13 @@
 //! A command as logs and statistics may show it.
 //!
-//! Invariant: nothing that can be had from an `Outline` is a value from a document, a filter or a login. There are only
+//! Invariant: nothing that another crate gets from an `Outline` is a value from a document, a filter or a login. There are only
 //! the names of commands, collections, operators and queried paths, and counts.
-
-use std::fmt::Write;
 
 use bson::{RawBsonRef, RawDocument};
 use waybill_document::{field, trusted};
 
 use crate::commands::{self, Command, Kind};
-use crate::frame::Message;
+use crate::frame::{Message, Sequence};
 
 const SHAPE_BYTES_MAX: usize = 400;
 const SHAPE_DEPTH_MAX: usize = 4;
@@ -32,15 +30,26 @@ impl<'a> Outline<'a> {
     }
 
     pub fn namespace(&self) -> String {
-        let collection = match self.name() {
+        let mut namespace = String::new();
+        self.write_namespace(self.collection(), &mut namespace);
+        namespace
+    }
+
+    pub(crate) fn collection(&self) -> Option<&'a str> {
+        let command = self.command?;
+        let name = match command.name {
             "getMore" => field(self.body(), "collection"),
-            "count" | "create" | "createIndexes" | "drop" | "dropIndexes" | "listIndexes" => self.subject(),
-            _ => self
-                .subject()
-                .filter(|_| self.command.is_some_and(|command| matches!(command.kind, Kind::Read | Kind::Write))),
+            "count" | "create" | "createIndexes" | "drop" | "dropIndexes" | "listIndexes" | "collMod" => self.subject(),
+            _ => self.subject().filter(|_| matches!(command.kind, Kind::Read | Kind::Write)),
         };
-        let parts = [field(self.body(), "$db"), collection].into_iter().flatten().filter_map(RawBsonRef::as_str);
-        parts.map(|part| format!("{part:.255}")).collect::<Vec<_>>().join(".")
+        name?.as_str()
+    }
+
+    pub(crate) fn write_namespace(&self, collection: Option<&str>, text: &mut String) {
+        let database = field(self.body(), "$db").and_then(RawBsonRef::as_str);
+        push_name(database.unwrap_or_default(), 255, text);
+        text.extend(database.and(collection).map(|_| '.'));
+        push_name(collection.unwrap_or_default(), 255, text);
     }
 
     /// `session:number`, as the console's box takes it.
@@ -51,46 +60,82 @@ impl<'a> Outline<'a> {
 
     /// Enough to find the missing index, such as `{status: ?, weight: {$gt: ?}} sort {day: ?}`.
     pub fn shape(&self) -> String {
-        let (mut shape, body) = (String::new(), self.body());
+        let mut shape = String::new();
+        if let Some(name) = self.batch_name() {
+            let beside = self.sequences(name).flat_map(Sequence::documents);
+            shape = format!("{} x ", items(field(self.body(), name)).count() + beside.count());
+        }
+        self.write_shape(&mut shape);
+        shape.trim_end().to_owned()
+    }
+
+    /// A batch has the shape of its first statement. The bound on its length counts what `shape` holds already.
+    pub(crate) fn write_shape(&self, shape: &mut String) {
         match self.name() {
-            "find" | "count" | "distinct" | "findAndModify" => {
-                let document = |name| field(body, name).and_then(RawBsonRef::as_document);
-                filter(document("filter").or_else(|| document("query")), 0, &mut shape);
-                if let Some(sort) = document("sort") {
+            "aggregate" => stages(self.body(), shape),
+            "find" | "count" | "distinct" | "findAndModify" | "update" | "delete" => {
+                filter(self.filter(), 0, shape);
+                if let Some(sort) = self.sort() {
                     shape.push_str(" sort ");
-                    filter(Some(sort), 0, &mut shape);
+                    filter(Some(sort), 0, shape);
                 }
             }
-            "aggregate" => stages(body, &mut shape),
-            "insert" => self.batch("documents", &mut shape),
-            "update" => self.batch("updates", &mut shape),
-            "delete" => self.batch("deletes", &mut shape),
             _ => {}
         }
         shape.truncate(shape.floor_char_boundary(SHAPE_BYTES_MAX));
-        shape
     }
 
-    fn body(&self) -> &RawDocument {
+    /// It has values, which must go no further.
+    pub(crate) fn filter(&self) -> Option<&'a RawDocument> {
+        let filter = match self.name() {
+            "find" => field(self.body(), "filter"),
+            "count" | "distinct" | "findAndModify" => field(self.body(), "query"),
+            "aggregate" => field(items(field(self.body(), "pipeline")).next()?, "$match"),
+            "update" | "delete" => {
+                let name = self.batch_name()?;
+                let beside = self.sequences(name).find_map(Sequence::first);
+                field(beside.or_else(|| items(field(self.body(), name)).next())?, "q")
+            }
+            _ => None,
+        };
+        filter?.as_document()
+    }
+
+    pub(crate) fn sort(&self) -> Option<&'a RawDocument> {
+        let sort = match self.name() {
+            "find" | "findAndModify" => field(self.body(), "sort"),
+            "aggregate" => {
+                field(items(field(self.body(), "pipeline")).find(|stage| field(stage, "$match").is_none())?, "$sort")
+            }
+            _ => None,
+        };
+        sort?.as_document()
+    }
+
+    fn body(&self) -> &'a RawDocument {
         trusted(&self.message.body)
     }
 
-    fn subject(&self) -> Option<RawBsonRef<'_>> {
+    fn subject(&self) -> Option<RawBsonRef<'a>> {
         Some(self.body().iter().next()?.ok()?.1)
     }
 
-    fn batch(&self, name: &str, shape: &mut String) {
-        let inside = items(field(self.body(), name)).map(|statement| self.message.body.slice_ref(statement.as_bytes()));
-        let beside = self.message.sequences.iter().filter(|sequence| sequence.name() == name);
-        let mut statements = inside.chain(beside.flat_map(|sequence| sequence.documents()));
-        let Some(first) = statements.next() else { return };
-        let _ = write!(shape, "{} x", 1 + statements.count());
-        // An inserted document may have a field called `q` too.
-        if name != "documents" {
-            shape.push(' ');
-            filter(trusted(&first).get_document("q").ok(), 0, shape);
+    fn batch_name(&self) -> Option<&'static str> {
+        match self.name() {
+            "insert" => Some("documents"),
+            "update" => Some("updates"),
+            "delete" => Some("deletes"),
+            _ => None,
         }
     }
+
+    fn sequences(&self, name: &'static str) -> impl Iterator<Item = &'a Sequence> {
+        self.message.sequences.iter().filter(move |sequence| sequence.name() == name)
+    }
+}
+
+fn push_name(name: &str, bytes_max: usize, text: &mut String) {
+    text.push_str(&name[..name.floor_char_boundary(bytes_max)]);
 }
 
 fn stages(command: &RawDocument, shape: &mut String) {
@@ -98,7 +143,8 @@ fn stages(command: &RawDocument, shape: &mut String) {
         if shape.len() >= SHAPE_BYTES_MAX {
             return;
         }
-        let _ = write!(shape, "{}{:.40}", if shape.is_empty() { "" } else { " " }, name.as_str());
+        shape.push_str(if shape.is_empty() { "" } else { " " });
+        push_name(name.as_str(), 40, shape);
         if matches!(name.as_str(), "$match" | "$sort") {
             shape.push(' ');
             filter(stage.as_document(), 0, shape);
@@ -114,7 +160,9 @@ fn filter(document: Option<&RawDocument>, depth: usize, shape: &mut String) {
             return;
         }
         let name = name.as_str();
-        let _ = write!(shape, "{}{name:.80}: ", if place == 0 { "" } else { ", " });
+        shape.push_str(if place == 0 { "" } else { ", " });
+        push_name(name, 80, shape);
+        shape.push_str(": ");
         let only_operators = |inner: &&RawDocument| inner.iter().flatten().all(|(it, _)| it.as_str().starts_with('$'));
         let operators = value.as_document().filter(|_| !name.starts_with('$')).filter(only_operators);
         match name {
@@ -131,7 +179,7 @@ fn filter(document: Option<&RawDocument>, depth: usize, shape: &mut String) {
     shape.push('}');
 }
 
-fn items(array: Option<RawBsonRef<'_>>) -> impl Iterator<Item = &RawDocument> {
+pub(crate) fn items(array: Option<RawBsonRef<'_>>) -> impl Iterator<Item = &RawDocument> {
     array.and_then(RawBsonRef::as_array).into_iter().flatten().flatten().filter_map(RawBsonRef::as_document)
 }
 

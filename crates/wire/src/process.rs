@@ -5,4 +5,7 @@ use crate::audit::AuditRecord;
 pub trait Process: Send + Sync {
     /// The record must outlive the process once this returns.
     fn audit(&self, record: AuditRecord);
+
+    /// How many lines it has logged, and the last of them.
+    fn recent_log(&self) -> (u64, Vec<String>);
 }

@@ -143,7 +143,7 @@ pub(super) fn documents(operand: Value) -> Result<Vec<RawDocumentBuf>> {
 
 fn unknown(name: &str) -> Error {
     const UNSUPPORTED: &str = "$listCatalog $listClusterCatalog \
-        $listSampledQueries $listSearchIndexes $listSessions $planCacheStats $querySettings $queryStats $rankFusion $score \
+        $listSampledQueries $listSearchIndexes $listSessions $planCacheStats $querySettings $rankFusion $score \
         $scoreFusion $search $searchMeta $vectorSearch";
     // A router makes these stages' documents itself, if they begin a command's own pipeline.
     if matches!(
@@ -153,6 +153,7 @@ fn unknown(name: &str) -> Error {
             | "$currentOp"
             | "$indexStats"
             | "$listLocalSessions"
+            | "$queryStats"
             | "$shardedDataDistribution"
     ) {
         return error!(40602, "{name} is only valid as the first stage of the outermost pipeline");

@@ -106,7 +106,8 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
     let (clocks, links) = (Clocks::start(), LinkMetrics::default());
     let own_ip = config.dial_from.unwrap_or(Ipv4Addr::UNSPECIFIED.into());
 
-    let traffic = Traffic::start(Duration::from_millis(settings.slow_command_ms))?;
+    let traffic = Traffic::start()?;
+    traffic.slow_log.set_threshold_ms(settings.slow_command_ms);
     let allowance = Allowance::new(settings);
     let mut workers = Vec::new();
     for number in 0..settings.router_threads {
@@ -127,7 +128,8 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
     let mailboxes: Vec<_> = workers.iter().map(|worker| worker.mailbox.clone()).collect();
     let (cluster, worker) = (config.cluster.clone(), mailboxes[0].clone());
     let logins = settings.auth.then(console::Logins::new).transpose()?;
-    let console = Console { cluster, listen: config.listen, http: config.http, worker, traffic, logins };
+    let console =
+        Console { cluster, listen: config.listen, http: config.http, worker, traffic: traffic.clone(), logins };
     let drain = Drain { router: router.clone(), service: service.clone(), workers: workers.clone() };
     let admin = Admin {
         router: router.clone(),
@@ -145,6 +147,7 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         if signal == signal_hook::consts::SIGTERM {
             drain.run(drain_time);
         }
+        traffic.slow_log.close_second();
         audit.close();
         tracing::info!("stopped");
         process::exit(0)

@@ -29,7 +29,7 @@ const BUCKETS_MICROS: [u64; 15] = [
 
 pub(super) struct Traffic {
     books: Mutex<Books>,
-    slow_log: SlowLog,
+    pub slow_log: SlowLog,
 }
 
 /// One worker's end.
@@ -82,7 +82,7 @@ struct Total {
 }
 
 impl Traffic {
-    pub(super) fn start(slow: Duration) -> std::io::Result<Arc<Self>> {
+    pub(super) fn start() -> std::io::Result<Arc<Self>> {
         let books = Books {
             workers: Vec::new(),
             totals: BTreeMap::new(),
@@ -91,12 +91,13 @@ impl Traffic {
             second_began: Instant::now(),
             history: VecDeque::new(),
         };
-        let traffic = Arc::new(Self { books: Mutex::new(books), slow_log: SlowLog::new(slow) });
+        let traffic = Arc::new(Self { books: Mutex::new(books), slow_log: SlowLog::default() });
         let sampled = traffic.clone();
         crate::process::spawn("traffic", move || {
             loop {
                 std::thread::sleep(Duration::from_secs(1));
                 lock(&sampled.books).close_second();
+                sampled.slow_log.close_second();
             }
         })?;
         Ok(traffic)
@@ -129,11 +130,8 @@ impl Traffic {
 impl Meter {
     /// Call it once a turn, after the replies have been written.
     pub(super) fn record(&mut self, frontend: &mut Frontend, clocks: Clocks) {
-        frontend.collect_finished(&mut self.finished);
-        if self.finished.is_empty() {
-            return;
-        }
-        let (now, mut tallies) = (clocks.elapsed(), lock(&self.tallies));
+        let Some(now) = frontend.collect_finished(&mut self.finished, || clocks.elapsed()) else { return };
+        let mut tallies = lock(&self.tallies);
         for command in self.finished.drain(..) {
             let took = now - command.started;
             let new = || Tally { micros: histogram(), sum_micros: 0, failures: 0 };
@@ -141,7 +139,7 @@ impl Meter {
             tally.micros.saturating_record(took.as_micros() as u64);
             tally.sum_micros += took.as_micros() as u64;
             tally.failures += u64::from(command.outcome != Outcome::Succeeded);
-            self.traffic.slow_log.consider(&command, took, now);
+            self.traffic.slow_log.consider(&command, took);
         }
     }
 }

@@ -46,7 +46,12 @@ pub(super) async fn get_cmd_line_opts(call: &mut Call<'_>) -> Result<()> {
 
 pub(super) async fn get_log(call: &mut Call<'_>) -> Result<()> {
     match call.subject()? {
-        "*" => call.reply.fields(&rawdoc! { "names": ["startupWarnings"] }),
+        "*" => call.reply.fields(&rawdoc! { "names": ["global", "startupWarnings"] }),
+        "global" => {
+            let (total, lines) =
+                call.connection.host.shared.process.as_ref().map(|it| it.recent_log()).unwrap_or_default();
+            call.reply.count("totalLinesWritten", total).array("log", lines.iter().map(String::as_str), Writer::string)
+        }
         "startupWarnings" => call.reply.fields(&rawdoc! { "totalLinesWritten": 0, "log": [] }),
         name => return Err(Error::unsupported(format_args!("reading the log '{name}' with getLog")).into()),
     };
@@ -113,7 +118,7 @@ pub(super) async fn fsync(call: &mut Call<'_>) -> Result<()> {
 /// As on a mongos, the profiler is always off.
 pub(super) async fn profile(call: &mut Call<'_>) -> Result<()> {
     if call.subject::<i64>()? > 0 || call.arguments.finish().is_err() {
-        return Err(Error::unsupported("the profiler; slow commands are logged, by the setting slow_command_ms").into());
+        return Err(Error::unsupported("the profiler; use $queryStats, or the slow log and slow_command_ms").into());
     }
     call.reply.int("was", 0);
     Ok(())
@@ -166,7 +171,10 @@ pub(super) async fn server_status(call: &mut Call<'_>) -> Result<()> {
             "totalCreated": shared.connections_opened.load(Ordering::Relaxed) as i64,
         },
         "logicalSessionRecordCache": { "activeSessionsCount": stats.sessions as i64 },
-        "metrics": { "cursor": { "open": { "total": stats.open_cursors as i64 } } },
+        "metrics": {
+            "cursor": { "open": { "total": stats.open_cursors as i64 } },
+            "queryStats": { "numEvicted": shared.queries.dropped_shapes() as i64 },
+        },
         "transactions": {
             "currentOpen": stats.open_transactions as i64,
             "totalCommitted": stats.transactions_committed as i64,

@@ -168,6 +168,7 @@ pub(super) async fn distinct(call: &mut Call<'_>, operation: &mut Operation) -> 
 
 pub(super) async fn get_more(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let cursor = CursorId(call.subject()?);
+    call.connection.cursor.set(Some(cursor));
     let namespace = [call.database, ".", call.arguments.required("collection")?].concat();
     let size = batch_size(&mut call.arguments)?.filter(|size| *size > 0);
     call.finish_arguments()?;

@@ -21,7 +21,7 @@ pub(super) async fn documents(
     let (name, has_collection) = (name.as_str(), call.subject.get().as_str().is_some());
     let misplaced = match name {
         "$collStats" | "$indexStats" => (!has_collection).then_some("on a collection"),
-        "$currentOp" | "$shardedDataDistribution" => {
+        "$currentOp" | "$shardedDataDistribution" | "$queryStats" => {
             (has_collection || call.database != "admin").then_some("on admin, with {aggregate: 1}")
         }
         "$listLocalSessions" => has_collection.then_some("with {aggregate: 1}"),
@@ -45,6 +45,7 @@ pub(super) async fn documents(
         "$collStats" => statistics::coll_stats_stage(call, operation, options).await?,
         "$indexStats" => statistics::index_stats_stage(call, operation, options).await?,
         "$shardedDataDistribution" => statistics::distribution_stage(operation, options).await?,
+        "$queryStats" => statistics::query_stats_stage(call, options)?,
         "$currentOp" => operations::current_op_stage(call, options).await?,
         _ => operations::local_sessions_stage(call, options).await?,
     }))

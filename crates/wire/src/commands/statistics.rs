@@ -38,7 +38,7 @@ pub(super) async fn coll_stats(call: &mut Call<'_>, operation: &mut Operation) -
     Ok(())
 }
 
-/// The documents of a `$collStats` stage: one for each group.
+/// The documents of a `$collStats` stage: one for each group, and one with this router's `latencyStats`.
 pub(super) async fn coll_stats_stage(
     call: &Call<'_>,
     operation: &mut Operation,
@@ -48,10 +48,16 @@ pub(super) async fn coll_stats_stage(
     let wants_count = options.optional::<&RawDocument>("count")?.is_some();
     let scale = options.optional::<&RawDocument>("storageStats")?;
     let scale = scale.map(|storage| read_scale(&mut options.nested("storageStats", storage)?)).transpose()?;
-    if let Some(name) = ["latencyStats", "queryExecStats"].into_iter().find(|name| options.peek(name).is_some()) {
-        return Err(Error::unsupported(format_args!("{name} in $collStats")).into());
+    if options.peek("queryExecStats").is_some() {
+        return Err(Error::unsupported("queryExecStats in $collStats").into());
     }
+    let latency = options.optional::<&RawDocument>("latencyStats")?;
+    let latency = latency.map(|it| latency_stats(call, &namespace, options.nested("latencyStats", it)?)).transpose()?;
     options.finish()?;
+    if latency.is_some() && scale.is_none() && !wants_count {
+        operation.describe_collection(&namespace).await?.ok_or_else(|| not_found(&namespace))?;
+        return Ok(Vec::from_iter(latency));
+    }
     let (_, groups) = measure(operation, &namespace).await?.ok_or_else(|| not_found(&namespace))?;
     let documents = groups.into_iter().map(|(group, figures)| {
         let mut document = rawdoc! { "ns": namespace.as_str(), "shard": group, "localTime": call.wall_clock() };
@@ -63,7 +69,32 @@ pub(super) async fn coll_stats_stage(
         }
         document
     });
-    Ok(documents.collect())
+    Ok(documents.chain(latency).collect())
+}
+
+fn latency_stats(call: &Call<'_>, namespace: &str, mut options: Arguments<'_>) -> Result<RawDocumentBuf, Error> {
+    let (with_histograms, shared) = (options.flag("histograms")?, &call.connection.host.shared);
+    options.finish()?;
+    Ok(rawdoc! {
+        "ns": namespace,
+        "host": shared.machine.address.as_str(),
+        "localTime": call.wall_clock(),
+        "latencyStats": RawDocumentBuf::try_from(&shared.queries.latency_stats(namespace, with_histograms))?,
+    })
+}
+
+/// The documents of a `$queryStats` stage: one for each shape that this router has served.
+pub(super) fn query_stats_stage(call: &Call<'_>, options: Arguments<'_>) -> Result<Vec<RawDocumentBuf>, Error> {
+    if options.peek("transformIdentifiers").is_some() {
+        return Err(Error::unsupported("transformIdentifiers in $queryStats"));
+    }
+    options.finish()?;
+    let shared = &call.connection.host.shared;
+    let documents = shared.queries.documents().into_iter().map(|mut document| {
+        document.extend(bson::doc! { "host": &shared.machine.address, "asOf": call.wall_clock() });
+        Ok(RawDocumentBuf::try_from(&document)?)
+    });
+    documents.collect()
 }
 
 /// The documents of an `$indexStats` stage: one for each index in each group.

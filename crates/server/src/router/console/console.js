@@ -3,6 +3,7 @@
 import { byId, show } from "./dom.js";
 import * as panels from "./panels.js";
 import { SPAN_MS_MAX, plot } from "./plot.js";
+import { queries } from "./queries.js";
 
 const PERIOD_MS = 1000;
 const PATIENCE_MS = 5000;
@@ -39,6 +40,11 @@ async function refresh() {
 async function refreshMoves() {
   if (!document.hidden) moves = await call("api/moves").then((answer) => answer.moves, () => null);
   setTimeout(refreshMoves, 2 * PERIOD_MS);
+}
+
+async function refreshQueries() {
+  if (!document.hidden) show(byId("queries"), queries(await call("api/queries").catch(() => null)));
+  setTimeout(refreshQueries, 3 * PERIOD_MS);
 }
 
 function render({ cluster: name, router, version, user, seconds, groups }, now) {
@@ -133,3 +139,4 @@ byId("hot").addEventListener("click", ({ target }) => {
 });
 refresh();
 refreshMoves();
+refreshQueries();

@@ -11,6 +11,15 @@ export const html = builder("http://www.w3.org/1999/xhtml");
 export const svg = builder("http://www.w3.org/2000/svg");
 export const byId = (id) => document.getElementById(id);
 
+export const empty = (words) => [html("p", { class: "empty" }, words)];
+export const quiet = (words) => html("span", { class: "quiet" }, words);
+
+// Each row is a list of its cells' contents.
+export function table(headings, rows) {
+  const row = (tag, cells) => html("tr", {}, cells.map((cell) => html(tag, {}, cell)));
+  return [html("table", {}, html("thead", {}, row("th", headings)), html("tbody", {}, rows.map((cells) => row("td", cells))))];
+}
+
 // Changes only what differs, so that a selection, a tooltip or a click in progress survives the next second.
 export function show(parent, children) {
   while (parent.childNodes.length > children.length) parent.lastChild.remove();

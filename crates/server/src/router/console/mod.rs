@@ -25,17 +25,20 @@ use crate::mailbox::Mailbox;
 /// A transaction's status can wait on an election.
 const PATIENCE: Duration = Duration::from_secs(40);
 
+const QUERIES_SHOWN: i32 = 50;
+
 /// Whose session is asked about, in Base64, if it is not the caller's.
 const USER_HEADER: &str = "Waybill-User";
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 7] = [
+const FILES: [(&str, &str, &str); 8] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     ("/console.css", "text/css; charset=utf-8", include_str!("console.css")),
     ("/console.js", SCRIPT, include_str!("console.js")),
     ("/dom.js", SCRIPT, include_str!("dom.js")),
     ("/panels.js", SCRIPT, include_str!("panels.js")),
     ("/plot.js", SCRIPT, include_str!("plot.js")),
+    ("/queries.js", SCRIPT, include_str!("queries.js")),
     ("/icon.svg", "image/svg+xml", include_str!("icon.svg")),
 ];
 
@@ -78,6 +81,7 @@ impl Console {
                 let command = rawdoc! { "balancerStatus": 1, "maxTimeMS": 3000, "$db": "admin" };
                 self.run(caller, command, |reply| json!({ "moves": reply.get("moves") }))
             }
+            ("GET", "/api/queries", _) => self.queries(caller),
             // Another site's page must not be able to settle a transaction.
             ("POST", _, Some(id)) if request.cluster == Some(self.cluster.as_bytes()) => {
                 let looked_at = id.strip_suffix("/look");
@@ -107,6 +111,17 @@ impl Console {
                 "groups": status.get("groups"),
             })
         })
+    }
+
+    fn queries(&self, caller: Caller) -> Response {
+        let command = rawdoc! {
+            "aggregate": 1,
+            "pipeline": [{ "$queryStats": {} }, { "$limit": QUERIES_SHOWN }],
+            "cursor": { "batchSize": QUERIES_SHOWN + 1 },
+            "maxTimeMS": 3000,
+            "$db": "admin",
+        };
+        self.run(caller, command, |reply| json!(reply.get_document("cursor").ok().and_then(|it| it.get("firstBatch"))))
     }
 
     fn run(&self, caller: Caller, command: RawDocumentBuf, present: impl FnOnce(Document) -> Value) -> Response {

@@ -1,6 +1,6 @@
 // Each panel, as a function of the answer to `clusterStatus`.
 
-import { bytes, count, duration, html } from "./dom.js";
+import { bytes, count, duration, empty, html, quiet } from "./dom.js";
 
 const LAG_WORTH_NOTING = 1000;
 const HOT_DOCUMENTS_MAX = 10;
@@ -8,8 +8,6 @@ const HOT_DOCUMENTS_MAX = 10;
 // A place in a group, as `waybill cluster` names its first holder: member 1 of g0 is g0-a.
 const letter = (member) => (member <= 26 ? String.fromCharCode(96 + member) : String(member));
 export const nameOf = (group, member) => `${group.name}-${letter(member)}`;
-const empty = (words) => [html("p", { class: "empty" }, words)];
-const quiet = (words) => html("span", { class: "quiet" }, words);
 
 // A primary that has been replaced may not know it yet.
 export function primaryOf(group) {
