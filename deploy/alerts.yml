@@ -138,3 +138,16 @@ groups:
         expr: increase(waybill_audit_write_failures_total[10m]) > 0 or increase(waybill_audit_files_deleted_total[1h]) > 1
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is losing records of its audit log"}
+
+      - alert: WaybillCertificateExpiring
+        expr: (waybill_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "A certificate of {{ $labels.instance }} expires within 30 days"}
+
+      # A router gives 0 until it has asked the catalog.
+      - alert: WaybillNoRecentBackup
+        expr: |
+          time() - max by (cluster) (waybill_last_backup_timestamp_seconds * on (instance) group_left (cluster) waybill_router_info) > 36 * 3600
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "Cluster {{ $labels.cluster }} has no backup from the last 36 hours"}

@@ -46,11 +46,16 @@ def settings() -> str:
     shared = [row for row in node if row in router]
     flags = ["Flag", "Environment", "Meaning"]
     listed = re.findall(r"^ +([a-z_]+) +(.*) \[(.*)\]$", text.partition("--set <")[2], re.M)
+    usage = subprocess.check_output([WAYBILL, "cluster", "settings", "--help"], text=True)
+    live = re.findall(r"\w+", usage.partition("can change live:")[2])
     return page(
         "Settings and flags",
         "Give a setting as `--set KEY=VALUE`, in `WAYBILL_SET`, or under `[settings]` in the file that `--config` names.\n"
-        "It takes effect when the process starts.",
-        table(["Setting", "Meaning", "Default"], [[f"`{name}`", means, default] for name, means, default in listed]),
+        "It takes effect when the process starts. Those marked live can also be [changed while it runs](../repair.md#changing-settings-without-a-restart).",
+        table(
+            ["Setting", "Meaning", "Default", "Live"],
+            [[f"`{name}`", means, default, "yes" if name in live else ""] for name, means, default in listed],
+        ),
         "## Flags of nodes and routers",
         table(flags, shared),
         "## Flags of `waybill node`",

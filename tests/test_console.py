@@ -1,13 +1,16 @@
 """The console, in a real browser."""
 
 import os
+import re
 import shutil
 import signal
+import socket
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from browser import chromium, count, text
-from harness import Cluster, eventually, fails, locate, shard, transaction_id
+from harness import WAYBILL, Cluster, eventually, fails, locate, shard, transaction_id
 
 pytestmark = pytest.mark.waybill_only
 
@@ -111,6 +114,29 @@ def test_it_shows_a_range_on_the_move(watched, page):
         move.result(timeout=60)
         eventually(lambda: text(page, "#work") == "Nothing is being copied.", "the move has ended")
         pallets.drop()
+
+
+def test_it_shows_each_node_and_the_age_of_the_last_backup(watched, page, tmp_path):
+    version = subprocess.check_output([WAYBILL, "--version"], text=True).split()[1]
+    row = rf"g0-a .*:7400(primary|backup){socket.gethostname()}\d+% · .*iB free[\d.]+ cores[1-9].*iB of .*GiB.*{version}"
+    assert count(page, "#nodes tbody tr") == 9 and re.match(row, text(page, "#nodes tbody tr"))
+    assert not page.find_element("id", "certificates").is_displayed()
+    eventually(lambda: page.find_element("id", "backup").text == "No backup on record", "it has asked the catalog")
+    subprocess.run([WAYBILL, "backup", "--uri", watched.uri, "--out", tmp_path], check=True, timeout=120)
+    eventually(lambda: re.fullmatch(r"Last backup \d+ s ago", text(page, "#backup")), "the backup is shown")
+
+
+def test_it_tells_afterwards_of_a_full_disk(watched, page):
+    watched.run("settings", f"disk_reserve_mib={1 << 24}")
+    try:
+        eventually(lambda: "No room for writes" in text(page, "#verdict") and "disk full" in text(page, "#nodes tbody tr"), "it is shown")
+        eventually(lambda: "g0: no room for writessince" in text(page, "#troubles"), "it is listed")
+    finally:
+        watched.run("settings", "--reset", "disk_reserve_mib")
+    eventually(lambda: "since" not in text(page, "#troubles"), "it is over")
+    page.refresh()
+    eventually(lambda: re.search(r"g0: no room for writes[^,]*, for \d+ s", text(page, "#troubles")), "a new page knows of it")
+    assert int(text(page, "#day-nodes .legend .writes b")) > 0 and page.get_log("browser") == []
 
 
 def test_it_follows_a_failover_and_a_resync(watched, page):

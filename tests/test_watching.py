@@ -58,6 +58,20 @@ def test_the_alerts_and_the_runbook_name_only_real_metrics(watched):
     assert re.findall(r"^### (Waybill\w+)", RUNBOOK, re.MULTILINE) == [rule["alert"] for rule in RULES]
 
 
+def test_the_dashboard_names_only_real_metrics_and_labels(watched):
+    with watched.router(0) as client:
+        client.test.things.insert_one({})
+    eventually(lambda: value(watched.process("router-0"), "waybill_command_seconds_count"), "commands are timed")
+    samples = [sample for process in watched.processes() for family in families(process) for sample in family.samples]
+    panels = json.loads((ROOT / "deploy/grafana.json").read_text())["panels"]
+    for target in (target for panel in panels for target in panel["targets"]):
+        named = set(re.findall(r"\b(?:waybill|process)_\w+", target["expr"]))
+        assert named and named <= {sample.name for sample in samples}, target
+        labels = {"instance"}.union(*(sample.labels for sample in samples if sample.name in named))
+        used = re.findall(r"(?:by|group_left) \((.*?)\)", target["expr"]) + re.findall(r"{{(\w+)}}", target.get("legendFormat", ""))
+        assert set(re.findall(r"\w+", " ".join(used))) <= labels, target
+
+
 def test_every_released_metric_keeps_its_name(watched):
     """Many are named after the fields of counters, which a rename would change."""
     with watched.router(0) as client:

@@ -175,6 +175,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         {
             primary.departure.begin(Reason::Balance(successor));
         }
+        if matches!(message, RouterMessage::StepDown { term } if term == self.replica.term()) {
+            self.replica.ask_to_step_down();
+        }
         let misdirected = self.primary.is_none() && matches!(message, RouterMessage::Request { .. });
         if misdirected || matches!(message, RouterMessage::Ping { .. }) {
             self.to_tell.insert(link);
@@ -275,6 +278,14 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     /// neither it nor both its peers, or if the disk is empty and no peer has told it which incarnation of the group to be part of.
     pub fn vouch(&mut self, now: Now) -> bool {
         self.replica.vouch(now)
+    }
+
+    /// Takes the settings that may change while it runs, and whether an operator has emptied its machine of primaries.
+    pub fn tune(&mut self, config: &NodeConfig, is_emptied: bool) {
+        self.replica.tune(&config.replica);
+        self.replica.set_emptied(is_emptied);
+        self.shard_config.tune(&config.shard);
+        self.primary.iter_mut().for_each(|primary| primary.shard.tune(&config.shard));
     }
 
     /// Prepares to exit: a primary lets its transactions finish and hands over, and the node never stands for election
@@ -424,7 +435,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         let begin = || Successor::new(self.shard_config.clone(), self.group, term, now.instant);
         let mut successor = starting.filter(|successor| successor.term() == term).unwrap_or_else(begin);
         match successor.take_slice(self.replica.store(), now)? {
-            Some(shard) => self.primary = Some(Primary::new(term, shard)),
+            // The settings may have changed since it began.
+            Some(shard) => self.primary.insert(Primary::new(term, shard)).shard.tune(&self.shard_config),
             None => self.starting = Some(successor),
         }
         Ok(())

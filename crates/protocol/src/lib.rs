@@ -11,6 +11,7 @@ mod clock;
 mod codec;
 mod collection;
 mod commit;
+mod directives;
 mod effort;
 mod global;
 mod ids;
@@ -48,6 +49,7 @@ pub use collection::{
 pub use commit::{
     Decision, InDoubt, InDoubtAfterLoss, ParticipantList, PrecommitRecord, Prepare, Receipt, Stall, Vote,
 };
+pub use directives::Directives;
 pub use effort::{AccessPath, Effort};
 pub use global::{
     Entries, GLOBAL_ENTRY_BYTES_MAX, GlobalEntry, GlobalIndex, IndexShards, IndexTraffic, Lookup, Post, Posting,

@@ -47,7 +47,8 @@ pub enum RouterMessage {
     /// Hints, which may be lost, for `request::Whereabouts`.
     Located(Vec<LocationHint>),
     /// Asks any member to describe itself, for an operator. Answered with `Report` by the process around the node.
-    Inspect { id: RequestId },
+    /// That also obeys the `directives`, unless it has later ones.
+    Inspect { id: RequestId, directives: Box<crate::Directives> },
     /// A `DeferredWrite` to this document will follow, so its lock should not lapse. A hint, which may be lost.
     KeepLock { attempt: Attempt, key: Pin },
     /// Tells a backup that requests are waiting for that term's primary, which has fallen silent. Repeated while it lasts.
@@ -60,6 +61,8 @@ pub enum RouterMessage {
     RelayBacklog { unsent_bytes: usize },
     /// Tells a donor that nobody carries this migration attempt any longer, so that the move is resumed sooner. It may be lost.
     GaveUp(crate::MigrationAttempt),
+    /// An operator wants another member to lead. It may be lost.
+    StepDown { term: Term },
 }
 
 /// Asks that a collection's writers wait, if they began after one write that keeps losing its document to them.

@@ -28,6 +28,17 @@ pub(crate) struct Handover {
     pub(crate) router_links: RouterLinks,
     /// When it took over from a sluggish primary, until it has shown that it does better.
     relieved_at: Option<Instant>,
+    is_emptied: bool,
+    stepped_down_until: Instant,
+}
+
+/// An operator's reason why a member should not be handed the lead. It never keeps one from standing for election.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+pub(crate) enum Reluctance {
+    #[default]
+    None,
+    SteppedDown,
+    MachineEmptied,
 }
 
 /// How routers' threads reach a member.
@@ -47,10 +58,20 @@ const STEADY_HEARTBEATS: u32 = 32;
 const RELIEF_TRIAL: Duration = Duration::from_secs(3);
 /// It then keeps the lead for this long.
 const RELIEF_MAX: Duration = Duration::from_secs(60);
+/// As in MongoDB.
+const STEP_DOWN: Duration = Duration::from_secs(60);
 
 impl Handover {
     pub(crate) fn note_relieving(&mut self, now: Instant) {
         self.relieved_at = Some(now);
+    }
+
+    pub(crate) fn reluctance(&self, now: Instant) -> Reluctance {
+        match (self.is_emptied, now < self.stepped_down_until) {
+            (true, _) => Reluctance::MachineEmptied,
+            (false, true) => Reluctance::SteppedDown,
+            (false, false) => Reluctance::None,
+        }
     }
 
     pub(crate) fn is_retiring(&self) -> bool {
@@ -106,7 +127,27 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         } else if relayed > direct && successor.health.router_links > direct && self.is_as_well(successor) {
             // Each such handover is to a member with more links, so they cannot go round in a circle.
             self.handover.is_wanted = true;
+        } else if self.handover.is_emptied && successor.health.reluctance < Reluctance::MachineEmptied {
+            self.handover.is_wanted |= self.is_steady(successor);
         }
+    }
+
+    /// Whether an operator has emptied this member's machine of primaries.
+    pub fn set_emptied(&mut self, is_emptied: bool) {
+        self.handover.is_emptied = is_emptied;
+    }
+
+    /// Asks to give way, and is then for a while not given the lead for the sake of balance.
+    pub fn ask_to_step_down(&mut self) {
+        if self.best_backup().is_some_and(Backup::is_fit) {
+            (self.handover.is_wanted, self.handover.stepped_down_until) = (true, self.now + STEP_DOWN);
+        }
+    }
+
+    fn is_steady(&self, backup: &Backup) -> bool {
+        self.is_as_well(backup)
+            && backup.steady_heartbeats >= STEADY_HEARTBEATS
+            && backup.health.router_links >= self.handover.router_links.direct
     }
 
     pub fn set_router_links(&mut self, links: RouterLinks) {
@@ -136,8 +177,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub fn lead(&self) -> Option<Lead> {
         let (backups, place) = (&self.leading.as_ref()?.backups, self.config.place);
         let elsewhere = || backups.iter().filter(|backup| backup.health.place != place);
-        let steady = elsewhere().filter(|b| self.is_as_well(b) && b.steady_heartbeats >= STEADY_HEARTBEATS);
-        let steady = steady.filter(|backup| backup.health.router_links >= self.handover.router_links.direct);
+        let steady = elsewhere().filter(|b| self.is_steady(b) && b.health.reluctance == Reluctance::None);
         let successors = steady.map(|backup| (backup.member, backup.health.place)).collect();
         elsewhere().next().map(|_| Lead { term: self.term(), place, successors })
     }
@@ -182,7 +222,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.handover.asked.filter(|_| self.now < self.handover.attempt_until + self.config.election_timeout);
         able.max_by_key(|b| {
             let health = (!b.health.disk_trouble, self.is_as_well(b), b.health.router_links);
-            (Some(b.member) != failed, health, self.matched(b.member))
+            (Some(b.member) != failed, health, std::cmp::Reverse(b.health.reluctance), self.matched(b.member))
         })
     }
 }

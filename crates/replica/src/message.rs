@@ -282,6 +282,7 @@ pub(crate) struct Health {
     /// How long its thread waits for a processor each time.
     pub(crate) processor_wait: Duration,
     pub(crate) router_links: u32,
+    pub(crate) reluctance: crate::handover::Reluctance,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -303,6 +303,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         &self.store
     }
 
+    /// Takes the settings that may change while it runs.
+    pub fn tune(&mut self, config: &ReplicaConfig) {
+        self.config.log_retention_bytes = config.log_retention_bytes;
+        self.config.disk_reserve_bytes = config.disk_reserve_bytes;
+        self.config.resync_bytes_per_second = config.resync_bytes_per_second;
+    }
+
     pub fn store_mut(&mut self) -> &mut S {
         &mut self.store
     }

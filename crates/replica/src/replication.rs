@@ -423,6 +423,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 && self.echoes.are_prompt_but_for(MemberId(self.raft.leader_id)),
             processor_wait: self.processor.wait(),
             router_links: self.handover.router_links.direct,
+            reluctance: self.handover.reluctance(self.now),
         }
     }
 

@@ -80,6 +80,24 @@ pub struct Sparing {
     pub until_calm_for: Duration,
 }
 
+/// The settings that may change while a router runs. `Config` has only their first values: read them by `Router::tuning`.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    pub transaction_lifetime: Duration,
+    pub cursors_max: usize,
+    pub global_indexes_from_groups: usize,
+    pub sparing: Sparing,
+    pub stale_roles_max: Option<Duration>,
+}
+
+impl From<&Config> for Tuning {
+    fn from(config: &Config) -> Self {
+        let &Config { transaction_lifetime, cursors_max, global_indexes_from_groups, sparing, .. } = config;
+        let stale_roles_max = config.access.stale_roles_max;
+        Self { transaction_lifetime, cursors_max, global_indexes_from_groups, sparing, stale_roles_max }
+    }
+}
+
 impl Default for Sparing {
     fn default() -> Self {
         Self {

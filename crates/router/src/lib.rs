@@ -33,11 +33,12 @@ mod write;
 
 pub use access::{Access, Account, Asker};
 pub use admin::{
-    Admin, Extent, GroupPlan, GroupSize, GroupSurvey, Measured, MemberSurvey, SnapshotListing, SnapshotPage, Validation,
+    Admin, Extent, GroupPlan, GroupSize, GroupSurvey, Measured, MemberSurvey, Obedience, SnapshotListing, SnapshotPage,
+    Validation,
 };
 pub use changes::{ChangeSettings, Changes, FullDocument, Presentation, ResumeToken, Watched};
 pub use commit::{Coordinator, HoldPoint, RecoveryToken, Sought, Status};
-pub use config::{AccessConfig, Config, Sparing};
+pub use config::{AccessConfig, Config, Sparing, Tuning};
 pub use ddl::{
     BalancerSettings, CollectionInfo, Contents, Ddl, GroupInfo, IndexesCreated, Loss, RangeInfo, ViewChange,
 };

@@ -7,7 +7,7 @@ use waybill_document::Code;
 use waybill_protocol::{Now, RouterId};
 
 use crate::commit::HoldPoint;
-use crate::config::Config;
+use crate::config::{Config, Tuning};
 use crate::error::{Cause, Result};
 use crate::state::Process;
 use crate::stats::Stats;
@@ -30,6 +30,14 @@ impl Router {
 
     pub fn id(&self) -> RouterId {
         self.0.runtime.id()
+    }
+
+    pub fn tuning(&self) -> Tuning {
+        *self.0.runtime.tuning()
+    }
+
+    pub fn tune(&self, tuning: Tuning) {
+        *self.0.runtime.tuning() = tuning;
     }
 
     pub fn config(&self) -> &Config {

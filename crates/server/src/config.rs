@@ -101,7 +101,7 @@ struct CommonArgs {
     settings: Vec<Setting>,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct NodeConfig {
     pub cluster: String,
@@ -123,6 +123,9 @@ pub(crate) struct NodeConfig {
     /// Never from a file or the environment, where it would be left on.
     #[serde(skip)]
     pub new_group: bool,
+    /// That the program was built from.
+    #[serde(skip)]
+    pub commit: &'static str,
 }
 
 #[derive(Debug, Deserialize)]
@@ -139,9 +142,9 @@ pub(crate) struct RouterConfig {
 
 impl NodeArgs {
     /// Becomes the node. It returns only if the node cannot start.
-    pub fn run(&self) -> anyhow::Result<()> {
+    pub fn run(&self, commit: &'static str) -> anyhow::Result<()> {
         let (config, settings) = self.resolve()?;
-        node::run(config, &settings)
+        node::run(NodeConfig { commit, ..config }, &settings)
     }
 
     fn resolve(&self) -> anyhow::Result<(NodeConfig, Settings)> {

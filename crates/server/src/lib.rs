@@ -4,6 +4,7 @@
 //! then writes once to each socket. So batches grow with the load, and nothing waits for one to fill.
 
 mod config;
+mod control;
 mod http;
 mod interrupts;
 mod log_file;

@@ -133,7 +133,7 @@ fn read(path: &Path) -> anyhow::Result<String> {
 }
 
 /// Whole or not at all, and never readable by more than `mode` allows.
-fn write(path: &Path, content: &str, mode: u32) -> anyhow::Result<()> {
+pub(crate) fn write(path: &Path, content: &str, mode: u32) -> anyhow::Result<()> {
     let write = || {
         let draft = path.with_added_extension("new");
         let mut file = File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;

@@ -1,16 +1,17 @@
 //! Tuning that nodes and routers share one list of, so that a whole cluster can be given the same one.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::str::FromStr;
 
 use anyhow::{anyhow, ensure};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::SecretsDir;
-use crate::net::LinkTls;
+use crate::net::Certificates;
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     pub cache_mib: u64,
@@ -52,7 +53,7 @@ pub struct Settings {
     pub vmclock_device: Option<PathBuf>,
 }
 
-#[derive(Clone, Copy, Debug, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum LogFormat {
     Text,
@@ -154,6 +155,44 @@ insecure_listen_anywhere  listen beyond loopback without auth and tls, open to a
 test_expiry_speedup  with test_commands: history, receipts, sessions and cursors expire this much sooner [1]
 test_commands        allow fail points; never in production [false]";
 
+    /// Those that `waybill cluster settings` can change while processes run.
+    pub const LIVE: [&str; 14] = [
+        "history_s",
+        "log_retention_mib",
+        "disk_reserve_mib",
+        "resync_mib_per_s",
+        "move_mib_per_s",
+        "cursors_max",
+        "global_indexes_from_groups",
+        "busy_requests_per_s",
+        "busy_for_s",
+        "transaction_lifetime_s",
+        "drain_s",
+        "stale_roles_s",
+        "cursor_history_hours",
+        "slow_command_ms",
+    ];
+
+    pub(crate) fn check_live(name: &str, value: Option<i64>) -> anyhow::Result<()> {
+        let exists = Self::HELP.lines().skip(1).any(|line| line.split_whitespace().next() == Some(name));
+        let problem =
+            if exists { "is read only when a process starts; see docs/repair.md" } else { "is not a setting" };
+        ensure!(Self::LIVE.contains(&name), "{name:.64} {problem}. These can change live: {}", Self::LIVE.join(", "));
+        Self::default().changed_by(&value.map(|value| (name.to_owned(), value)).into_iter().collect()).map(drop)
+    }
+
+    pub(crate) fn live(&self) -> Vec<(&'static str, i64)> {
+        let table = toml::Table::try_from(self).unwrap_or_default();
+        Self::LIVE.into_iter().filter_map(|name| Some((name, table.get(name)?.as_integer()?))).collect()
+    }
+
+    /// It passes over those that only a later release knows, or can change.
+    pub(crate) fn changed_by(&self, changes: &BTreeMap<String, i64>) -> anyhow::Result<Self> {
+        let mut table = toml::Table::try_from(self)?;
+        table.extend(Self::LIVE.into_iter().filter_map(|name| Some((name.into(), (*changes.get(name)?).into()))));
+        Self::from_table(table)
+    }
+
     /// A primary's cache of latest documents has three quarters. The store's blocks, which hold keys and deltas but
     /// no large documents, have the other.
     pub(crate) fn quarter_cache_bytes(&self) -> usize {
@@ -183,8 +222,8 @@ test_commands        allow fail points; never in production [false]";
         Ok(())
     }
 
-    pub(crate) fn link_tls(&self) -> anyhow::Result<Option<LinkTls>> {
-        self.secrets().as_ref().map(LinkTls::load).transpose()
+    pub(crate) fn certificates(&self) -> anyhow::Result<Option<Certificates>> {
+        self.secrets().map(Certificates::load).transpose()
     }
 
     /// Lets a test see hours of clearing up in minutes.

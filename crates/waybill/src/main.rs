@@ -24,7 +24,7 @@ static VERSION: LazyLock<String> = LazyLock::new(|| {
 #[command(name = "waybill", version = VERSION.as_str())]
 #[command(after_help = "To try it: `waybill demo`, or `waybill cluster up --dir data`.")]
 enum Command {
-    /// Run a whole cluster on this machine
+    /// Run a whole cluster on this machine, or manage any through a router
     #[command(subcommand)]
     Cluster(cluster::Command),
     /// Run one member of a replica group, in the foreground
@@ -58,7 +58,9 @@ fn main() -> ExitCode {
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
     let outcome = match Command::parse() {
         Command::Cluster(command) => cluster::run(command).map(|()| ExitCode::SUCCESS),
-        Command::Node(args) => await_pid_file().and_then(|()| args.run()).map(|()| ExitCode::SUCCESS),
+        Command::Node(args) => {
+            await_pid_file().and_then(|()| args.run(env!("WAYBILL_COMMIT"))).map(|()| ExitCode::SUCCESS)
+        }
         Command::Router(args) => await_pid_file().and_then(|()| args.run()).map(|()| ExitCode::SUCCESS),
         Command::Certificates(args) => certificates::run(&args).map(|()| ExitCode::SUCCESS),
         Command::Backup(args) => args.run().map(|()| ExitCode::SUCCESS),

@@ -25,7 +25,7 @@ pub(super) struct Manifest {
     /// The cluster's time, as seconds and ticks.
     pub(super) time: (u32, u32),
     /// A router's wall clock just afterwards, in Unix seconds. The cluster's time is hours ahead of it once losses are accepted.
-    wall_clock: Option<i64>,
+    pub(super) wall_clock: Option<i64>,
     pub(super) collections: Vec<Collection>,
     /// As `usersInfo` shows them, with their credentials.
     pub(super) users: Vec<Extended>,

@@ -95,6 +95,11 @@ impl BackupArgs {
             return Err(refusal
                 .context(format!("{} has been written, but `waybill restore` would refuse it", self.out.display())));
         }
+        let note =
+            rawdoc! { "noteBackup": bson::DateTime::from_millis(1000 * manifest.wall_clock.unwrap_or_default()) };
+        if let Err(error) = Client::new(&deployment, 0).and_then(|mut client| client.run(ADMIN, &note)) {
+            eprintln!("The backup is whole, but the cluster's console will not know of it: {error:#}");
+        }
         println!("Backed up {}, to {}", manifest.summary(), self.out.display());
         Ok(())
     }

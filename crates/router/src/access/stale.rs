@@ -62,7 +62,7 @@ impl Access {
     }
 
     pub(crate) fn handle_catalog_serves(&self) {
-        if let Some(limit) = self.config().access.stale_roles_max {
+        if let Some(limit) = self.tuning().stale_roles_max {
             self.process().accounts.staleness.note_report(self.now().instant, limit);
         }
     }

@@ -4,17 +4,21 @@
 //! would send, so it is as safe under faults as those are. Nothing before this folder depends on it.
 
 mod bulletin;
+mod directives;
 mod expiry;
 mod figures;
 mod inspect;
+mod last_backup;
 mod outcomes;
+mod primaries;
 mod snapshot;
 mod survey;
 
 use std::sync::Mutex;
 
-use waybill_protocol::{CollectionId, Instant};
+use waybill_protocol::{CollectionId, Directives, Instant};
 
+pub use self::directives::Obedience;
 use self::expiry::StoppedExpiry;
 pub use self::figures::{Extent, Measured};
 pub use self::inspect::{GroupPlan, GroupSize, Validation};
@@ -34,6 +38,8 @@ own_state!(Admin in admin);
 pub(crate) struct Shared {
     expiry_due: Mutex<Instant>,
     stopped_expiry: StoppedExpiry,
+    /// The latest that it has read or written.
+    directives: Mutex<Directives>,
 }
 
 #[derive(Default)]

@@ -12,6 +12,7 @@ use crate::runtime::usurped;
 
 #[derive(Clone, Debug)]
 pub struct GroupSurvey {
+    pub id: GroupId,
     pub name: String,
     pub members: Vec<MemberSurvey>,
     /// Why this router sends the group nothing, however well its members say that they are.
@@ -27,11 +28,11 @@ pub struct MemberSurvey {
 }
 
 impl Admin {
-    /// In the order of the groups, and of their members.
+    /// In the order of the groups, and of their members. This is also how nodes learn of operators' directives.
     pub async fn survey(&self) -> Vec<GroupSurvey> {
         self.dial_new_groups();
         let members = self.members();
-        let reports = self.inspect_all(members.keys().copied()).await;
+        let reports = self.inspect_all(members.keys().copied(), &self.known_directives()).await;
 
         let mut groups = Vec::<GroupSurvey>::new();
         for ((node, address), report) in members.into_iter().zip(reports) {
@@ -39,7 +40,12 @@ impl Admin {
             let member = MemberSurvey { member: node.member.0, address, report };
             match groups.last_mut().filter(|group| group.name == name) {
                 Some(group) => group.members.push(member),
-                None => groups.push(GroupSurvey { name, members: vec![member], refusal: self.refusal_of(node.group) }),
+                None => groups.push(GroupSurvey {
+                    id: node.group,
+                    name,
+                    members: vec![member],
+                    refusal: self.refusal_of(node.group),
+                }),
             }
         }
         groups

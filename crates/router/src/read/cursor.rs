@@ -111,11 +111,11 @@ impl Cursors {
         }
     }
 
-    fn check_room(&self, tenant: Option<Tenant>, config: &Config) -> Result<(), Cause> {
-        let (count, share) = (self.count() as usize, config.cursors_max / 2);
+    fn check_room(&self, tenant: Option<Tenant>, config: &Config, cursors_max: usize) -> Result<(), Cause> {
+        let (count, share) = (self.count() as usize, cursors_max / 2);
         let owned = || self.0.shards().map(|shard| shard.values().filter(|it| it.tenant == tenant).count());
         let holder = match tenant {
-            _ if count >= config.cursors_max => "router",
+            _ if count >= cursors_max => "router",
             Some(_) if count >= share && owned().sum::<usize>() >= share => {
                 if config.access.is_enforced {
                     "user"
@@ -244,7 +244,11 @@ impl Operation {
         if batching.single_batch || results.is_exhausted() {
             return Ok(Batch { documents, cursor: None, resume_token });
         }
-        self.worker.process().cursors.check_room(self.tenant, self.worker.config())?;
+        self.worker.process().cursors.check_room(
+            self.tenant,
+            self.worker.config(),
+            self.worker.tuning().cursors_max,
+        )?;
         results.put_aside(&self.share())?;
         let cursor = Cursor {
             namespace: namespace.to_owned(),

@@ -180,7 +180,7 @@ impl Rounds {
             requests_per_second: held.requests_per_second,
             bytes: held.owned_bytes(),
         });
-        memory.loads.observe(now, self.worker.config().sparing, &census.staying(), reports);
+        memory.loads.observe(now, self.worker.tuning().sparing, &census.staying(), reports);
         memory.uncuttable.retain(|(id, _), _| live.contains(id));
         memory.measured.retain(|(id, _), _| live.contains(id));
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use futures::future::join_all;
 use rustc_hash::FxHashMap;
-use waybill_protocol::{Document, RequestId};
+use waybill_protocol::{Directives, Document, RequestId};
 
 use super::Runtime;
 use super::links::{NodeId, cut_off};
@@ -63,8 +63,8 @@ impl Runtime {
         if self.local().links.borrow().is_cut_off() { Err(cut_off().into()) } else { Ok(()) }
     }
 
-    async fn inspect(&self, node: NodeId, id: RequestId) -> Option<Document> {
-        if !self.local().links.borrow_mut().inspect(node, id) {
+    async fn inspect(&self, node: NodeId, id: RequestId, directives: &Directives) -> Option<Document> {
+        if !self.local().links.borrow_mut().inspect(node, id, directives.clone().into()) {
             return None;
         }
         let (asker, report) = oneshot::channel();
@@ -78,13 +78,17 @@ impl Runtime {
     }
 
     /// A report from each of these that answers in time.
-    pub(crate) async fn inspect_all(&self, nodes: impl Iterator<Item = NodeId>) -> Vec<Option<Document>> {
+    pub(crate) async fn inspect_all(
+        &self,
+        nodes: impl Iterator<Item = NodeId>,
+        directives: &Directives,
+    ) -> Vec<Option<Document>> {
         let id = {
             let mut inspections = self.local().inspections.borrow_mut();
             inspections.waiting.retain(|_, asker| !asker.is_canceled());
             inspections.last_id.0 += 1;
             inspections.last_id
         };
-        join_all(nodes.map(|node| self.inspect(node, id))).await
+        join_all(nodes.map(|node| self.inspect(node, id, directives))).await
     }
 }

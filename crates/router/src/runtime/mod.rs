@@ -51,7 +51,7 @@ pub(crate) use self::sharded::Sharded;
 pub use self::tenant::Tenant;
 pub(crate) use self::timers::TimeLimit;
 use self::timers::Timers;
-use crate::config::Config;
+use crate::config::{Config, Tuning};
 use crate::error::{Cause, Result};
 use crate::state::Core;
 use crate::stats::Counter;
@@ -67,6 +67,7 @@ pub struct Runtime(Rc<Core>);
 pub(crate) struct Shared {
     id: RouterId,
     config: Config,
+    tuning: Mutex<Tuning>,
     clock: SharedClock,
     /// The latest that any worker has heard, for those that have heard nothing yet.
     peer_clocks: Mutex<PeerClocks>,
@@ -98,6 +99,7 @@ impl Shared {
         let mut seeds = SmallRng::seed_from_u64(seed);
         Self {
             id: RouterId(seeds.next_u64()),
+            tuning: Mutex::new(Tuning::from(&config)),
             config,
             clock: SharedClock::default(),
             peer_clocks: Mutex::default(),
@@ -106,6 +108,10 @@ impl Shared {
             attempts: Counter::default(),
             seeds: Mutex::new(seeds),
         }
+    }
+
+    pub(crate) fn tuning(&self) -> MutexGuard<'_, Tuning> {
+        lock(&self.tuning)
     }
 
     pub(crate) fn id(&self) -> RouterId {
@@ -160,6 +166,10 @@ impl Runtime {
 
     pub(crate) fn config(&self) -> &Config {
         &self.process().config
+    }
+
+    pub(crate) fn tuning(&self) -> Tuning {
+        *self.process().tuning()
     }
 
     pub(crate) fn router_id(&self) -> RouterId {

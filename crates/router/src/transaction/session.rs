@@ -408,7 +408,7 @@ impl Transactions {
 
     /// The open transactions that had begun by `time`, and are running no statement.
     pub fn idle_transactions(&self, time: Instant) -> Vec<OpenTransaction> {
-        let (lifetime, mut idle) = (self.config().transaction_lifetime, Vec::new());
+        let (lifetime, mut idle) = (self.tuning().transaction_lifetime, Vec::new());
         for shard in self.process().sessions.0.shards() {
             idle.extend(shard.values().filter_map(|session| match &session.stage {
                 Stage::Open(open) if open.expires <= time + lifetime => {
@@ -429,16 +429,14 @@ impl Transactions {
         let (process, now) = (self.process(), self.now().instant);
         let mut oldest = Timestamp::MAX;
         // Forgetting early loses nothing, since the groups know every outcome: it is as if another router were asked.
-        let config = self.config();
+        let (config, lifetime) = (self.config(), self.tuning().transaction_lifetime);
         let is_crowded = process.sessions.0.shards().map(|shard| shard.len()).sum::<usize>() > config.sessions_ample;
-        let idle_limit =
-            config.session_idle_limit.min(if is_crowded { config.transaction_lifetime } else { Duration::MAX });
+        let idle_limit = config.session_idle_limit.min(if is_crowded { lifetime } else { Duration::MAX });
         for mut shard in process.sessions.0.shards() {
             shard.retain(|_, session| {
                 match session.stage.snapshot() {
                     Some((_, expires)) if now >= expires => {
-                        let limit = config.transaction_lifetime;
-                        self.abort_session(session, &format!("it was open for more than {limit:?}"));
+                        self.abort_session(session, &format!("it was open for more than {lifetime:?}"));
                     }
                     Some((snapshot, _)) => oldest = oldest.min(snapshot),
                     None => return now - session.used < idle_limit,

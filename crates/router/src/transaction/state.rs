@@ -106,7 +106,7 @@ impl Transaction {
             posted_at: Timestamp::ZERO,
             age,
             pass: None,
-            expires: worker.now().instant + worker.config().transaction_lifetime,
+            expires: worker.now().instant + worker.tuning().transaction_lifetime,
             client: Client::default(),
             participants: SmallVec::new(),
             read_set: ReadSet::default(),

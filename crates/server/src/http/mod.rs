@@ -21,7 +21,7 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use crate::net::Complaints;
+use crate::net::{Certificates, Complaints};
 use crate::{Settings, net, process};
 use callers::{Callers, Seat};
 
@@ -127,7 +127,7 @@ impl Response {
 }
 
 struct Port {
-    tls: Option<TlsAcceptor>,
+    tls: Option<Certificates>,
     operator_password: Option<String>,
     /// It may block.
     respond: Box<dyn Fn(Request<'_>) -> Response + Send + Sync>,
@@ -139,11 +139,11 @@ struct Port {
 pub(crate) fn serve(
     address: SocketAddr,
     settings: &Settings,
+    certificates: Option<Certificates>,
     respond: impl Fn(Request<'_>) -> Response + Send + Sync + 'static,
 ) -> anyhow::Result<()> {
-    let tls = settings.secrets().filter(|_| settings.tls).as_ref().map(net::tls::for_http).transpose()?;
     let port = Arc::new(Port {
-        tls: tls.map(TlsAcceptor::from),
+        tls: certificates.filter(|_| settings.tls),
         operator_password: settings.secrets().map(|secrets| secrets.operator_password()).transpose()?,
         respond: Box::new(respond),
         probe_threads: Arc::new(Semaphore::new(PROBE_THREADS)),
@@ -177,7 +177,7 @@ impl Port {
     async fn greet(self: Arc<Self>, socket: TcpStream, seat: Seat) {
         _ = socket.set_nodelay(true);
         let Some(tls) = &self.tls else { return self.exchange(socket, &seat, true).await };
-        if let Ok(Ok(stream)) = timeout(PATIENCE, tls.accept(socket)).await {
+        if let Ok(Ok(stream)) = timeout(PATIENCE, TlsAcceptor::from(tls.for_http()).accept(socket)).await {
             let is_monitor = stream.get_ref().1.peer_certificates().is_some();
             self.exchange(stream, &seat, is_monitor).await;
         }

@@ -21,7 +21,7 @@ use waybill_protocol::{FORMAT_VERSION, LARGE_MESSAGE_BYTES, LinkId};
 use super::dial::{self, Destination};
 use super::greeting::{Answer, Greeting, Party};
 use super::queue::{Kind, Queue};
-use super::{Complaints, LinkTls, Source, Stream, frame};
+use super::{Certificates, Complaints, Source, Stream, frame};
 use crate::metrics::LinkMetrics;
 
 const ROOM_BYTES: usize = 8 << 20;
@@ -46,7 +46,7 @@ pub(crate) struct Links {
     cluster: String,
     own: Party,
     own_ip: IpAddr,
-    tls: Option<LinkTls>,
+    tls: Option<Certificates>,
     /// Links that were accepted and may not have greeted yet, oldest first.
     newcomers: VecDeque<LinkId>,
     complaints: Complaints,
@@ -122,7 +122,7 @@ impl Links {
         }
     }
 
-    pub(crate) fn with_tls(self, tls: Option<LinkTls>) -> Self {
+    pub(crate) fn with_tls(self, tls: Option<Certificates>) -> Self {
         Self { tls, ..self }
     }
 

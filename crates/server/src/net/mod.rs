@@ -26,7 +26,7 @@ pub(crate) use greeting::Party;
 pub(crate) use links::{LinkEvent, Links};
 pub(crate) use listener::{Listener, bind};
 pub(crate) use stream::{SCRATCH_BYTES, Stream};
-pub(crate) use tls::{LinkTls, MEMBER_NAME};
+pub(crate) use tls::{Certificates, MEMBER_NAME};
 
 /// What a link between two members carries.
 #[derive(Serialize, Deserialize)]

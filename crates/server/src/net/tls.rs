@@ -7,10 +7,11 @@ use std::io::{self, BufRead, ErrorKind, Write};
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
+use parking_lot::RwLock;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection};
@@ -23,11 +24,23 @@ pub(crate) const MEMBER_NAME: &str = "member.waybill.invalid";
 /// rustls takes at most 64 KiB before it is drained.
 const SEALED_AT_ONCE_BYTES: usize = 32 << 10;
 
-/// Both ends of links.
+/// A process's certificates. Each new connection takes the latest, and one that is open keeps its own.
 #[derive(Clone)]
-pub(crate) struct LinkTls {
+pub(crate) struct Certificates {
+    secrets: SecretsDir,
+    loaded: Arc<RwLock<Loaded>>,
+}
+
+struct Loaded {
     calling: Arc<ClientConfig>,
     answering: Arc<ServerConfig>,
+    /// They prove themselves with passwords.
+    drivers: Arc<ServerConfig>,
+    /// A caller may show a certificate, and if it does, that must be from the cluster's authority.
+    http: Arc<ServerConfig>,
+    expiry_unix_s: i64,
+    /// Why the authority here would not accept this machine's own certificate.
+    mismatch: Option<rustls::Error>,
 }
 
 pub(crate) struct Session {
@@ -37,26 +50,72 @@ pub(crate) struct Session {
     pub(super) sealed: Vec<u8>,
 }
 
-impl LinkTls {
-    pub(crate) fn load(secrets: &SecretsDir) -> anyhow::Result<Self> {
-        let members = WebPkiClientVerifier::builder_with_provider(roots(secrets)?, provider()).build()?;
-        Ok(Self { calling: client_config(secrets, &secrets.member())?, answering: server(&secrets.member(), members)? })
+impl Certificates {
+    pub(crate) fn load(secrets: SecretsDir) -> anyhow::Result<Self> {
+        Ok(Self { loaded: Arc::new(Loaded::read(&secrets)?.into()), secrets })
+    }
+
+    /// Changes nothing if the files are unfit. Open links would hide that until the next failure, when it would do most harm.
+    pub(crate) fn reload(&self) -> anyhow::Result<()> {
+        let loaded = Loaded::read(&self.secrets)?;
+        if let Some(error) = loaded.mismatch {
+            bail!(
+                "{} does not accept {}: {error}",
+                self.secrets.authority().display(),
+                self.secrets.member().display()
+            );
+        }
+        *self.loaded.write() = loaded;
+        Ok(())
+    }
+
+    /// Of the first to expire among those in use.
+    pub(crate) fn expiry_unix_s(&self) -> i64 {
+        self.loaded.read().expiry_unix_s
+    }
+
+    pub(crate) fn for_http(&self) -> Arc<ServerConfig> {
+        self.loaded.read().http.clone()
+    }
+
+    pub(crate) fn serve_driver(&self) -> io::Result<Box<Session>> {
+        Ok(Session::new(ServerConnection::new(self.loaded.read().drivers.clone()).map_err(invalid)?.into(), false))
     }
 
     pub(super) fn call(&self) -> io::Result<Box<Session>> {
-        Ok(Session::new(ClientConnection::new(self.calling.clone(), member_name()).map_err(invalid)?.into(), false))
+        let config = self.loaded.read().calling.clone();
+        Ok(Session::new(ClientConnection::new(config, member_name()).map_err(invalid)?.into(), false))
     }
 
     pub(super) fn answer(&self) -> io::Result<Box<Session>> {
-        Ok(Session::new(ServerConnection::new(self.answering.clone()).map_err(invalid)?.into(), true))
+        Ok(Session::new(ServerConnection::new(self.loaded.read().answering.clone()).map_err(invalid)?.into(), true))
+    }
+}
+
+impl Loaded {
+    fn read(secrets: &SecretsDir) -> anyhow::Result<Self> {
+        let callers = WebPkiClientVerifier::builder_with_provider(roots(secrets)?, provider());
+        let (members, own) = (callers.clone().build()?, read_certificates(&secrets.member())?);
+        let mut expiry_unix_s = i64::MAX;
+        for path in [secrets.authority(), secrets.member(), secrets.public()] {
+            for certificate in read_certificates(&path)? {
+                let (_, parsed) = x509_parser::parse_x509_certificate(&certificate)
+                    .with_context(|| format!("{} holds a malformed certificate", path.display()))?;
+                expiry_unix_s = expiry_unix_s.min(parsed.validity().not_after.timestamp());
+            }
+        }
+        Ok(Self {
+            mismatch: members.verify_client_cert(&own[0], &own[1..], UnixTime::now()).err(),
+            calling: client_config(secrets, &secrets.member())?,
+            answering: server(&secrets.member(), members)?,
+            drivers: server(&secrets.public(), WebPkiClientVerifier::no_client_auth())?,
+            http: server(&secrets.public(), callers.allow_unauthenticated().build()?)?,
+            expiry_unix_s,
+        })
     }
 }
 
 impl Session {
-    pub(crate) fn serve(config: &Arc<ServerConfig>) -> io::Result<Box<Self>> {
-        Ok(Self::new(ServerConnection::new(config.clone()).map_err(invalid)?.into(), false))
-    }
-
     fn new(connection: Connection, awaits_member: bool) -> Box<Self> {
         Box::new(Self { connection, awaits_member, sealed: Vec::new() })
     }
@@ -111,17 +170,6 @@ impl Session {
         let certificate = ParsedCertificate::try_from(self.connection.peer_certificates()?.first()?).ok()?;
         rustls::client::verify_server_name(&certificate, &member_name()).ok()
     }
-}
-
-/// Drivers prove themselves with passwords.
-pub(crate) fn for_drivers(secrets: &SecretsDir) -> anyhow::Result<Arc<ServerConfig>> {
-    server(&secrets.public(), WebPkiClientVerifier::no_client_auth())
-}
-
-/// A caller may show a certificate, and if it does, that must be from the cluster's authority.
-pub(crate) fn for_http(secrets: &SecretsDir) -> anyhow::Result<Arc<ServerConfig>> {
-    let callers = WebPkiClientVerifier::builder_with_provider(roots(secrets)?, provider());
-    server(&secrets.public(), callers.allow_unauthenticated().build()?)
 }
 
 /// Trusts the cluster's authority, and shows the certificate in `identity`.

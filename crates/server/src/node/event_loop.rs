@@ -12,6 +12,7 @@ use super::disk::Disk;
 use super::intake::{FromRouter, Intake};
 use super::log_writer::LogWriter;
 use super::peers::Peers;
+use super::steward::Steward;
 use super::vitals::{ProcessorShare, Vitals};
 use super::workers::Workers;
 use super::{Core, Mail};
@@ -25,6 +26,7 @@ const REPORT_EVERY: Duration = Duration::from_secs(2);
 pub(super) struct EventLoop {
     pub core: Core,
     pub disk: Disk,
+    pub steward: Steward,
     pub clocks: Clocks,
     pub poll: Poll,
     pub listener: Listener,
@@ -199,14 +201,17 @@ impl EventLoop {
         for (link, arrival) in std::iter::from_fn(|| self.intake.poll()).flatten() {
             match arrival {
                 FromRouter::Came => core.handle_link_opened(link),
-                FromRouter::Message(RouterMessage::Inspect { id }, _) => inspections.push((link, id)),
+                FromRouter::Message(RouterMessage::Inspect { id, directives }, _) => {
+                    self.steward.offer(*directives);
+                    inspections.push((link, id));
+                }
                 FromRouter::Message(message, drafts) => core.handle_drafted(now, link, message, drafts),
                 FromRouter::Garbled(error) => lock(&self.links).fail(link, net::invalid(error)),
                 FromRouter::Left => core.handle_link_closed(now, link),
             }
         }
         if !inspections.is_empty() {
-            let report = super::report::of(core, now);
+            let report = super::report::of(core, self.steward.facts(), now);
             for (link, id) in inspections {
                 lock(&self.links).send(link, &NodeMessage::Report { id, report: report.clone() });
             }

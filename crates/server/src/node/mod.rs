@@ -10,6 +10,7 @@ mod log_writer;
 mod peers;
 mod pool;
 mod report;
+mod steward;
 mod vitals;
 mod watchdog;
 mod workers;
@@ -27,6 +28,7 @@ use waybill_storage::{LogDirectory, TmpfsMark};
 pub use admin::{NodeState, NodeStatus};
 
 use crate::config::NodeConfig;
+use crate::control::Control;
 use crate::mailbox::Mailbox;
 use crate::metrics::LinkMetrics;
 use crate::net::{Links, Listener, Party, Source};
@@ -38,6 +40,7 @@ use event_loop::EventLoop;
 use intake::{Arrivals, Intake};
 use log_writer::LogWriter;
 use peers::Peers;
+use steward::Steward;
 use vitals::Vitals;
 use workers::Workers;
 
@@ -59,7 +62,8 @@ enum Mail {
 pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()> {
     process::prepare(settings)?;
     settings.check_exposure([config.listen, config.http], false)?;
-    let tls = settings.link_tls()?;
+    let control = Arc::new(Control::new(settings)?);
+    let tls = control.certificates();
     let (group, member) = (config.group.0, config.member);
     let disk = Disk::claim(&config)?;
     let poll = Poll::new()?;
@@ -69,11 +73,11 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     }
     let (mailbox, inbox) = Mailbox::register(poll.registry())?;
     let metrics = LinkMetrics::default();
-    let vitals = Vitals::new(&config);
+    let vitals = Vitals::new(&config, control.clone());
     let trusts_loopback = !settings.tls && config.http.ip().to_canonical().is_loopback();
     let admin = Admin::new(&config.cluster, mailbox.clone(), metrics.clone(), vitals.clone(), trusts_loopback);
     let opened = admin.opened();
-    http::serve(config.http, settings, move |request| admin.respond(&request))?;
+    http::serve(config.http, settings, tls.clone(), move |request| admin.respond(&request))?;
 
     let clocks = Clocks::start();
     let (store, log, mark) = (disk.open_store(settings)?, disk.open_log()?, disk.open_mark(settings)?);
@@ -84,6 +88,7 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     let on_done = mailbox.clone();
     let wake = move || on_done.post(Mail::LogDone);
     let log = LogWriter::open(&disk.log_path(), settings.log_writes, poll.registry(), wake)?;
+    let steward = Steward::start(config.clone(), control, mailbox.clone())?;
     let on_signal = mailbox.clone();
     process::on_termination(move |_| on_signal.post(Mail::Stop))?;
     opened.store(true, std::sync::atomic::Ordering::Relaxed);
@@ -102,6 +107,7 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
         intake,
         workers,
         core,
+        steward,
         disk,
         clocks,
         poll,

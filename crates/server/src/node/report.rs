@@ -4,12 +4,15 @@ use serde::Serialize;
 use waybill_node::{Event, HotDocument, ResyncProgress};
 use waybill_protocol::{Document, Now};
 
+use super::steward::Facts;
 use super::{Core, NodeStatus, admin};
 
 #[derive(Serialize)]
 struct Report {
     #[serde(flatten)]
     status: NodeStatus,
+    #[serde(flatten)]
+    facts: Facts,
     version: &'static str,
     /// The clock that `events` and the counts go by.
     uptime_ms: u64,
@@ -21,10 +24,11 @@ struct Report {
     hot: Vec<HotDocument>,
 }
 
-pub(super) fn of(core: &mut Core, now: Now) -> Document {
+pub(super) fn of(core: &mut Core, facts: Facts, now: Now) -> Document {
     let status = core.status();
     let counters = status.shard.as_ref().map(|shard| shard.counters.clone()).unwrap_or_default();
     let report = Report {
+        facts,
         version: env!("CARGO_PKG_VERSION"),
         uptime_ms: now.instant.0.as_millis() as u64,
         statements: counters.statements,

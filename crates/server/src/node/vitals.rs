@@ -1,6 +1,7 @@
 //! The metrics of a node that its core cannot know: its name, and how its disk and its thread are doing.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
@@ -9,21 +10,24 @@ use waybill_node::ProcessorUse;
 use waybill_rocks::SetAside;
 
 use crate::config::NodeConfig;
+use crate::control::Control;
 use crate::metrics::Page;
 
 #[derive(Clone)]
 pub(super) struct Vitals {
     identity: Vec<(&'static str, String)>,
     data_dir: PathBuf,
+    control: Arc<Control>,
     pub log_write_seconds: Histogram,
 }
 
 impl Vitals {
-    pub(super) fn new(config: &NodeConfig) -> Self {
+    pub(super) fn new(config: &NodeConfig, control: Arc<Control>) -> Self {
         let (group, member) = (config.group.to_string(), config.member.to_string());
         Self {
             identity: vec![("cluster", config.cluster.clone()), ("group", group), ("member", member)],
             data_dir: config.data_dir.clone(),
+            control,
             log_write_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 15)),
         }
     }
@@ -34,11 +38,18 @@ impl Vitals {
         if let Ok(kept) = SetAside::list(&self.data_dir.join("store")) {
             page.gauge("given_up_histories", "Sets of writes kept for an operator to read", kept.len() as u64);
         }
-        if let Ok(disk) = rustix::fs::statvfs(&self.data_dir) {
-            page.gauge("disk_free_bytes", "Room on the data's disk", disk.f_bavail.saturating_mul(disk.f_frsize));
-            page.gauge("disk_size_bytes", "The size of that disk", disk.f_blocks.saturating_mul(disk.f_frsize));
+        if let Some((free, size)) = disk_space(&self.data_dir) {
+            page.gauge("disk_free_bytes", "Room on the data's disk", free);
+            page.gauge("disk_size_bytes", "The size of that disk", size);
         }
+        self.control.write_metrics(page);
     }
+}
+
+/// The bytes that are free, and in all.
+pub(super) fn disk_space(path: &Path) -> Option<(u64, u64)> {
+    let disk = rustix::fs::statvfs(path).ok()?;
+    Some((disk.f_bavail.saturating_mul(disk.f_frsize), disk.f_blocks.saturating_mul(disk.f_frsize)))
 }
 
 /// How much of a processor the calling thread is using, and how long it waits for one.

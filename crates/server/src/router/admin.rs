@@ -102,6 +102,9 @@ impl Admin {
                 page.identity("router", vec![("cluster", self.console.cluster.clone())]);
                 self.console.traffic.write(&mut page);
                 self.audit.write_metrics(&mut page);
+                self.console.control.write_metrics(&mut page);
+                let backup = self.console.history.last_backup_unix_ms().unwrap_or(0) as u64 / 1000;
+                page.gauge("last_backup_timestamp_seconds", "The time that the last backup is of; 0 if none", backup);
                 page.into_response()
             }
             ("GET", "/health" | "/healthz") if self.workers.iter().all(|worker| reach(worker).is_some()) => {

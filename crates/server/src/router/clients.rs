@@ -3,7 +3,6 @@
 
 use std::io::{self, ErrorKind};
 use std::net::Ipv4Addr;
-use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -20,7 +19,7 @@ use super::allowance::{Allowance, Usage};
 use super::burdens::Burdens;
 use super::door::Admission;
 use super::unauthenticated_clients::UnauthenticatedClient;
-use crate::net::{self, Complaints, Source, Stream, tls};
+use crate::net::{self, Certificates, Complaints, Source, Stream};
 
 /// Requests that were read earlier can still add replies. No driver lets them pile up like this.
 const UNSENT_BYTES_MAX: usize = 2 * MESSAGE_BYTES_MAX;
@@ -36,7 +35,7 @@ pub(super) struct Clients {
     ready: Vec<ConnectionId>,
     /// Raised by the thread that accepts, and lowered here.
     connections: Gauge,
-    tls: Option<Arc<rustls::ServerConfig>>,
+    tls: Option<Certificates>,
     allowance: Allowance,
     burdens: Burdens,
     complaints: Complaints,
@@ -63,12 +62,7 @@ struct Client {
 }
 
 impl Clients {
-    pub(super) fn new(
-        connections: Gauge,
-        tls: Option<Arc<rustls::ServerConfig>>,
-        allowance: Allowance,
-        workers: usize,
-    ) -> Self {
+    pub(super) fn new(connections: Gauge, tls: Option<Certificates>, allowance: Allowance, workers: usize) -> Self {
         let (clients, ready, complaints) = Default::default();
         Self { clients, last_id: 0, ready, connections, tls, allowance, burdens: Burdens::new(workers), complaints }
     }
@@ -84,7 +78,7 @@ impl Clients {
         let id = ConnectionId(self.last_id);
         let register = || {
             SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_AFTER))?;
-            let session = self.tls.as_ref().map(tls::Session::serve).transpose()?;
+            let session = self.tls.as_ref().map(Certificates::serve_driver).transpose()?;
             // A client that has gone already has no address, and the first read will find that out.
             let address = socket.peer_addr().map_or(Ipv4Addr::UNSPECIFIED.into(), |peer| peer.ip().to_canonical());
             let stream = Stream::register(socket, registry, Source::Client(id.0).into(), 0)?.with_tls(session);

@@ -10,8 +10,10 @@ mod console;
 mod door;
 mod drain;
 mod event_loop;
+mod history;
 mod scratch;
 mod slow_log;
+mod steward;
 mod surroundings;
 mod traffic;
 mod unauthenticated_clients;
@@ -24,15 +26,16 @@ use std::time::Duration;
 use mio::Poll;
 use prometheus_client::metrics::gauge::Gauge;
 use waybill_document::Resources;
-use waybill_router::{AccessConfig, Config, Router, Sparing};
+use waybill_router::{AccessConfig, Config, Router, Tuning};
 use waybill_wire::{Machine, Service};
 
 pub use admin::RouterStatus;
 
 use crate::config::RouterConfig;
+use crate::control::Control;
 use crate::mailbox::Mailbox;
 use crate::metrics::LinkMetrics;
-use crate::net::{self, Links, Listener, Party, Source};
+use crate::net::{Links, Listener, Party, Source};
 use crate::process::{self, Clocks};
 use crate::{Settings, http};
 use admin::Admin;
@@ -43,7 +46,9 @@ use console::Console;
 use door::WorkerThread;
 use drain::Drain;
 use event_loop::EventLoop;
+use history::History;
 use scratch::TemporaryFiles;
+use steward::Steward;
 use surroundings::Surroundings;
 use traffic::Traffic;
 
@@ -53,8 +58,8 @@ const STAGE_BYTES_MAX: usize = 100 << 20;
 pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<()> {
     process::prepare(settings)?;
     settings.check_exposure([config.listen, config.http], true)?;
-    let link_tls = settings.link_tls()?;
-    let client_tls = settings.secrets().filter(|_| settings.tls).as_ref().map(net::tls::for_drivers).transpose()?;
+    let control = Arc::new(Control::new(settings)?);
+    let (link_tls, client_tls) = (control.certificates(), control.certificates().filter(|_| settings.tls));
     process::reserve_descriptors(settings.connections_max);
     let poll = Poll::new()?;
     let listener = Listener::register(config.listen, poll.registry(), Source::Listener.into())?;
@@ -62,28 +67,26 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
     let query_bytes = (settings.query_memory_mib << 20) as usize;
     let transit_bytes_max = query_bytes / 4;
     let resources = Resources::new(query_bytes - transit_bytes_max, STAGE_BYTES_MAX, Some(scratch));
+    let Tuning { transaction_lifetime, cursors_max, global_indexes_from_groups, sparing, stale_roles_max } =
+        steward::tuning(settings);
     let access = AccessConfig {
         is_enforced: settings.auth,
         entropy: process::secret_bytes(),
         admin_password: crate::admin_password()?,
         operator_password: settings.secrets().map(|secrets| secrets.operator_password()).transpose()?,
-        stale_roles_max: Some(Duration::from_secs(settings.stale_roles_s)),
+        stale_roles_max,
     };
     let mut core_config = Config {
         access,
         resources,
         transit_bytes_max,
         balancer_period: Some(Duration::from_secs(1)),
-        sparing: Sparing {
-            requests_per_second_min: settings.busy_requests_per_s,
-            after_busy_for: Duration::from_secs(settings.busy_for_s),
-            ..Sparing::default()
-        },
+        sparing,
         test_commands: settings.test_commands,
         claims_always: settings.claims_always,
-        cursors_max: settings.cursors_max,
-        global_indexes_from_groups: settings.global_indexes_from_groups,
-        transaction_lifetime: Duration::from_secs(settings.transaction_lifetime_s),
+        cursors_max,
+        global_indexes_from_groups,
+        transaction_lifetime,
         ..Config::new(config.catalog.clone())
     };
     settings.hasten([
@@ -102,7 +105,8 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         resident_bytes: Some(|| process::memory_figure("/proc/self/status", "VmRSS:")),
     };
     let audit = AuditLog::start(&machine.address, settings)?;
-    let service = Service::new(machine, Surroundings { audit: audit.clone() });
+    let address = machine.address.clone();
+    let service = Service::new(machine, Surroundings { audit: audit.clone(), control: control.clone() });
     let (clocks, links) = (Clocks::start(), LinkMetrics::default());
     let own_ip = config.dial_from.unwrap_or(Ipv4Addr::UNSPECIFIED.into());
 
@@ -127,9 +131,26 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
     let connections = workers.iter().map(|worker| worker.connections.clone()).collect();
     let mailboxes: Vec<_> = workers.iter().map(|worker| worker.mailbox.clone()).collect();
     let (cluster, worker) = (config.cluster.clone(), mailboxes[0].clone());
+    Steward {
+        address,
+        control: control.clone(),
+        router: router.clone(),
+        traffic: traffic.clone(),
+        worker: worker.clone(),
+    }
+    .start()?;
+    let history = History::start(worker.clone(), traffic.clone())?;
     let logins = settings.auth.then(console::Logins::new).transpose()?;
-    let console =
-        Console { cluster, listen: config.listen, http: config.http, worker, traffic: traffic.clone(), logins };
+    let console = Console {
+        cluster,
+        listen: config.listen,
+        http: config.http,
+        worker,
+        traffic: traffic.clone(),
+        history,
+        control: control.clone(),
+        logins,
+    };
     let drain = Drain { router: router.clone(), service: service.clone(), workers: workers.clone() };
     let admin = Admin {
         router: router.clone(),
@@ -140,12 +161,11 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         console,
         audit: audit.clone(),
     };
-    http::serve(config.http, settings, move |request| admin.respond(&request))?;
+    http::serve(config.http, settings, control.certificates(), move |request| admin.respond(&request))?;
     // Whatever the drain leaves, the groups settle once the links close.
-    let drain_time = Duration::from_secs(settings.drain_s);
     process::on_termination(move |signal| {
         if signal == signal_hook::consts::SIGTERM {
-            drain.run(drain_time);
+            drain.run(Duration::from_secs(control.obeyed().settings.drain_s));
         }
         traffic.slow_log.close_second();
         audit.close();

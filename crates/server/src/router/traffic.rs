@@ -41,18 +41,18 @@ pub(super) struct Meter {
 
 #[derive(Clone, Serialize)]
 pub(super) struct Second {
-    unix_ms: u64,
-    reads: Rate,
-    writes: Rate,
-    commits: Rate,
-    failures_per_s: f64,
+    pub unix_ms: u64,
+    pub reads: Rate,
+    pub writes: Rate,
+    pub commits: Rate,
+    pub failures_per_s: f64,
 }
 
 #[derive(Clone, Serialize)]
-struct Rate {
+pub(super) struct Rate {
     per_s: f64,
     p50_ms: Option<f64>,
-    p99_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
 }
 
 type Tallies = Arc<Mutex<FxHashMap<&'static str, Tally>>>;

@@ -27,3 +27,15 @@ pub(super) fn visit<T: Send + 'static>(
     worker.post(Mail::Visit(Box::new(move |worker, frontend| ask(worker, frontend, reply))));
     answer.recv_timeout(patience).ok()
 }
+
+/// As `visit`, for work that waits.
+pub(super) fn run_task<T: Send + 'static>(
+    worker: &Mailbox<Mail>,
+    patience: Duration,
+    task: impl AsyncFnOnce(Worker) -> T + Send + 'static,
+) -> Option<T> {
+    visit(worker, patience, |worker, _, answer| {
+        let own = worker.clone();
+        worker.spawn(async move { _ = answer.send(task(own).await) });
+    })
+}

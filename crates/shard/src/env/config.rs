@@ -52,6 +52,15 @@ pub struct ShardConfig {
     pub activity: Activity,
 }
 
+impl ShardConfig {
+    /// Takes the other's settings that may change while a primary serves.
+    pub fn tune(&mut self, other: &Self) {
+        (self.history, self.history_max) = (other.history, other.history_max);
+        self.move_bytes_per_second = other.move_bytes_per_second;
+        self.transaction_lifetime = other.transaction_lifetime;
+    }
+}
+
 impl Default for ShardConfig {
     fn default() -> Self {
         Self {

@@ -104,6 +104,10 @@ impl Env {
         std::mem::take(&mut self.effort)
     }
 
+    pub(crate) fn tune(&mut self, config: &ShardConfig) {
+        self.config.tune(config);
+    }
+
     pub(crate) fn set_now(&mut self, now: Now) {
         self.now = now;
     }

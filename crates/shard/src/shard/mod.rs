@@ -146,7 +146,7 @@ impl Shard {
                 }
             }
             // The node has dealt with it.
-            RouterMessage::HandOver { .. } => {}
+            RouterMessage::HandOver { .. } | RouterMessage::StepDown { .. } => {}
             RouterMessage::Cancel { id } => self.scheduler.cancel(&mut self.txns, link, id),
             RouterMessage::Stalled { attempt, stall } => {
                 self.txns.note_stall_elsewhere(&self.env, &mut self.scheduler, attempt, stall)
@@ -318,6 +318,10 @@ impl Shard {
     /// Those with the longest queues first, and then those with the most collisions.
     pub fn hot_documents(&mut self, store: &dyn Store, now: Instant) -> Vec<HotDocument> {
         hot::list_hot(&self.log, &mut self.data, &self.txns, &self.scheduler, store, now)
+    }
+
+    pub fn tune(&mut self, config: &crate::ShardConfig) {
+        self.env.tune(config);
     }
 
     /// Everything else is still served: routers resend it to a successor, unknown to their clients.

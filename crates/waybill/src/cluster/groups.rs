@@ -157,7 +157,7 @@ fn estimate(reply: &Document) -> String {
 
 impl Target {
     /// Every command sent here may be repeated, so it goes to any router that answers.
-    fn run(&self, command: Document) -> anyhow::Result<Document> {
+    pub(super) fn run(&self, command: Document) -> anyhow::Result<Document> {
         let Some(dir) = &self.dir else {
             let uri = self.uri.as_deref().context("give --dir or --uri")?;
             return Ok(waybill_client::run_on_admin(uri, &RawDocumentBuf::try_from(&command)?)?.try_into()?);

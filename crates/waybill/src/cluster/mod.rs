@@ -1,5 +1,6 @@
 //! `waybill cluster`: a whole cluster on one machine, each node and router in a process of its own.
 
+mod control;
 mod groups;
 pub(crate) mod launch;
 pub(crate) mod layout;
@@ -80,6 +81,27 @@ pub(crate) enum Command {
         #[arg(long = "set", value_name = "KEY=VALUE", long_help = waybill_server::Settings::HELP)]
         settings: Vec<waybill_server::Setting>,
     },
+    /// Show the settings that need no restart, or change them in every process
+    Settings(control::SettingsArgs),
+    /// Have every process read its certificates again. No connection is closed
+    ReloadCertificates(groups::Target),
+    /// Have a group's primary hand over to a backup, so that clients do not notice
+    StepDown {
+        #[command(flatten)]
+        target: groups::Target,
+        /// Such as g2, or catalog
+        group: String,
+    },
+    /// Move every primary off a machine, and keep them off it
+    Empty {
+        #[command(flatten)]
+        target: groups::Target,
+        /// Its nodes' --machine, or else its host name
+        machine: String,
+        /// Let it have primaries again
+        #[arg(long)]
+        undo: bool,
+    },
     /// Stop every process, and keep the data
     Down {
         #[command(flatten)]
@@ -121,6 +143,10 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
         Command::RemoveGroup { target, name } => groups::remove(&target, &name),
         Command::Replace { cluster, name } => replace::run(&cluster.dir, &name),
         Command::Restart { cluster, names, settings } => restart::run(&cluster.dir, &names, &settings),
+        Command::Settings(args) => control::settings(&args),
+        Command::ReloadCertificates(target) => control::reload_certificates(&target),
+        Command::StepDown { target, group } => control::step_down(&target, &group),
+        Command::Empty { target, machine, undo } => control::empty(&target, &machine, undo),
         Command::Down { cluster } => {
             let layout = Layout::load(&cluster.dir)?;
             launch::stop(&layout, &layout.processes_past_and_present())

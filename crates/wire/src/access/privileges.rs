@@ -67,6 +67,9 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
         "addShard" | "removeShard" | "split" | "moveChunk" | "moveRange" => Need::Cluster(ManageCluster),
         "stopShardDraining" | "movePrimary" | "moveCollection" | "abortMove" => Need::Cluster(ManageCluster),
         "balancerStart" | "balancerStop" | "configureBalancer" => Need::Cluster(ManageCluster),
+        "changeSettings" | "stepDownPrimary" | "emptyMachine" => Need::Cluster(ManageCluster),
+        "rotateCertificates" => Need::Cluster(ManageHosts),
+        "listSettings" => Need::Cluster(Monitor),
         "listShards" | "balancerStatus" | "balancerCollectionStatus" | "clusterStatus" => Need::Cluster(Monitor),
 
         "hello" | "isMaster" | "ping" | "buildInfo" | "connectionStatus" => Need::Nothing,
@@ -85,7 +88,7 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
         "grantPrivilegesToRole" | "revokePrivilegesFromRole" => Need::Login,
         "grantRolesToRole" | "revokeRolesFromRole" | "rolesInfo" => Need::Login,
 
-        "holdSnapshot" | "listSnapshot" | "listOutcomes" => Need::Cluster(Backup),
+        "holdSnapshot" | "listSnapshot" | "listOutcomes" | "noteBackup" => Need::Cluster(Backup),
         "restoreOutcomes" | "markErasedOutcomes" | "forgetUnknownOutcomes" => Need::Cluster(Restore),
         "restoreBalancer" | "listLosses" | "noteLossRestored" => Need::Cluster(Restore),
         "holdChanges" | "releaseChanges" => Need::Cluster(Backup),

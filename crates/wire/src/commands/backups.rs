@@ -23,6 +23,14 @@ pub(super) async fn hold_snapshot(call: &mut Call<'_>, operation: &mut Operation
     Ok(())
 }
 
+/// `{noteBackup: date}` records that a backup of that time is complete, for the console and the metrics.
+pub(super) async fn note_backup(call: &mut Call<'_>) -> Result<()> {
+    let taken =
+        call.subject.get().as_datetime().ok_or_else(|| Error::new(Code::TypeMismatch, "noteBackup takes a date"))?;
+    call.finish_arguments()?;
+    call.worker().note_backup(taken).await
+}
+
 /// `{listSnapshot: 1}` gives a cursor over the collections, views and users of the snapshot's time.
 pub(super) async fn list_snapshot(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let batching = listing_cursor_option(&mut call.arguments)?;

@@ -10,7 +10,7 @@ use crate::call::Call;
 pub(super) async fn cluster_status(call: &mut Call<'_>) -> Result<()> {
     call.finish_arguments()?;
     let groups = call.worker().survey().await;
-    call.reply.array("groups", groups, |list, place, GroupSurvey { name, members, refusal }| {
+    call.reply.array("groups", groups, |list, place, GroupSurvey { name, members, refusal, .. }| {
         list.object(place, |group| {
             group.string("name", &name);
             if let Some(refusal) = &refusal {

@@ -65,7 +65,7 @@ pub(super) async fn get_parameter(call: &mut Call<'_>) -> Result<()> {
         "enableTestCommands": config.test_commands,
         "authenticationMechanisms": [waybill_scram::MECHANISM],
         "requireApiVersion": false,
-        "transactionLifetimeLimitSeconds": config.transaction_lifetime.as_secs() as i64,
+        "transactionLifetimeLimitSeconds": call.worker().router().tuning().transaction_lifetime.as_secs() as i64,
         "cursorTimeoutMillis": config.cursor_idle_limit.as_millis() as i64,
     };
     let wants_all = match call.subject.get() {

@@ -9,6 +9,7 @@ mod changes;
 mod cluster_status;
 mod collections;
 mod config;
+mod control;
 mod diagnostics;
 mod explain;
 mod handshake;
@@ -153,10 +154,17 @@ commands! {
     "holdChanges": Other, admin, operation(changes::hold);
     "releaseChanges": Other, admin, operation(changes::release);
 
+    "changeSettings": Other, admin, direct(control::change_settings);
+    "listSettings": Other, admin, direct(control::list_settings);
+    "rotateCertificates": Other, admin, direct(control::rotate_certificates);
+    "stepDownPrimary": Other, admin, direct(control::step_down_primary);
+    "emptyMachine": Other, admin, direct(control::empty_machine);
+
     "holdSnapshot": Read, admin, operation(backups::hold_snapshot);
     "listSnapshot": Read, admin, operation(backups::list_snapshot);
     "readSnapshot": Read, any, operation(backups::read_snapshot);
     "listOutcomes": Read, admin, operation(backups::list_outcomes);
+    "noteBackup": Other, admin, direct(backups::note_backup);
     "restoreOutcomes": Other, admin, operation(backups::restore_outcomes);
     "markErasedOutcomes": Other, admin, operation(backups::mark_erased_outcomes);
     "forgetUnknownOutcomes": Other, admin, operation(backups::forget_unknown_outcomes);

@@ -43,7 +43,7 @@ impl Builder<'_> {
     /// Takes every step but filling, and returns the generations that need that.
     pub(super) async fn review(&self, worn: &[IndexId]) -> Result<Vec<GlobalIndex>, Cause> {
         let worker = self.worker;
-        let (staying, groups_min) = (worker.active_groups().await?, worker.config().global_indexes_from_groups);
+        let (staying, groups_min) = (worker.active_groups().await?, worker.tuning().global_indexes_from_groups);
         while let Some(route) = worker.load_ready(self.namespace).await? {
             let entry = route.entry();
             if let Some(next) = entry.review_generations(Circumstances { staying: &staying, groups_min, worn })? {

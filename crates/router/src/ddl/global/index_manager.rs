@@ -50,7 +50,7 @@ impl IndexManager {
             self.accounts.clear();
             return Ok(());
         }
-        let (staying, groups_min) = (worker.active_groups().await?, worker.config().global_indexes_from_groups);
+        let (staying, groups_min) = (worker.active_groups().await?, worker.tuning().global_indexes_from_groups);
         let filter = if staying.len() >= groups_min {
             rawdoc! { "stage": "ready", "indexes.0": { "$exists": true }, "layout.ranges.1": { "$exists": true } }
         } else {

@@ -101,8 +101,13 @@ impl Links {
     }
 
     /// Whether there is a link to ask on.
-    pub(crate) fn inspect(&mut self, node: NodeId, id: RequestId) -> bool {
-        self.outbox.push(Outgoing::ToMember(node, RouterMessage::Inspect { id }));
+    pub(crate) fn inspect(
+        &mut self,
+        node: NodeId,
+        id: RequestId,
+        directives: Box<waybill_protocol::Directives>,
+    ) -> bool {
+        self.outbox.push(Outgoing::ToMember(node, RouterMessage::Inspect { id, directives }));
         self.groups.get(&node.group).is_some_and(|group| group.is_up(node.member))
     }
 

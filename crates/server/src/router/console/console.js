@@ -1,8 +1,10 @@
 // Asks the router for an overview once a second, and shows it.
 
+import { showDay } from "./day.js";
 import { byId, show } from "./dom.js";
+import { certificates, nodes } from "./nodes.js";
 import * as panels from "./panels.js";
-import { SPAN_MS_MAX, plot } from "./plot.js";
+import { MINUTES, plot } from "./plot.js";
 import { queries } from "./queries.js";
 
 const PERIOD_MS = 1000;
@@ -47,7 +49,14 @@ async function refreshQueries() {
   setTimeout(refreshQueries, 3 * PERIOD_MS);
 }
 
-function render({ cluster: name, router, version, user, seconds, groups }, now) {
+// If this fails, so does the overview, which says why.
+async function refreshDay() {
+  const day = !document.hidden && await call("api/history").catch(() => null);
+  if (day) showDay(day, Date.now());
+  setTimeout(refreshDay, (day ? 5 : 1) * PERIOD_MS);
+}
+
+function render({ cluster: name, router, version, user, seconds, groups, certificate_expiry_unix_s }, now) {
   cluster = name;
   noteRates(groups, now);
   noteEvents(groups, now);
@@ -65,11 +74,13 @@ function render({ cluster: name, router, version, user, seconds, groups }, now) 
     ...series(["reads", "writes", "commits"], (rate) => rate.per_s),
     { name: "failed", tone: "failures", value: (point) => point.failures_per_s },
   ]);
-  plot(byId("latency-plot"), seconds, series(["reads", "writes", "commits"], (rate) => rate.p99_ms), true);
+  plot(byId("latency-plot"), seconds, series(["reads", "writes", "commits"], (rate) => rate.p99_ms), { isLogarithmic: true });
 
   byId("groups-summary").textContent = panels.summary(groups);
   byId("groups").className = groups.length > 12 ? "" : "few";
   show(byId("groups"), panels.groupTiles(groups));
+  show(byId("nodes"), nodes(groups, now));
+  Object.assign(byId("certificates"), certificates(groups, certificate_expiry_unix_s, now));
   show(byId("hot"), panels.hotDocuments(groups));
   show(byId("work"), panels.work(groups, moves));
   show(byId("events"), panels.events([...events.values()], now));
@@ -90,7 +101,7 @@ function noteRates(groups, now) {
       point[field] += Math.round((1000 * (latest[field] - last[field])) / (latest.uptime_ms - last.uptime_ms));
     }
   }
-  if (lastCounts.size) clusterRates = [...clusterRates.filter(({ unix_ms }) => now - unix_ms <= SPAN_MS_MAX), point];
+  if (lastCounts.size) clusterRates = [...clusterRates.filter(({ unix_ms }) => now - unix_ms <= MINUTES.span_ms), point];
   lastCounts = counts;
 }
 
@@ -140,3 +151,4 @@ byId("hot").addEventListener("click", ({ target }) => {
 refresh();
 refreshMoves();
 refreshQueries();
+refreshDay();

@@ -16,9 +16,11 @@ use waybill_router::Account;
 
 pub(super) use login::Logins;
 
+use super::history::History;
 use super::traffic::Traffic;
 use super::visits::{Mail, visit};
 use crate::CLUSTER_HEADER;
+use crate::control::Control;
 use crate::http::{Request, Response};
 use crate::mailbox::Mailbox;
 
@@ -31,11 +33,13 @@ const QUERIES_SHOWN: i32 = 50;
 const USER_HEADER: &str = "Waybill-User";
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 8] = [
+const FILES: [(&str, &str, &str); 10] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     ("/console.css", "text/css; charset=utf-8", include_str!("console.css")),
     ("/console.js", SCRIPT, include_str!("console.js")),
+    ("/day.js", SCRIPT, include_str!("day.js")),
     ("/dom.js", SCRIPT, include_str!("dom.js")),
+    ("/nodes.js", SCRIPT, include_str!("nodes.js")),
     ("/panels.js", SCRIPT, include_str!("panels.js")),
     ("/plot.js", SCRIPT, include_str!("plot.js")),
     ("/queries.js", SCRIPT, include_str!("queries.js")),
@@ -49,6 +53,8 @@ pub(super) struct Console {
     pub http: SocketAddr,
     pub worker: Mailbox<Mail>,
     pub traffic: Arc<Traffic>,
+    pub history: Arc<History>,
+    pub control: Arc<Control>,
     /// Absent without authentication.
     pub logins: Option<Logins>,
 }
@@ -81,6 +87,10 @@ impl Console {
                 let command = rawdoc! { "balancerStatus": 1, "maxTimeMS": 3000, "$db": "admin" };
                 self.run(caller, command, |reply| json!({ "moves": reply.get("moves") }))
             }
+            // The command is only for the sake of the privilege that it needs.
+            ("GET", "/api/history", _) => {
+                self.run(caller, rawdoc! { "hostInfo": 1, "$db": "admin" }, |_| self.history.to_json())
+            }
             ("GET", "/api/queries", _) => self.queries(caller),
             // Another site's page must not be able to settle a transaction.
             ("POST", _, Some(id)) if request.cluster == Some(self.cluster.as_bytes()) => {
@@ -107,6 +117,7 @@ impl Console {
                 "router": self.listen,
                 "version": env!("CARGO_PKG_VERSION"),
                 "user": user,
+                "certificate_expiry_unix_s": self.control.certificate_expiry_unix_s(),
                 "seconds": self.traffic.history(),
                 "groups": status.get("groups"),
             })

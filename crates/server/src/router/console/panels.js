@@ -2,7 +2,7 @@
 
 import { bytes, count, duration, empty, html, quiet } from "./dom.js";
 
-const LAG_WORTH_NOTING = 1000;
+export const LAG_WORTH_NOTING = 1000;
 const HOT_DOCUMENTS_MAX = 10;
 
 // A place in a group, as `waybill cluster` names its first holder: member 1 of g0 is g0-a.
