@@ -45,6 +45,8 @@ def test_changes_are_recorded_with_their_author_and_no_secret(audited, admin):
     admin.admin.command("createUser", "ada", pwd="hush", roles=["root"], customData={"hush": "hush"})
     admin.admin.command("updateUser", "ada", pwd="hush again")
     admin.admin.command("dropUser", "ada")
+    privileges = [{"resource": {"db": "shop", "collection": "orders"}, "actions": ["find"]}]
+    admin.shop.command("createRole", "viewer", privileges=privileges, roles=[])
     admin.shop.create_collection("orders", validator={"code": {"$ne": "hush"}})
     admin.shop.orders.create_index("day", partialFilterExpression={"code": "hush"}, comment="hush")
     admin.admin.command("shardCollection", "shop.orders", key={"_id": 1})
@@ -61,7 +63,8 @@ def test_changes_are_recorded_with_their_author_and_no_secret(audited, admin):
     def done(category):
         return [record["event"] for record in records(audited, category, outcome="ok", application="setup")]
 
-    assert done("users") == ["createUser", "updateUser", "dropUser"]
+    assert done("users") == ["createUser", "updateUser", "dropUser", "createRole"]
+    assert records(audited, "users", target="viewer", arguments={"privileges": privileges, "roles": []})
     assert done("collections") == ["create", "createIndexes", "shardCollection", "aggregate", "renameCollection", "dropDatabase"]
     assert done("cluster") == ["split", "balancerStop"]
     began, ended = records(audited, "users", event="createUser", target="ada", user="admin@admin", client="127.0.0.1")
@@ -101,8 +104,9 @@ def test_a_flood_is_counted_and_reaches_no_other_file(audited, admin):
     with audited.router(0) as stranger, audited.router(0, username="reader", password="hush", authSource="shop") as reader:
         for _ in range(500):
             assert stranger.shop.command("dropUser", "reader", check=False)["code"] == 13
-        for command in ("createUser", "updateUser", "dropUser", "grantRolesToUser"):
-            assert not reader.shop.command(command, "clerk", roles=["read"], check=False)["ok"]
+        for command in ("createUser", "updateUser", "dropUser", "grantRolesToUser", "createRole", "updateRole", "dropRole"):
+            for arguments in ({}, {"roles": ["read"]}):
+                assert not reader.shop.command(command, "clerk", check=False, **arguments)["ok"]
 
     def counted():
         more = records(audited, "refusals", event="moreRefusals", of="dropUser", user=None)

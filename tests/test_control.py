@@ -36,6 +36,12 @@ def cluster():
         yield running
 
 
+@pytest.fixture(scope="module")
+def client(cluster):
+    with MongoClient(cluster.uri) as connected:
+        yield connected
+
+
 def on_machine(letter):
     return mock.patch.dict(os.environ, WAYBILL_MACHINE=f"db-{letter}")
 

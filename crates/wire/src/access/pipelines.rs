@@ -22,6 +22,7 @@ pub(super) fn allows(user: &Rights, database: &str, collection: Option<RawBsonRe
         (Some(collection), _) => user.may_use(Action::Read, database, collection),
         // The last two ask for more themselves, if they are to show other users' operations.
         (None, Some("$documents" | "$currentOp" | "$listLocalSessions")) => true,
+        (None, Some("$queryStats")) => user.may_run(Action::Monitor, "queryStatsRead"),
         (None, _) => user.may_on_cluster(Action::Monitor),
     };
     may_start

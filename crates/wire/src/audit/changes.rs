@@ -85,7 +85,8 @@ fn category(command: &Command, call: &Call) -> Option<Category> {
         "count" | "explain" | "locate" | "validate" | "ping" | "isdbgrid" | "profile" | "logout" | "fsync" => None,
         "flushRouterConfig" | "killCursors" | "startSession" | "refreshSessions" | "endSessions" => None,
         // Anyone may end their own.
-        "killOp" | "killSessions" if !call.user_may(|user| user.may_on_cluster(Action::ManageHosts)) => None,
+        "killOp" if !call.user_may(|user| user.may_run(Action::ManageHosts, "killop")) => None,
+        "killSessions" if !call.user_may(|user| user.may_run(Action::ManageHosts, "killAnySession")) => None,
         name if ["get", "list", "current"].iter().any(|start| name.starts_with(start)) => None,
         name if ["Info", "Stats", "Status"].iter().any(|end| name.ends_with(end)) => None,
         name if name.contains("User") || name.contains("Role") => Some(Category::Users),
