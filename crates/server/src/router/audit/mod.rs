@@ -16,6 +16,8 @@ use anyhow::Context;
 use bson::{Document, doc};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::fmt::time::{FormatTime, SystemTime};
 use waybill_wire::{AuditRecord, Category};
 
 use self::files::Files;
@@ -146,8 +148,11 @@ impl AuditLog {
 
     fn append(&self, stream: &mut Stream, category: Category, fields: Document) {
         stream.sequence += 1;
+        // Of a fixed width, so that sorting the lines of several files puts them in order.
+        let mut timestamp = String::new();
+        SystemTime.format_time(&mut Writer::new(&mut timestamp)).expect("writing to memory cannot fail");
         let mut record = doc! {
-            "timestamp": bson::DateTime::now().try_to_rfc3339_string().ok(),
+            "timestamp": timestamp,
             "audit": category.name(),
             "sequence": stream.sequence,
             "router": &self.router,

@@ -54,7 +54,7 @@ export function groupTiles(groups) {
     const lag = most("lag_entries");
     const figures = [
       primary ? figure("term", primary.term) : html("span", { class: "bad" }, "no primary"),
-      primary && figure("lag", lag, lag >= LAG_WORTH_NOTING ? "warn" : ""),
+      primary?.refuses_writes ? html("span", { class: "bad" }, "no room") : primary && figure("lag", lag, lag >= LAG_WORTH_NOTING ? "warn" : ""),
       figure(groups.length > 12 ? "prep" : "prepared", primary?.prepared ?? most("prepared")),
     ];
     return html("div", { class: `group ${toneOf(group)}`, "data-group": group.name, title: group.refusal ?? "" },
