@@ -34,6 +34,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Watching a cluster](watching.md) | 2027-01-04 | current |
 | [A randomised test that looks for one order](randomised-orders.md) | 2027-01-05 | current |
 | [Change streams](change-streams.md) | 2027-01-08 | current |
+| [Control without a restart, and the last day](live-control.md) | 2027-01-08 | current |
 | [Packages, and what a build says about itself](packages.md) | 2027-01-08 | current |
 | [Windows, percentiles and the other stages of reports](reports.md) | 2027-01-08 | current |
 
@@ -87,6 +88,7 @@ The problem, the options that were tried, and why one was chosen.
 | [One budget for all work on a client's input](work-budget.md) | 2027-01-04 | current |
 | [TLS, and what it costs](tls.md) | 2027-01-04 | current |
 | [Custom roles lie among the users, and are granted by id](custom-roles.md) | 2027-01-08 | current |
+| [The audit log](audit-log.md) | 2027-01-08 | current |
 
 ## Sharding
 

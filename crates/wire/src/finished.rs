@@ -12,7 +12,7 @@ use crate::commands::{Command, Kind};
 use crate::connection::Connection;
 use crate::frame::{Invalid, Message};
 use crate::outline::Outline;
-use crate::queries::{self, Shape};
+use crate::queries::{self, Shape, ShapeKey};
 
 pub struct Finished {
     pub started: Instant,
@@ -21,6 +21,7 @@ pub struct Finished {
     pub connection: u64,
     pub client: IpAddr,
     pub cost: Cost,
+    pub(crate) shape_key: Option<ShapeKey>,
     /// The one that it opened or continued.
     pub(crate) cursor: Option<CursorId>,
     /// For a `getMore`, that of the query which opened its cursor.
@@ -46,13 +47,19 @@ pub enum Outcome {
 pub(crate) struct Running<'a> {
     connection: &'a Connection,
     started: Instant,
+    command: Option<&'static Command>,
+    shape_key: Option<ShapeKey>,
     message: Option<Result<Message, Invalid>>,
 }
 
 impl<'a> Running<'a> {
     pub(crate) fn start(connection: &'a Connection, message: Result<Message, Invalid>) -> Self {
         connection.outcome.set(Outcome::Abandoned);
-        Self { connection, started: connection.host.worker.now().instant, message: Some(message) }
+        // Now, while the message is in the processor's cache.
+        let outline = message.as_ref().ok().map(Outline::of);
+        let command = outline.and_then(|outline| outline.command);
+        let shape_key = outline.and_then(|it| ShapeKey::of(it, &mut connection.host.shape_scratch.borrow_mut()));
+        Self { connection, command, shape_key, started: connection.host.worker.now().instant, message: Some(message) }
     }
 
     pub(crate) fn message(&self) -> &Result<Message, Invalid> {
@@ -67,7 +74,7 @@ impl Drop for Running<'_> {
         let (Some(finished), Some(Ok(message))) = (&mut *host.finished.borrow_mut(), self.message.take()) else {
             return;
         };
-        let command = Outline::of(&message).command;
+        let Self { command, shape_key, .. } = *self;
         // A driver's monitor asks to be kept waiting, and so does a change stream.
         if !self.connection.is_watching.take() && command.is_none_or(|command| command.kind != Kind::Handshake) {
             finished.push(Finished {
@@ -77,6 +84,7 @@ impl Drop for Running<'_> {
                 client: *address,
                 cost,
                 cursor,
+                shape_key,
                 cursor_shape: None,
                 account: login.borrow().account.clone(),
                 activity: tracker.activity.clone(),

@@ -97,6 +97,7 @@ pub(crate) struct Host {
     pub(crate) has_worked: Cell<bool>,
     /// Absent unless the driver collects them.
     pub(crate) finished: RefCell<Option<Vec<Finished>>>,
+    pub(crate) shape_scratch: RefCell<String>,
 }
 
 impl Service {
@@ -113,6 +114,7 @@ impl Frontend {
             effects: RefCell::default(),
             has_worked: Cell::default(),
             finished: RefCell::default(),
+            shape_scratch: RefCell::default(),
         };
         let queries = service.0.queries.add_table();
         Self { host: Rc::new(host), review: Review::default(), queries, connections: FxHashMap::default() }

@@ -30,9 +30,8 @@ impl<'a> Outline<'a> {
     }
 
     pub fn namespace(&self) -> String {
-        let mut namespace = String::new();
-        self.write_namespace(self.collection(), &mut namespace);
-        namespace
+        let parts = [self.database(), self.collection()].into_iter().flatten();
+        parts.map(|part| format!("{part:.255}")).collect::<Vec<_>>().join(".")
     }
 
     pub(crate) fn collection(&self) -> Option<&'a str> {
@@ -45,11 +44,8 @@ impl<'a> Outline<'a> {
         name?.as_str()
     }
 
-    pub(crate) fn write_namespace(&self, collection: Option<&str>, text: &mut String) {
-        let database = field(self.body(), "$db").and_then(RawBsonRef::as_str);
-        push_name(database.unwrap_or_default(), 255, text);
-        text.extend(database.and(collection).map(|_| '.'));
-        push_name(collection.unwrap_or_default(), 255, text);
+    pub(crate) fn database(&self) -> Option<&'a str> {
+        field(self.body(), "$db")?.as_str()
     }
 
     /// `session:number`, as the console's box takes it.

@@ -19,7 +19,7 @@ use waybill_router::CursorId;
 
 use self::figures::Figures;
 pub(crate) use self::figures::plan_summary;
-pub(crate) use self::shape::Shape;
+pub(crate) use self::shape::{Shape, ShapeKey};
 use crate::activity::lock;
 use crate::finished::{Finished, Outcome};
 
@@ -42,12 +42,10 @@ pub(crate) struct QueryStats {
 
 #[derive(Default)]
 pub(crate) struct Table {
-    shapes: FxHashMap<String, Figures>,
+    shapes: FxHashMap<ShapeKey, Figures>,
     /// By namespace, what the dropped shapes had counted, so that a collection's sums do not fall.
     dropped: LinkedHashMap<String, [Latency; CLASSES.len()], FxBuildHasher>,
     dropped_shapes: u64,
-    /// Kept for its capacity.
-    key: String,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -71,14 +69,10 @@ impl QueryStats {
         if let Some(cursor) = command.cursor.filter(|_| is_continued) {
             command.cursor_shape = lock(&self.cursors).to_back(&cursor).cloned();
         }
-        match &command.cursor_shape {
-            Some(shape) => table.key.clone_from(&shape.key),
-            None if Shape::write_key(command.outline(), &mut table.key) => {}
-            None => return,
-        }
-        let figures = match table.shapes.get_mut(&table.key) {
+        let Some(key) = command.cursor_shape.as_ref().map(|shape| shape.key).or(command.shape_key) else { return };
+        let figures = match table.shapes.get_mut(&key) {
             Some(figures) => figures,
-            None => table.add(command, wall),
+            None => table.add(key, command, wall),
         };
         figures.note(command, ended - command.started, wall);
         if let Some(cursor) = command.cursor.filter(|_| !is_continued) {
@@ -92,10 +86,10 @@ impl QueryStats {
 
     /// Those that have taken most time come first.
     pub(crate) fn documents(&self) -> Vec<Document> {
-        let mut merged = BTreeMap::<String, Figures>::new();
+        let mut merged = BTreeMap::<ShapeKey, Figures>::new();
         self.each_table(|table| {
             for (key, figures) in &table.shapes {
-                merged.entry(key.clone()).and_modify(|sum| sum.merge(figures)).or_insert_with(|| figures.clone());
+                merged.entry(*key).and_modify(|sum| sum.merge(figures)).or_insert_with(|| figures.clone());
             }
         });
         let mut all = Vec::from_iter(merged.values());
@@ -142,12 +136,12 @@ impl QueryStats {
 }
 
 impl Table {
-    fn add(&mut self, command: &Finished, now: Timestamp) -> &mut Figures {
+    fn add(&mut self, key: ShapeKey, command: &Finished, now: Timestamp) -> &mut Figures {
         if self.shapes.len() >= SHAPES_MAX {
             self.drop_cheapest(now);
         }
-        let shape = command.cursor_shape.clone().unwrap_or_else(|| Arc::new(Shape::new(command.outline(), &self.key)));
-        self.shapes.entry(self.key.clone()).or_insert(Figures::new(shape, now))
+        let shape = command.cursor_shape.clone().unwrap_or_else(|| Arc::new(Shape::new(command.outline(), key)));
+        self.shapes.entry(key).or_insert(Figures::new(shape, now))
     }
 
     /// Not the least recent: a program that puts values in its fields' names would then push out last night's slow report.

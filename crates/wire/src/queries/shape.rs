@@ -1,6 +1,9 @@
 //! What the commands of one shape have in common, and the index that would serve them.
 
+use std::hash::BuildHasher;
+
 use bson::{Bson, Document, RawBsonRef, RawDocument};
+use rustc_hash::FxBuildHasher;
 
 use crate::outline::{Outline, items};
 
@@ -8,8 +11,12 @@ const INDEX_FIELDS_MAX: usize = 6;
 const PATH_BYTES_MAX: usize = 80;
 const CONDITIONS_MAX: usize = 64;
 
+/// A hash. Two shapes that had the same would only share their statistics.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct ShapeKey(u64);
+
 pub(crate) struct Shape {
-    pub(super) key: String,
+    pub(super) key: ShapeKey,
     pub(super) command: &'static str,
     pub(super) namespace: String,
     pub(crate) text: String,
@@ -17,26 +24,25 @@ pub(crate) struct Shape {
     pub(super) ideal_index: Document,
 }
 
-impl Shape {
-    /// Returns false for a command that has no statistics.
-    pub(super) fn write_key(outline: Outline, key: &mut String) -> bool {
+impl ShapeKey {
+    /// `None` for a command that has no statistics.
+    pub(crate) fn of(outline: Outline, scratch: &mut String) -> Option<Self> {
         let collection = outline.collection();
         if collection.is_none() && outline.name() != "bulkWrite" {
-            return false;
+            return None;
         }
-        key.clear();
-        outline.write_shape(key);
-        // No field's name has this character.
-        key.extend(["\0", outline.name(), "\0"]);
-        outline.write_namespace(collection, key);
-        true
+        scratch.clear();
+        outline.write_shape(scratch);
+        Some(Self(FxBuildHasher.hash_one((outline.name(), outline.database(), collection, scratch))))
     }
+}
 
-    pub(super) fn new(outline: Outline, key: &str) -> Self {
+impl Shape {
+    pub(super) fn new(outline: Outline, key: ShapeKey) -> Self {
         let mut text = String::new();
         outline.write_shape(&mut text);
         let ideal_index = ideal_index(outline.filter(), outline.sort());
-        Self { key: key.to_owned(), command: outline.name(), namespace: outline.namespace(), text, ideal_index }
+        Self { key, command: outline.name(), namespace: outline.namespace(), text, ideal_index }
     }
 }
 
