@@ -17,8 +17,6 @@ use crate::runtime::lock;
 
 /// From the start of one round of requests to the next. Each costs every primary one small request.
 const ROUND_PERIOD: Duration = Duration::from_millis(15);
-/// While rows wait for another group's resolved timestamp, and that is moving. A busy group's always trails by a commit.
-const HURRIED_PERIOD: Duration = Duration::from_millis(4);
 /// No thread can wake another, so each that has waiting streams looks this often.
 const LOOK_PERIOD: Duration = Duration::from_millis(2);
 const TAIL_BYTES_MAX: usize = 32 << 20;
@@ -149,13 +147,11 @@ impl Changes {
             if scopes.is_empty() {
                 return Ok(());
             }
-            let (mut pause, reached) = (ROUND_PERIOD, merge.position().time);
+            let mut pause = ROUND_PERIOD;
             match merge.advance(self, &scopes, through).await {
                 Ok(events) => {
                     if !events.is_empty() && merge.position().time.after(ROUND_PERIOD) < through {
                         pause = Duration::ZERO;
-                    } else if merge.bytes() > 0 && merge.position().time > reached {
-                        pause = HURRIED_PERIOD;
                     }
                     lock(&self.process().tail).extend(events, merge.position().clone());
                 }
