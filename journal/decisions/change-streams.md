@@ -32,7 +32,8 @@ A replacement must survive a prepare as such, so it has a variant of its own in 
 | Not recording | 897, 902, 891 |
 | Recording, with no reader | 892, 846, 930 |
 
-The means differ by 1%, which is within the noise. These runs are too short to include compacting the rows, and at this rate a write costs more than it does flat out, so the share at the peak will be larger.
+Flat out they were 1,087, 1,167 and 967 against 1,083, 1,011 and 1,105. Both times the means differ by 1%, and runs differ by up to 20%, so this cannot prove the aim of 10%.
+The runs are also too short to include compacting the rows.
 
 | Otherwise idle cluster | Acknowledgement to event, p50 and p99 of about 400 | Cores in all nodes, before and while streams wait |
 |---|---|---|
@@ -41,6 +42,12 @@ The means differ by 1%, which is within the noise. These runs are too short to i
 | 60 groups, 1 stream | 10.8 and 20 ms | 0.53, 1.37 |
 
 So each router that has streams costs each group 1.4% of a core. With dozens of such routers that would matter, and one router should then read for the others.
+
+Beside the main job at 4,000 writes/s the median was 20 to 24 ms, and the p99 of about 270 events was 64, 38 and 43 ms. So the aim was missed in one run of three.
+The guess was that rows wait a whole period for a busy group's resolved timestamp, which trails by a commit. Asking again after 4 ms took 1 ms off the median, and gave a p99 of 46 ms in both runs that alternated
+with the last two, so it was taken out again. Not tried: a page waits for all that its primary has staged, and need wait only for what it shows.
+
+One pymongo client that was behind read 111,000 events, or 105 MiB, in 1.9 to 2.4 s.
 
 ## What went wrong
 
