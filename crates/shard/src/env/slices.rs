@@ -1,7 +1,8 @@
-//! Sharing the node's one thread between live requests and long work: scans, batches of statements and index builds.
+//! Sharing the node's one thread between live requests and the long work that no worker can do: batches of
+//! statements, index builds, and the scans of a transaction that has written here.
 //!
 //! A migration makes many trips to its groups, and each would wait out whatever slice it found under way. So beside
-//! live requests, long work takes short slices and rests after each. With none about, it runs flat out.
+//! live requests, long work takes short slices, and rests in proportion to their number. With none about, it runs flat out.
 
 use std::time::Duration;
 
@@ -15,24 +16,26 @@ const LIVE_FOR: Duration = Duration::from_millis(100);
 const SHORT_SLICES_IN_ONE: u32 = 16;
 /// Several times what a document that is not cached takes, so that all long work together gets a small share.
 const REST_PER_ROW: Duration = Duration::from_micros(32);
+/// A rest is due after this many. So 400 a second cost long work a tenth of its time, and ten times as many, most of it.
+const LIVE_REQUESTS_PER_REST: u32 = 8;
 /// Work counts as long after this many full slices' worth of rows.
 const SLICES_WITHOUT_REST: usize = 2;
 
 pub(crate) struct TimeSlices {
     rows_max: u32,
     live_until: Option<Instant>,
-    live_since_last_slice: bool,
+    live_since_rest: u32,
     resting_until: Option<Instant>,
 }
 
 impl TimeSlices {
     pub(crate) fn new(rows_max: u32) -> Self {
-        Self { rows_max, live_until: None, live_since_last_slice: false, resting_until: None }
+        Self { rows_max, live_until: None, live_since_rest: 0, resting_until: None }
     }
 
     /// For a request that needed only one slice.
     pub(crate) fn note_live(&mut self, now: Instant) {
-        (self.live_until, self.live_since_last_slice) = (Some(now + LIVE_FOR), true);
+        (self.live_until, self.live_since_rest) = (Some(now + LIVE_FOR), self.live_since_rest.saturating_add(1));
     }
 
     /// How many rows a slice that starts now may examine.
@@ -50,7 +53,8 @@ impl TimeSlices {
 
     /// For a slice that left work undone.
     pub(crate) fn note_long(&mut self, now: Instant, rows: usize) {
-        if std::mem::take(&mut self.live_since_last_slice) {
+        if self.live_since_rest >= LIVE_REQUESTS_PER_REST {
+            self.live_since_rest = 0;
             // A rest under way is never made longer, or a stream of first slices could starve the later ones.
             let rest = REST_PER_ROW * rows.min(self.rows_max as usize) as u32;
             self.resting_until = self.resting_until.filter(|until| now < *until).or(Some(now + rest));
@@ -63,7 +67,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn long_work_gives_way_only_while_there_are_live_requests() {
+    fn long_work_gives_way_in_proportion_to_live_requests() {
         let (mut slices, now) = (TimeSlices::new(1000), Instant::default());
         slices.note_long(now, 1000);
         assert!(slices.check_rested(now, 5000).is_ok() && slices.rows(now) == 1000);
@@ -71,10 +75,13 @@ mod tests {
         slices.note_live(now);
         assert_eq!(slices.rows(now), 63);
         slices.note_long(now, 63);
+        assert!(slices.check_rested(now, 5000).is_ok());
+        (1..LIVE_REQUESTS_PER_REST).for_each(|_| slices.note_live(now));
+        slices.note_long(now, 63);
         assert!(slices.check_rested(now, 5000).is_err() && slices.check_rested(now, 500).is_ok());
 
         let rested = now + REST_PER_ROW * 63;
-        slices.note_live(now);
+        (0..LIVE_REQUESTS_PER_REST).for_each(|_| slices.note_live(now));
         slices.note_long(now + REST_PER_ROW, 63);
         assert!(slices.check_rested(rested, 5000).is_ok());
         slices.note_long(rested, 63);
