@@ -16,7 +16,7 @@ use waybill_storage::{Batch, Mutation, Scan, Store, StoreError, Table};
 
 use crate::base::halt::decode_row;
 use crate::log::size_changes::SizeChanges;
-use crate::log::staged::{Row, StagedRows};
+use crate::log::staged::{Row, RowKey, StagedRows};
 use crate::log::view_rows::ViewRows;
 
 /// Counts the log entries of one term's primary, from 1.
@@ -55,7 +55,7 @@ struct Entry {
     /// Absent once it has been handed to the log.
     batch: Option<Batch>,
     closed: bool,
-    rows: Vec<(Table, Bytes)>,
+    rows: Vec<(Table, RowKey)>,
     sizes: SizeChanges,
     bytes: usize,
 }
@@ -63,7 +63,7 @@ struct Entry {
 impl Overlay {
     pub(crate) fn put(&mut self, table: Table, key: Bytes, value: Bytes, secrecy: Secrecy) {
         self.append(Mutation::Put { table, key: &key, value: &value });
-        self.remember(table, key, Some(value), secrecy);
+        self.remember(table, &key, Some(value), secrecy);
     }
 
     pub(crate) fn put_record(&mut self, key: impl Into<Bytes>, record: &impl Serialize) {
@@ -73,7 +73,7 @@ impl Overlay {
     pub(crate) fn delete_record(&mut self, key: impl Into<Bytes>) {
         let key = key.into();
         self.append(Mutation::Delete { table: Table::Records, key: &key });
-        self.remember(Table::Records, key, None, Secrecy::UntilCommitted);
+        self.remember(Table::Records, &key, None, Secrecy::UntilCommitted);
     }
 
     /// Logs a change that views will not show, to rows that this primary does not read until it is applied.
@@ -99,7 +99,7 @@ impl Overlay {
 
     /// Shows a row that is in the log already.
     pub(crate) fn replay(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
-        self.remember(table, Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice), Secrecy::Decided);
+        self.remember(table, key, value.map(Bytes::copy_from_slice), Secrecy::Decided);
     }
 
     pub(crate) fn count_operation(&mut self) {
@@ -120,10 +120,10 @@ impl Overlay {
         self.unapplied.back_mut().expect("just ensured")
     }
 
-    fn remember(&mut self, table: Table, key: Bytes, value: Option<Bytes>, secrecy: Secrecy) {
-        self.open_entry().rows.push((table, key.clone()));
+    fn remember(&mut self, table: Table, key: &[u8], value: Option<Bytes>, secrecy: Secrecy) {
+        self.open_entry().rows.push((table, RowKey::from_slice(key)));
         let written_in = self.latest();
-        self.rows.insert(table, key, Row { value, written_in, secrecy });
+        self.rows.insert(table, RowKey::from_slice(key), Row { value, written_in, secrecy });
     }
 
     /// The entry that holds the last thing staged.

@@ -8,6 +8,7 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
+use smallvec::SmallVec;
 use waybill_storage::{Scan, Table};
 
 use crate::log::dead_runs::DeadRuns;
@@ -16,13 +17,16 @@ use crate::log::overlay::{EntryNumber, Secrecy};
 #[derive(Default)]
 pub(crate) struct StagedRows([RwLock<StagedTable>; Table::ALL.len()]);
 
+/// Most lie within the tree's nodes, so that a search follows no pointer for each comparison.
+pub(super) type RowKey = SmallVec<[u8; 56]>;
+
 /// Counts the writes to one table.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Sequence(u64);
 
 #[derive(Default)]
 struct StagedTable {
-    rows: BTreeMap<Bytes, (Row, Sequence)>,
+    rows: BTreeMap<RowKey, (Row, Sequence)>,
     /// Kept here, where no write can pass them by.
     dead_runs: DeadRuns,
     written: Sequence,
@@ -38,7 +42,7 @@ pub(super) struct Row {
 }
 
 impl StagedRows {
-    pub(super) fn insert(&self, table: Table, key: Bytes, row: Row) {
+    pub(super) fn insert(&self, table: Table, key: RowKey, row: Row) {
         let staged = &mut *self.0[table as usize].write();
         staged.written.0 += 1;
         staged.dead_runs.cut_at(table, &key);
@@ -46,7 +50,7 @@ impl StagedRows {
     }
 
     /// Unless a later entry has written it again.
-    pub(super) fn remove(&self, table: Table, key: Bytes, applied: EntryNumber) {
+    pub(super) fn remove(&self, table: Table, key: RowKey, applied: EntryNumber) {
         let staged = &mut *self.0[table as usize].write();
         if let btree_map::Entry::Occupied(row) = staged.rows.entry(key)
             && row.get().0.written_in == applied
@@ -60,11 +64,11 @@ impl StagedRows {
     }
 
     /// The first rows that a scan would meet, and the latest write that is no longer here.
-    pub(super) fn copy(&self, scan: Scan<'_>, rows_max: usize) -> (Vec<(Bytes, Row)>, Sequence) {
+    pub(super) fn copy(&self, scan: Scan<'_>, rows_max: usize) -> (Vec<(RowKey, Row)>, Sequence) {
         let staged = self.0[scan.table as usize].read();
         let mut rows = staged.range(scan);
         let rows = std::iter::from_fn(|| if scan.reverse { rows.next_back() } else { rows.next() });
-        (rows.take(rows_max).map(|(key, (row, _))| (key.clone(), row.clone())).collect(), staged.applied)
+        (rows.take(rows_max).map(|(key, (row, _))| (RowKey::from_slice(key), row.clone())).collect(), staged.applied)
     }
 
     pub(crate) fn sequence(&self, table: Table) -> Sequence {
@@ -89,7 +93,7 @@ impl StagedRows {
 }
 
 impl StagedTable {
-    fn range(&self, Scan { start, end, .. }: Scan<'_>) -> btree_map::Range<'_, Bytes, (Row, Sequence)> {
+    fn range(&self, Scan { start, end, .. }: Scan<'_>) -> btree_map::Range<'_, RowKey, (Row, Sequence)> {
         self.rows.range::<[u8], _>((Bound::Included(start), Bound::Excluded(end.max(start))))
     }
 

@@ -3,11 +3,10 @@
 //! Invariant: it shows every row that was staged before it began, or a later value of that row. On a worker's thread
 //! it may show later rows too.
 
-use bytes::Bytes;
 use waybill_storage::{Rows, Scan, Store, StoreError, Table};
 
 use crate::log::overlay::EntryNumber;
-use crate::log::staged::{Row, Sequence, StagedRows};
+use crate::log::staged::{Row, RowKey, Sequence, StagedRows};
 
 /// Most scans end within a few rows, and the longest copy holds up the primary's writes for some microseconds.
 const COPIED_ROWS_MIN: usize = 8;
@@ -18,9 +17,9 @@ pub(crate) struct ViewRows<'a> {
     stored_is: Stored,
     /// Passed by the scans that `stored` has replaced.
     earlier_tombstones: u64,
-    copied: std::vec::IntoIter<(Bytes, Row)>,
+    copied: std::vec::IntoIter<(RowKey, Row)>,
     uncopied: Option<Box<Uncopied<'a>>>,
-    current_staged: Option<(Bytes, Row)>,
+    current_staged: Option<(RowKey, Row)>,
     reverse: bool,
 }
 
