@@ -40,3 +40,46 @@ The simulator runs each job whole, at a random step. The first four of these hap
 | A document is inserted into a run of dead ones that a worker is about to note | As the first |
 | The horizon passes the read's time, or its index is dropped | Both are checked again when the page comes back |
 | A commit beneath the page's time, of a document that fails its filter, is staged while it is read | A kept page heeds every entry gained since its read was admitted |
+
+## What each change gained
+
+All of these are `make quick` builds on a shared machine with two or three runnable threads for each core, and data on tmpfs. The deciding thread waited for a
+processor for a third of its time, and everything cost about twice what it does alone. So compare only within a row.
+
+| Change | Measure | Before | After |
+|---|---|--:|--:|
+| Drafts, and first pages on workers (`worker_threads` 0 against 8) | Deciding thread's µs a write: one group flat out, 512 clients, four times its cache | 147 | 83 to 93 |
+| | Writes a second | 3,950 | 5,270 to 5,400 |
+| | Writes per CPU-second, whole cluster | 2,240 | 1,990 to 2,040 |
+| | Median write and move, ms | 58, 119 | 38, 144 to 151 |
+| Later pages on workers | A sum over 100,000 documents beside 400 reads a second, ms | 3,639 | 164 to 215 |
+| | Four at once, beside the same | 11,104 | 187 to 251 |
+| | Four at once, with nothing beside | 534 | 186 to 245 |
+| | One, with nothing beside | 137 | 200 to 214 |
+| One rest for every eight live requests, in place of one after any | `updateMany` of 20,000 beside 400 reads a second, ms | 3,206 | 510 to 536 |
+| | `insertMany` of 20,000, likewise | 2,120 to 2,701 | 358 |
+| The overlay's keys within its tree's nodes | Share of the deciding thread in adding and removing rows, one profile each | 8.9% | 6.5% |
+
+Three rows got worse. Workers cost a tenth more CPU in all while they are in use, which is why a quiet primary does without them. Flat out, with a fixed number
+of clients, moves slowed while all else quickened: a guess is that they gained more from passing a long backlog than a short one. And a lone scan was slower;
+the old build was run once, and the cause was not found.
+
+## What is left
+
+The target was three times the writes, for half the CPU. The deciding thread's cost fell by 1.6 to 1.8 times, and the total did not fall. Its profile is now flat:
+
+| Share of the deciding thread | |
+|---|--:|
+| Sockets, and encoding replies | 12% |
+| Staging edits: the overlay, the cache, the listing by shard key | 11% |
+| Transactions' claims, mostly reads of RocksDB that no cache spares | 11% |
+| Checking each statement and point read against its document again | 8% |
+| Waking workers, and waiting for their locks | 4% |
+| Parking in the backlog | 4% |
+| Removing applied rows | 4% |
+
+We had guessed that only a third of the thread was serial. But a document that a worker has loaded is cold in the deciding thread's cache: reading its length
+alone is 2% of that thread. Allocating and freeing are 12%, spread through the rows above.
+
+Caching claims, and giving the sockets to workers, would remove about a quarter, and reach some 2.3 times. Three times therefore needs lanes under one log, which
+divide every row of the table but the first. Plans kept by shape were not built. They would now save the workers' time, and a quiet primary's.
