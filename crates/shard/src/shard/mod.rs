@@ -320,7 +320,7 @@ impl Shard {
         hot::list_hot(&self.log, &mut self.data, &self.txns, &self.scheduler, store, now)
     }
 
-    pub fn tune(&mut self, config: &crate::ShardConfig) {
+    pub fn tune(&mut self, config: &ShardConfig) {
         self.env.tune(config);
     }
 
