@@ -112,7 +112,7 @@ pub enum Rule {
     KeepUsedNumbers,
     /// A claim replica's reservations move with it.
     CarryReservations,
-    /// An attempt runs its first statement only once three claim replicas have granted it the ID.
+    /// An attempt answers its first statement only once three claim replicas have granted it the ID.
     ClaimToStart,
     /// It is prepared only once three have granted it again.
     ClaimToCommit,

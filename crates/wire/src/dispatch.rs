@@ -263,7 +263,7 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
                     pinned.set_transaction(TransactionId { session, number });
                 }
             }
-            let mut operation = worker.begin(context).await?;
+            let mut operation = worker.begin_beside_claim(context).await?;
             call.options.check(call.name, command.kind, context.mode)?;
             operation.tenant = Some(call.connection.tenant());
             operation.cost = Some(call.connection.cost.clone());
@@ -275,7 +275,8 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
                 call.require(|user| user.may(Action::CreateCollection, &permit.database))?;
                 operation.require_permit(permit);
             }
-            audited(Change::of(command, call), handler(call, &mut operation)).await?;
+            let outcome = audited(Change::of(command, call), handler(call, &mut operation)).await;
+            operation.await_claim().await.and(outcome)?;
             call.bind_to_rights(&operation);
             call.connection.cursor.update(|continued| continued.or(operation.opened_cursor()));
             if let (Some(cursor), Some(pinned)) = (operation.opened_cursor(), &mut *call.connection.pinned.borrow_mut())

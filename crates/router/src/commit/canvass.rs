@@ -53,10 +53,10 @@ impl<'w> Canvass<'w> {
 
     /// Returns the gravest claim result, once a majority has ruled. While it waits for an election, the attempt's locks
     /// in `locked` go to whoever wants them.
-    pub(super) async fn run(mut self, locked: &[GroupId]) -> Result<ClaimResult, Cause> {
+    pub(super) async fn run(mut self, locked: impl Fn() -> Groups) -> Result<ClaimResult, Cause> {
         let (worker, began, attempt) = (self.worker, self.worker.now().instant, self.claim.attempt);
         let report = |stall| {
-            for &group in locked.iter().filter(|&&group| !worker.is_silent(group)) {
+            for &group in locked().iter().filter(|&&group| !worker.is_silent(group)) {
                 worker.tell(group, RouterMessage::Stalled { attempt, stall });
             }
         };

@@ -1,6 +1,6 @@
 //! Winning a transaction's ID from every other router, by asking its session's five claim replicas.
 //!
-//! Invariant: at most one attempt at an ID ever runs a statement, since that takes three grants and a claim replica grants an ID
+//! Invariant: at most one attempt at an ID ever answers a statement, since that takes three grants and a claim replica grants an ID
 //! to one attempt only. It is prepared only after three more, and a claim replica that has met any other attempt gives none. So
 //! once any three claim replicas have answered a *rival*, the ID can commit only if one of them said that it was committing.
 //!
@@ -9,6 +9,7 @@
 //! A retryable write that no reservation covers claims its number too, as if it were committing. But it must be served while only its own group
 //! is well, so it goes on without three claim results if the claim replicas cannot give them; see `reservations`.
 
+use waybill_catalog::Groups;
 use waybill_document::Code;
 use waybill_protocol::{Attempt, Claim, ClaimResult, GroupId, Rule, TransactionId};
 
@@ -19,9 +20,17 @@ use crate::error::Cause;
 
 impl Coordinator {
     /// For an attempt's first statement. An error promises nothing.
-    pub(crate) async fn claim_to_start(&self, id: TransactionId, attempt: Attempt) -> Result<ClaimResult, Cause> {
+    pub(crate) async fn claim_to_start(
+        &self,
+        id: TransactionId,
+        attempt: Attempt,
+        locked: impl Fn() -> Groups,
+    ) -> Result<ClaimResult, Cause> {
+        if !Rule::ClaimToStart.holds() {
+            return Ok(ClaimResult::Granted);
+        }
         let epoch = self.epochs().current();
-        let claim_result = self.claim(id, attempt).await?;
+        let claim_result = self.claim(id, attempt, locked).await?;
         if claim_result == ClaimResult::Refused {
             self.note_refused(id, epoch);
         }
@@ -31,16 +40,21 @@ impl Coordinator {
     /// For an attempt that will never run a statement. An error promises nothing.
     pub(crate) async fn claim_as_rival(&self, id: TransactionId, rival: Attempt) -> Result<ClaimResult, Cause> {
         let epoch = self.epochs().current();
-        let claim_result = self.claim(id, rival).await?;
+        let claim_result = self.claim(id, rival, Groups::new).await?;
         if claim_result <= ClaimResult::Refused {
             self.note_refused(id, epoch);
         }
         Ok(claim_result)
     }
 
-    async fn claim(&self, id: TransactionId, attempt: Attempt) -> Result<ClaimResult, Cause> {
+    async fn claim(
+        &self,
+        id: TransactionId,
+        attempt: Attempt,
+        locked: impl Fn() -> Groups,
+    ) -> Result<ClaimResult, Cause> {
         let claim = Claim::to_start(id, attempt);
-        let claim_result = Canvass::new(self, claim).run(&[]).await?;
+        let claim_result = Canvass::new(self, claim).run(locked).await?;
         // A successor's claim replicas are empty, though their predecessors may have let another attempt commit.
         let is_old = claim_result < ClaimResult::Passed
             && Rule::RefuseOldClaims.holds()
@@ -66,7 +80,7 @@ impl Coordinator {
         locked: &[GroupId],
     ) -> Result<(), Abort> {
         let claim = Claim { is_committing: true, is_contended, ..Claim::to_start(id, attempt) };
-        match Canvass::new(self, claim).run(locked).await {
+        match Canvass::new(self, claim).run(|| locked.into()).await {
             Ok(ClaimResult::Granted) => Ok(()),
             Ok(ClaimResult::Passed) => Err(Abort::Superseded),
             Ok(ClaimResult::Refused | ClaimResult::Committing) => Err(Abort::Split),

@@ -39,7 +39,7 @@ use crate::error::{Advice, Cause, Error, Result, in_transaction, is_outage};
 use crate::handle::handle;
 use crate::runtime::{Tenant, TimeLimit, Watch};
 use crate::stats::Stats;
-use crate::transaction::{Client, CursorId, Transaction};
+use crate::transaction::{Client, CursorId, FirstClaim, Transaction};
 use crate::write::{Haul, Poster, WriteOptions, Writes};
 
 handle! {
@@ -75,6 +75,7 @@ pub struct Operation {
     /// Of its transaction or retryable write, as its client gave it.
     given_id: Option<TransactionId>,
     pub(crate) scope: Scope,
+    first_claim: Option<FirstClaim>,
     pub(crate) limit: TimeLimit,
     pub(crate) read_time: Timestamp,
     /// Of its snapshot, unless that is a transaction's.
@@ -176,6 +177,13 @@ pub(crate) use perform_noted;
 impl Operations {
     /// Starts one command. Inside a transaction it waits for any other statement of that transaction to end.
     pub async fn begin(&self, context: Context) -> Result<Operation> {
+        let mut operation = self.begin_beside_claim(context).await?;
+        operation.await_claim().await?;
+        Ok(operation)
+    }
+
+    /// As `begin`, but a transaction's first statement runs while its ID is claimed. Call `await_claim` before its result is used.
+    pub async fn begin_beside_claim(&self, context: Context) -> Result<Operation> {
         let limit = self.time_limit(context.time_limit);
         if let Some(session) = context.session {
             self.note_session_use(session);
@@ -191,6 +199,7 @@ impl Operations {
             }
             limit.clone().apply(std::pin::pin!(self.make_safe(at))).await?;
         }
+        let mut first_claim = None;
         let scope = match context.mode {
             Mode::Plain => Scope::Plain,
             Mode::Snapshot { at } => Scope::Snapshot(at),
@@ -200,11 +209,13 @@ impl Operations {
                 let check_out = std::pin::pin!(self.check_out(id, start, at).map(Ok));
                 let transaction = limit.clone().apply(check_out).await.unwrap_or_else(|late| Err(late.into()));
                 let abort = |_: &Error| self.abort_open(id, "one of its statements could not start");
-                Scope::Transaction(transaction.inspect_err(abort)?)
+                let (transaction, claim) = transaction.inspect_err(abort)?;
+                first_claim = claim;
+                Scope::Transaction(transaction)
             }
         };
         let mut operation = self.operation(scope);
-        (operation.session, operation.limit) = (context.session, limit);
+        (operation.session, operation.limit, operation.first_claim) = (context.session, limit, first_claim);
         if let Scope::Snapshot(at) = operation.scope {
             // Its driver will read at this time from now on, even if this command reads nothing.
             operation.read_time = at.unwrap_or_else(|| self.floor());
@@ -220,6 +231,7 @@ impl Operations {
         }
         // Each write is checked too. But no earlier statement should fail in a way that invites a rerun.
         if matches!(context.mode, Mode::Transaction { start: true, .. }) && operation.may_be_replay() {
+            operation.await_claim().await?;
             let checked = operation.limit.clone().apply(std::pin::pin!(Box::pin(operation.refuse_replay()))).await;
             checked.map_err(|cause| operation.fail(cause))?;
         }
@@ -233,6 +245,7 @@ impl Operations {
             worker,
             session: None,
             given_id: None,
+            first_claim: None,
             scope,
             limit,
             read_time: Timestamp::ZERO,
@@ -270,8 +283,23 @@ impl Operations {
 }
 
 impl Operation {
+    /// An error from this takes the place of whatever the command came to.
+    pub async fn await_claim(&mut self) -> Result<()> {
+        let Some(first_claim) = self.first_claim.take() else { return Ok(()) };
+        let won = first_claim.won(self.transaction().map(Transaction::groups).unwrap_or_default());
+        let won = self.limit.clone().apply(std::pin::pin!(won.map(Ok))).await.unwrap_or_else(|late| Err(late.into()));
+        let epoch = won.inspect_err(|error| self.abort(&error.cause))?;
+        if self.transaction().is_some_and(|transaction| !self.worker.is_still_running(transaction)) {
+            let message = "the transaction was aborted during its first statement";
+            return Err(self.fail(Cause::new(Code::NoSuchTransaction, message)));
+        }
+        self.transaction_mut().into_iter().for_each(|transaction| transaction.claimed_in = epoch);
+        Ok(())
+    }
+
     /// Ends a command that will be answered `ok: 1`. Inside a transaction, gives the reply's `recoveryToken`.
     pub fn succeed(mut self) -> Option<RecoveryToken> {
+        assert!(self.first_claim.is_none(), "a first statement would be answered before its ID is won");
         if !self.is_noted {
             self.fix_snapshot();
         }

@@ -180,7 +180,7 @@ impl Commit {
             }
         }
         // The claim replicas that were lost may have refused it to a rival, or be about to grant it to one.
-        if self.worker.epochs().has_ended(self.transaction.epoch) && Rule::CommitInOwnEpoch.holds() {
+        if self.worker.epochs().has_ended(self.transaction.claimed_in) && Rule::CommitInOwnEpoch.holds() {
             return Err(Abort::EpochEnded);
         }
         Ok(())

@@ -8,6 +8,7 @@ mod aborts;
 mod commit;
 mod copies;
 mod finish;
+mod first_claim;
 mod grounds;
 mod lock_predictor;
 mod look;
@@ -22,6 +23,7 @@ mod state;
 use waybill_protocol::{Attempt, GroupId};
 
 pub(crate) use self::commit::Outcome;
+pub(crate) use self::first_claim::FirstClaim;
 pub use self::grounds::{Grounds, Right};
 use self::lock_predictor::LockPredictor;
 pub(crate) use self::lock_predictor::{ReadShape, Unwritten};

@@ -1,6 +1,6 @@
 //! Each session's latest transaction on this router.
 //!
-//! Invariant: an attempt is opened, and named by its session's stage, only once it has won its ID (see `commit::claim`). A
+//! Invariant: an attempt outlives its first statement, or is named as aborted, only once it has won its ID (see `first_claim`). A
 //! transaction that has lost a statement never commits, whichever router the statement was sent to.
 //! A command checks the transaction out, so its statements run one at a time, whichever threads they arrive on.
 
@@ -9,11 +9,12 @@ use std::time::Duration;
 use waybill_catalog::Groups;
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, ClaimResult, GroupId, Instant, ParticipantList, Rule, SessionId, Stall, Timestamp, TransactionId,
+    Attempt, ClaimResult, GroupId, Instant, ParticipantList, SessionId, Stall, Timestamp, TransactionId,
 };
 
 use super::Transactions;
 use super::aborts::UnreportedAbort;
+use super::first_claim::FirstClaim;
 use super::grounds::Grounds;
 use super::state::Transaction;
 use crate::commit::{Hearing, aborted, defeat};
@@ -49,12 +50,14 @@ pub(crate) struct Session {
     /// Of its open transaction.
     grounds: Grounds,
     pub(super) unreported_abort: UnreportedAbort,
+    /// Its first statement has begun, and the claim replicas have not yet ruled.
+    unclaimed: Option<Attempt>,
 }
 
 pub(crate) enum Stage {
     /// The number is a retryable write's.
     Write,
-    /// Its first statement is waiting for the claim replicas.
+    /// Its first statement is about to run.
     Claiming(Attempt),
     /// The claim replicas have answered this router as a rival, and this is what it may say.
     Lost(Cause),
@@ -120,13 +123,33 @@ impl Sessions {
 }
 
 impl Session {
+    fn set_aborted(&mut self, reason: &str) {
+        self.stage = Stage::aborted(self.stage.attempt().filter(|&it| Some(it) != self.unclaimed), reason);
+    }
+
     fn new(number: u64, stage: Stage, now: Instant) -> Self {
-        let (age, was_crowded_out, was_rerun, grounds, unreported_abort) = Default::default();
-        Self { number, stage, age, was_crowded_out, was_rerun, shares_from: now, used: now, grounds, unreported_abort }
+        let (age, was_crowded_out, was_rerun, grounds, unreported_abort, unclaimed) = Default::default();
+        Self {
+            number,
+            stage,
+            age,
+            was_crowded_out,
+            was_rerun,
+            shares_from: now,
+            used: now,
+            grounds,
+            unreported_abort,
+            unclaimed,
+        }
     }
 }
 
 impl Stage {
+    fn running(open: &Transaction) -> Self {
+        let Transaction { attempt, snapshot, age, expires, .. } = *open;
+        Self::Running { attempt, groups: open.groups(), snapshot, age, expires }
+    }
+
     pub(crate) fn aborted(attempt: Option<Attempt>, reason: &str) -> Self {
         Self::Aborted { attempt, reason: reason[..reason.floor_char_boundary(REASON_BYTES_MAX)].to_owned() }
     }
@@ -157,7 +180,7 @@ impl Transactions {
         id: TransactionId,
         start: bool,
         at: Option<Timestamp>,
-    ) -> Result<Box<Transaction>> {
+    ) -> Result<(Box<Transaction>, Option<FirstClaim>)> {
         let pass = match start.then(|| self.process().sessions.crowded_out_age(id)).flatten() {
             Some(age) => Box::pin(self.local().retry_limiter.enter(self, age)).await,
             None => None,
@@ -167,18 +190,16 @@ impl Transactions {
             match self.try_check_out(id, start).map_err(in_transaction)? {
                 CheckOut::Run(mut transaction) => {
                     transaction.pass = transaction.pass.take().or(pass);
-                    return Ok(transaction);
+                    return Ok((transaction, None));
                 }
                 CheckOut::Wait => self.sleep(IN_USE_PAUSE).await,
                 CheckOut::Claim(attempt) => {
                     let _claimant = Claimant { worker: self, id, attempt };
                     let hearing = Hearing::new(Box::pin(self.join_freshness_probe()).await);
-                    let claim_result = match Rule::ClaimToStart.holds() {
-                        true => Box::pin(self.claim_to_start(id, attempt)).await.map_err(hang_up)?,
-                        false => ClaimResult::Granted,
-                    };
-                    if claim_result != ClaimResult::Granted || !self.open(id, attempt, at, hearing) {
-                        return Err(in_transaction(self.concede(id, attempt, claim_result)));
+                    if let Some(mut transaction) = self.open(id, attempt, at, hearing) {
+                        transaction.pass = pass;
+                        let first_claim = self.start_first_claim(&transaction);
+                        return Ok((transaction, Some(first_claim)));
                     }
                 }
                 CheckOut::Contest => return Err(Box::pin(self.contest(id)).await.map_or_else(hang_up, in_transaction)),
@@ -186,12 +207,16 @@ impl Transactions {
         }
     }
 
-    /// For an attempt that has won its ID. False if it has been aborted meanwhile.
-    fn open(&self, id: TransactionId, attempt: Attempt, at: Option<Timestamp>, hearing: Hearing) -> bool {
+    /// Gives the transaction checked out, unless it has been aborted meanwhile.
+    fn open(
+        &self,
+        id: TransactionId,
+        attempt: Attempt,
+        at: Option<Timestamp>,
+        hearing: Hearing,
+    ) -> Option<Box<Transaction>> {
         let mut shard = self.process().sessions.0.shard(&id.session);
-        let Some(session) = shard.get_mut(&id.session).filter(|session| is_claiming(session, attempt)) else {
-            return false;
-        };
+        let session = shard.get_mut(&id.session).filter(|session| is_claiming(session, attempt))?;
         let tick = self.tick();
         let mut transaction =
             Transaction::new(self, id, attempt, at.unwrap_or(tick), session.age.take().unwrap_or(tick));
@@ -205,8 +230,20 @@ impl Transactions {
         } else {
             transaction.hearing = Some(hearing);
         }
-        session.stage = Stage::Open(transaction);
-        true
+        (session.stage, session.unclaimed) = (Stage::running(&transaction), Some(attempt));
+        Some(transaction)
+    }
+
+    pub(super) fn note_first_claim(&self, id: TransactionId, attempt: Attempt, claim_result: ClaimResult) {
+        let mut shard = self.process().sessions.0.shard(&id.session);
+        let is_waiting = |it: &&mut Session| it.number == id.number && it.unclaimed == Some(attempt);
+        let Some(session) = shard.get_mut(&id.session).filter(is_waiting) else { return };
+        session.unclaimed = None;
+        if claim_result != ClaimResult::Granted {
+            session.stage = Stage::Lost(defeat(id, claim_result, None));
+        } else if let Stage::Aborted { attempt: won, .. } = &mut session.stage {
+            *won = Some(attempt);
+        }
     }
 
     /// Stops whichever router has won the ID from committing it, unless that is too late. Returns what its client may
@@ -274,13 +311,7 @@ impl Transactions {
             session.stage = Stage::aborted(None, "this router did not see its first statement");
         }
         let running = match &session.stage {
-            Stage::Open(open) => Stage::Running {
-                attempt: open.attempt,
-                groups: open.groups(),
-                snapshot: open.snapshot,
-                age: open.age,
-                expires: open.expires,
-            },
+            Stage::Open(open) => Stage::running(open),
             Stage::Claiming(_) | Stage::Running { .. } => return Ok(CheckOut::Wait),
             Stage::Lost(cause) => return Err(cause.clone()),
             Stage::Aborted { attempt: None, .. } => return Ok(CheckOut::Contest),
@@ -325,7 +356,7 @@ impl Transactions {
         }
         let mut shard = self.process().sessions.0.shard(&transaction.id.session);
         if let Some(session) = shard.get_mut(&transaction.id.session).filter(|s| is_running(s, &transaction)) {
-            session.stage = Stage::aborted(Some(transaction.attempt), &cause.message);
+            session.set_aborted(&cause.message);
             session.age = is_transient(cause.code).then_some(transaction.age);
             session.was_crowded_out = matches!(cause.code, Code::WriteConflict | Code::IngressRequestRateLimitExceeded);
             self.process().aborted.increment();
@@ -472,7 +503,7 @@ impl Transactions {
             Stage::Claiming(_) => {}
             _ => return,
         }
-        session.stage = Stage::aborted(session.stage.attempt(), reason);
+        session.set_aborted(reason);
         self.process().aborted.increment();
     }
 

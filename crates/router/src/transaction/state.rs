@@ -23,6 +23,8 @@ pub(crate) struct Transaction {
     pub(crate) attempt: Attempt,
     pub(crate) snapshot: Timestamp,
     pub(crate) epoch: Epoch,
+    /// Its snapshot is taken first, and so may be of an earlier epoch.
+    pub(crate) claimed_in: Epoch,
     /// By then the index shards of global indexes had all its entries.
     pub(crate) posted_at: Timestamp,
     pub(crate) age: Timestamp,
@@ -103,6 +105,7 @@ impl Transaction {
             attempt,
             snapshot,
             epoch: worker.epochs().current(),
+            claimed_in: worker.epochs().current(),
             posted_at: Timestamp::ZERO,
             age,
             pass: None,

@@ -329,3 +329,63 @@ fn a_catalog_that_has_forgotten_moves_of_claim_replicas_is_reminded() {
     cluster.lose_primary(G0);
     assert_all_are_spent(&mut cluster, 1);
 }
+
+/// The loser's statement runs, in the winner's group or another, and may fail by itself.
+#[test]
+fn a_first_statement_whose_claim_fails_shows_nothing_and_leaves_nothing() {
+    let duplicate = insert(rawdoc! { "_id": 1, "site": 1 });
+    for (write, has_committed) in
+        [add(0, 5), add(1, 5), duplicate].into_iter().flat_map(|it| [(it.clone(), false), (it, true)])
+    {
+        let mut cluster = Cluster::with_stock();
+        cluster.write_in(0, id(1), vec![add(0, 1)]).unwrap();
+        has_committed.then(|| cluster.commit(0, id(1), None).unwrap());
+        cluster.requests.clear();
+        assert_eq!(failure(cluster.write_in(1, id(1), vec![write])), if has_committed { TOO_LATE } else { NEVER });
+        assert!(cluster.requests.iter().any(|(_, it)| matches!(it, Request::Write(_))));
+        assert_eq!(cluster.commit(0, id(1), None).is_ok(), has_committed);
+        cluster.pass(300);
+        assert!(cluster.statuses().all(|it| it.open == 0));
+        assert_eq!(cluster.counts(), [has_committed.into(), 0, 0]);
+    }
+}
+
+#[test]
+fn nor_does_it_leave_a_collection() {
+    let mut cluster = Cluster::new(3);
+    statement(&mut cluster, 0, id(1), true).unwrap();
+    assert_eq!(failure(cluster.write_in(1, id(1), vec![insert(rawdoc! {})])), NEVER);
+    let renamed = cluster.run(2, async |it| it.begin().await?.rename_collection(STOCK, "freight.other", false).await);
+    assert_eq!(failure(renamed).0, Code::NamespaceNotFound);
+}
+
+#[test]
+fn a_first_statement_that_waits_for_its_claim_replicas_gives_up_its_locks() {
+    let mut cluster = Cluster::with_stock();
+    let set = || update(rawdoc! { "site": 0, "_id": 0 }, rawdoc! { "$set": { "count": 7 } }, false, false);
+    [G1, G2].into_iter().for_each(|group| cluster.lose_primary(group));
+    let first = cluster.start(0, async |client| client.in_transaction(id(1)).write(add(0, 1)).await);
+    cluster.pass_until(|cluster| cluster.statuses().any(|it| it.open > 0));
+    let write = cluster.start(1, async move |client| client.write(set()).await);
+    cluster.pass(60);
+    assert!(write.is_done() && !first.is_done());
+    cluster.elect(G1);
+    assert_eq!(failure(cluster.finish(first)), NEVER);
+    assert_eq!(failure(cluster.commit(0, id(1), None)), NEVER);
+}
+
+#[test]
+fn a_first_statement_soon_does_without_a_claim_replica_that_is_paused_or_full() {
+    for (session, is_full) in (0..10).flat_map(|session| [(session, false), (session, true)]) {
+        let mut cluster = Cluster::with_stock();
+        if is_full {
+            cluster.set_disk_full(G1, true)
+        } else {
+            cluster.busy = Some(G1)
+        }
+        let began = cluster.instant();
+        cluster.write_in(0, id(session), vec![add(0, 1)]).unwrap();
+        assert!(cluster.instant() - began <= Duration::from_millis(15));
+        cluster.commit(0, id(session), None).unwrap();
+    }
+}

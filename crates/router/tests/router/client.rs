@@ -96,8 +96,9 @@ impl Cluster {
     /// Gives the last recovery token.
     pub(crate) fn write_in(&mut self, router: usize, id: TransactionId, writes: Vec<WriteOp>) -> Result<RecoveryToken> {
         self.run(router, async move |client| {
-            let mut operation = client.in_transaction(id).begin().await?;
-            for outcome in operation.write(STOCK, writes, true).await? {
+            let mut operation = client.worker.begin_beside_claim(client.in_transaction(id).context).await?;
+            let outcomes = operation.write(STOCK, writes, true).await;
+            for outcome in operation.await_claim().await.and(outcomes)? {
                 outcome.result?;
             }
             Ok(operation.succeed().unwrap())
@@ -135,16 +136,18 @@ impl Client {
     }
 
     pub(crate) async fn write_all(&self, writes: Vec<WriteOp>, ordered: bool) -> Result<Vec<WriteOutcome>> {
-        let mut operation = self.begin().await?;
-        let outcomes = operation.write(STOCK, writes, ordered).await?;
+        let mut operation = self.worker.begin_beside_claim(self.context).await?;
+        let outcomes = operation.write(STOCK, writes, ordered).await;
+        let outcomes = operation.await_claim().await.and(outcomes)?;
         operation.succeed();
         Ok(outcomes)
     }
 
     /// Every document, in batches of seven.
     pub(crate) async fn find(&self, find: Find) -> Result<Vec<Document>> {
-        let mut operation = self.begin().await?;
-        let mut batch = operation.find(STOCK, find, Batching { size: Some(7), ..Batching::default() }).await?;
+        let mut operation = self.worker.begin_beside_claim(self.context).await?;
+        let batch = operation.find(STOCK, find, Batching { size: Some(7), ..Batching::default() }).await;
+        let mut batch = operation.await_claim().await.and(batch)?;
         let mut documents = std::mem::take(&mut batch.documents);
         while let Some(cursor) = batch.cursor {
             batch = operation.get_more(STOCK, cursor, Some(7)).await?;
