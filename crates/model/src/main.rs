@@ -4,12 +4,13 @@
 //! prefix of a log. `commit` assumes that much, and checks two-phase commit across elections, rollbacks and dead
 //! coordinators. `escrow` assumes that in turn, and checks increments that share a document, as
 //! `read_locks` checks updates that a router answers by itself. `replacement` checks that a member's place can pass to a new node.
-//! `claims` checks that only one attempt at an ID gets as far as `commit`, and `claim_replicas` that its arbiters can move.
+//! `claims` checks that only one attempt at an ID gets as far as `commit`, `anchors` that a rival can still stop it, and `claim_replicas` that its arbiters can move.
 //! `loss` checks what becomes of a commit when one of its groups is lost for good, `epochs` of a snapshot, `lost_claim_replicas` of a claim,
 //! and `reservations` of a retryable write.
 //!
 //! `cargo test` checks small bounds, and that each rule is needed. `cargo run --release` checks larger ones.
 
+mod anchors;
 mod claim_replicas;
 mod claims;
 mod commit;
@@ -31,6 +32,7 @@ fn main() {
     report(claims::Claims { claim_replicas: 5, routers: &claims::EVERY_ERRAND[1..], without: None });
     report(claims::Claims { claim_replicas: 5, routers: &claims::EVERY_ERRAND[..3], without: None });
     report(claims::Claims { claim_replicas: 5, routers: &claims::WITH_WRITES[..3], without: None });
+    report(anchors::Anchors { claim_replicas: 5, without: None });
     report(claim_replicas::ClaimReplicas { groups: 3, moves_max: 4, claims_max: 3, without: None });
     report(commit::Commit { groups: 2, elections_max: 3, without: None });
     report(commit::Commit { groups: 3, elections_max: 2, without: None });
@@ -71,6 +73,7 @@ impl Checkable for commit::Commit {}
 impl Checkable for epochs::Epochs {}
 impl Checkable for escrow::Escrow {}
 impl Checkable for group::Group {}
+impl Checkable for anchors::Anchors {}
 impl Checkable for loss::Loss {}
 impl Checkable for reservations::Reservations {}
 impl Checkable for lost_claim_replicas::LostClaimReplicas {}

@@ -6,7 +6,7 @@
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{Attempt, Reservation, Reservations, SessionId, TransactionId};
+use crate::{Attempt, GroupId, Reservation, Reservations, Rule, SessionId, TransactionId};
 
 pub const CLAIM_REPLICAS_PER_BUCKET: usize = 5;
 const BUCKET_BITS: u32 = 6;
@@ -24,6 +24,8 @@ pub struct Claim {
     pub attempt: Attempt,
     /// The attempt has won the ID already, and now asks leave to prepare.
     pub is_committing: bool,
+    /// It asks leave to prepare with no further claim, provided that this group votes.
+    pub anchor: Option<GroupId>,
     /// As in `Prepare`.
     pub is_contended: bool,
     /// The other claim replicas have not been enough, so a group must rule even if it is short of disk or memory.
@@ -39,6 +41,8 @@ pub enum ClaimResult {
     Granted,
     /// It has met two attempts, and will never let either commit.
     Refused,
+    /// It has met two attempts, and one of them can still commit unless this group refuses the ID.
+    Anchored(GroupId),
     /// The session has gone on to a higher number.
     Passed,
     /// It has let another attempt commit.
@@ -70,6 +74,9 @@ enum Grant {
     Begun(Attempt),
     Committing(Attempt),
     Refused,
+    Anchored(Attempt, GroupId),
+    /// It was `Anchored`, and has since met a rival.
+    Contested(Attempt, GroupId),
 }
 
 /// Some of the rows of claim replicas that are moving.
@@ -105,9 +112,16 @@ impl ClaimReplica {
 }
 
 impl ClaimRow {
-    /// The claim replica has let no higher number commit.
+    /// The claim replica has let no higher number commit, except by the vote of its `anchor`.
     pub fn highest_committable(&self) -> Option<u64> {
         if matches!(self.grant, Grant::Committing(_)) { Some(self.number) } else { self.number.checked_sub(1) }
+    }
+
+    pub fn anchor(&self) -> Option<(Attempt, GroupId)> {
+        match self.grant {
+            Grant::Anchored(attempt, anchor) | Grant::Contested(attempt, anchor) => Some((attempt, anchor)),
+            Grant::Begun(_) | Grant::Committing(_) | Grant::Refused => None,
+        }
     }
 
     pub fn number(&self) -> u64 {
@@ -125,7 +139,7 @@ impl ClaimRow {
 
 impl Claim {
     pub fn to_start(id: TransactionId, attempt: Attempt) -> Self {
-        Self { id, attempt, is_committing: false, is_contended: false, insists: false, reservation: None }
+        Self { id, attempt, is_committing: false, anchor: None, is_contended: false, insists: false, reservation: None }
     }
 
     pub fn for_write(id: TransactionId, reservation: Option<Reservation>) -> Self {
@@ -136,7 +150,11 @@ impl Claim {
     /// except to a retryable write that only others have overtaken. A group refuses that itself, if it has had those.
     pub fn rule(&self, row: Option<ClaimRow>) -> (ClaimResult, ClaimRow) {
         let (number, attempt) = (self.id.number, self.attempt);
-        let asked = if self.is_committing { Grant::Committing(attempt) } else { Grant::Begun(attempt) };
+        let asked = match self.anchor {
+            _ if self.is_committing => Grant::Committing(attempt),
+            Some(anchor) => Grant::Anchored(attempt, anchor),
+            None => Grant::Begun(attempt),
+        };
         let is_write = attempt == Attempt::ANY_WRITE;
         let Some(row) = row.filter(|row| row.number >= number) else {
             let last_transaction = if is_write { row.and_then(|row| row.last_transaction) } else { Some(number) };
@@ -147,12 +165,17 @@ impl Claim {
         match row.grant {
             _ if is_write && row.last_transaction < Some(number) => (ClaimResult::Granted, row),
             _ if row.number > number => (ClaimResult::Passed, row),
-            Grant::Begun(holder) if holder == attempt => {
+            Grant::Anchored(holder, _) if holder == attempt && !self.is_committing => (ClaimResult::Granted, row),
+            Grant::Begun(holder) | Grant::Anchored(holder, _) if holder == attempt => {
                 let run = Run { is_endless: row.run.is_endless || self.is_committing, ..row.run };
                 (ClaimResult::Granted, ClaimRow { grant: asked, run, ..row })
             }
             Grant::Committing(holder) if holder == attempt => (ClaimResult::Granted, row),
             Grant::Committing(_) => (ClaimResult::Committing, row),
+            Grant::Anchored(holder, anchor) if Rule::MarkContested.holds() => {
+                (ClaimResult::Anchored(anchor), ClaimRow { grant: Grant::Contested(holder, anchor), ..row })
+            }
+            Grant::Anchored(_, anchor) | Grant::Contested(_, anchor) => (ClaimResult::Anchored(anchor), row),
             Grant::Begun(_) | Grant::Refused => (ClaimResult::Refused, ClaimRow { grant: Grant::Refused, ..row }),
         }
     }

@@ -21,6 +21,8 @@ pub struct Reservation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ReservationState {
     Open,
+    /// Only in the catalog: the number of a transaction whose anchor has been lost. Its name is the attempt.
+    Anchored,
     /// Its router has given it up, and has lowered `end` to what it used.
     Ended,
 }
@@ -28,6 +30,11 @@ pub enum ReservationState {
 /// One session's, by name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reservations(Vec<Reservation>);
+
+impl Reservation {
+    /// How far one reaches past the highest number that has been sent under it.
+    pub const NUMBERS_MAX: u64 = 1024;
+}
 
 impl Reservations {
     /// The order in which copies arrive makes no difference.
@@ -41,7 +48,11 @@ impl Reservations {
 
     /// Drops those that a claim of `number` covers. If there are still too many, the lowest become one that nobody can lower.
     pub fn prune(&mut self, number: u64) {
-        self.0.retain(|held| held.end > number);
+        self.0.retain(|held| match held.state {
+            // It must outlast the open copy in any claim replica that has missed its end.
+            ReservationState::Ended => held.end.saturating_add(Reservation::NUMBERS_MAX) > number,
+            _ => held.end > number,
+        });
         if self.0.len() > RESERVATIONS_MAX {
             self.0.sort_by_key(|held| (held.name != Attempt::ANY_WRITE, held.end));
             let end = self.0.drain(..2).map(|held| held.end).fold(0, u64::max);

@@ -112,10 +112,20 @@ pub enum Rule {
     KeepUsedNumbers,
     /// A claim replica's reservations move with it.
     CarryReservations,
+    /// A claim replica that has shown a rival an anchor grants no claim to commit.
+    MarkContested,
+    /// A rival that is too late to be shown the anchor has every group refuse the ID.
+    PollAllIfPassed,
+    /// A commit makes no claim only if its anchor votes.
+    AnchorMustVote,
+    /// An ID that was anchored in a lost group counts as used, until its router reports otherwise.
+    RecordAnchored,
     /// An attempt answers its first statement only once three claim replicas have granted it the ID.
     ClaimToStart,
     /// It is prepared only once three have granted it again.
     ClaimToCommit,
+    /// A rival has every anchor that it is shown refuse the ID.
+    PollAnchors,
     /// A claim replica's rows move with it.
     CarryClaims,
     /// A claim replica that moves is closed in the group that it leaves.
@@ -189,7 +199,7 @@ pub enum Rule {
 }
 
 impl Rule {
-    /// These matter once a group has been lost for good, which the router's tests stage and the simulator does not.
+    /// These matter once a group has been lost for good, or in a rival's rare races, which the router's tests stage and the simulator does not.
     pub const FOR_LOSSES: &[Rule] = &[
         Rule::PrecommitCommit,
         Rule::AbortNotPrecommitted,
@@ -205,6 +215,10 @@ impl Rule {
         Rule::RecordReservations,
         Rule::KeepUsedNumbers,
         Rule::CarryReservations,
+        Rule::MarkContested,
+        Rule::PollAllIfPassed,
+        Rule::AnchorMustVote,
+        Rule::RecordAnchored,
     ];
 
     /// All the others.
@@ -245,6 +259,7 @@ impl Rule {
         Rule::AbortOnlyOnRefusal,
         Rule::ClaimToStart,
         Rule::ClaimToCommit,
+        Rule::PollAnchors,
         Rule::CarryClaims,
         Rule::CloseClaimReplicas,
         Rule::CatchUp,

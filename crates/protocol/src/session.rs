@@ -94,8 +94,9 @@ pub enum Glimpse {
     /// By a transaction or a retryable write.
     Committed,
     Refused,
-    /// It is open or prepared here, or has not been heard of.
+    /// It is open here, or has not been heard of.
     Undecided,
+    Prepared,
 }
 
 /// Some of a session's numbers: a bit for each from `first` on, the lowest bit first.

@@ -43,9 +43,9 @@ pub struct Config {
     pub resources: Resources,
     /// The memory for pages, batches and replies on their way to clients.
     pub transit_bytes_max: usize,
-    /// Every retryable write claims its number, so one that a client has also used for a transaction is refused wherever it goes.
-    /// It is off because that doubles a write's rounds, and no driver reuses a number. Turn it on for clients that number their
-    /// own commands. See journal/decisions/reservations.md.
+    /// Every retryable write and every commit claims its number. One that a client has used twice, or has gone on from, is then
+    /// refused wherever it goes. It is off because that adds a round of replication to each, and no driver does either. Turn it on
+    /// for clients that number their own commands. See reservations.md and anchors.md in journal/decisions.
     pub claims_always: bool,
     /// How long a driver may go on retrying a write.
     pub retry_window: Duration,

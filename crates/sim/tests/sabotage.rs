@@ -75,7 +75,7 @@ fn catch(rule: Rule) -> Option<String> {
         | Rule::FillCutOffPage
         | Rule::HeedIrregular
         | Rule::FillBeforeReady => return catch_by_seed(rule, GLOBAL_INDEX_SEEDS.start),
-        Rule::ClaimToStart | Rule::ClaimToCommit | Rule::CarryClaims | Rule::CloseClaimReplicas => {
+        Rule::ClaimToStart | Rule::ClaimToCommit | Rule::PollAnchors | Rule::CarryClaims | Rule::CloseClaimReplicas => {
             return catch_by_seed(rule, STRAY_SEEDS.start);
         }
         Rule::CopyLeavingIndexShard => return catch_by_seed(rule, HEIR_SEEDS.start),

@@ -53,7 +53,7 @@ impl<'w> Canvass<'w> {
 
     /// Returns the gravest claim result, once a majority has ruled. While it waits for an election, the attempt's locks
     /// in `locked` go to whoever wants them.
-    pub(super) async fn run(mut self, locked: impl Fn() -> Groups) -> Result<ClaimResult, Cause> {
+    pub(super) async fn run(&mut self, locked: impl Fn() -> Groups) -> Result<ClaimResult, Cause> {
         let (worker, began, attempt) = (self.worker, self.worker.now().instant, self.claim.attempt);
         let report = |stall| {
             for &group in locked().iter().filter(|&&group| !worker.is_silent(group)) {
@@ -178,6 +178,22 @@ impl<'w> Canvass<'w> {
             }
         }
         self.claim_results.iter().flatten().copied().max()
+    }
+
+    /// Those that the claim replicas have shown. Any request that is outstanding is dropped.
+    pub(super) fn into_anchors(self) -> Groups {
+        let mut anchors = Groups::new();
+        for claim_result in self.claim_results {
+            match claim_result {
+                Some(ClaimResult::Anchored(anchor)) if !anchors.contains(&anchor) => anchors.push(anchor),
+                _ => {}
+            }
+        }
+        anchors
+    }
+
+    pub(super) fn has_result(&self, claim_result: ClaimResult) -> bool {
+        self.claim_results.contains(&Some(claim_result))
     }
 
     pub(super) fn has_majority(&self) -> bool {

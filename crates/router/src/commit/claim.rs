@@ -1,8 +1,9 @@
 //! Winning a transaction's ID from every other router, by asking its session's five claim replicas.
 //!
 //! Invariant: at most one attempt at an ID ever answers a statement, since that takes three grants and a claim replica grants an ID
-//! to one attempt only. It is prepared only after three more, and a claim replica that has met any other attempt gives none. So
-//! once any three claim replicas have answered a *rival*, the ID can commit only if one of them said that it was committing.
+//! to one attempt only. It is prepared only once three have let it commit, or hold its *anchor*: a group that will vote on it. A claim
+//! replica that has met any other attempt grants neither. So once any three have answered a *rival*, and the anchors that they
+//! showed have refused the ID, it can commit only if one of them said that it was committing.
 //!
 //! Three claim results of any kind end the wait. A split between two routers is never waited out: both lose.
 //!
@@ -11,28 +12,24 @@
 
 use waybill_catalog::Groups;
 use waybill_document::Code;
-use waybill_protocol::{Attempt, Claim, ClaimResult, GroupId, Rule, TransactionId};
+use waybill_protocol::{Attempt, Claim, ClaimResult, GroupId, Rule, TransactionId, request};
 
 use super::Coordinator;
 use super::abort::{Abort, SPLIT};
 use super::canvass::Canvass;
+use super::status::{Shown, Sought};
 use crate::error::Cause;
 
 impl Coordinator {
     /// For an attempt's first statement. An error promises nothing.
-    pub(crate) async fn claim_to_start(
-        &self,
-        id: TransactionId,
-        attempt: Attempt,
-        locked: impl Fn() -> Groups,
-    ) -> Result<ClaimResult, Cause> {
+    pub(crate) async fn claim_to_start(&self, claim: Claim, locked: impl Fn() -> Groups) -> Result<ClaimResult, Cause> {
         if !Rule::ClaimToStart.holds() {
             return Ok(ClaimResult::Granted);
         }
         let epoch = self.epochs().current();
-        let claim_result = self.claim(id, attempt, locked).await?;
+        let claim_result = self.claim(claim, locked).await?;
         if claim_result == ClaimResult::Refused {
-            self.note_refused(id, epoch);
+            self.note_refused(claim.id, epoch);
         }
         Ok(claim_result)
     }
@@ -40,21 +37,24 @@ impl Coordinator {
     /// For an attempt that will never run a statement. An error promises nothing.
     pub(crate) async fn claim_as_rival(&self, id: TransactionId, rival: Attempt) -> Result<ClaimResult, Cause> {
         let epoch = self.epochs().current();
-        let claim_result = self.claim(id, rival, Groups::new).await?;
+        let claim_result = self.claim(Claim::to_start(id, rival), Groups::new).await?;
         if claim_result <= ClaimResult::Refused {
             self.note_refused(id, epoch);
         }
         Ok(claim_result)
     }
 
-    async fn claim(
-        &self,
-        id: TransactionId,
-        attempt: Attempt,
-        locked: impl Fn() -> Groups,
-    ) -> Result<ClaimResult, Cause> {
-        let claim = Claim::to_start(id, attempt);
-        let claim_result = Canvass::new(self, claim).run(locked).await?;
+    /// The result is never `Anchored`.
+    async fn claim(&self, claim: Claim, locked: impl Fn() -> Groups) -> Result<ClaimResult, Cause> {
+        let (id, mut canvass) = (claim.id, Canvass::new(self, claim));
+        let mut claim_result = canvass.run(locked).await?;
+        let (has_passed, anchors) = (canvass.has_result(ClaimResult::Passed), canvass.into_anchors());
+        if has_passed || !anchors.is_empty() {
+            let has_committed = Box::pin(self.poll_anchors(id, anchors, has_passed)).await?;
+            if let ClaimResult::Anchored(_) = claim_result {
+                claim_result = if has_committed { ClaimResult::Committing } else { ClaimResult::Refused };
+            }
+        }
         // A successor's claim replicas are empty, though their predecessors may have let another attempt commit.
         let is_old = claim_result < ClaimResult::Passed
             && Rule::RefuseOldClaims.holds()
@@ -66,10 +66,29 @@ impl Coordinator {
         })
     }
 
+    /// Whether the ID has committed in any. A claim replica that has passed the number has forgotten its anchor, which may be any group.
+    async fn poll_anchors(&self, id: TransactionId, mut anchors: Groups, has_passed: bool) -> Result<bool, Cause> {
+        if has_passed && Rule::PollAllIfPassed.holds() {
+            self.load_groups().await?;
+            anchors = self.directory().groups().into_iter().collect();
+        } else if !self.find_groups(&anchors).await? {
+            return Err(Cause::new(Code::ShardNotFound, "a transaction's anchor is a group that the catalog lacks"));
+        }
+        Ok(Rule::PollAnchors.holds()
+            && self.canvass(id, &anchors, false, Sought::TransactionOrWrite).await? == Shown::Commit)
+    }
+
+    /// Whether three claim replicas now hold the anchor.
+    pub(crate) async fn claim_anchor(&self, claim: Claim) -> bool {
+        self.claim_briefly(claim).await == (ClaimResult::Granted, true)
+    }
+
     /// Gives the gravest result that comes soon, and whether a majority has ruled.
     pub(super) async fn claim_briefly(&self, claim: Claim) -> (ClaimResult, bool) {
         let mut canvass = Canvass::new(self, claim);
-        (canvass.run_briefly().await.unwrap_or(ClaimResult::Granted), canvass.has_majority())
+        let answer = (canvass.run_briefly().await.unwrap_or(ClaimResult::Granted), canvass.has_majority());
+        self.call_each(&canvass.into_anchors(), |_| request::Poll { id: claim.id, attempt: None }).detach();
+        answer
     }
 
     pub(crate) async fn claim_to_commit(
@@ -83,7 +102,7 @@ impl Coordinator {
         match Canvass::new(self, claim).run(|| locked.into()).await {
             Ok(ClaimResult::Granted) => Ok(()),
             Ok(ClaimResult::Passed) => Err(Abort::Superseded),
-            Ok(ClaimResult::Refused | ClaimResult::Committing) => Err(Abort::Split),
+            Ok(ClaimResult::Refused | ClaimResult::Anchored(_) | ClaimResult::Committing) => Err(Abort::Split),
             Err(cause) => Err(cause.into()),
         }
     }
@@ -97,7 +116,7 @@ pub(crate) fn defeat(id: TransactionId, claim_result: ClaimResult, reason: Optio
             let message = format!("transaction {} is too old: this session has started a later one", id.number);
             Cause::new(Code::TransactionTooOld, message)
         }
-        ClaimResult::Committing => {
+        ClaimResult::Anchored(_) | ClaimResult::Committing => {
             let message = format!("transaction {} has been run before, and told to commit", id.number);
             Cause::new(Code::ConflictingOperationInProgress, message)
         }

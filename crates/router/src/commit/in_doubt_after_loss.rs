@@ -39,7 +39,7 @@ impl Coordinator {
         let ending = self.epochs().current();
         // A claim that the old numbers miss is answered in the new epoch, and so is not acted on.
         self.begin_epoch(&listed, &left).await?;
-        self.record_loss_watermarks(&left).await?;
+        let anchored = self.record_loss_watermarks(&left).await?;
         let voter = self.lost_since_upgrade(lost.id).await?.unwrap_or(lost.group_incarnation);
         self.abort_dropped_by((lost.id, voter), &left).await?;
         let write_off = |_| request::WriteOff { lost: lost.id, group_incarnation: lost.group_incarnation };
@@ -61,6 +61,7 @@ impl Coordinator {
                 .buffer_unordered(PARTICIPANT_LISTS_IN_FLIGHT_MAX)
                 .try_collect::<()>()
                 .await?;
+            self.record_anchors_votes(anchored).await?;
             self.record_numbers_reached(&left, ending).await?;
         }
         Ok(())

@@ -30,6 +30,7 @@ use waybill_protocol::{
     TransactionId, decode, encode, request,
 };
 
+use super::anchored_at_loss::Anchored;
 use super::canvass::MAJORITY;
 use super::epochs::Epoch;
 use super::reserved_at_loss::ReservedAtLoss;
@@ -64,6 +65,8 @@ struct Highest {
     refused: BTreeMap<SessionId, u64>,
     reserved: ReservedAtLoss,
     reports_due: Instant,
+    /// This router's attempts whose anchors were lost, until it has looked at them.
+    own_anchored: Vec<(SessionId, Reservation)>,
 }
 
 /// One document in the catalog.
@@ -79,7 +82,8 @@ struct Page {
 
 impl Coordinator {
     /// A group never deletes a claim replica's rows, so those of a claim replica that is moving are found too.
-    pub(super) async fn record_loss_watermarks(&self, left: &[GroupId]) -> Result<(), Cause> {
+    pub(super) async fn record_loss_watermarks(&self, left: &[GroupId]) -> Result<Anchored, Cause> {
+        let mut anchored = Anchored::new();
         let claim_placement = self.load_claim_placement().await?;
         let is_lost = |claim_replica: &&ClaimReplica| {
             claim_placement.places_of(**claim_replica).any(|it| it != GroupId::CATALOG && !left.contains(&it))
@@ -94,6 +98,7 @@ impl Coordinator {
                 let (rows, resume) = self.transfer(group, request::ListClaims { resume: from }).await?;
                 let numbers =
                     rows.iter().filter_map(|(_, session, row, _)| Some((*session, row.highest_committable()?)));
+                anchored.extend(self.record_lost_anchors(&rows, left).await?);
                 let is_unspent = |row: &ClaimRow| row.highest_committable() != Some(row.number());
                 let claimed = rows.iter().filter(|(claim_replica, _, row, _)| {
                     blind.contains(claim_replica) || shaken.contains(claim_replica) && is_unspent(row)
@@ -105,7 +110,8 @@ impl Coordinator {
                 next = resume.map(Some);
             }
         }
-        self.store_loss_watermarks(Page { blind, ..Page::default() }).await
+        self.store_loss_watermarks(Page { blind, ..Page::default() }).await?;
+        Ok(anchored)
     }
 
     /// Call it once these groups can no longer prepare anything that the lost one had voted for.
@@ -114,7 +120,7 @@ impl Coordinator {
             let mut next = Some(None);
             while let Some(from) = next {
                 let (numbers, resume) = self.transfer(group, request::ListHighest { resume: from }).await?;
-                self.store_loss_watermarks(Page { numbers, ..Page::default() }).await?;
+                self.store_old_numbers(numbers).await?;
                 next = resume.map(Some);
             }
         }
@@ -188,6 +194,10 @@ impl Coordinator {
         Ok(is_reported)
     }
 
+    pub(super) async fn store_old_numbers(&self, numbers: Vec<(SessionId, u64)>) -> Result<(), Cause> {
+        self.store_loss_watermarks(Page { numbers, ..Page::default() }).await
+    }
+
     async fn store_loss_watermarks(&self, page: Page) -> Result<(), Cause> {
         if !(page.numbers.is_empty() && page.blind.is_empty() && page.claimed.is_empty()) {
             let document = rawdoc! { "page": Binary { subtype: BinarySubtype::Generic, bytes: encode(&page) } };
@@ -223,12 +233,12 @@ impl Coordinator {
 
     /// As a transaction or as a retryable write.
     pub(crate) async fn may_precede_loss(&self, id: TransactionId) -> Result<bool, Cause> {
-        self.is_old(id, &[ReservationState::Open]).await
+        self.is_old(id, &[ReservationState::Open, ReservationState::Anchored]).await
     }
 
     /// A reservation that has been left wide is only for writes, so its session's transactions go on.
     pub(super) async fn may_be_transaction_before_loss(&self, id: TransactionId) -> Result<bool, Cause> {
-        self.is_old(id, &[]).await
+        self.is_old(id, &[ReservationState::Anchored]).await
     }
 
     /// It is also if a reservation in one of these states covers it, and is not reported in time.
@@ -257,8 +267,12 @@ impl Coordinator {
         })
     }
 
+    pub(crate) fn take_own_anchored(&self) -> Vec<(SessionId, Reservation)> {
+        std::mem::take(&mut lock(&self.process().loss_watermarks.copy).own_anchored)
+    }
+
     /// Also true while this router has still to find out.
-    pub(super) fn may_be_blind(&self, session: SessionId) -> bool {
+    pub(crate) fn may_be_blind(&self, session: SessionId) -> bool {
         let listed_by = self.group_incarnations().successors_listed_by();
         listed_by > 0 && {
             let copy = lock(&self.process().loss_watermarks.copy);
@@ -345,7 +359,9 @@ impl Coordinator {
         let heeded = rawdoc! { "$or": [only_old(), { "refused": { "$exists": true } }] };
         self.walk_catalog(SystemCollection::LossWatermarks, heeded, note).await?;
         for (session, open) in old.reserved.unreported_by(self.router_id()) {
-            if let Some(ended) = self.end_reservation(session, open.name) {
+            if open.state == ReservationState::Anchored {
+                old.own_anchored.push((session, open));
+            } else if let Some(ended) = self.end_reservation(session, open.name) {
                 old.reserved.merge([(session, ended)]);
                 self.note_ended(session, ended);
             }

@@ -4,6 +4,7 @@
 //! a group's refusal or loss. So any router that asks the same groups reaches the same decision, and none keeps a record.
 
 mod abort;
+mod anchored_at_loss;
 mod canvass;
 mod claim;
 mod claim_replicas;

@@ -88,7 +88,7 @@ impl Coordinator {
         }
     }
 
-    pub(super) fn note_ended(&self, session: SessionId, reservation: Reservation) {
+    pub(crate) fn note_ended(&self, session: SessionId, reservation: Reservation) {
         lock(&self.process().reports.ended).push((session, reservation));
         self.send_reports_if_any();
     }

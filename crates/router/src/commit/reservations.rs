@@ -22,7 +22,7 @@ use super::{Chore, Coordinator};
 use crate::error::Cause;
 use crate::runtime::Sharded;
 
-const BLOCK: u64 = 1024;
+const BLOCK: u64 = Reservation::NUMBERS_MAX;
 const IDLE_MAX: Duration = Duration::from_secs(60);
 /// About 40 MB. Further sessions claim each write.
 const SESSIONS_PER_SHARD_MAX: usize = 3500;
@@ -49,7 +49,6 @@ struct Block {
     /// What three claim replicas are known to hold, and an epoch from before they were asked.
     held: Option<(Range<u64>, Epoch)>,
     asked_end: u64,
-    /// The highest that has relied on it, or else the number whose claim began it.
     highest_sent: u64,
 }
 
@@ -108,11 +107,11 @@ impl Coordinator {
             highest_sent: id.number,
         };
         let block = writer.block.get_or_insert_with(new);
+        block.highest_sent = block.highest_sent.max(id.number);
         let is_current = |epoch| !self.epochs().has_ended(epoch);
         if !block.held.as_ref().is_some_and(|(numbers, epoch)| numbers.contains(&id.number) && is_current(*epoch)) {
             return Cover::MustClaim(Some(block.extend_from(id.number)));
         }
-        block.highest_sent = block.highest_sent.max(id.number);
         Cover::Reserved { renewal: (block.asked_end - id.number < BLOCK / 2).then(|| block.extend_from(id.number)) }
     }
 

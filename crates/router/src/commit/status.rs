@@ -44,7 +44,7 @@ pub enum Sought {
 
 /// What some groups have shown of an ID.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Shown {
+pub(super) enum Shown {
     Nothing,
     /// A retryable write, which was not sought.
     OnlyWrite,
@@ -110,7 +110,7 @@ impl Coordinator {
     /// Whether any of the groups has committed the ID, or has prepared an attempt that commits. Those that have not
     /// voted refuse it from now on. If they are `all_voters`, an aborted participant list speaks for all. One refusal does not: its
     /// group may have replaced one that had voted otherwise.
-    async fn canvass(
+    pub(super) async fn canvass(
         &self,
         id: TransactionId,
         groups: &[GroupId],

@@ -61,9 +61,9 @@ impl Operation {
     async fn move_to_the_present_of(&mut self, groups: &[GroupId]) -> Result<(), Cause> {
         let fresh = ReadTime::Fresh { floor: self.worker.floor() };
         try_join_all(groups.iter().map(|&group| self.read_nothing(group, fresh))).await.map_err(or_conflict)?;
-        let to = self.worker.tick();
+        let (epoch, to) = (self.worker.epochs().current(), self.worker.tick());
         let Some(transaction) = self.transaction_mut() else { return Ok(()) };
-        if !transaction.start_no_earlier_than(to) {
+        if !transaction.start_no_earlier_than(epoch, to) {
             if !transaction.may_refresh() {
                 return Err(conflict());
             }

@@ -286,7 +286,7 @@ impl Operation {
     /// An error from this takes the place of whatever the command came to.
     pub async fn await_claim(&mut self) -> Result<()> {
         let Some(first_claim) = self.first_claim.take() else { return Ok(()) };
-        let won = first_claim.won(self.transaction().map(Transaction::groups).unwrap_or_default());
+        let won = first_claim.won(self.transaction().map(|it| self.worker.note_groups_of(it)).unwrap_or_default());
         let won = self.limit.clone().apply(std::pin::pin!(won.map(Ok))).await.unwrap_or_else(|late| Err(late.into()));
         let epoch = won.inspect_err(|error| self.abort(&error.cause))?;
         if self.transaction().is_some_and(|transaction| !self.worker.is_still_running(transaction)) {

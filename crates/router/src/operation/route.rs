@@ -27,7 +27,7 @@ impl Operation {
             }
             if let Scope::Transaction(transaction) = &mut self.scope {
                 // It could read from before a move, but not write.
-                transaction.start_no_earlier_than(route.entry().moved_at());
+                transaction.start_no_earlier_than(self.worker.epochs().current(), route.entry().moved_at());
             }
         } else if matches!(self.scope, Scope::Snapshot(Some(_)) | Scope::Transaction(_)) {
             let forgotten = Box::pin(self.worker.forgotten()).await?;
@@ -44,7 +44,9 @@ impl Operation {
     fn check_history(&mut self, namespace: &str, placed_at: Timestamp) -> Result<(), Cause> {
         let reachable = match &mut self.scope {
             Scope::Snapshot(Some(at)) => *at >= placed_at,
-            Scope::Transaction(transaction) => transaction.start_no_earlier_than(placed_at),
+            Scope::Transaction(transaction) => {
+                transaction.start_no_earlier_than(self.worker.epochs().current(), placed_at)
+            }
             _ => true,
         };
         if reachable { Ok(()) } else { Err(replaced(namespace)) }

@@ -3,11 +3,11 @@
 //! Their successors would grant such an ID to a second copy of its first statement. Aborts are too many to report each to the
 //! catalog, so a session's latest is reported only once a group has been formed again, or an epoch has ended.
 
-use waybill_protocol::TransactionId;
+use waybill_protocol::{Reservation, ReservationState, TransactionId};
 
 use super::Transactions;
 use super::session::Stage;
-use crate::commit::Epoch;
+use crate::commit::{Abort, Epoch};
 
 /// One session's numbers, each with the epoch in which it was claimed.
 #[derive(Default)]
@@ -31,11 +31,26 @@ impl UnreportedAbort {
 }
 
 impl Transactions {
+    /// Their statuses would otherwise be unknown.
+    fn report_unprepared_with_lost_anchors(&self) {
+        for (id, anchored) in self.take_own_anchored() {
+            let mut shard = self.process().sessions.0.shard(&id);
+            let Some(session) = shard.get_mut(&id).filter(|it| it.stage.attempt() == Some(anchored.name)) else {
+                continue;
+            };
+            self.abort_session(session, &Abort::EpochEnded.to_string());
+            if matches!(session.stage, Stage::Aborted { .. }) {
+                self.note_ended(id, Reservation { end: session.number, state: ReservationState::Ended, ..anchored });
+            }
+        }
+    }
+
     pub(crate) fn report_aborts_at_risk(&self) {
         let is_any_lost = self.is_any_group_usurped();
         if !is_any_lost && !self.group_incarnations().has_successors() {
             return;
         }
+        self.report_unprepared_with_lost_anchors();
         for mut shard in self.process().sessions.0.shards() {
             for (&session, state) in shard.iter_mut() {
                 state.unreported_abort.observe(state.number, &state.stage);

@@ -209,7 +209,7 @@ impl Transactions {
         };
         let worker = self.clone();
         self.spawn(async move {
-            let leave = match Rule::ClaimToCommit.holds() {
+            let leave = match Rule::ClaimToCommit.holds() && worker.needs_claim_to_commit(&transaction) {
                 true => worker.claim_to_commit(id, attempt, transaction.is_contended(), &transaction.groups()).await,
                 false => Ok(()),
             };

@@ -11,7 +11,7 @@ use futures::channel::oneshot;
 use futures::future::{Either, select};
 use waybill_catalog::Groups;
 use waybill_document::Code;
-use waybill_protocol::{ClaimResult, TransactionId};
+use waybill_protocol::{Claim, ClaimResult, TransactionId};
 
 use super::Transactions;
 use super::state::Transaction;
@@ -26,16 +26,21 @@ pub(crate) struct FirstClaim {
 }
 
 impl Transactions {
-    /// It is sent once the statement first waits for something.
+    /// It is sent once the statement first waits for something, by when a write has usually chosen the anchor.
     pub(super) fn start_first_claim(&self, transaction: &Transaction) -> FirstClaim {
         let (worker, id, attempt) = (self.clone(), transaction.id, transaction.attempt);
         let ((mut sender, answer), locked) = (oneshot::channel(), Rc::<RefCell<Groups>>::default());
         let first_claim = FirstClaim { id, answer, locked: locked.clone() };
+        let anchor = transaction.anchor.clone();
         self.spawn(async move {
-            let claiming = pin!(worker.claim_to_start(id, attempt, || locked.borrow().clone()));
+            let claim = Claim { anchor: anchor.for_first_claim(), ..Claim::to_start(id, attempt) };
+            let claiming = pin!(worker.claim_to_start(claim, || locked.borrow().clone()));
             let Either::Left((answer, _)) = select(claiming, sender.cancellation()).await else { return };
             if let Ok(claim_result) = answer {
                 worker.note_first_claim(id, attempt, claim_result);
+                if claim_result == ClaimResult::Granted && claim.anchor.is_some() {
+                    anchor.set_held();
+                }
             }
             _ = sender.send(answer.map(|claim_result| (claim_result, worker.epochs().current())));
         });

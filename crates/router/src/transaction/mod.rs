@@ -5,6 +5,7 @@
 //! reported as unknown.
 
 mod aborts;
+mod anchor;
 mod commit;
 mod copies;
 mod finish;

@@ -334,6 +334,15 @@ impl Transactions {
         shard.get(&transaction.id.session).is_some_and(|session| is_running(session, transaction))
     }
 
+    /// For a statement that is about to wait, so that an abort meanwhile frees all its locks.
+    pub(crate) fn note_groups_of(&self, transaction: &Transaction) -> Groups {
+        let mut shard = self.process().sessions.0.shard(&transaction.id.session);
+        if let Some(session) = shard.get_mut(&transaction.id.session).filter(|it| is_running(it, transaction)) {
+            session.stage = Stage::running(transaction);
+        }
+        transaction.groups()
+    }
+
     pub(crate) fn check_in(&self, transaction: Box<Transaction>) {
         let mut shard = self.process().sessions.0.shard(&transaction.id.session);
         match shard.get_mut(&transaction.id.session).filter(|session| is_running(session, &transaction)) {

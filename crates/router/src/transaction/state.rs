@@ -9,6 +9,7 @@ use waybill_protocol::{
     Written, request,
 };
 
+use super::anchor::Anchor;
 use super::copies::Copies;
 use super::lock_predictor::WatchedReads;
 use super::read_set::{Hold, Limit, ReadSet};
@@ -23,8 +24,9 @@ pub(crate) struct Transaction {
     pub(crate) attempt: Attempt,
     pub(crate) snapshot: Timestamp,
     pub(crate) epoch: Epoch,
-    /// Its snapshot is taken first, and so may be of an earlier epoch.
+    /// When its first claim was granted.
     pub(crate) claimed_in: Epoch,
+    pub(super) anchor: Arc<Anchor>,
     /// By then the index shards of global indexes had all its entries.
     pub(crate) posted_at: Timestamp,
     pub(crate) age: Timestamp,
@@ -106,6 +108,7 @@ impl Transaction {
             snapshot,
             epoch: worker.epochs().current(),
             claimed_in: worker.epochs().current(),
+            anchor: Arc::new(Anchor::new(worker.epochs().current())),
             posted_at: Timestamp::ZERO,
             age,
             pass: None,
@@ -134,12 +137,13 @@ impl Transaction {
         self.attempt
     }
 
-    /// Whether the snapshot is now at `time` or later. It moves freely until something has been read or written.
-    pub(crate) fn start_no_earlier_than(&mut self, time: Timestamp) -> bool {
+    /// Whether the snapshot is now at `time` or later. It moves freely until something has been read or written,
+    /// and is then a new one, of the present `epoch`.
+    pub(crate) fn start_no_earlier_than(&mut self, epoch: Epoch, time: Timestamp) -> bool {
         let untouched = self.read_set.readings().is_some_and(<[_]>::is_empty)
             && self.participants.iter().all(|participant| participant.sequence == 0);
         if untouched {
-            self.snapshot = self.snapshot.max(time);
+            (self.snapshot, self.epoch) = (self.snapshot.max(time), epoch);
         }
         self.snapshot >= time
     }

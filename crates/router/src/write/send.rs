@@ -158,6 +158,9 @@ impl Operation {
     ) -> Result<SmallVec<[RunResult; 1]>, Cause> {
         let lent = (id.is_none() && self.transaction().is_none()).then(|| self.worker.lend_id());
         let id = id.or(lent.as_ref().map(|lent| lent.id));
+        if let Some((transaction, (group, _))) = self.transaction().zip(round.runs.first()) {
+            self.worker.anchor_in(transaction, *group);
+        }
         let unheard = self.unheard_among(round.runs.iter().map(|(group, _)| *group));
         if !unheard.is_empty() {
             Box::pin(self.catch_up_with(route, &unheard)).await?;

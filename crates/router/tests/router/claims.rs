@@ -11,23 +11,23 @@ use waybill_storage::Table;
 use crate::client::*;
 use crate::cluster::{Cluster, Lose};
 
-const NEVER: (Code, Advice) = (Code::NoSuchTransaction, Advice::RerunTransaction);
-const TOO_LATE: (Code, Advice) = (Code::ConflictingOperationInProgress, Advice::None);
+pub(crate) const NEVER: (Code, Advice) = (Code::NoSuchTransaction, Advice::RerunTransaction);
+pub(crate) const TOO_LATE: (Code, Advice) = (Code::ConflictingOperationInProgress, Advice::None);
 /// Enough to fall in most buckets, and for a move of their rows to take several pages.
 const SESSIONS: u32 = 400;
 
-fn failure<T: std::fmt::Debug>(result: Result<T>) -> (Code, Advice) {
+pub(crate) fn failure<T: std::fmt::Debug>(result: Result<T>) -> (Code, Advice) {
     let error = result.unwrap_err();
     (error.cause.code, error.advice)
 }
 
 /// A statement that touches no data, so that only the claim replicas can refuse it.
-fn statement(cluster: &mut Cluster, router: usize, id: TransactionId, start: bool) -> Result<()> {
+pub(crate) fn statement(cluster: &mut Cluster, router: usize, id: TransactionId, start: bool) -> Result<()> {
     let mode = Mode::Transaction { number: id.number, start, at: None };
     cluster.run(router, async move |client| Ok(_ = client.in_mode(id.session, mode).begin().await?.succeed()))
 }
 
-fn lose_claims(cluster: &mut Cluster, lose: Lose) {
+pub(crate) fn lose_claims(cluster: &mut Cluster, lose: Lose) {
     cluster.lose(
         move |_, request| {
             if matches!(request, Request::Commit(CommitRequest::Claim(_))) { lose } else { Lose::Nothing }
@@ -48,7 +48,7 @@ fn assert_all_are_spent(cluster: &mut Cluster, number: u64) {
     }
 }
 
-fn remove_group(cluster: &mut Cluster, group: u32) {
+pub(crate) fn remove_group(cluster: &mut Cluster, group: u32) {
     let remove = async move |client: Client| client.begin().await?.remove_group(&format!("g{group}")).await;
     while cluster.run(0, remove).unwrap().state != RemovalState::Completed {
         cluster.pass(200);
@@ -146,7 +146,8 @@ fn no_transaction_waits_for_one_silent_group_nor_from_four_groups_on_for_two() {
 
 #[test]
 fn a_commit_that_waits_for_its_claim_replicas_gives_up_its_locks() {
-    let mut cluster = Cluster::with_stock();
+    let mut cluster =
+        Cluster::configured(3, |config| Config { claims_always: true, ..config }).split_by_site().stocked();
     let set = || update(rawdoc! { "site": 0, "_id": 0 }, rawdoc! { "$set": { "count": 7 } }, false, false);
     cluster.write_in(0, id(1), vec![add(0, 1)]).unwrap();
     [G1, G2].into_iter().for_each(|group| cluster.lose_primary(group));

@@ -72,9 +72,13 @@ impl Cluster {
         cluster
     }
 
-    /// Each site also has a document with its number for an `_id`, and a `count` of 0. Every router has the route.
     pub(crate) fn with_stock() -> Self {
-        let mut cluster = Self::with_sites();
+        Self::with_sites().stocked()
+    }
+
+    /// Each site has a document with its number for an `_id`, and a `count` of 0. Every router has the route.
+    pub(crate) fn stocked(self) -> Self {
+        let mut cluster = self;
         for site in 0..3 {
             let document = insert(rawdoc! { "_id": site, "site": site, "count": 0 });
             cluster.run(site as usize, async |client| client.write(document).await).unwrap();

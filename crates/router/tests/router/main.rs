@@ -1,6 +1,7 @@
 //! Routers against real shards, with every message under the test's control. Replication is the simulator's to test.
 
 mod advances;
+mod anchors;
 mod batches;
 mod bounds;
 mod catalog;

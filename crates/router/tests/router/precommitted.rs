@@ -38,6 +38,10 @@ fn switching_off_any_rule_for_losses_is_caught() {
                 crate::reservations::a_write_that_made_no_claim_never_runs_again
             }
             Rule::CarryReservations => crate::reservations::reservations_follow_their_claim_replicas,
+            Rule::MarkContested => crate::anchors::a_rival_stops_a_commit_whose_anchor_does_not_vote,
+            Rule::AnchorMustVote => crate::anchors::a_rival_stops_a_commit_whose_anchor_does_not_vote,
+            Rule::PollAllIfPassed => crate::anchors::a_rival_stops_a_commit_after_the_next_number_has_begun,
+            Rule::RecordAnchored => crate::anchors::a_commit_that_only_its_lost_anchor_knew_of_is_not_called_aborted,
             _ => panic!("{rule:?} has no story"),
         };
         Rule::switch_off(Some(rule));

@@ -161,3 +161,17 @@ fn a_reserved_number_that_a_transaction_has_used_is_refused_where_they_meet_or_w
         assert_eq!((cluster.counts(), cluster.status(2, numbered(3))), (vec![0], Status::Committed));
     }
 }
+
+#[test]
+fn a_claim_replica_that_missed_the_end_of_a_reservation_does_not_keep_it_wide() {
+    for deaf in [G0, G1] {
+        let mut cluster = with_fifty_writes_to_g2();
+        hold_up(&mut cluster, move |to, it| to == deaf && matches!(it, Request::Commit(CommitRequest::Claim(_))));
+        cluster.worker(0).stop_reserving();
+        cluster.pass(100);
+        (51..=53).for_each(|number| send(&mut cluster, 1, numbered(number), 2).unwrap());
+        lose(&mut cluster, G2);
+        cluster.heal();
+        assert_eq!([53, 54].map(|number| send(&mut cluster, 2, numbered(number), 2)), [UNKNOWN, Ok(())]);
+    }
+}

@@ -105,7 +105,7 @@ fn glimpse(
 ) -> Result<Glimpse> {
     let prepared = txns.prepared().attempt_of(id).and_then(|attempt| txns.prepared().get(attempt));
     if let Some(prepared) = prepared {
-        return Ok(if prepared.committed_at.is_some() { Glimpse::Committed } else { Glimpse::Undecided });
+        return Ok(if prepared.committed_at.is_some() { Glimpse::Committed } else { Glimpse::Prepared });
     }
     Ok(match ledger.fate(log.view(store), id)? {
         Fate::Committed | Fate::Written => Glimpse::Committed,
