@@ -166,6 +166,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Limits that were thought unavoidable](unavoidable.md) | 2027-01-05 | current |
 | [One fate for each transaction ID](one-fate.md) | 2027-01-05 | current |
 | [Why each request ends](why-each-request-ends.md) | 2027-01-05 | current |
+| [Anchors: a commit that waits only for its own groups](anchors.md) | 2027-01-08 | current |
 | [Epochs: what a lost group had promised](epochs.md) | 2027-01-08 | current |
 | [Ratifying every commit across groups](ratify-every-commit.md) | 2027-01-08 | current |
 | [Reserving numbers, so that a single write takes one round](reservations.md) | 2027-01-08 | current |

@@ -7,6 +7,8 @@
 and a replay could [commit it again](../bugs/retries/bug-one_transaction_id_commits_twice.md). An ID needs an arbiter, and one group cannot be that:
 its election would hold up transactions in all the others.
 
+[Reservations](reservations.md) and [anchors](anchors.md) have since taken most of these claims off the main path.
+
 ## Seats and claims
 
 A session's hash picks one of 64 buckets, and each bucket has five *seats*. A seat keeps one row for each session: its highest

@@ -19,7 +19,7 @@ A router that finds its own there ends them, and reports what it used. A number 
 | Each write claims while a group is seen to have been formed again | Or one that came just after the acceptance would be reported as from before it. |
 | Routers' memory alone, with nothing stored | Not taken: a dead router would leave no bound. |
 
-`claims_always=true` brings back the claim of every write.
+`claims_always=true` brings back the claim of every write. By itself the change [took the median write](anchors.md#what-each-step-gains) from 4.13 to 2.00 ms, and gave 17% more writes for each CPU-second.
 
 ## Three claim replicas first
 
