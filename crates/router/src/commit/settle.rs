@@ -142,9 +142,10 @@ impl Coordinator {
         mut votes: Calls<'w, VoteRequest>,
     ) -> Result<Tally, Cause> {
         let mut prepared = SmallVec::<[(GroupId, Timestamp); 5]>::new();
-        let (mut superseded, mut missing) = (false, None);
+        let (mut superseded, mut is_precommitted, mut missing) = (false, false, None);
         while let Some((group, answer)) = votes.next_answer().await {
             let preparing = matches!(answer.request, Request::Commit(CommitRequest::Prepare(_)));
+            is_precommitted |= matches!(answer.request, Request::Commit(CommitRequest::Precommit(_)));
             let is_prepared = !prepared.is_empty();
             match answer.reply() {
                 Ok(Vote::Prepared { time, .. }) => prepared.push((group, time)),
@@ -172,6 +173,13 @@ impl Coordinator {
         }
         missing.map_or(Ok(()), Err)?;
         let time = prepared.iter().map(|&(_, time)| time).max().unwrap_or_default();
+        if !superseded && !is_precommitted && prepared.len() > 1 && Rule::PrecommitCommit.holds() {
+            let (groups, precommit_record): (Groups, _) =
+                (prepared.iter().map(|it| it.0).collect(), PrecommitRecord::At(time));
+            let precommit =
+                |_| VoteRequest::new(request::Precommit { id, attempt, lost: BTreeSet::new(), precommit_record, time });
+            return Box::pin(self.tally(id, attempt, self.call_each(&groups, precommit))).await;
+        }
         let decision = if superseded { Decision::Superseded } else { Decision::Commit(time) };
         Ok(Tally { decision, refusal: None, is_prepared: !prepared.is_empty() })
     }
