@@ -166,6 +166,17 @@ def test_a_request_that_stops_a_primary_is_not_given_to_the_next_and_others_are(
     assert "shop.things" in line and "{owner: ?, $expr: ?}" in line and "secret" not in line
 
 
+@pytest.mark.parametrize("fault", ["abort", "spin", "overflow"])
+def test_a_later_page_that_stops_a_worker_is_not_given_to_the_next_primary(lone, fault):
+    things = lone.db.things
+    things.insert_many({"_id": n, **({"fault": fault} if n == 2999 else {})} for n in range(3000))
+    with fails(STOPPED_PRIMARY):
+        things.count_documents({"$expr": FAULT})
+    assert len([line for line in logged(lone, "this work") if "shop.things" in line]) == 1, "only one primary met it"
+    assert len(dead(lone)) == (fault != "spin")
+    assert things.count_documents({}) == 3000
+
+
 def test_requests_that_were_only_running_when_primaries_were_paused_are_carried_through(lone):
     things = lone.db.things
     things.insert_many({"_id": n, "tags": list(range(200))} for n in range(2000))
