@@ -2,7 +2,7 @@
 
 import pytest
 from harness import Cluster, fails
-from pymongo import CursorType, MongoClient
+from pymongo import MongoClient
 from pymongo.collation import Collation
 from pymongo.server_api import ServerApi
 
@@ -57,8 +57,7 @@ def test_unknown_commands_and_fields_are_named(db):
 
 UNSUPPORTED = {
     "backwards": lambda db: db.things.find_one(collation=Collation("nb", backwards=True)),
-    "tailable": lambda db: db.things.find_one(cursor_type=CursorType.TAILABLE),
-    "capped": lambda db: db.create_collection("log", capped=True),
+    "returnKey": lambda db: db.things.find_one(return_key=True),
     "timeseries": lambda db: db.create_collection("readings", timeseries={"timeField": "at"}),
     "text": lambda db: db.things.create_index([("notes", "text")], unique=True),
     "$where": lambda db: db.things.find_one({"$where": "true"}),

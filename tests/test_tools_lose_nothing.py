@@ -222,8 +222,8 @@ def test_a_renamed_file_goes_to_the_collection_of_its_new_name(own, client, tmp_
     assert state(client) == before
 
 
-def cap(directory):
-    (directory / "b.metadata.json").write_text(json.dumps({"options": {"capped": True, "size": 4096}}))
+def unmakeable(directory):
+    (directory / "b.metadata.json").write_text(json.dumps({"options": {"timeseries": {"timeField": "at"}}}))
 
 
 @pytest.mark.parametrize(
@@ -231,7 +231,7 @@ def cap(directory):
     [
         (lambda directory: (directory / "b.jsonl").write_text("{}"), "", "both for shop.b"),
         (lambda directory: (directory / "b.bson").write_text("{}"), "", "can be read"),
-        (cap, "", "not made again"),
+        (unmakeable, "", "not made again"),
         (lambda directory: (directory / "b.bson").rename(directory / "monday.bson"), "", "no file of documents"),
         (lambda directory: None, "b.metadata.json", "is metadata"),
     ],

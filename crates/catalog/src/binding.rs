@@ -1,7 +1,8 @@
 //! What a query takes from its collection's definition. A router writes that into the query, which then means the same to
-//! whoever parses it. Only what lasts as long as the collection belongs here, since a request is resent as it is under a later route.
+//! whoever parses it. Only what lasts as long as the collection may change an answer, since a request is resent as it is under a later route.
 
-use waybill_document::{Collation, Result, trusted};
+use bson::{RawDocument, rawdoc};
+use waybill_document::{Cap, Collation, Filter, IndexSpec, KeyPattern, KeyRange, Result, compare, field, trusted};
 use waybill_protocol::Query;
 
 use crate::CollectionEntry;
@@ -10,11 +11,17 @@ use crate::fields::shared;
 #[derive(Debug)]
 pub struct Binding {
     collation: Collation,
+    /// For a capped collection: the keys of the indexes that its users know of.
+    capped: Option<Vec<KeyPattern>>,
 }
 
 impl Binding {
     pub(crate) fn new(entry: &CollectionEntry) -> Result<Self> {
-        Ok(Self { collation: entry.collation()? })
+        let capped = Cap::of_options(trusted(&entry.options))?.map(|_| {
+            let specs = entry.secondary_indexes().iter().filter_map(|index| index.parsed().ok());
+            specs.chain([IndexSpec::primary().clone()]).map(|spec| spec.pattern().clone()).collect()
+        });
+        Ok(Self { collation: entry.collation()?, capped })
     }
 
     /// The collection's default.
@@ -22,10 +29,38 @@ impl Binding {
         self.collation
     }
 
+    pub fn is_capped(&self) -> bool {
+        self.capped.is_some()
+    }
+
     /// Nothing if the query is complete as it is.
     pub fn bind(&self, query: &Query) -> Option<Query> {
-        let filter = trusted(&query.filter);
-        let inherits = !self.collation.is_simple() && Collation::of_filter(filter).is_none();
-        inherits.then(|| Query { filter: shared(&self.collation.attach(filter)), ..query.clone() })
+        let (filter, ordered) = (trusted(&query.filter), self.in_natural_order(query));
+        if self.collation.is_simple() || Collation::of_filter(filter).is_some() {
+            return ordered;
+        }
+        Some(Query { filter: shared(&self.collation.attach(filter)), ..ordered.unwrap_or_else(|| query.clone()) })
     }
+
+    /// If it asks for that, or would otherwise scan a capped collection by `_id`.
+    fn in_natural_order(&self, query: &Query) -> Option<Query> {
+        let keys = self.capped.as_ref()?;
+        let direction = match (&query.sort, &query.hint) {
+            (Some(sort), _) => natural_direction(trusted(sort))?,
+            (None, Some(hint)) => natural_direction(trusted(hint).get_document("hint").ok()?)?,
+            (None, None) => {
+                let filter = Filter::parse(&Collation::detach(trusted(&query.filter))).ok()?;
+                (!filter.needs_index() && keys.iter().all(|key| key.ranges(&filter) == [KeyRange::full()]))
+                    .then_some(1)?
+            }
+        };
+        let (sort, hint) = ((direction < 0).then(|| shared(&Cap::order(-1))), shared(&rawdoc! { "hint": Cap::INDEX }));
+        Some(Query { filter: query.filter.clone(), sort, hint: Some(hint) })
+    }
+}
+
+/// Of the sort or the hint `{$natural: ±1}`.
+pub fn natural_direction(order: &RawDocument) -> Option<i32> {
+    let given = field(order, "$natural").filter(|_| order.iter().count() == 1)?;
+    [1, -1].into_iter().find(|&direction| compare(given, direction.into()).is_ok_and(|order| order.is_eq()))
 }

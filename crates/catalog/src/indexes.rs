@@ -6,7 +6,9 @@
 //! The indexes that one command adds are one *build*. They are marked built together, or removed together.
 
 use bson::{RawBsonRef, RawDocumentBuf, cstr, rawdoc};
-use waybill_document::{Code, Error, Filter, FilterCache, IndexSpec, KeyPattern, Result, WorkMeter, compare, trusted};
+use waybill_document::{
+    Cap, Code, Error, Filter, FilterCache, IndexSpec, KeyPattern, Result, WorkMeter, compare, trusted,
+};
 use waybill_protocol::{Document, IndexId};
 
 use crate::collection::same_pattern;
@@ -129,9 +131,12 @@ impl CollectionEntry {
         self.indexes.first().filter(is_it).map_or(IndexId::PRIMARY, |index| index.id)
     }
 
-    /// All but `id_index`.
+    /// All but `id_index`, and that of a capped collection's positions.
     pub fn secondary_indexes(&self) -> &[IndexEntry] {
-        &self.indexes[usize::from(self.id_index() != IndexId::PRIMARY)..]
+        let is_capped = waybill_document::field(trusted(&self.options), "capped").is_some();
+        self.indexes
+            .get(usize::from(self.id_index() != IndexId::PRIMARY) + usize::from(is_capped)..)
+            .unwrap_or_default()
     }
 
     pub fn spec_of(&self, id: IndexId) -> Option<Document> {
@@ -236,6 +241,9 @@ impl CollectionEntry {
 
     /// The index that must be made in order to shard by `key`, if one must.
     pub fn index_for_shard_key(&self, key: &KeyPattern, unique: bool) -> Result<Option<IndexEntry>> {
+        if Cap::of_options(trusted(&self.options))?.is_some() {
+            return Err(Error::new(Code::InvalidOptions, "can't shard a capped collection"));
+        }
         let specs = self.specs()?;
         if let Some((_, spec)) = specs[1..].iter().find(|(_, spec)| !may_be_sharded_by(spec, key)) {
             return Err(Error::new(Code::InvalidOptions, unique_needs_prefix(spec, key)));

@@ -32,7 +32,7 @@ pub use access::{
     ADMIN_DATABASE, Action, CustomRole, OPERATOR, Principals, Privileges, Resource, Role, RoleName, User, UserName,
 };
 pub use balance::{Cut, Run, Shift};
-pub use binding::Binding;
+pub use binding::{Binding, natural_direction};
 pub use claim_replicas::ClaimPlacement;
 pub use collection::{CollectionEntry, ComingKey, Relocation, Stage};
 pub use forgotten::Forgotten;

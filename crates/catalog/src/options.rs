@@ -1,7 +1,9 @@
 //! A collection's options, as `create` and `collMod` give them and `listCollections` shows them.
 
 use bson::{RawDocument, RawDocumentBuf};
-use waybill_document::{Code, Collation, Error, FilterCache, IndexSpec, Result, Validator, compare, field, trusted};
+use waybill_document::{
+    Cap, Code, Collation, Error, FilterCache, IndexSpec, Result, Validator, compare, field, trusted,
+};
 use waybill_protocol::{Document, IMAGES_OPTION, IndexId};
 
 use crate::fields::shared;
@@ -29,8 +31,12 @@ impl CollectionEntry {
         Validator::stored(&options, &FilterCache::default())?;
         let mut entry = Self { options, ..self };
         let collation = entry.collation()?;
-        if !collation.is_simple() && entry.indexes.is_empty() {
-            let (id, spec) = (IndexId(entry.last_index.0 + 1), IndexSpec::collated_id(collation).to_document());
+        let own = [
+            (!collation.is_simple()).then(|| IndexSpec::collated_id(collation)),
+            Cap::of_options(trusted(&entry.options))?.map(|_| Cap::index()),
+        ];
+        for spec in own.into_iter().flatten().skip(entry.indexes.len()) {
+            let (id, spec) = (IndexId(entry.last_index.0 + 1), spec.to_document());
             entry.indexes.push(IndexEntry { id, spec: shared(&spec), building: false, build: id, withdrawal: None });
             entry.last_index = id;
         }
@@ -65,11 +71,16 @@ impl CollectionEntry {
             name.as_str() == IMAGES_OPTION
                 && value.as_document().is_some_and(|it| it.get_bool("enabled").is_ok_and(|on| on))
         });
-        let collation = options.iter().flatten().filter(|(name, _)| name.as_str() == "collation");
+        let others = ["collation", "capped", "size", "max"]
+            .into_iter()
+            .filter_map(|name| options.iter().flatten().find(|it| it.0.as_str() == name));
+        if field(&options, "capped").is_none() && ["size", "max"].iter().any(|name| field(&options, name).is_some()) {
+            return Err(Error::new(Code::InvalidOptions, "Collection must be capped."));
+        }
         let options: RawDocumentBuf = names
             .filter_map(|name| Some((name, field(&options, name.as_str())?)))
             .chain(images)
-            .chain(collation)
+            .chain(others)
             .collect();
         let mut next = self.with_new_rules().with_restored_options(&options)?;
         next.modifications = self.modifications.wrapping_add(1);

@@ -8,6 +8,7 @@
 mod error;
 
 mod accumulator;
+mod capped;
 mod collation;
 mod digest;
 mod expression;
@@ -35,6 +36,7 @@ mod value;
 mod variables;
 mod work;
 
+pub use capped::Cap;
 pub use collation::Collation;
 pub use digest::Digest;
 pub use error::{Code, Error, Result};

@@ -126,7 +126,9 @@ fn is_bare_id(filter: Value) -> bool {
 
 /// Documents are stored by `_id`, so "the latest" would be another one unless `_id`s rise.
 pub(crate) fn no_natural_order() -> Error {
-    Error::unsupported("$natural order, since it does not keep the order of insertion; sort by _id or by a time")
+    Error::unsupported(
+        "$natural order, since it keeps the order of insertion only in a capped collection; sort by _id or by a time",
+    )
 }
 
 fn direction(order: Value) -> Result<Order> {

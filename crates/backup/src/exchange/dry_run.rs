@@ -65,7 +65,10 @@ fn check_definition(definition: &Definition, problems: &Problems) -> Result<()> 
         }
         match options.iter().flatten().find(|(name, _)| {
             !Validator::OPTIONS.contains(&name.as_str())
-                && !matches!(name.as_str(), "idIndex" | "collation" | "changeStreamPreAndPostImages")
+                && !matches!(
+                    name.as_str(),
+                    "idIndex" | "collation" | "capped" | "size" | "max" | "changeStreamPreAndPostImages"
+                )
         }) {
             Some((name, _)) => Err(waybill_document::Error::unsupported(format_args!("the option {name}"))),
             None => Collation::of_options(options).and(Validator::parse(options)).map(drop),

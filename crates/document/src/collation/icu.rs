@@ -52,7 +52,8 @@ fn work_for(text: &[u8]) -> usize {
     if !text.is_ascii() {
         for it in String::from_utf8_lossy(text).chars() {
             // A contraction may pass over combining marks, so each of a run can be tried with every later one.
-            let is_mark = GraphemeExtend::for_char(it) || Class::for_char(it) != Class::NotReordered;
+            let is_mark =
+                it >= '\u{300}' && (GraphemeExtend::for_char(it) || Class::for_char(it) != Class::NotReordered);
             marks = if is_mark { marks + 1 } else { 0 };
             work += if it.is_ascii() { 0 } else { CHARACTER_WORK + BYTE_WORK * marks };
         }

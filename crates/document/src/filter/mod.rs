@@ -69,6 +69,19 @@ impl Filter {
         self.specials.as_ref().map(|_| Self::parse(&special::SpecialIndexes::among(indexes).bind(source))).transpose()
     }
 
+    /// Whether it has `$text` or `$near`.
+    pub fn needs_index(&self) -> bool {
+        self.specials.as_ref().is_some_and(|specials| specials.text.is_some() || specials.near.is_some())
+    }
+
+    /// For a capped collection: it neither sees positions nor shows them, unless it has asked to.
+    pub fn hiding_positions(mut self) -> Self {
+        let specials = self.specials.get_or_insert_default();
+        specials.hides_positions = !specials.shows_positions;
+        specials.is_measured_first |= !self.root.paths(&mut |_| {});
+        self
+    }
+
     /// For one that is a part of something else, and so has the current collation.
     pub(crate) fn nested(filter: &RawDocument) -> Result<Self> {
         let root = Parser::TOP_LEVEL.filter(filter.into())?;

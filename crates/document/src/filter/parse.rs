@@ -54,11 +54,12 @@ impl Parser {
                     self.need_whole_document(name)?;
                     Condition::Special(Special::Text(TextSearch::parse(operand)?.into()))
                 }
-                // Rewriting makes these three.
+                // Rewriting makes these four.
                 "$geoNear" if self.refusal.is_none() => {
                     Condition::Special(Special::Near(Near::parse_stage(operand)?.into()))
                 }
                 GEO_INDEXES => Condition::Special(Special::GeoIndexes(operand.into())),
+                crate::Cap::SHOWING => Condition::Special(Special::Positions),
                 Measure::CLAUSE => Condition::Special(Special::Measure(Measure::parse(operand)?)),
                 _ if name.starts_with('$') => bail!(BadValue, "unknown top level operator: {name}"),
                 path if operators::are_operators(operand) => {

@@ -8,7 +8,7 @@ use bson::{RawDocument, RawDocumentBuf};
 
 use super::Condition;
 use crate::{
-    IndexSpec, Result,
+    Cap, IndexSpec, Result,
     expression::after_dollars,
     geo::Near,
     index::Order,
@@ -22,9 +22,10 @@ use crate::{
 pub(crate) enum Special {
     Text(Arc<TextSearch>),
     Near(Arc<Near>),
-    /// These two hold of every document, and `Specials::take` removes them.
+    /// These hold of every document, and `Specials::take` removes them.
     GeoIndexes(ValueBuf),
     Measure(Measure),
+    Positions,
 }
 
 /// Those of one filter.
@@ -36,6 +37,9 @@ pub(crate) struct Specials {
     measures: Vec<Measure>,
     /// Whether the filter may test one of those.
     pub is_measured_first: bool,
+    /// Whether it asks for documents as they are stored: see `Cap`.
+    pub shows_positions: bool,
+    pub hides_positions: bool,
 }
 
 /// A collection's text and geospatial indexes.
@@ -52,7 +56,7 @@ impl Special {
         match self {
             Self::Text(search) => search.matches(document),
             Self::Near(near) => near.matches(document),
-            Self::GeoIndexes(_) | Self::Measure(_) => Ok(true),
+            Self::GeoIndexes(_) | Self::Measure(_) | Self::Positions => Ok(true),
         }
     }
 }
@@ -77,6 +81,7 @@ impl Specials {
         for condition in root.conjuncts() {
             match condition {
                 Condition::Special(Special::GeoIndexes(given)) => indexes = given.clone(),
+                Condition::Special(Special::Positions) => found.shows_positions = true,
                 Condition::Special(Special::Measure(measure)) => found.measures.push(*measure),
                 Condition::Special(Special::Near(near)) => {
                     ensure!(found.near.replace(near.clone()).is_none(), BadValue, "Too many geoNear expressions");
@@ -121,9 +126,9 @@ impl Specials {
         self.near.as_ref().and_then(|near| near.unindexed.clone()).map_or(Ok(()), Err)
     }
 
-    /// The document with a field for each measure, if any is wanted.
+    /// The document with a field for each measure, and without its position. Nothing if that changes nothing.
     pub(super) fn measured(&self, document: Value) -> Result<Option<RawDocumentBuf>> {
-        let mut measured = None;
+        let mut measured = self.hides_positions.then(|| Cap::with_position(crate::trusted(document.bytes), None));
         for &measure in &self.measures {
             let value = match (measure, &self.text, &self.near) {
                 // One that only matches another branch of an `$or` has none.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bson::{RawDocumentBuf, rawdoc};
 use futures::future::try_join_all;
 use waybill_catalog::{GroupEntry, Route};
-use waybill_document::{Code, Digest, Filter, FilterCache, IndexSpec, Sort, Validator, trusted};
+use waybill_document::{Cap, Code, Digest, Filter, FilterCache, IndexSpec, Sort, Validator, trusted};
 use waybill_protocol::{
     CollectionId, Document, Footprint, GroupId, IndexId, Query, Read, ReadTime, Tally, Timestamp, Yield, request,
 };
@@ -133,7 +133,7 @@ impl Operation {
     }
 
     async fn digest_all(&mut self, route: Arc<Route>) -> Result<Digest, Fault> {
-        let everything = Query { filter: rawdoc! {}.into_bytes().into(), sort: None, hint: None };
+        let everything = Query { filter: Cap::stored_from(None).into_bytes().into(), sort: None, hint: None };
         let mut scan = Scan::open(self, route, ScanPlan::whole(everything, Yield::Documents)).await?;
         let _pin = self.worker.pins().pin(self.read_time);
         let (mut digest, mut pacer) = (Digest::default(), self.worker.pacer());
@@ -252,7 +252,7 @@ impl Operation {
         self.scope = Scope::Snapshot(Some(self.read_time));
         for (spec, (documents, keys)) in specs.iter().zip(expected) {
             let name = spec.name();
-            found.keys.extend((!spec.is_collated_id()).then(|| (name.to_owned(), keys)));
+            found.keys.extend((!spec.is_collated_id() && name != Cap::INDEX).then(|| (name.to_owned(), keys)));
             // A scan gives a document only at the entry for its first key, so it counts those that are not missing.
             let query = Query { hint: Some(rawdoc! { "hint": name }.into_bytes().into()), ..everything.clone() };
             match self.count(&route.entry().namespace, query, 0, None).await {

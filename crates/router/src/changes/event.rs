@@ -3,7 +3,7 @@
 use bson::spec::BinarySubtype;
 use bson::{RawBinaryRef, RawBsonRef, RawDocumentBuf, cstr};
 use waybill_catalog::{DefinitionChange, DefinitionKind, namespace_to_document, uuid_of};
-use waybill_document::{Code, is_well_formed, trusted};
+use waybill_document::{Cap, Code, is_well_formed, trusted};
 use waybill_protocol::{
     ChangeKind, ChangeRecord, CollectionId, Document, IMAGES_OPTION, Position, Timestamp, TransactionId, decode,
 };
@@ -191,6 +191,9 @@ fn show_document(
     for (name, side) in [(cstr!("fullDocument"), after), (cstr!("fullDocumentBeforeChange"), (before, record.before))] {
         match side {
             (FullDocument::Off, _) => {}
+            (_, Some(document)) if Cap::position(trusted(document)).is_some() => {
+                event.append(name, Cap::with_position(trusted(document), None))
+            }
             (_, Some(document)) => event.append(name, trusted(document)),
             (FullDocument::Required, None) => {
                 let namespace = record.namespace;

@@ -111,7 +111,7 @@ impl Operation {
         let Find { query, projection, skip, limit } = find;
         let (asked, is_partial) = (projection.clone(), partial.is_some());
         let (yields, mut projection) = match (projection, &query.sort) {
-            (Some(projection), Some(sort)) => {
+            (Some(projection), Some(sort)) if waybill_catalog::natural_direction(trusted(sort)).is_none() => {
                 let patterns = PatternMeter::start();
                 let (parsed, filter) = query.parsed_projection(&projection)?;
                 let sort = Sort::parse(trusted(sort))?;

@@ -224,11 +224,13 @@ impl Operation {
         batch
     }
 
-    /// For a change stream, `maxTimeMS` is how long to wait for an event, and no reason to fail.
+    /// For a cursor that waits, `maxTimeMS` is how long to wait, and no reason to fail.
     fn take_await_time(&mut self, id: CursorId) {
         let mut shard = self.worker.process().cursors.0.shard(&id);
-        if let Some(stream) = shard.get_mut(&id).and_then(|cursor| cursor.results.as_mut()?.changes.as_mut()) {
-            stream.wait_until(self.worker.now().instant + self.limit.left().unwrap_or(AWAIT_TIME));
+        if let Some(results) = shard.get_mut(&id).and_then(|cursor| cursor.results.as_mut()).filter(|it| it.awaits()) {
+            let deadline = self.worker.now().instant + self.limit.left().unwrap_or(AWAIT_TIME);
+            results.changes.iter_mut().for_each(|stream| stream.wait_until(deadline));
+            results.tail.iter_mut().for_each(|tail| tail.deadline = Some(deadline));
             self.limit = self.worker.time_limit(None);
         }
     }
@@ -260,7 +262,7 @@ impl Operation {
             keep_when_idle: batching.keep_when_idle,
             is_change_stream: results.changes.is_some(),
             used: self.worker.now().instant,
-            time_left: self.limit.left().filter(|_| results.changes.is_none()),
+            time_left: self.limit.left().filter(|_| !results.awaits()),
             results: Some(Box::new(results)),
         };
         let id = CursorId((self.worker.random() >> 1) as i64 | 1);

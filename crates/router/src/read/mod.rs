@@ -38,6 +38,7 @@ mod narrow;
 mod results;
 mod scan;
 mod stored;
+mod tail;
 mod trim;
 mod views;
 mod watch;

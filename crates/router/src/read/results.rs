@@ -7,6 +7,7 @@ use waybill_protocol::Document;
 use super::aggregate::Aggregation;
 use super::buffer::Buffer;
 use super::scan::{Next, Scan};
+use super::tail::Tail;
 use super::watch::ChangeStream;
 use crate::error::Cause;
 use crate::operation::Operation;
@@ -24,6 +25,8 @@ pub(super) struct Results {
     /// Absent once it has finished.
     aggregation: Option<Box<Aggregation>>,
     pub(super) changes: Option<Box<ChangeStream>>,
+    /// It sifts `found`, and renews it.
+    pub(super) tail: Option<Box<Tail>>,
     /// From when it is put aside until its next batch is done, since that may wait for memory with all that it holds.
     kept: Option<Reservation>,
 }
@@ -50,12 +53,21 @@ impl Results {
         Self { found, ..Self::default() }
     }
 
+    pub(super) fn of_tail(tail: Tail, found: Found) -> Self {
+        Self { tail: Some(Box::new(tail)), ..Self::of_scan(found) }
+    }
+
     pub(super) fn of_pipeline(aggregation: Aggregation) -> Self {
         Self { aggregation: Some(Box::new(aggregation)), ..Self::default() }
     }
 
     pub(super) fn of_changes(stream: ChangeStream) -> Self {
         Self { changes: Some(Box::new(stream)), ..Self::default() }
+    }
+
+    /// Whether a `getMore` waits for documents that have yet to be written.
+    pub(super) fn awaits(&self) -> bool {
+        self.changes.is_some() || self.tail.as_ref().is_some_and(|tail| tail.deadline.is_some())
     }
 
     /// For a change stream, whose latest batch is this.
@@ -80,6 +92,9 @@ impl Results {
             let next = match (self.ready.pop()?, &mut self.aggregation) {
                 (Some(ready), _) => Some(ready),
                 (None, Some(aggregation)) => Box::pin(aggregation.next(operation, &mut pacer)).await?,
+                (None, None) if let Some(tail) = &mut self.tail => {
+                    Box::pin(tail.next(&mut self.found, operation, &mut pacer, documents.is_empty())).await?
+                }
                 (None, None) => match &mut self.changes {
                     Some(stream) => Box::pin(stream.next(operation, &mut pacer, documents.is_empty())).await?,
                     None => self.found.next(operation, &mut pacer).await?,
@@ -151,6 +166,9 @@ impl Results {
     }
 
     pub(super) fn is_exhausted(&self) -> bool {
+        if let Some(tail) = &self.tail {
+            return self.ready.is_empty() && tail.has_ended();
+        }
         self.ready.is_empty()
             && self.aggregation.is_none()
             && self.changes.as_ref().is_none_or(|stream| stream.has_ended())
@@ -164,6 +182,7 @@ impl Results {
         size_of::<Self>()
             + parsed
             + changes
+            + self.tail.as_ref().map_or(0, |tail| tail.bytes())
             + self.ready.memory_bytes()
             + self.found.scan.as_ref().map_or(0, Scan::bytes)
     }

@@ -59,5 +59,5 @@ pub(crate) fn whole(collection: CollectionRef, time: ReadTime) -> Read {
 }
 
 fn everything() -> Query {
-    Query { filter: bson::RawDocumentBuf::new().into_bytes().into(), sort: None, hint: None }
+    Query { filter: waybill_document::Cap::stored_from(None).into_bytes().into(), sort: None, hint: None }
 }

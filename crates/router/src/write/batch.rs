@@ -113,6 +113,10 @@ impl Operation {
                     if routed_by.as_ref().is_none_or(is_another) {
                         self.refuse_replay().await?;
                     }
+                    if route.binding().is_capped() && self.transaction().is_some() {
+                        let message = "Cannot write to a capped collection in a transaction";
+                        return Err(Cause::new(Code::OperationNotSupportedInTransaction, message));
+                    }
                     self.check_receipts_reach(&route)?;
                     if self.retryable_id().is_some() {
                         self.worker.hear_of_losses(&route).await?;

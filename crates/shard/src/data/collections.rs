@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_document::{Code, Error, Filter, FilterCache, IndexSpec, KeyPattern, Validator, WorkMeter, trusted};
+use waybill_document::{Cap, Code, Error, Filter, FilterCache, IndexSpec, KeyPattern, Validator, WorkMeter, trusted};
 use waybill_protocol::{
     Collection, CollectionId, CollectionRef, Failure, GlobalIndex, GroupId, IndexId, NameFilter, NameHash, SessionId,
     Survivors, Timestamp,
@@ -44,6 +44,7 @@ pub(crate) struct CollectionState {
     coming_shard_key: Option<Arc<KeyPattern>>,
     pub(crate) indexes: Vec<Index>,
     pub(crate) orphan_ranges: OrphanRanges,
+    pub(crate) cap: Option<Cap>,
     pub(crate) validator: Option<Arc<Validator>>,
     /// The entry with the latest change that a plan or an answer could rest on. Whoever is routed here waits for it.
     pub(crate) written_in: EntryNumber,
@@ -95,6 +96,7 @@ impl CollectionState {
         let indexes = definition.indexes.iter().zip(states).map(index).collect::<Result<_, Error>>()?;
         let validator = Validator::stored(&definition.options, filters)?.map(Arc::new);
         Ok(Self {
+            cap: Cap::of_options(trusted(&definition.options))?,
             name: NameHash::of(&definition.namespace),
             definition,
             shard_key: shard_key.map(Arc::new),
@@ -119,7 +121,8 @@ impl CollectionState {
     /// As `Filter::with_indexes`.
     pub(crate) fn complete(&self, filter: Arc<Filter>, source: &[u8]) -> Result<Arc<Filter>, Error> {
         let indexes = self.indexes.iter().map(|index| &*index.spec);
-        Ok(filter.with_indexes(trusted(source), indexes)?.map_or(filter, Arc::new))
+        let filter = filter.with_indexes(trusted(source), indexes)?.map_or(filter, Arc::new);
+        Ok(if self.cap.is_some() { Arc::unwrap_or_clone(filter).hiding_positions().into() } else { filter })
     }
 
     pub(crate) fn index(&self, id: IndexId) -> Option<&Index> {

@@ -166,7 +166,7 @@ impl Drafting<'_> {
 
     fn edit(&mut self, key: DocumentKey, before: Version, after: Document) -> Option<(Edit, usize)> {
         let body_bytes = after.len() + before.body.as_ref().map_or(0, Document::len);
-        if body_bytes > 2 * DOCUMENT_BYTES_MAX {
+        if body_bytes > 2 * DOCUMENT_BYTES_MAX || self.collection.cap.is_some() {
             return None;
         }
         check_stored_as(Origin::Written, trusted(&after), self.collection.required_key()).ok()?;

@@ -4,6 +4,7 @@
 //! One that takes `Waiters` or `Observer` only reports to the scheduler or the migrations. It returns its reply with a
 //! `Safety`.
 
+mod capped;
 mod changes;
 mod cluster;
 mod define;

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use bson::oid::ObjectId;
 use waybill_document::{
-    Code, Error, Filter, Origin, Update, UpdateContext, WorkMeter, check_stored, check_stored_as, trusted,
+    Cap, Code, Error, Filter, Origin, Update, UpdateContext, WorkMeter, check_stored, check_stored_as, trusted,
 };
 use waybill_protocol::{Change, Document, DocumentIncarnation, Image, StatementResult, Target};
 
@@ -213,7 +213,10 @@ fn locate(
         Ok(if sort.is_some() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
     })?;
     let located = match first {
-        Some((_, key, body)) if sort.is_none() || searched.stopped_at.is_none() => Located::Found(key, body),
+        Some((_, key, body)) if sort.is_none() || searched.stopped_at.is_none() => {
+            let shown = context.collection.cap.map(|_| Cap::with_position(trusted(&body), None).into_bytes().into());
+            Located::Found(key, shown.unwrap_or(body))
+        }
         None if searched.stopped_at.is_none() => Located::Nothing,
         _ => Located::TooFar,
     };
@@ -290,6 +293,12 @@ pub(super) fn checked_edit_as(
     before: Version,
     after: Option<Document>,
 ) -> Result<Edit> {
+    let after = match after {
+        Some(after) if context.collection.cap.is_some() => {
+            Some(super::capped::positioned(env, log, data, txns, origin, context, &before, &after)?)
+        }
+        after => after,
+    };
     let draft = context.draft.filter(|_| matches!(origin, Origin::Written));
     let edit = match draft.and_then(|draft| draft.take_edit(context.collection, &key, &before, after.as_ref())) {
         Some((edit, rows)) => {

@@ -162,6 +162,16 @@ fn run_alone(
             progress.last_statement_logged = false;
             return Ok(needed);
         }
+        while let Some(edit) = edit.as_ref().filter(|_| !matches!(change, Change::InsertTwin(_)))
+            && let Some(eviction) = super::capped::eviction(env, log, data, txns, context, edit)?
+        {
+            let (eviction, time) = (eviction.finish(0), log.tick(env));
+            data.record_change(env, log, &eviction, time, None);
+            data.stage_edit(env, log, migrations, eviction, time, Secrecy::UntilCommitted);
+            if env.has_used_slice(spent_before) {
+                return Err(Wait::Until(env.now().instant).into());
+            }
+        }
         let result = receipt_bytes.admit(result);
         if let StatementResult::Done { .. } = result {
             let time = log.tick(env);

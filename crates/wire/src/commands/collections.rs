@@ -37,6 +37,10 @@ pub(super) async fn create(call: &mut Call<'_>, operation: &mut Operation) -> Re
     if !collation.is_simple() {
         options.append(cstr!("collation"), collation.to_document());
     }
+    if call.arguments.loose_flag("capped")? {
+        options.append(cstr!("capped"), true);
+        take_cap(&mut call.arguments, ["size", "max"], &mut options)?;
+    }
     let options = options.into_bytes().into();
     call.finish_arguments()?;
     if checks_nesting {
@@ -67,7 +71,9 @@ pub(super) async fn modify(call: &mut Call<'_>, operation: &mut Operation) -> Re
         call.require_for_view(Action::CollMod, &namespace, &view)?;
         return operation.define_view(&namespace, view, ViewChange::Replace).await;
     }
-    let options = take_options(&mut call.arguments, true)?;
+    let mut options = trusted(&take_options(&mut call.arguments, true)?).to_owned();
+    take_cap(&mut call.arguments, ["cappedSize", "cappedMax"], &mut options)?;
+    let options = options.into_bytes().into();
     let index = call.arguments.optional::<&RawDocument>("index")?;
     let index = index.map(|index| read_index_change(call.arguments.nested("collMod.index", index)?)).transpose()?;
     call.finish_arguments()?;
@@ -88,6 +94,16 @@ pub(super) async fn modify(call: &mut Call<'_>, operation: &mut Operation) -> Re
         }
     }
     call.reply.fields(&report);
+    Ok(())
+}
+
+/// `names` are the command's own for the two limits.
+fn take_cap(arguments: &mut Arguments, names: [&str; 2], options: &mut RawDocumentBuf) -> Result<(), Error> {
+    for (name, option) in names.into_iter().zip([cstr!("size"), cstr!("max")]) {
+        if let Some(limit) = arguments.optional::<i64>(name)? {
+            options.append(option, i32::try_from(limit).map_or(RawBsonRef::Int64(limit), RawBsonRef::Int32));
+        }
+    }
     Ok(())
 }
 

@@ -18,9 +18,15 @@ pub(super) async fn find(call: &mut Call<'_>, operation: &mut Operation) -> Resu
     operation.may_spill = call.arguments.optional("allowDiskUse")?.unwrap_or(true);
     let (mut find, batching) = read_find(&mut call.arguments)?;
     variables::bind_find(&variables::take(call, operation)?, &mut find)?;
+    let (is_tailable, awaits) = (call.arguments.flag("tailable")?, call.arguments.flag("awaitData")?);
     call.finish_arguments()?;
+    if awaits && !is_tailable {
+        return Err(Error::new(Code::FailedToParse, "Cannot set 'awaitData' without also setting 'tailable'").into());
+    }
     check_kept(operation, &namespace).await?;
-    let batch = if call.database == CONFIG_DATABASE {
+    let batch = if is_tailable {
+        Box::pin(operation.tail(&namespace, find, awaits, batching)).await?
+    } else if call.database == CONFIG_DATABASE {
         // Boxed, so that this rare path does not enlarge the future of every find.
         let documents = Box::pin(config::find(operation, &namespace, &find)).await?;
         operation.cursor_over(&namespace, documents, batching).await?

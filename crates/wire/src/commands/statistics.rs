@@ -26,12 +26,14 @@ pub(super) async fn coll_stats(call: &mut Call<'_>, operation: &mut Operation) -
     call.arguments.ignore::<LooseBool>(&["verbose"])?;
     call.finish_arguments()?;
     let (collection, groups) = measure(operation, &namespace).await?.unzip();
-    let groups = groups.unwrap_or_default();
-    let shards = by_name(groups.iter().map(|(group, figures)| (group, figures.storage_stats(scale))));
+    let (groups, is_capped) = (groups.unwrap_or_default(), collection.as_ref().is_some_and(is_capped));
+    let shards = by_name(groups.iter().map(|(group, figures)| (group, figures.storage_stats(scale, is_capped))));
     call.reply
         .string("ns", &namespace)
         .boolean("sharded", collection.as_ref().is_some_and(|it| it.shard_key.is_some()));
-    call.reply.fields(&groups.iter().fold(Figures::default(), |sum, (_, part)| sum.plus(part)).storage_stats(scale));
+    call.reply.fields(
+        &groups.iter().fold(Figures::default(), |sum, (_, part)| sum.plus(part)).storage_stats(scale, is_capped),
+    );
     call.reply
         .count("nchunks", collection.map_or(0, |it| it.ranges.len() as u64))
         .document("shards", shards.as_bytes());
@@ -58,11 +60,12 @@ pub(super) async fn coll_stats_stage(
         operation.describe_collection(&namespace).await?.ok_or_else(|| not_found(&namespace))?;
         return Ok(Vec::from_iter(latency));
     }
-    let (_, groups) = measure(operation, &namespace).await?.ok_or_else(|| not_found(&namespace))?;
+    let (collection, groups) = measure(operation, &namespace).await?.ok_or_else(|| not_found(&namespace))?;
+    let is_capped = is_capped(&collection);
     let documents = groups.into_iter().map(|(group, figures)| {
         let mut document = rawdoc! { "ns": namespace.as_str(), "shard": group, "localTime": call.wall_clock() };
         if let Some(scale) = scale {
-            document.append(cstr!("storageStats"), figures.storage_stats(scale));
+            document.append(cstr!("storageStats"), figures.storage_stats(scale, is_capped));
         }
         if wants_count {
             document.append(cstr!("count"), number(figures.count));
@@ -235,6 +238,10 @@ async fn measure(
     Ok(None)
 }
 
+fn is_capped(collection: &CollectionInfo) -> bool {
+    trusted(&collection.options).get_bool("capped").is_ok()
+}
+
 fn by_group(sizes: Vec<GroupSize>) -> Vec<(String, Figures)> {
     let figures = sizes.into_iter().map(|GroupSize { group, documents: storage, indexes, tally, .. }| {
         (group, Figures { count: tally.documents, data: tally.bytes, storage, indexes })
@@ -255,14 +262,14 @@ impl Figures {
         self.indexes.iter().map(|(_, bytes)| bytes).sum()
     }
 
-    fn storage_stats(&self, scale: u64) -> RawDocumentBuf {
+    fn storage_stats(&self, scale: u64, is_capped: bool) -> RawDocumentBuf {
         rawdoc! {
             "size": number(self.data / scale),
             "count": number(self.count),
             "avgObjSize": number(self.data / self.count.max(1)),
             "numOrphanDocs": 0,
             "storageSize": number(self.storage / scale),
-            "capped": false,
+            "capped": is_capped,
             "nindexes": number(self.indexes.len() as u64),
             "totalIndexSize": number(self.index_bytes() / scale),
             "indexSizes": by_name(self.indexes.iter().map(|(name, bytes)| (name, number(bytes / scale)))),

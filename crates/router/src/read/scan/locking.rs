@@ -43,6 +43,7 @@ impl Scan {
     fn shape(&self, transaction: &Transaction) -> Option<ReadShape> {
         let query = &self.plan.query;
         let projection = match &self.plan.yields {
+            _ if self.route.binding().is_capped() => return None,
             _ if query.sort.is_some() || query.hint.is_some() || self.streams.len() > GROUPS_MAX => return None,
             Yield::Documents => &[][..],
             Yield::Projected(projection) => projection,

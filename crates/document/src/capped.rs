@@ -1,0 +1,75 @@
+//! Capped collections. Documents are stored by `_id`, so each of theirs also has a *position*: a field that rises with every insert.
+//! An ordinary index orders by it, moves and backups carry it along, and no client sees it.
+
+use bson::{RawDocument, RawDocumentBuf, rawdoc};
+
+use crate::{
+    IndexSpec, Result,
+    value::{Value, ValueBuf, Writer},
+};
+
+/// The most that a collection holds. An insert that passes either limit removes the oldest documents.
+#[derive(Clone, Copy, Debug)]
+pub struct Cap {
+    bytes: u64,
+    documents: u64,
+}
+
+impl Cap {
+    pub const POSITION: &str = "\u{1}position";
+    /// The name of the index on positions, which is never listed.
+    pub const INDEX: &str = "$natural";
+    /// A filter's clause that leaves positions in its matches.
+    pub const SHOWING: &str = "$positions";
+    /// Of the field, with its type and its name.
+    const POSITION_BYTES: u64 = 10 + Self::POSITION.len() as u64;
+
+    pub fn of_options(options: &RawDocument) -> Result<Option<Self>> {
+        let options = Value::from(options);
+        if !options.get("capped").is_true() {
+            return Ok(None);
+        }
+        let limit = |name| options.get(name).integer().and_then(|it| u64::try_from(it).ok()).filter(|it| *it > 0);
+        let bytes =
+            limit("size").ok_or_else(|| error!(InvalidOptions, "a capped collection needs a positive 'size'"))?;
+        Ok(Some(Self { bytes, documents: limit("max").unwrap_or(u64::MAX) }))
+    }
+
+    /// For documents as they are stored.
+    pub fn holds(self, documents: u64, bytes: u64) -> bool {
+        documents <= self.documents && bytes.saturating_sub(documents * Self::POSITION_BYTES) <= self.bytes
+    }
+
+    pub fn index() -> IndexSpec {
+        IndexSpec::parse(&rawdoc! { "key": Self::order(1), "name": Self::INDEX }).expect("a legal specification")
+    }
+
+    /// A sort, by 1 or -1.
+    pub fn order(direction: i32) -> RawDocumentBuf {
+        let mut order = Writer::new();
+        order.field(Self::POSITION, ValueBuf::from(direction).view());
+        order.finish()
+    }
+
+    /// A filter for documents as they are stored: those from this position on, or else all.
+    pub fn stored_from(position: Option<i64>) -> RawDocumentBuf {
+        let mut filter = Writer::new();
+        filter.field(Self::SHOWING, ValueBuf::from(true).view());
+        position.into_iter().for_each(|position| filter.field(Self::POSITION, (&rawdoc! { "$gte": position }).into()));
+        filter.finish()
+    }
+
+    pub fn position(document: &RawDocument) -> Option<i64> {
+        Value::from(document).get(Self::POSITION).integer()
+    }
+
+    /// It goes after `_id`, where no update moves it.
+    pub fn with_position(document: &RawDocument, position: Option<i64>) -> RawDocumentBuf {
+        let (mut out, mut position) = (Writer::with_capacity(document.as_bytes().len() + 32), position);
+        for element in Value::from(document).elements().filter(|element| element.name != Self::POSITION.as_bytes()) {
+            out.raw(element.raw);
+            position.take().into_iter().for_each(|position| out.field(Self::POSITION, ValueBuf::from(position).view()));
+        }
+        out.finish()
+    }
+}

@@ -1,0 +1,94 @@
+//! Writing to a capped collection: see `Cap`.
+//!
+//! Invariant: documents become visible in the order of their positions, which is what lets a cursor tail them. It holds because an insert
+//! is staged in the step that gives it its position, and so is never a part of a transaction.
+
+use std::ops::ControlFlow;
+
+use bson::rawdoc;
+use waybill_document::{Cap, Code, Origin, trusted};
+use waybill_protocol::{Document, Query, Target, Timestamp};
+
+use super::statement::{checked_edit, ready_search};
+use crate::base::halt::{Result, fail};
+use crate::base::keys::DocumentKey;
+use crate::data::Data;
+use crate::data::documents::Version;
+use crate::data::edit::Edit;
+use crate::env::Env;
+use crate::log::Log;
+use crate::txn::Transactions;
+use crate::txn::context::Context;
+
+/// What to store in place of `before`.
+pub(super) fn positioned(
+    env: &mut Env,
+    log: &Log,
+    data: &mut Data,
+    txns: &Transactions,
+    origin: Origin,
+    context: Context<'_>,
+    before: &Version,
+    after: &Document,
+) -> Result<Document> {
+    let earlier = before.body.as_ref().filter(|body| context.collection.shows(body, Timestamp::MAX));
+    let kept = earlier.or((origin == Origin::Restored).then_some(after)).and_then(|it| Cap::position(trusted(it)));
+    let position = match kept {
+        Some(position) => position,
+        None if context.attempt.is_some() => {
+            return Err(fail(
+                Code::OperationNotSupportedInTransaction,
+                "Cannot insert into a capped collection in a transaction",
+            ));
+        }
+        None => {
+            // The clock keeps positions rising after the newest is deleted. Restored ones may be ahead of it.
+            let newest = end(env, log, data, txns, context, -1)?.and_then(|(_, body)| Cap::position(trusted(&body)));
+            newest.unwrap_or(0).saturating_add(1).max((log.clock().0 / 2).cast_signed())
+        }
+    };
+    Ok(Cap::with_position(trusted(after), Some(position)).into_bytes().into())
+}
+
+/// The deletion of the oldest document, if this edit would take the collection past its cap.
+pub(super) fn eviction(
+    env: &mut Env,
+    log: &mut Log,
+    data: &mut Data,
+    txns: &mut Transactions,
+    context: Context<'_>,
+    edit: &Edit,
+) -> Result<Option<Edit>> {
+    let (Some(cap), None, Some(new)) = (context.collection.cap, &edit.before.body, &edit.after) else {
+        return Ok(None);
+    };
+    let held = data.sizes().of_owned(context.collection.id());
+    if cap.holds(held.documents + 1, held.bytes + new.len() as u64) {
+        return Ok(None);
+    }
+    let Some((oldest, _)) = end(env, log, data, txns, context, 1)? else { return Ok(None) };
+    let before = txns.claim(env, log, data, context, &oldest)?;
+    checked_edit(env, log, data, txns, context, oldest, before, None).map(Some)
+}
+
+/// The first document in this direction, as it is stored.
+fn end(
+    env: &mut Env,
+    log: &Log,
+    data: &mut Data,
+    txns: &Transactions,
+    context: Context<'_>,
+    direction: i32,
+) -> Result<Option<(DocumentKey, Document)>> {
+    let [filter, sort, hint] = [Cap::stored_from(None), Cap::order(direction), rawdoc! { "hint": Cap::INDEX }]
+        .map(|document| Document::from(document.into_bytes()));
+    let target = Target { query: Query { filter, sort: Some(sort), hint: Some(hint) }, only: None };
+    let (search, mut first) = (ready_search(env, log, data, txns, context, &target)?, None);
+    let source = data.source(log.view(context.store), None, context.snapshot, u32::MAX);
+    let searched = search.run(source, None, &mut |key, body| {
+        first = Some((key, body));
+        Ok(ControlFlow::Break(()))
+    })?;
+    env.charge(searched.rows);
+    Ok(first)
+}

@@ -1,0 +1,97 @@
+"""Capped collections, and the cursors that tail them."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import bson
+import pytest
+from harness import Cluster, eventually, fails, ids, shard
+from pymongo import CursorType, MongoClient
+from tools import definition, waybill
+
+ORDER = [5, 3, 9, 1, 7, 2]
+
+
+def test_the_newest_are_kept_in_the_order_of_insertion(db):
+    log = db.create_collection("log", capped=True, size=4096, max=4)
+    log.insert_many({"_id": id} for id in ORDER)
+    assert list(log.find()) == [{"_id": id} for id in ORDER[2:]]
+    assert ids(log.find({}, {"_id": 1}, sort=[("$natural", -1)], batch_size=2)) == ORDER[:1:-1]
+    with fails(11000):
+        log.insert_one({"_id": 7})
+    log.replace_one({"_id": 1}, {"n": 1})
+    assert log.find_one_and_update({"_id": 9}, [{"$set": {"was": "$$ROOT"}}], return_document=True) == {"_id": 9, "was": {"_id": 9}}
+    log.update_one({"_id": 0}, {"$set": {"n": 0}}, upsert=True)
+    [whole] = log.aggregate([{"$group": {"_id": None, "all": {"$push": "$$ROOT"}}}])
+    assert whole["all"] == [{"_id": 1, "n": 1}, {"_id": 7}, {"_id": 2}, {"_id": 0, "n": 0}]
+    assert ids(log.find({"$expr": {"$eq": ["$$ROOT", {"_id": 7}]}})) == [7]
+    log.drop_indexes()
+    db.command("collMod", "log", cappedMax=2)
+    log.insert_one({"_id": -1})
+    assert ids(log.find()) == [0, -1] and list(log.index_information()) == ["_id_"]
+    assert log.options() == {"capped": True, "size": 4096, "max": 2} and db.validate_collection("log")["valid"]
+
+
+def test_a_large_document_removes_as_many_as_it_must(db):
+    log = db.create_collection("log", capped=True, size=102_400)
+    log.insert_many({"_id": -number} for number in range(9000))
+    assert log.count_documents({}) == 102_400 // len(bson.encode({"_id": 0}))
+    log.insert_one({"_id": 1, "text": "x" * 102_355})
+    assert ids(log.find()) == [-8999, 1]
+
+
+def test_a_cursor_tails_what_matches_until_it_is_overtaken(db):
+    log = db.create_collection("log", capped=True, size=4096, max=4)
+    log.insert_many([{"_id": 9, "to": "a"}, {"_id": 8, "to": "a"}])
+    cursor = log.find({"to": "a"}, {"to": 0}, cursor_type=CursorType.TAILABLE, skip=1)
+    assert list(cursor) == [{"_id": 8}] and list(cursor) == [] and cursor.alive
+    log.insert_many([{"_id": 7, "to": "b"}, {"_id": 6, "to": "a"}])
+    assert list(cursor) == [{"_id": 6}]
+    log.insert_many({"_id": number, "to": "a"} for number in range(5))
+    # The driver takes CappedPositionLost for the cursor's end.
+    assert list(cursor) == [] and not cursor.alive
+
+
+def test_what_a_cap_rules_out_is_refused(client, db):
+    db.plain.insert_one({})
+    with fails(2):
+        next(db.plain.find(cursor_type=CursorType.TAILABLE))
+    with fails(72):
+        db.create_collection("log", capped=True)
+    log = db.create_collection("log", capped=True, size=4096)
+    if client.is_mongos:
+        with fails(72):
+            shard(log)
+        with client.start_session() as session, fails(263), session.start_transaction():
+            log.insert_one({}, session=session)
+
+
+@pytest.mark.waybill_only
+def test_a_tail_misses_nothing_through_a_failover_and_a_move_and_copies_keep_the_order(tmp_path):
+    with Cluster.running(groups=2) as cluster, MongoClient(cluster.uri) as client, ThreadPoolExecutor(4) as pool:
+        log = client.yard.create_collection("log", capped=True, size=1 << 20)
+        cursor, seen = log.find(cursor_type=CursorType.TAILABLE_AWAIT).max_await_time_ms(100), []
+
+        def home():
+            return log.find().explain()["queryPlanner"]["winningPlan"]["shards"][0]["shardName"]
+
+        def write_and_follow():
+            writes = [pool.submit(log.insert_one, {"_id": -len(seen) - number}) for number in range(200)]
+            wanted = len(seen) + len(writes)
+            eventually(lambda: seen.extend(ids(cursor)) or len(seen) >= wanted, "the cursor has every write")
+            assert {write.result().inserted_id for write in writes} <= set(seen) and seen == ids(log.find())
+
+        first = home()
+        write_and_follow()
+        with cluster.killed(cluster.primary(first)):
+            write_and_follow()
+        client.admin.command("removeShard", first)
+        write_and_follow()
+        eventually(lambda: home() != first, "the collection has moved")
+        write_and_follow()
+        defined = definition(log)
+        for save, load in [("backup", "restore"), ("export", "import")]:
+            waybill(save, "--uri", cluster.uri, "--out", tmp_path / save)
+            client.drop_database("yard")
+            waybill(load, "--uri", cluster.uri, "--from", tmp_path / save)
+            seen.append(log.insert_one({"_id": save}).inserted_id)
+            assert list(log.find()) == [{"_id": id} for id in seen] and definition(log) == defined
