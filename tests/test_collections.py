@@ -176,8 +176,8 @@ def test_the_options_of_old_dumps_are_dropped_on_request(db):
 
 @pytest.mark.waybill_only
 def test_what_is_only_missing_is_still_refused_by_name(client, db):
-    index = {"key": {"login": 1}, "name": "login", "prepareUnique": True}
-    with fails(238, mentioning="prepareUnique"):
+    index = {"key": {"login": 1}, "name": "login", "bucketSize": 1}
+    with fails(238, mentioning="bucketSize"):
         db.command("createIndexes", "users", indexes=[index], ignoreUnknownIndexOptions=True)
     with fails(238, mentioning="primaryShard"):
         client.admin.command("enableSharding", db.name, primaryShard="g0")
@@ -246,3 +246,21 @@ def test_a_positional_projection_cannot_return_the_new_document(collection):
     with fails(2):
         collection.find_one_and_update({"a": 2}, {"$set": {"a.$": 3}}, {"a.$": 1}, return_document=True)
     assert collection.find_one()["a"] == [1, 2]
+
+
+def test_an_index_is_made_unique_once_its_duplicates_are_gone(db):
+    def change(**option):
+        return db.command("collMod", "users", index={"keyPattern": {"login": 1}, **option})
+
+    db.users.insert_many([{"_id": 1, "login": "ada"}, {"_id": 2, "login": "ada"}])
+    db.users.create_index("login")
+    change(prepareUnique=True)
+    with fails(11000):
+        db.users.insert_one({"login": "ada"})
+    with fails(359):
+        change(unique=True)
+    db.users.update_one({"_id": 2}, {"$set": {"login": "bo"}})
+    assert change(unique=True)["unique_new"]
+    assert {name: it.get("unique") for name, it in db.users.index_information().items()} == {"_id_": None, "login_1": True}
+    with fails(11000, mentioning="index: login_1 dup"):
+        db.users.insert_one({"login": "bo"})

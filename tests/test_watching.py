@@ -120,7 +120,7 @@ def test_refused_features_are_counted_by_name_and_logged_sparingly(watched):
         users.insert_one({"born": "hush 5 March 2024"})
         for _ in range(3):
             with fails(238):
-                users.create_index("login", prepareUnique=True)
+                users.create_index("login", bucketSize=1)
         with fails(238):
             users.update_one({"$where": "hush"}, {"$set": {"n": 1}})
         with fails(238):
@@ -128,7 +128,7 @@ def test_refused_features_are_counted_by_name_and_logged_sparingly(watched):
         with fails(59):
             client.test.command("mapReduce", "users")
         counts = {it["feature"]: it["count"] for it in client.admin.command("serverStatus")["refusedFeatures"]}
-    assert counts == {"the index option prepareUnique": 3, "$where": 1, "dates in free form": 1, "the command mapReduce": 1}
+    assert counts == {"the index option bucketSize": 3, "$where": 1, "dates in free form": 1, "the command mapReduce": 1}
     for feature, count in counts.items():
         assert value(watched.process("router-1"), "waybill_refused_features_total", feature=feature) == count
 

@@ -168,6 +168,17 @@ impl CollectionEntry {
         next
     }
 
+    /// The two indexes have each other's names.
+    pub fn with_names_swapped(&self, pair: [&IndexEntry; 2]) -> Result<Self> {
+        let mut next = self.with_new_rules();
+        for index in &mut next.indexes {
+            if let Some(place) = pair.iter().position(|it| it.id == index.id) {
+                index.spec = shared(&index.parsed()?.renamed(pair[1 - place].parsed()?.name()).to_document());
+            }
+        }
+        Ok(next)
+    }
+
     /// Their generations must be retiring, and their index shards must know it.
     pub fn without_indexes(&self, ids: &[IndexId]) -> Self {
         let mut next = self.with_new_rules();
@@ -190,7 +201,7 @@ impl CollectionEntry {
         Ok(ids)
     }
 
-    pub(crate) fn find_indexes(&self, choice: &IndexChoice) -> Result<Vec<IndexId>> {
+    pub fn find_indexes(&self, choice: &IndexChoice) -> Result<Vec<IndexId>> {
         let specs = self.specs()?;
         Ok(match choice {
             IndexChoice::All => {

@@ -24,6 +24,7 @@ const UNSUPPORTED_OPTIONS: &[&str] = &[
     "c",
     "capped",
     "clusteredIndex",
+    "dryRun",
     "encryptedFields",
     "expireAfterSeconds",
     "indexOptionDefaults",

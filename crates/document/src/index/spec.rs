@@ -30,6 +30,8 @@ pub struct IndexSpec {
     name: String,
     pattern: KeyPattern,
     unique: bool,
+    /// `prepareUnique`: it may hold duplicates, but takes no more.
+    refuses_new_duplicates: bool,
     sparse: bool,
     hidden: bool,
     /// Whether it has been pinned as a global index, or as a local one.
@@ -104,6 +106,7 @@ impl IndexSpec {
             name,
             pattern,
             unique,
+            refuses_new_duplicates: false,
             sparse,
             hidden,
             global,
@@ -161,7 +164,7 @@ impl IndexSpec {
         );
         let is_fit = kind != "wildcard" || !(self.unique || self.sparse || self.lifetime().is_some());
         ensure!(is_fit, CannotCreateIndex, "Index type 'wildcard' cannot be unique, sparse or a TTL index");
-        if self.unique || self.lifetime().is_some() {
+        if self.refuses_duplicates() || self.lifetime().is_some() {
             return Err(Error::unsupported(format_args!("a {kind} index that is unique or expires documents")));
         }
         Ok(())
@@ -198,6 +201,7 @@ impl IndexSpec {
                 self.name = name.to_owned();
             }
             "unique" => self.unique = flag()?,
+            "prepareUnique" => self.refuses_new_duplicates = flag()?,
             "sparse" => self.sparse = flag()?,
             "hidden" => {
                 self.hidden =
@@ -237,7 +241,7 @@ impl IndexSpec {
             | "max"
             | "finestIndexedLevel"
             | "coarsestIndexedLevel" => {}
-            "storageEngine" | "bucketSize" | "prepareUnique" | "clustered" => {
+            "storageEngine" | "bucketSize" | "clustered" => {
                 return Err(Error::unsupported(format_args!("the index option {option}")));
             }
             _ => bail!(InvalidIndexSpecificationOption, "The field '{option}' is not valid for an index specification"),
@@ -262,6 +266,14 @@ impl IndexSpec {
 
     pub fn is_collated_id(&self) -> bool {
         !self.collation().is_simple() && self.name == Self::primary().name
+    }
+
+    pub fn renamed(&self, name: &str) -> Self {
+        Self { name: name.to_owned(), ..self.clone() }
+    }
+
+    pub fn made_unique(self) -> Self {
+        Self { unique: true, ..self }
     }
 
     /// As it would be made in a collection with this default.
@@ -326,7 +338,7 @@ impl IndexSpec {
 
     /// Whether a write may not give a key to a second document. Unless it `is_unique`, a move may still bring two together.
     pub fn refuses_duplicates(&self) -> bool {
-        self.unique || self.is_collated_id()
+        self.unique || self.refuses_new_duplicates || self.is_collated_id()
     }
 
     pub fn is_sparse(&self) -> bool {
@@ -375,7 +387,12 @@ impl IndexSpec {
         spec.field("v", ValueBuf::from(2).view());
         spec.field("key", self.pattern.as_document().into());
         spec.field("name", ValueBuf::from(self.name()).view());
-        let flags = [("unique", self.unique), ("sparse", self.sparse), ("hidden", self.hidden)];
+        let flags = [
+            ("unique", self.unique),
+            ("sparse", self.sparse),
+            ("hidden", self.hidden),
+            ("prepareUnique", self.refuses_new_duplicates && !self.unique),
+        ];
         for (option, _) in flags.into_iter().filter(|(_, set)| *set) {
             spec.field(option, ValueBuf::from(true).view());
         }

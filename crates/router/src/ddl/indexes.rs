@@ -80,7 +80,7 @@ impl Ddl {
         }
     }
 
-    async fn create_indexes(&self, namespace: &str, specs: &[Document]) -> Result<IndexesCreated, Cause> {
+    pub(super) async fn create_indexes(&self, namespace: &str, specs: &[Document]) -> Result<IndexesCreated, Cause> {
         if specs.len() > LISTED_MAX {
             return Err(Cause::new(Code::CannotCreateIndex, format!("one command may list {LISTED_MAX} indexes")));
         }

@@ -25,6 +25,7 @@ mod ranges;
 mod rename;
 mod repair;
 mod tickets;
+mod unique;
 mod views;
 
 use std::sync::Mutex;

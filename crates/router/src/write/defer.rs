@@ -68,7 +68,7 @@ impl Operation {
         let is_too_costly = || meter.read() >= Route::FORESIGHT_WORK_MAX;
         for index in &constraints.indexes {
             let keys = index.keys(new).ok()?.keys;
-            if (index.is_unique() || keys.len() > 1) && keys != index.keys(old).ok()?.keys || is_too_costly() {
+            if (index.refuses_duplicates() || keys.len() > 1) && keys != index.keys(old).ok()?.keys || is_too_costly() {
                 return Some(false);
             }
         }

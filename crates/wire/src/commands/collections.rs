@@ -73,10 +73,21 @@ pub(super) async fn modify(call: &mut Call<'_>, operation: &mut Operation) -> Re
     }
     let mut options = trusted(&take_options(&mut call.arguments, true)?).to_owned();
     take_cap(&mut call.arguments, ["cappedSize", "cappedMax"], &mut options)?;
-    let options = options.into_bytes().into();
+    let options: Document = options.into_bytes().into();
     let index = call.arguments.optional::<&RawDocument>("index")?;
     let index = index.map(|index| read_index_change(call.arguments.nested("collMod.index", index)?)).transpose()?;
     call.finish_arguments()?;
+    if let Some((choice, changes)) = index.as_ref().filter(|(_, changes)| field(trusted(changes), "unique").is_some()) {
+        if trusted(changes).iter().count() > 1 || !trusted(&options).is_empty() {
+            return Err(
+                Error::new(Code::InvalidOptions, "'unique' cannot be combined with any other modification").into()
+            );
+        }
+        if operation.make_index_unique(&namespace, choice.clone()).await? {
+            call.reply.boolean("unique_new", true);
+        }
+        return Ok(());
+    }
     let changes = index.as_ref().map(|(_, changes)| changes.clone());
     let before = operation.modify_collection(&namespace, Modification { options, index }).await?;
     let Some((before, changes)) = before.zip(changes) else { return Ok(()) };
@@ -126,18 +137,21 @@ fn read_index_change(mut fields: Arguments) -> Result<(IndexChoice, Document), E
         (None, Some(key)) => IndexChoice::Key(key),
         _ => return Err(Error::new(Code::InvalidOptions, "Must specify either index name or key pattern.")),
     };
-    if fields.flag("unique")? || fields.flag("prepareUnique")? {
-        return Err(Error::unsupported("making an index unique with collMod; create a unique index in its place"));
+    if fields.peek("unique").is_some_and(|unique| unique != RawBsonRef::Boolean(true)) {
+        return Err(Error::new(Code::BadValue, "'unique' can only be set to true"));
     }
     if let Some(seconds) = fields.peek("expireAfterSeconds")
         && fields.convert::<i64>("expireAfterSeconds", seconds)? < 0
     {
         return Err(Error::new(Code::InvalidOptions, "expireAfterSeconds cannot be less than 0"));
     }
-    let changes = take_all(&mut fields, &["expireAfterSeconds", "hidden", "global"])?;
+    let changes = take_all(&mut fields, &["expireAfterSeconds", "hidden", "global", "prepareUnique", "unique"])?;
     fields.finish()?;
     if trusted(&changes).is_empty() {
-        return Err(Error::new(Code::InvalidOptions, "no expireAfterSeconds, hidden or global field"));
+        return Err(Error::new(
+            Code::InvalidOptions,
+            "no expireAfterSeconds, hidden, global, prepareUnique or unique field",
+        ));
     }
     Ok((choice, changes))
 }
