@@ -24,6 +24,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Entries written first, or in the same transaction](written-first-or-together.md) | 2027-01-04 | current |
 | [Global indexes that only choose groups](global-indexes.md) | 2027-01-04 | current |
 | [Writes whose keepers are all down](lost-keepers.md) | 2027-01-04 | current |
+| [Geospatial, text and wildcard indexes](special-indexes.md) | 2027-01-08 | current |
 
 ## Operations
 
@@ -45,6 +46,8 @@ The problem, the options that were tried, and why one was chosen.
 | [Answers that were silently different](same-answers.md) | 2027-01-04 | current |
 | [Documents stay as bytes](raw-documents.md) | 2027-01-04 | current |
 | [Pipelines: joins, partial groups and one memory budget](pipelines.md) | 2027-01-04 | current |
+| [Capped collections, and what else frameworks expect](capped-collections-and-frameworks.md) | 2027-01-08 | current |
+| [Collations travel in the filter, and are current for a call](collations.md) | 2027-01-08 | current |
 | [Loops within loops](loops-within-loops.md) | 2027-01-08 | current |
 | [MongoDB 8 is the reference](mongodb-8-is-the-reference.md) | 2027-01-08 | current |
 | [`$rand` in cores that have no randomness](random-numbers-in-queries.md) | 2027-01-08 | current |
