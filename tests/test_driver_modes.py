@@ -3,7 +3,7 @@
 import pytest
 import raw
 from bson import Int64
-from harness import eventually, fails, ids
+from harness import Cluster, eventually, fails, free_ports, ids
 from pymongo import MongoClient
 from pymongo.server_api import ServerApi
 
@@ -62,3 +62,18 @@ def test_only_behind_a_balancer_do_cursors_and_transactions_end_with_their_conne
         closed = other.command(db.name, {"killCursors": "things", "cursors": cursors})
         assert closed["cursorsNotFound" if is_balanced else "cursorsKilled"] == cursors
     assert db.things.count_documents({"_id": "new"}) == (not is_balanced)
+
+
+@pytest.mark.waybill_only
+def test_a_router_can_pose_as_a_replica_set(tmp_path):
+    with free_ports() as port:
+        cluster = Cluster(tmp_path, port)
+        settings = [f"--set=replica_set=rs0/127.0.0.1:{port}", "--set=cache_mib=64"]
+        try:
+            cluster.run("up", "--detach", "--groups", 1, "--routers", 1, "--port", port, *settings)
+            with MongoClient("127.0.0.1", port, replicaSet="rs0") as client, client.start_session() as session:
+                session.with_transaction(lambda session: client.shop.things.insert_one({"_id": 1}, session=session))
+                assert ids(client.shop.things.find()) == [1]
+                assert client.topology_description.topology_type_name == "ReplicaSetWithPrimary"
+        finally:
+            cluster.run("down")

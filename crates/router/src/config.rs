@@ -47,6 +47,9 @@ pub struct Config {
     /// refused wherever it goes. It is off because that adds a round of replication to each, and no driver does either. Turn it on
     /// for clients that number their own commands. See reservations.md and anchors.md in journal/decisions.
     pub claims_always: bool,
+    /// A name, and this router's address. It then greets drivers as the only member of that replica set, for applications that
+    /// insist on one. It is off because a driver then uses no other router: see `journal/decisions/capped-collections-and-frameworks.md`.
+    pub replica_set: Option<(String, String)>,
     /// How long a driver may go on retrying a write.
     pub retry_window: Duration,
     /// With more sessions than this, an idle one is remembered only for `transaction_lifetime`.
@@ -132,6 +135,7 @@ impl Config {
             resources: Resources::default(),
             transit_bytes_max: 256 << 20,
             claims_always: false,
+            replica_set: None,
             retry_window: Duration::from_secs(30 * 60),
             sessions_ample: 50_000,
             restored_sessions_in_memory: 2_000_000,

@@ -38,6 +38,8 @@ pub struct Settings {
     pub stale_roles_s: u64,
     /// See the router's `Config::claims_always` for what it gains, and why it is off.
     pub claims_always: bool,
+    /// See the router's `Config::replica_set` for what it gains, and why it is off.
+    pub replica_set: String,
     pub log_format: LogFormat,
     pub log_file_mib: u64,
     pub slow_command_ms: u64,
@@ -96,6 +98,7 @@ impl Default for Settings {
             drain_s: 15,
             stale_roles_s: 900,
             claims_always: false,
+            replica_set: String::new(),
             log_format: LogFormat::Text,
             log_file_mib: 32,
             slow_command_ms: 100,
@@ -136,6 +139,7 @@ global_indexes_from_groups  a collection in this many groups gets global indexes
 busy_requests_per_s  the balancer may spare a group that has this many reads and writes, and far more than others [5000]
 busy_for_s           how long that must last [300]
 claims_always        claim the number of every retryable write and commit; for clients that reuse numbers [false]
+replica_set          NAME/HOST:PORT, to pose as that replica set's only member; give one router its own address [none]
 client_timeout_s     for a client to send its first message, finish one, or take a reply [60]
 client_buffers_mib   unfinished messages and unread replies of one router; stalled clients go at a quarter [2048]
 transaction_lifetime_s  the age at which an open transaction is aborted [60]
@@ -265,7 +269,19 @@ test_commands        allow fail points; never in production [false]";
         for (name, value, range) in ranges {
             ensure!(range.contains(&value), "{name} must be from {} to {}", range.start(), range.end());
         }
+        ensure!(
+            settings.replica_set.is_empty() || settings.replica_set().is_some(),
+            "write replica_set as NAME/HOST:PORT"
+        );
         Ok(settings)
+    }
+
+    /// Its name, and the router's address.
+    pub fn replica_set(&self) -> Option<(String, String)> {
+        let (name, address) = self.replica_set.split_once('/')?;
+        let (host, port) = address.rsplit_once(':')?;
+        (!name.is_empty() && !host.is_empty() && port.parse::<u16>().is_ok())
+            .then(|| (name.to_owned(), address.to_owned()))
     }
 }
 

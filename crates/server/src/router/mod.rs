@@ -84,6 +84,7 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         sparing,
         test_commands: settings.test_commands,
         claims_always: settings.claims_always,
+        replica_set: settings.replica_set(),
         cursors_max,
         global_indexes_from_groups,
         transaction_lifetime,

@@ -32,8 +32,6 @@ pub(super) async fn hello(call: &mut Call<'_>) -> Result<()> {
 
     let session_minutes = call.worker().router().config().session_idle_limit.as_secs() / 60;
     let description = rawdoc! {
-        // This is what marks a mongos.
-        "msg": "isdbgrid",
         "topologyVersion": { "processId": process_id, "counter": 0_i64 },
         "maxBsonObjectSize": DOCUMENT_BYTES_MAX as i32,
         "maxMessageSizeBytes": MESSAGE_BYTES_MAX as i32,
@@ -44,7 +42,14 @@ pub(super) async fn hello(call: &mut Call<'_>) -> Result<()> {
         "maxWireVersion": WIRE_VERSION_MAX,
     };
     call.reply.boolean(if call.name == "hello" { "isWritablePrimary" } else { "ismaster" }, true);
-    call.reply.fields(&description).count("connectionId", call.connection.serial);
+    let role = match &call.worker().router().config().replica_set {
+        Some((name, me)) => {
+            rawdoc! { "setName": &**name, "hosts": [&**me], "primary": &**me, "me": &**me, "secondary": false }
+        }
+        // This is what marks a mongos.
+        None => rawdoc! { "msg": "isdbgrid" },
+    };
+    call.reply.fields(&role).fields(&description).count("connectionId", call.connection.serial);
     if call.arguments.loose_flag("helloOk")? {
         call.reply.boolean("helloOk", true);
     }
