@@ -108,6 +108,16 @@ impl Definition {
         format!("{}.{}", self.database, self.name)
     }
 
+    /// MongoDB dumps a time series as compressed buckets, which would load as if they were its measurements.
+    pub(crate) fn check_readable(&self) -> Result<(), waybill_document::Error> {
+        match self.kind.as_str() {
+            "timeseries" => {
+                Err(waybill_document::Error::unsupported("a dump of MongoDB's timeseries buckets; use mongoexport"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub(crate) fn is_view(&self) -> bool {
         field(&self.options, "viewOn").is_some()
     }
@@ -144,10 +154,14 @@ impl Definition {
 
     /// Made from this, a collection expires nothing until `start_expiry`.
     pub(crate) fn without_expiry(&self) -> Self {
-        Self { indexes: self.indexes.iter().map(|index| without(index, LIFETIME)).collect(), ..self.clone() }
+        let indexes = self.indexes.iter().map(|index| without(index, LIFETIME)).collect();
+        Self { indexes, options: without(&self.options, LIFETIME), ..self.clone() }
     }
 
     pub(crate) fn start_expiry(&self, client: &mut Client) -> Result<()> {
+        if let Some(lifetime) = field(&self.options, LIFETIME) {
+            change(client, &self.database, doc! {"collMod": &self.name, LIFETIME: Bson::try_from(lifetime)?})?;
+        }
         for index in self.secondary_indexes() {
             if let Some(lifetime) = field(index, LIFETIME) {
                 let index = doc! {"name": index.get_str("name")?, LIFETIME: Bson::try_from(lifetime)?};

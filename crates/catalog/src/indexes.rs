@@ -131,12 +131,11 @@ impl CollectionEntry {
         self.indexes.first().filter(is_it).map_or(IndexId::PRIMARY, |index| index.id)
     }
 
-    /// All but `id_index`, and that of a capped collection's positions.
+    /// All but `id_index`, and the one that a capped or a time series collection has for itself.
     pub fn secondary_indexes(&self) -> &[IndexEntry] {
-        let is_capped = waybill_document::field(trusted(&self.options), "capped").is_some();
-        self.indexes
-            .get(usize::from(self.id_index() != IndexId::PRIMARY) + usize::from(is_capped)..)
-            .unwrap_or_default()
+        let own =
+            ["capped", "timeseries"].iter().filter_map(|name| waybill_document::field(trusted(&self.options), name));
+        self.indexes.get(usize::from(self.id_index() != IndexId::PRIMARY) + own.count()..).unwrap_or_default()
     }
 
     pub fn spec_of(&self, id: IndexId) -> Option<Document> {

@@ -26,6 +26,7 @@ mod packing;
 mod rename;
 mod route;
 mod system;
+mod time_series;
 mod view;
 
 pub use access::{
@@ -49,6 +50,7 @@ pub use outline::{DefinitionChange, DefinitionKind, namespace_to_document, uuid_
 pub use rename::{Arrival, Departure, Replaced};
 pub use route::{Constraints, GlobalRoute, Groups, Route};
 pub use system::SystemCollection;
+pub use time_series::TimeSeries;
 pub use view::{View, ViewHolders};
 
 /// Where a restore loads its collections. A cluster that has this database has an unfinished restore.

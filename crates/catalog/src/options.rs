@@ -8,7 +8,7 @@ use waybill_protocol::{Document, IMAGES_OPTION, IndexId};
 
 use crate::fields::shared;
 use crate::packing::check_new_options;
-use crate::{CollectionEntry, IndexChoice, IndexEntry};
+use crate::{CollectionEntry, IndexChoice, IndexEntry, TimeSeries};
 
 /// What `collMod` asks for. Each document holds the fields to set.
 #[derive(Clone, Debug)]
@@ -22,7 +22,11 @@ impl CollectionEntry {
     pub fn with_options(self, options: &RawDocument) -> Result<Self> {
         Validator::parse(options)?;
         check_new_options(options)?;
-        self.with_restored_options(options)
+        let mut entry = self.with_restored_options(options)?;
+        if let Some(spec) = TimeSeries::of_options(options)?.map_or(Ok(None), |series| series.series_index())? {
+            entry.begin_with(&spec.inheriting(entry.collation()?));
+        }
+        Ok(entry)
     }
 
     /// The rule need not compile, since an earlier release may have accepted it. It then fails the writes that need it.
@@ -34,13 +38,22 @@ impl CollectionEntry {
         let own = [
             (!collation.is_simple()).then(|| IndexSpec::collated_id(collation)),
             Cap::of_options(trusted(&entry.options))?.map(|_| Cap::index()),
+            TimeSeries::of_options(trusted(&entry.options))?.map(|series| series.time_index()).transpose()?,
         ];
-        for spec in own.into_iter().flatten().skip(entry.indexes.len()) {
-            let (id, spec) = (IndexId(entry.last_index.0 + 1), spec.to_document());
-            entry.indexes.push(IndexEntry { id, spec: shared(&spec), building: false, build: id, withdrawal: None });
-            entry.last_index = id;
+        for (place, spec) in own.iter().flatten().enumerate() {
+            match entry.indexes.get_mut(place) {
+                Some(index) => index.spec = shared(&spec.to_document()),
+                None => entry.begin_with(spec),
+            }
         }
         Ok(entry)
+    }
+
+    /// A collection that has not been stored has nothing to build an index from.
+    fn begin_with(&mut self, spec: &IndexSpec) {
+        let (id, spec) = (IndexId(self.last_index.0 + 1), shared(&spec.to_document()));
+        self.indexes.push(IndexEntry { id, spec, building: false, build: id, withdrawal: None });
+        self.last_index = id;
     }
 
     /// The default for its queries and its indexes. It never changes.
@@ -71,9 +84,10 @@ impl CollectionEntry {
             name.as_str() == IMAGES_OPTION
                 && value.as_document().is_some_and(|it| it.get_bool("enabled").is_ok_and(|on| on))
         });
-        let others = ["collation", "capped", "size", "max"]
-            .into_iter()
-            .filter_map(|name| options.iter().flatten().find(|it| it.0.as_str() == name));
+        let others =
+            ["collation", "capped", "size", "max", "timeseries", "expireAfterSeconds"].into_iter().filter_map(|name| {
+                options.iter().flatten().find(|it| it.0.as_str() == name && it.1.as_str() != Some("off"))
+            });
         if field(&options, "capped").is_none() && ["size", "max"].iter().any(|name| field(&options, name).is_some()) {
             return Err(Error::new(Code::InvalidOptions, "Collection must be capped."));
         }

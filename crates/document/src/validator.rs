@@ -6,7 +6,8 @@ use bson::{RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use bytes::Bytes;
 
 use crate::{
-    Collation, Error, Filter, FilterCache, KeptFilter, Result, UpdateContext, Variables, field, trusted, value::Value,
+    Collation, Error, Filter, FilterCache, KeptFilter, Result, UpdateContext, Variables, field, trusted,
+    value::{Value, ValueBuf},
     work,
 };
 
@@ -19,6 +20,8 @@ pub struct Validator {
     /// `validationAction: "warn"`.
     only_warns: bool,
     may_name_now: bool,
+    /// Whether the rule is only that a time series' measurements have dates.
+    is_of_series: bool,
 }
 
 impl Validator {
@@ -45,6 +48,13 @@ impl Validator {
 
     fn read(bytes: &Bytes, cache: &FilterCache) -> Result<Option<Self>> {
         let options = Value::from(trusted(bytes));
+        if let Some(time) = options.get("timeseries").get("timeField").str() {
+            let rule =
+                ValueBuf::document([(time, (&rawdoc! { "$type": "date", "$not": { "$type": "array" } }).into())]);
+            let rule = KeptFilter::new(Bytes::copy_from_slice(rule.view().bytes), cache);
+            let (is_off, moderate, only_warns, may_name_now) = Default::default();
+            return Ok(Some(Self { rule, is_off, moderate, only_warns, may_name_now, is_of_series: true }));
+        }
         let choice = |name: &str, legal: &[&'static str]| {
             let Some(value) = options.get(name).present() else { return Ok(legal[0]) };
             let given = value.str().ok_or_else(|| error!(TypeMismatch, "'{name}' must be a string"))?;
@@ -59,7 +69,14 @@ impl Validator {
         let may_name_now = rule.as_bytes().windows(5).any(|text| text == b"$$NOW");
         let collation = Collation::of_options(trusted(bytes))?.unwrap_or_default();
         let rule = KeptFilter::new(bytes.slice_ref(rule.as_bytes()), cache).under(collation);
-        Ok(Some(Self { rule, is_off: level == "off", moderate: level == "moderate", only_warns, may_name_now }))
+        Ok(Some(Self {
+            rule,
+            is_off: level == "off",
+            moderate: level == "moderate",
+            only_warns,
+            may_name_now,
+            is_of_series: false,
+        }))
     }
 
     pub fn kept_filter(&self) -> &KeptFilter {
@@ -97,6 +114,9 @@ impl Validator {
 
     /// The error for a document that it does not accept, with an `errInfo` that names the broken parts of the rule.
     pub fn refusal(&self, document: &RawDocument) -> Error {
+        if let Some(time) = Value::from(self.rule.source()).first_key().filter(|_| self.is_of_series) {
+            return error!(BadValue, "'{time}' must be present and contain a valid BSON UTC datetime value");
+        }
         let details =
             work::within(EXPLAINING_WORK_MAX, || Ok(self.rule.collation().apply(|| self.broken_parts(document))));
         let mut info = RawDocumentBuf::new();

@@ -60,6 +60,7 @@ fn check_definition(definition: &Definition, problems: &Problems) -> Result<()> 
     let options = &definition.options;
     let check_options = || {
         check_namespace(&definition.namespace())?;
+        definition.check_readable()?;
         if definition.is_view() {
             return View::from_options(options).map(drop);
         }
@@ -67,7 +68,14 @@ fn check_definition(definition: &Definition, problems: &Problems) -> Result<()> 
             !Validator::OPTIONS.contains(&name.as_str())
                 && !matches!(
                     name.as_str(),
-                    "idIndex" | "collation" | "capped" | "size" | "max" | "changeStreamPreAndPostImages"
+                    "idIndex"
+                        | "collation"
+                        | "timeseries"
+                        | "expireAfterSeconds"
+                        | "capped"
+                        | "size"
+                        | "max"
+                        | "changeStreamPreAndPostImages"
                 )
         }) {
             Some((name, _)) => Err(waybill_document::Error::unsupported(format_args!("the option {name}"))),

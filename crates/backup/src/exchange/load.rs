@@ -52,6 +52,10 @@ impl Loader<'_> {
         path: &Path,
     ) -> Result<Option<Load<'_>>> {
         let (namespace, definition) = (real.namespace(), stand_in.unwrap_or(real));
+        if let Err(refusal) = real.check_readable() {
+            self.problems.report(namespace, refusal.message);
+            return Ok(None);
+        }
         client.join_changes(&definition.database)?;
         let found = definition.look_up(client)?;
         let is_new = found.is_none();

@@ -252,7 +252,10 @@ impl Operation {
         self.scope = Scope::Snapshot(Some(self.read_time));
         for (spec, (documents, keys)) in specs.iter().zip(expected) {
             let name = spec.name();
-            found.keys.extend((!spec.is_collated_id() && name != Cap::INDEX).then(|| (name.to_owned(), keys)));
+            found.keys.extend(
+                (!spec.is_collated_id() && ![Cap::INDEX, waybill_catalog::TimeSeries::INDEX].contains(&name))
+                    .then(|| (name.to_owned(), keys)),
+            );
             // A scan gives a document only at the entry for its first key, so it counts those that are not missing.
             let query = Query { hint: Some(rawdoc! { "hint": name }.into_bytes().into()), ..everything.clone() };
             match self.count(&route.entry().namespace, query, 0, None).await {

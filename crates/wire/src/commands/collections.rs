@@ -41,6 +41,10 @@ pub(super) async fn create(call: &mut Call<'_>, operation: &mut Operation) -> Re
         options.append(cstr!("capped"), true);
         take_cap(&mut call.arguments, ["size", "max"], &mut options)?;
     }
+    if let Some(series) = call.arguments.optional::<&RawDocument>("timeseries")? {
+        options.append(cstr!("timeseries"), series);
+    }
+    take_lifetime(&mut call.arguments, &mut options)?;
     let options = options.into_bytes().into();
     call.finish_arguments()?;
     if checks_nesting {
@@ -73,6 +77,7 @@ pub(super) async fn modify(call: &mut Call<'_>, operation: &mut Operation) -> Re
     }
     let mut options = trusted(&take_options(&mut call.arguments, true)?).to_owned();
     take_cap(&mut call.arguments, ["cappedSize", "cappedMax"], &mut options)?;
+    take_lifetime(&mut call.arguments, &mut options)?;
     let options: Document = options.into_bytes().into();
     let index = call.arguments.optional::<&RawDocument>("index")?;
     let index = index.map(|index| read_index_change(call.arguments.nested("collMod.index", index)?)).transpose()?;
@@ -115,6 +120,12 @@ fn take_cap(arguments: &mut Arguments, names: [&str; 2], options: &mut RawDocume
             options.append(option, i32::try_from(limit).map_or(RawBsonRef::Int64(limit), RawBsonRef::Int32));
         }
     }
+    Ok(())
+}
+
+fn take_lifetime(arguments: &mut Arguments, options: &mut RawDocumentBuf) -> Result<(), Error> {
+    let lifetime = arguments.optional::<RawBsonRef>("expireAfterSeconds")?;
+    lifetime.into_iter().for_each(|lifetime| options.append(cstr!("expireAfterSeconds"), lifetime));
     Ok(())
 }
 

@@ -1,0 +1,46 @@
+"""Time series collections."""
+
+import datetime
+import json
+
+import bson
+import pytest
+from harness import eventually, fails
+from tools import definition, waybill
+
+SERIES = {"timeField": "at", "metaField": "reefer"}
+NOW = datetime.datetime.now(datetime.UTC)
+
+
+def test_a_measurement_needs_a_date(db):
+    readings = db.create_collection("readings", timeseries=SERIES)
+    for malformed in [{}, {"at": 1}, {"at": [NOW]}]:
+        with fails(2, mentioning="'at'"):
+            readings.insert_one(malformed)
+    assert "reefer_1_at_1" in readings.index_information()
+    for options in [{"expireAfterSeconds": 1}, {"timeseries": {"timeField": "a.b"}}, {"timeseries": SERIES, "validator": {"a": 1}}]:
+        with fails(72):
+            db.create_collection("others", **options)
+
+
+@pytest.mark.waybill_only
+def test_measurements_are_copied_with_their_definition_and_expire(uri, db, tmp_path):
+    readings = db.create_collection("readings", timeseries=SERIES, expireAfterSeconds=10**8)
+    readings.insert_many({"at": NOW - datetime.timedelta(days=days), "reefer": 1, "days": days} for days in (0, 2))
+    defined = definition(readings)
+    waybill("export", "--uri", uri, "--db", db.name, "--out", tmp_path)
+    waybill("import", "--uri", uri, "--from", tmp_path, "--drop")
+    assert definition(readings) == defined and readings.distinct("days") == [0, 2]
+    readings.drop_indexes()
+    db.command("collMod", "readings", expireAfterSeconds=86_400)
+    eventually(lambda: readings.distinct("days") == [0], "the old measurement has expired")
+    db.command("collMod", "readings", expireAfterSeconds="off")
+    assert readings.options() == {"timeseries": SERIES}
+
+
+@pytest.mark.waybill_only
+def test_a_dump_of_buckets_is_refused(uri, db, tmp_path):
+    (tmp_path / "readings.metadata.json").write_text(json.dumps({"type": "timeseries", "options": {"timeseries": SERIES}}))
+    (tmp_path / "readings.bson").write_bytes(bson.encode({"control": {}}))
+    assert "buckets" in waybill("import", "--uri", uri, "--from", tmp_path, "--db", db.name, succeeds=False)
+    assert db.list_collection_names() == []
