@@ -61,6 +61,6 @@ pub use validate::{
     validate,
 };
 pub use validator::Validator;
-pub use value::{compare, field, show};
+pub use value::{compare, field, first_field, nested_documents, show};
 pub use variables::{Variables, is_timed, timeless_clauses};
 pub use work::{WORK_MAX, WorkMeter, bounded};

@@ -4,7 +4,7 @@
 //! the names of commands, collections, operators and queried paths, and counts.
 
 use bson::{RawBsonRef, RawDocument};
-use waybill_document::{field, trusted};
+use waybill_document::{field, first_field, nested_documents, trusted};
 
 use crate::commands::{self, Command, Kind};
 use crate::frame::{Message, Sequence};
@@ -20,8 +20,7 @@ pub struct Outline<'a> {
 
 impl<'a> Outline<'a> {
     pub(crate) fn of(message: &'a Message) -> Self {
-        let first = trusted(&message.body).iter_elements().next().and_then(Result::ok);
-        Self { command: first.and_then(|element| commands::named(element.key().as_str())), message }
+        Self { command: first_field(trusted(&message.body)).and_then(|(name, _)| commands::named(name)), message }
     }
 
     /// One of a fixed set, whatever the client sent.
@@ -36,12 +35,12 @@ impl<'a> Outline<'a> {
 
     pub(crate) fn collection(&self) -> Option<&'a str> {
         let command = self.command?;
-        let name = match command.name {
-            "getMore" => field(self.body(), "collection"),
-            "count" | "create" | "createIndexes" | "drop" | "dropIndexes" | "listIndexes" | "collMod" => self.subject(),
-            _ => self.subject().filter(|_| matches!(command.kind, Kind::Read | Kind::Write)),
-        };
-        name?.as_str()
+        let subject = || first_field(self.body())?.1;
+        match command.name {
+            "getMore" => field(self.body(), "collection")?.as_str(),
+            "count" | "create" | "createIndexes" | "drop" | "dropIndexes" | "listIndexes" | "collMod" => subject(),
+            _ => subject().filter(|_| matches!(command.kind, Kind::Read | Kind::Write)),
+        }
     }
 
     pub(crate) fn database(&self) -> Option<&'a str> {
@@ -112,10 +111,6 @@ impl<'a> Outline<'a> {
         trusted(&self.message.body)
     }
 
-    fn subject(&self) -> Option<RawBsonRef<'a>> {
-        Some(self.body().iter().next()?.ok()?.1)
-    }
-
     fn batch_name(&self) -> Option<&'static str> {
         match self.name() {
             "insert" => Some("documents"),
@@ -151,21 +146,22 @@ fn stages(command: &RawDocument, shape: &mut String) {
 /// The names inside an operand are a document's contents, so only logic and a path's operators are looked into.
 fn filter(document: Option<&RawDocument>, depth: usize, shape: &mut String) {
     shape.push('{');
-    for (place, (name, value)) in document.into_iter().flatten().flatten().enumerate() {
+    for (place, (name, nested)) in document.into_iter().flat_map(nested_documents).enumerate() {
         if shape.len() >= SHAPE_BYTES_MAX {
             return;
         }
-        let name = name.as_str();
         shape.push_str(if place == 0 { "" } else { ", " });
         push_name(name, 80, shape);
         shape.push_str(": ");
-        let only_operators = |inner: &&RawDocument| inner.iter().flatten().all(|(it, _)| it.as_str().starts_with('$'));
-        let operators = value.as_document().filter(|_| !name.starts_with('$')).filter(only_operators);
+        let only_operators = |inner: &&RawDocument| nested_documents(inner).all(|(it, _)| it.starts_with('$'));
+        let operators = nested.filter(|_| !name.starts_with('$')).filter(only_operators);
         match name {
             _ if depth >= SHAPE_DEPTH_MAX => shape.push('?'),
             "$and" | "$or" | "$nor" => {
                 shape.push('[');
-                items(Some(value)).take(8).for_each(|branch| filter(Some(branch), depth + 1, shape));
+                items(document.and_then(|it| field(it, name)))
+                    .take(8)
+                    .for_each(|branch| filter(Some(branch), depth + 1, shape));
                 shape.push(']');
             }
             _ if operators.is_some() => filter(operators, SHAPE_DEPTH_MAX, shape),

@@ -23,6 +23,16 @@ pub fn field<'a>(document: &'a RawDocument, name: &str) -> Option<RawBsonRef<'a>
     })
 }
 
+/// The first field's name, and its value if that is a string.
+pub fn first_field(document: &RawDocument) -> Option<(&str, Option<&str>)> {
+    Value::from(document).fields().next().map(|(name, value)| (name, value.str()))
+}
+
+/// Each top-level field's name, and its value if that is a document. It is several times as fast as `bson`'s iterator.
+pub fn nested_documents(document: &RawDocument) -> impl Iterator<Item = (&str, Option<&RawDocument>)> {
+    Value::from(document).fields().map(|(name, value)| (name, value.document()))
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Element<'a> {
     pub name: &'a [u8],

@@ -21,7 +21,10 @@ pub(crate) use self::{
     owned::ValueBuf,
     writer::{ArrayWriter, IndexName, Writer},
 };
-pub use self::{elements::field, order::compare};
+pub use self::{
+    elements::{field, first_field, nested_documents},
+    order::compare,
+};
 use crate::work;
 pub use display::show;
 

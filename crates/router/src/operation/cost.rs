@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use waybill_catalog::Route;
-use waybill_protocol::{Effort, Failure, GroupId, Reply};
+use waybill_protocol::{AccessPath, Effort, Failure, GroupId, Reply};
 
 use crate::runtime::Answer;
 
@@ -18,7 +18,8 @@ pub struct Cost {
     pub groups_asked: u32,
     /// Requests that were sent again: after an election, a loss or an overload, or by a newer route.
     pub retries: u32,
-    /// Of the collection in which `effort.access_path` was taken. A pipeline may read several.
+    /// Of the collection in which `effort.access_path` was taken. A pipeline may read several. It is absent for one `_id` in
+    /// one group: that is most commands, and every thread would contend for the count of references.
     pub route: Option<Arc<Route>>,
 }
 
@@ -48,8 +49,11 @@ impl CostMeter {
     }
 
     pub(super) fn note_answer(&self, route: &Arc<Route>, answer: &Answer) {
-        let cost = &mut self.0.borrow_mut().cost;
-        if answer.effort.access_path > cost.effort.access_path {
+        let Reading { cost, groups } = &mut *self.0.borrow_mut();
+        let path = answer.effort.access_path;
+        if (path > cost.effort.access_path || cost.route.is_none())
+            && (path > Some(AccessPath::OneId) || groups.len() > 1)
+        {
             cost.route = Some(route.clone());
         }
         cost.effort.add(answer.effort);

@@ -41,7 +41,7 @@ pub(super) struct Figures {
 struct Plan {
     access_path: AccessPath,
     /// The collection's id and version.
-    definition: (u32, u64),
+    definition: Option<(u32, u64)>,
     summary: String,
     /// It is of another collection than the shape's own, whose filter therefore says nothing about it.
     is_joined: bool,
@@ -86,19 +86,20 @@ impl Figures {
         self.groups_asked += calls * u64::from(cost.groups_asked);
         self.retries += u64::from(cost.retries);
 
-        let (Some(access_path), Some(route)) = (cost.effort.access_path, &cost.route) else { return };
-        let definition = (route.entry().id.0, route.entry().version);
+        let (Some(access_path), route) = (cost.effort.access_path, cost.route.as_deref()) else { return };
+        let definition = route.map(|route| (route.entry().id.0, route.entry().version));
         self.plan.take_if(|plan| (plan.access_path, plan.definition) != (access_path, definition));
         let plan = self.plan.get_or_insert_with(|| {
-            let (namespace, summary) = (&route.entry().namespace, command.plan_summary().unwrap_or_default());
+            let namespace = route.map_or(&self.shape.namespace, |route| &route.entry().namespace);
+            let summary = command.plan_summary().unwrap_or_default();
             let is_joined = *namespace != self.shape.namespace;
             Plan {
                 access_path,
                 definition,
                 is_joined,
                 summary: if is_joined { format!("{summary} of {namespace}") } else { summary },
-                shard_key: route.shard_key().filter(|_| !is_joined).and_then(|key| key.as_document().try_into().ok()),
-                groups: route.groups().len(),
+                shard_key: route.filter(|_| !is_joined).and_then(|it| it.shard_key()?.as_document().try_into().ok()),
+                groups: route.map_or(1, |route| route.groups().len()),
                 calls: 0,
                 calls_asking_every_group: 0,
                 documents_examined: 0,
