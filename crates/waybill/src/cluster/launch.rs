@@ -54,6 +54,7 @@ fn command(layout: &Layout, process: &Process, start: Start) -> anyhow::Result<C
     }
     if process.group().is_none() {
         let all = layout.dir.join(layout.settings.get("audit_dir").and_then(toml::Value::as_str).unwrap_or("audit"));
+        close_to_others(&all.join(&process.name)).context("cannot close the audit log to other users")?;
         let own = toml::Value::from(&*all.join(&process.name).to_string_lossy());
         command.args(["--set", &format!("audit_dir={own}")]);
     }
