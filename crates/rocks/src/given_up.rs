@@ -70,9 +70,8 @@ impl SetAside {
 
     /// All that a stopped member holds, for one that can no longer rejoin its group. Changes nothing on the disk.
     pub fn of_stopped_member(store: &Path, log: impl LogFiles) -> Result<Self, StoreError> {
-        let database = Database::open_read_only(&store.join("live"))?;
-        let applied = database.applied(ReadTier::All)?;
-        // It also refuses another format.
+        let store = Self::of_store(store)?;
+        let applied = store.given_up.end;
         let config = LogConfig { segment_bytes: u64::MAX, cache_bytes: 0, salt: 0 };
         let (log, found) =
             Log::open(ReadOnly(log), config, applied).map_err(|error| StoreError::Failed(error.to_string()))?;
@@ -81,7 +80,14 @@ impl SetAside {
         }
         let entries = log.readable_from(LogIndex(applied.index.0 + 1)).collect();
         let given_up = GivenUp { first: None, end: log.end().max(applied) };
-        Ok(Self { given_up, entries, database: Some(database), empty: MemoryStore::default() })
+        Ok(Self { given_up, entries, ..store })
+    }
+
+    /// A stopped member's store, without its log. It ends at the last entry that was flushed.
+    pub fn of_store(store: &Path) -> Result<Self, StoreError> {
+        let database = Database::open_read_only(&store.join("live"))?;
+        let given_up = GivenUp { first: None, end: database.applied(ReadTier::All)? };
+        Ok(Self { given_up, entries: Vec::new(), database: Some(database), empty: MemoryStore::default() })
     }
 }
 

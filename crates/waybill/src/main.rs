@@ -4,6 +4,7 @@ mod allocator;
 mod certificates;
 mod cluster;
 mod demo;
+mod format_20;
 mod given_up;
 
 use std::process::ExitCode;
@@ -47,6 +48,9 @@ enum Command {
     /// Print the writes that a member set aside, after an operator vouched for another's old disk
     #[command(after_help = given_up::HELP)]
     GivenUp(given_up::Args),
+    /// Carry transactions' statuses over from a cluster of format 20; see docs/upgrading.md
+    #[command(subcommand)]
+    OldStatuses(format_20::Command),
     /// Load any MongoDB-compatible server, check every answer, and audit the result
     Bench(waybill_bench::Args),
     /// Move pallets on a throwaway cluster, kill a primary under them, and audit
@@ -69,6 +73,7 @@ fn main() -> ExitCode {
         Command::Import(args) => args.run().map(|()| ExitCode::SUCCESS),
         Command::Export(args) => args.run().map(|()| ExitCode::SUCCESS),
         Command::GivenUp(args) => given_up::run(args).map(|()| ExitCode::SUCCESS),
+        Command::OldStatuses(command) => format_20::run(command).map(|()| ExitCode::SUCCESS),
         Command::Bench(args) => bench(args),
         Command::Demo(args) => demo::run(&args),
     };

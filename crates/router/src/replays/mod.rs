@@ -8,6 +8,7 @@
 //! number at hand, and asks the catalog only about a number that is not above it.
 
 mod erasure;
+mod format_20;
 mod highest;
 mod outcomes;
 
@@ -16,6 +17,7 @@ use std::time::Duration;
 
 use waybill_protocol::{Instant, Outcomes, TransactionId};
 
+pub use self::format_20::{format_20_session, format_20_user};
 use self::highest::Highest;
 pub use self::outcomes::Inquiry;
 use self::outcomes::Naming;

@@ -11,7 +11,7 @@
 //! - `s.STEM`: some blocks of one session's numbers. If it is `lost`, they stand for all lower numbers too.
 //!   One that is `erasedBy` a backup is not from that backup, but what its restore replaced; see `replays::erasure`.
 //! - `o`: how that cluster named sessions, by the key for its stems and the groups that it had removed.
-//! - `u.NAME`: a user's tag there.
+//! - `u.NAME`: a user's tag there. For format 20, both have a `prefix`; see `format_20`.
 //! - `unknown`, with no digest: the backup had no outcomes.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -48,6 +48,8 @@ pub struct Inquiry {
 /// How a cluster whose backup was restored named sessions.
 pub(crate) struct Naming {
     stems: Signer,
+    /// It replaces the start of each stem. Empty but for format 20.
+    prefix: Vec<u8>,
     removed: Vec<GroupId>,
 }
 
@@ -109,13 +111,17 @@ impl Replays {
         found: &BTreeMap<SessionId, Finding>,
         inquiry: &Inquiry,
     ) -> Result<Option<Finding>, Cause> {
-        let mut tags = Vec::new();
-        if let Some(user) = inquiry.user.as_ref().filter(|_| !found.is_empty()) {
-            for document in self.outcomes_under(&user_prefix(user)).await? {
-                tags.push(trusted(&document).get_i64("tag")? as u64);
+        let Some(user) = inquiry.user.as_ref().filter(|_| !found.is_empty()) else { return Ok(None) };
+        let (mut tags, mut prefixes) = (Vec::new(), Vec::new());
+        for document in self.outcomes_under(&user_prefix(user)).await? {
+            match prefix_in(&document) {
+                Some(prefix) => prefixes.push(prefix),
+                None => tags.push(trusted(&document).get_i64("tag")? as u64),
             }
         }
-        Ok(found.iter().filter(|(session, _)| tags.contains(&session.tag())).map(|(_, finding)| finding).max().cloned())
+        let is_own =
+            |session: &SessionId| tags.contains(&session.tag()) || prefixes.iter().any(|it| session.0.starts_with(it));
+        Ok(found.iter().filter(|(session, _)| is_own(session)).map(|(_, finding)| finding).max().cloned())
     }
 
     async fn find_restored(&self, inquiry: &Inquiry) -> Result<Status, Cause> {
@@ -188,6 +194,8 @@ impl Replays {
     async fn visit_namesakes(&self, id: TransactionId, mut visit: impl FnMut(Outcomes, &Finding)) -> Result<(), Cause> {
         let (namings, given) = (self.namings().await?, id.session);
         for (asked, index_shard) in namings.iter().flat_map(|naming| naming.places_of(given)).collect::<BTreeSet<_>>() {
+            let has_prefix = namings.iter().any(|it| !it.prefix.is_empty() && asked.0.starts_with(&it.prefix));
+            let has_namesakes = asked != given && !has_prefix;
             for document in self.outcomes_under(&session_prefix(as_kept(asked, index_shard))).await? {
                 let finding = Finding::of(trusted(&document))?;
                 let is_lost = trusted(&document).get_bool("lost").unwrap_or(false);
@@ -198,7 +206,7 @@ impl Replays {
                     }
                     let session = as_kept(block.session, index_shard);
                     let block = if is_lost && id.number < block.first { Outcomes::only(id) } else { block };
-                    if asked != given || session == asked {
+                    if has_namesakes || session == asked {
                         visit(Outcomes { session, ..block }, &finding);
                     }
                 }
@@ -211,7 +219,11 @@ impl Replays {
         let read = |naming: &Document| {
             let key = trusted(naming).get_binary("stems")?.bytes.try_into().map_err(|_| unexpected_reply())?;
             let removed = trusted(naming).get_array("removed")?.into_iter().flatten().filter_map(RawBsonRef::as_i64);
-            Ok(Naming { stems: Signer::new(key), removed: removed.map(|group| GroupId(group as u32)).collect() })
+            Ok(Naming {
+                stems: Signer::new(key),
+                prefix: prefix_in(naming).unwrap_or_default(),
+                removed: removed.map(|group| GroupId(group as u32)).collect(),
+            })
         };
         self.outcomes_under("o").await?.iter().map(read).collect()
     }
@@ -235,10 +247,15 @@ impl Naming {
 
     /// Each is a session without its tag, and a removed group for which the catalog's may have kept it.
     fn places_of(&self, given: SessionId) -> impl Iterator<Item = (SessionId, Option<GroupId>)> {
-        let stem = SessionId(self.stems.sign(&given.0));
+        let mut stem = SessionId(self.stems.sign(&given.0));
+        stem.0.iter_mut().zip(&self.prefix).for_each(|(byte, fixed)| *byte = *fixed);
         let index_shards = self.removed.iter().copied().map(Some).chain([None]);
         index_shards.flat_map(move |index_shard| [(stem, index_shard), (given, index_shard)])
     }
+}
+
+fn prefix_in(document: &Document) -> Option<Vec<u8>> {
+    Some(trusted(document).get_binary("prefix").ok()?.bytes.to_vec())
 }
 
 fn unknown(why: &str) -> Cause {

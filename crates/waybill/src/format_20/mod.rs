@@ -1,0 +1,171 @@
+//! `waybill old-statuses`: carries transactions' statuses over from a cluster of format 20, whose backups lack them.
+//!
+//! Invariant: the restored cluster calls nothing aborted until it has the commits of every group, and nothing committed that may
+//! be later than the backup. Any two members include one that has each majority-committed entry, so two that agree are enough.
+
+mod ledger;
+mod log;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use bson::{RawArrayBuf, RawDocument, rawdoc};
+use serde::Deserialize;
+use waybill_protocol::{Document, GroupId, SessionId, decode, encode};
+use waybill_router::{OPERATOR, format_20_session, format_20_user};
+use waybill_server::GroupName;
+
+use self::ledger::Ledger;
+
+const BATCH_BYTES: usize = 1 << 20;
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Copy them from a stopped node's directory to a file. The directory is not changed
+    Read {
+        data_dir: PathBuf,
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Give them to the cluster into which the old one's last backup has been restored. It may be repeated
+    Load(LoadArgs),
+}
+
+#[derive(clap::Args)]
+pub(crate) struct LoadArgs {
+    #[arg(long, env = "WAYBILL_URI", hide_env_values = true, value_name = "mongodb://...")]
+    uri: String,
+    /// The backup that was restored
+    #[arg(long, value_name = "DIR")]
+    backup: PathBuf,
+    /// A group that the old cluster's listShards gave as `removed`. The catalog's nodes have its statuses
+    #[arg(long, value_name = "NAME")]
+    removed_group: Vec<String>,
+    /// A user who is not in the backup, and whose transactions may still be asked about
+    #[arg(long, value_name = "DATABASE/NAME")]
+    dropped_user: Vec<String>,
+    /// From `read`, for two or more members of every group and of the catalog
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+}
+
+#[derive(Deserialize)]
+struct Manifest {
+    format: u32,
+    time: (u32, u32),
+    users: Vec<User>,
+}
+
+#[derive(Deserialize)]
+struct User {
+    user: String,
+    db: String,
+}
+
+pub(crate) fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Read { data_dir, out } => {
+            let ledger = Ledger::read(&data_dir).with_context(|| format!("cannot read {}", data_dir.display()))?;
+            std::fs::write(&out, encode(&ledger)).with_context(|| format!("cannot write {}", out.display()))?;
+            println!(
+                "Read {} sessions of member {} of {}",
+                ledger.committed.len(),
+                ledger.member,
+                GroupName(ledger.group)
+            );
+            Ok(())
+        }
+        Command::Load(args) => load(&args),
+    }
+}
+
+fn load(args: &LoadArgs) -> anyhow::Result<()> {
+    let manifest: Manifest = read(&args.backup.join("manifest.json"), |json| Ok(serde_json::from_slice(json)?))?;
+    ensure!(manifest.format == 1, "that backup has statuses of its own");
+    let ledgers = agreed(&args.files)?;
+    let catalog = ledgers.get(&GroupId::CATALOG).context("no file is from the catalog's nodes")?;
+    let removed = Vec::from_iter(catalog.groups.iter().copied().filter(|group| !ledgers.contains_key(group)));
+    for name in removed.iter().map(|group| GroupName(*group).to_string()) {
+        ensure!(
+            args.removed_group.contains(&name),
+            "no file is from {name}; if it had been removed, see --removed-group"
+        );
+    }
+
+    let mut users = Vec::from_iter(manifest.users.iter().map(|it| (it.db.as_str(), it.user.as_str())));
+    users.push(("admin", OPERATOR));
+    for name in &args.dropped_user {
+        users.push(name.split_once('/').context("give --dropped-user as DATABASE/NAME")?);
+    }
+    let mut documents =
+        Vec::from_iter(users.iter().flat_map(|(db, user)| format_20_user(&catalog.secret, db, user, &removed)));
+    let (mut sessions, mut late) = (BTreeSet::new(), BTreeSet::<&SessionId>::new());
+    for ledger in ledgers.values() {
+        for (session, blocks) in &ledger.committed {
+            // A number has no time of its own.
+            let is_certain =
+                ledger.used_at.get(session).is_some_and(|it| (it.seconds(), it.increment()) <= manifest.time);
+            documents.extend(blocks.iter().map(|(first, bits)| format_20_session(*session, *first, bits, is_certain)));
+            sessions.insert(session);
+            late.extend((!is_certain).then_some(session));
+        }
+    }
+    send(&args.uri, &documents)?;
+    waybill_client::run_on_admin(&args.uri, &rawdoc! { "forgetUnknownOutcomes": 1 })?;
+    println!("Loaded the statuses of {} sessions", sessions.len());
+    if !late.is_empty() {
+        eprintln!(
+            "warning: {} sessions were used after the backup, so their commits may give OutcomeUnknown",
+            late.len()
+        );
+    }
+    Ok(())
+}
+
+/// One for each group.
+fn agreed(files: &[PathBuf]) -> anyhow::Result<BTreeMap<GroupId, Ledger>> {
+    let (mut ledgers, mut confirmed) = (BTreeMap::<GroupId, Ledger>::new(), BTreeSet::new());
+    for file in files {
+        let ledger: Ledger = read(file, |bytes| Ok(decode(bytes)?))?;
+        ensure!(ledgers.values().all(|it| it.cluster == ledger.cluster), "{} is of another cluster", file.display());
+        let Some(first) = ledgers.get(&ledger.group) else {
+            ledgers.insert(ledger.group, ledger);
+            continue;
+        };
+        ensure!(
+            (&first.committed, &first.groups, &first.secret) == (&ledger.committed, &ledger.groups, &ledger.secret),
+            "members {} and {} of {} differ; leave out one that was behind, or run the old cluster until they are level",
+            first.member,
+            ledger.member,
+            GroupName(ledger.group)
+        );
+        confirmed.extend((first.member != ledger.member).then_some(ledger.group));
+    }
+    for group in ledgers.keys() {
+        ensure!(
+            confirmed.contains(group),
+            "{} needs a second member's file, since one may be behind",
+            GroupName(*group)
+        );
+    }
+    Ok(ledgers)
+}
+
+fn send(uri: &str, documents: &[Document]) -> anyhow::Result<()> {
+    let (mut batch, mut rest) = (RawArrayBuf::new(), documents.iter().peekable());
+    while let Some(document) = rest.next() {
+        batch.push(RawDocument::from_bytes(document)?);
+        if batch.as_bytes().len() >= BATCH_BYTES || rest.peek().is_none() {
+            waybill_client::run_on_admin(uri, &rawdoc! { "restoreOutcomes": std::mem::take(&mut batch) })?;
+        }
+    }
+    Ok(())
+}
+
+fn read<T>(path: &Path, parse: impl FnOnce(&[u8]) -> anyhow::Result<T>) -> anyhow::Result<T> {
+    std::fs::read(path)
+        .map_err(Into::into)
+        .and_then(|bytes| parse(&bytes))
+        .with_context(|| format!("cannot read {}", path.display()))
+}
