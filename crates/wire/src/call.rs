@@ -58,6 +58,11 @@ impl<'a> Subject<'a> {
         self.value
     }
 
+    /// Unlike `get`, it does not count as a use.
+    pub(crate) fn peek(&self) -> RawBsonRef<'a> {
+        self.value
+    }
+
     /// For a command that changes nothing, and that MongoDB runs with any value.
     pub(crate) fn ignore(&self) {
         self.is_read.set(true);

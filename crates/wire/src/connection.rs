@@ -20,6 +20,7 @@ use crate::finished::{Outcome, Running};
 use crate::frame::{self, MESSAGE_BYTES_MAX, Malformed};
 use crate::frontend::{ConnectionId, Effect, Host};
 use crate::pinned::Pinned;
+use crate::queries::ShapeKey;
 use crate::refusal::UNAUTHENTICATED_CLIENT_BYTES_MAX;
 use crate::writer::Writer;
 
@@ -44,6 +45,7 @@ pub(crate) struct Connection {
     /// Of its latest command.
     pub(crate) outcome: Cell<Outcome>,
     pub(crate) cost: CostMeter,
+    pub(crate) shape_key: Cell<Option<ShapeKey>>,
     pub(crate) cursor: Cell<Option<CursorId>>,
     pub(crate) login: RefCell<Login>,
     /// Only in load-balanced mode.
@@ -79,6 +81,7 @@ impl Connection {
             tracker,
             outcome,
             cost: CostMeter::default(),
+            shape_key: Cell::default(),
             cursor: Cell::default(),
             time_shown,
             login,

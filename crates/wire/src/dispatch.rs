@@ -23,6 +23,8 @@ use crate::connection::Connection;
 use crate::finished::Outcome;
 use crate::frame::{Invalid, MESSAGE_BYTES_MAX, Message};
 use crate::options::Options;
+use crate::outline::Outline;
+use crate::queries::ShapeKey;
 use crate::writer::Writer;
 use crate::{reply, stable_api};
 
@@ -153,6 +155,8 @@ async fn run(
         streams,
         grounds,
     };
+    let outline = Outline::of_call(command, &call);
+    connection.shape_key.set(ShapeKey::of(outline, &mut connection.host.shape_scratch.borrow_mut()));
     stable_api::check(&call)?;
 
     if connection.enforces_access() {

@@ -48,7 +48,6 @@ pub(crate) struct Running<'a> {
     connection: &'a Connection,
     started: Instant,
     command: Option<&'static Command>,
-    shape_key: Option<ShapeKey>,
     message: Option<Result<Message, Invalid>>,
 }
 
@@ -56,10 +55,8 @@ impl<'a> Running<'a> {
     pub(crate) fn start(connection: &'a Connection, message: Result<Message, Invalid>) -> Self {
         connection.outcome.set(Outcome::Abandoned);
         // Now, while the message is in the processor's cache.
-        let outline = message.as_ref().ok().map(Outline::of);
-        let command = outline.and_then(|outline| outline.command);
-        let shape_key = outline.and_then(|it| ShapeKey::of(it, &mut connection.host.shape_scratch.borrow_mut()));
-        Self { connection, command, shape_key, started: connection.host.worker.now().instant, message: Some(message) }
+        let command = message.as_ref().ok().and_then(|message| Outline::of(message).command);
+        Self { connection, command, started: connection.host.worker.now().instant, message: Some(message) }
     }
 
     pub(crate) fn message(&self) -> &Result<Message, Invalid> {
@@ -74,7 +71,7 @@ impl Drop for Running<'_> {
         let (Some(finished), Some(Ok(message))) = (&mut *host.finished.borrow_mut(), self.message.take()) else {
             return;
         };
-        let Self { command, shape_key, .. } = *self;
+        let (command, shape_key) = (self.command, self.connection.shape_key.take());
         // A driver's monitor asks to be kept waiting, and so does a change stream.
         if !self.connection.is_watching.take() && command.is_none_or(|command| command.kind != Kind::Handshake) {
             finished.push(Finished {
@@ -97,7 +94,7 @@ impl Drop for Running<'_> {
 
 impl Finished {
     pub fn outline(&self) -> Outline<'_> {
-        Outline { command: self.command, message: &self.message }
+        Outline { command: self.command, message: &self.message, found: None }
     }
 
     pub fn shape(&self) -> String {

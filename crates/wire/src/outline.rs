@@ -6,6 +6,7 @@
 use bson::{RawBsonRef, RawDocument};
 use waybill_document::{field, first_field, nested_documents, trusted};
 
+use crate::call::Call;
 use crate::commands::{self, Command, Kind};
 use crate::frame::{Message, Sequence};
 
@@ -16,11 +17,32 @@ const SHAPE_DEPTH_MAX: usize = 4;
 pub struct Outline<'a> {
     pub(crate) command: Option<&'static Command>,
     pub(crate) message: &'a Message,
+    pub(crate) found: Option<Found<'a>>,
+}
+
+/// The fields that a `Call` has found already.
+#[derive(Clone, Copy)]
+pub(crate) struct Found<'a> {
+    database: &'a str,
+    subject: Option<&'a str>,
+    filter: Option<RawBsonRef<'a>>,
+    sort: Option<RawBsonRef<'a>>,
 }
 
 impl<'a> Outline<'a> {
     pub(crate) fn of(message: &'a Message) -> Self {
-        Self { command: first_field(trusted(&message.body)).and_then(|(name, _)| commands::named(name)), message }
+        Self {
+            command: first_field(trusted(&message.body)).and_then(|(name, _)| commands::named(name)),
+            message,
+            found: None,
+        }
+    }
+
+    /// Before its handler has taken any argument.
+    pub(crate) fn of_call(command: &'static Command, call: &Call<'a>) -> Self {
+        let filter = call.arguments.peek(if command.name == "find" { "filter" } else { "query" });
+        let (database, subject, sort) = (call.database, call.subject.peek().as_str(), call.arguments.peek("sort"));
+        Self { command: Some(command), message: call.message, found: Some(Found { database, subject, filter, sort }) }
     }
 
     /// One of a fixed set, whatever the client sent.
@@ -35,7 +57,7 @@ impl<'a> Outline<'a> {
 
     pub(crate) fn collection(&self) -> Option<&'a str> {
         let command = self.command?;
-        let subject = || first_field(self.body())?.1;
+        let subject = || self.found.map_or_else(|| first_field(self.body())?.1, |found| found.subject);
         match command.name {
             "getMore" => field(self.body(), "collection")?.as_str(),
             "count" | "create" | "createIndexes" | "drop" | "dropIndexes" | "listIndexes" | "collMod" => subject(),
@@ -44,7 +66,7 @@ impl<'a> Outline<'a> {
     }
 
     pub(crate) fn database(&self) -> Option<&'a str> {
-        field(self.body(), "$db")?.as_str()
+        self.found.map(|found| found.database).or_else(|| field(self.body(), "$db")?.as_str())
     }
 
     /// `session:number`, as the console's box takes it.
@@ -83,8 +105,10 @@ impl<'a> Outline<'a> {
     /// It has values, which must go no further.
     pub(crate) fn filter(&self) -> Option<&'a RawDocument> {
         let filter = match self.name() {
-            "find" => field(self.body(), "filter"),
-            "count" | "distinct" | "findAndModify" => field(self.body(), "query"),
+            "find" => self.found.map_or_else(|| field(self.body(), "filter"), |found| found.filter),
+            "count" | "distinct" | "findAndModify" => {
+                self.found.map_or_else(|| field(self.body(), "query"), |found| found.filter)
+            }
             "aggregate" => field(items(field(self.body(), "pipeline")).next()?, "$match"),
             "update" | "delete" => {
                 let name = self.batch_name()?;
@@ -98,7 +122,7 @@ impl<'a> Outline<'a> {
 
     pub(crate) fn sort(&self) -> Option<&'a RawDocument> {
         let sort = match self.name() {
-            "find" | "findAndModify" => field(self.body(), "sort"),
+            "find" | "findAndModify" => self.found.map_or_else(|| field(self.body(), "sort"), |found| found.sort),
             "aggregate" => {
                 field(items(field(self.body(), "pipeline")).find(|stage| field(stage, "$match").is_none())?, "$sort")
             }
