@@ -13,6 +13,7 @@ The problem, the options that were tried, and why one was chosen.
 | [A migration carries `_id`s, and reads each document again](migrating-by-id.md) | 2027-01-08 | current |
 | [Checking a backup in one pass](checking-a-backup-in-one-pass.md) | 2027-01-08 | current |
 | [Importing: whole, or not at all](importing-whole-or-not-at-all.md) | 2027-01-08 | current |
+| [Migrating from formats 2, 20 and 29](statuses-of-format-20.md) | 2027-01-08 | current |
 | [Restoring only what a lost group held](restoring-a-lost-group.md) | 2027-01-08 | current |
 | [What a restore in place says of the commits that it erases](erased-commits.md) | 2027-01-08 | current |
 

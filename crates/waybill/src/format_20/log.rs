@@ -27,7 +27,7 @@ struct Frame {
 }
 
 pub(super) fn read(directory: &Path, applied: u64) -> anyhow::Result<Tail> {
-    let (files, mut frames) = (LogDirectory::open(directory.to_owned())?, Vec::<Frame>::new());
+    let (files, mut frames) = (LogDirectory::open(directory)?, Vec::<Frame>::new());
     for (file, length) in files.list()? {
         let (bytes, mut next) = (files.read(file, 0, length as usize)?, None);
         let mut rest = &bytes[..];
