@@ -61,6 +61,36 @@ fn a_change_of_shard_key_waits_for_a_move_that_has_copied_its_document_to_the_ne
     assert_eq!(numbers(&found.unwrap(), "site"), [2]);
 }
 
+/// Unless its router tells it, the donor calls the move carried until it has heard nothing for 15 s.
+#[test]
+fn a_move_that_an_outage_cut_short_is_soon_resumed() {
+    let mut cluster = Cluster::with_balancer(1, Some(Duration::from_secs(1)));
+    fill(&mut cluster, 0, 0..10);
+    cluster.add_group(1);
+    let lose_exports = |cluster: &mut Cluster, how: fn() -> Lose| {
+        let has_lost = std::rc::Rc::new(std::cell::Cell::new(false));
+        let noted = has_lost.clone();
+        let is_first = |it: &Transfer| matches!(it, Transfer::Export(it) if it.step.migration_attempt.number == 0);
+        cluster.lose(move |_, request| match request {
+            Request::Transfer(it) if is_first(it) => {
+                noted.set(true);
+                how()
+            }
+            _ => Lose::Nothing,
+        });
+        cluster.pass_until(|_| has_lost.get());
+    };
+    cluster.start(1, async |client| client.begin().await?.remove_group("g0").await);
+    // The donor goes on hearing from the router, whose patience runs out meanwhile.
+    lose_exports(&mut cluster, || Lose::Reply);
+    cluster.pass(31_000);
+    lose_exports(&mut cluster, || Lose::ToOverload);
+    let refused_at = cluster.instant();
+    cluster.pass_until(|cluster| cluster.rows(G1, waybill_storage::Table::Documents, &[]) >= 10);
+    let took = cluster.instant() - refused_at;
+    assert!(took < Duration::from_secs(4), "it was resumed after {took:?}");
+}
+
 #[test]
 fn a_rename_over_a_collection_that_is_being_moved_leaves_nothing_to_keep_the_recipient_from_being_removed() {
     const OTHER: &str = "freight.other";
