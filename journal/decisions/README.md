@@ -136,6 +136,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Values inline against blob files](blob-files.md) | 2027-01-04 | current |
 | [Versions as deltas, and index entries without versions](versions-and-indexes.md) | 2027-01-04 | current |
 | [Whole documents against deltas](whole-or-deltas.md) | 2027-01-04 | current |
+| [A direct log on io_uring](direct-log.md) | 2027-01-08 | current |
 | [Checking the disk, not the kernel's cache](past-the-kernels-cache.md) | 2027-01-08 | current |
 | [Getting back the space of deleted and moved documents](getting-space-back.md) | 2027-01-08 | current |
 
