@@ -114,6 +114,25 @@ def test_primaries_spread_over_zones_after_an_outage_and_then_stay():
             assert primaries(cluster) == settled
 
 
+def test_a_preferred_zone_leads_every_group_until_the_preference_ends():
+    with Cluster.running(groups=2) as cluster:
+        cluster.run("down")
+        cluster.run("up", "--detach", "--zones")
+        admin = cluster.router(0).admin
+
+        def zones():
+            return sorted(name[-1] for name, _ in primaries(cluster).values())
+
+        assert admin.command("preferZone", "zone-d", check=False)["code"] == 2
+        eventually(lambda: admin.command("preferZone", "zone-c", check=False)["ok"], "the router knows the zones")
+        assert admin.command("balancerStatus")["preferredZone"] == "zone-c"
+        with Traffic.running(cluster.uri):
+            eventually(lambda: zones() == ["c"] * 3, "that zone has every primary")
+            cluster.run("prefer-zone", "--none")
+            eventually(lambda: zones() == ["a", "b", "c"], "the primaries are spread again")
+        assert "preferredZone" not in admin.command("balancerStatus")
+
+
 def test_in_one_place_a_member_that_returns_causes_no_election(own):
     with own.killed(old := own.primary("g0")):
         eventually(lambda: own.primary("g0") != old, "another is elected")

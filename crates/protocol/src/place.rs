@@ -11,6 +11,12 @@ pub struct Place {
     pub machine: u32,
 }
 
+impl Place {
+    pub fn named(zone: &str, machine: &str) -> Self {
+        Self { zone: crc32c::crc32c(zone.as_bytes()), machine: crc32c::crc32c(machine.as_bytes()) }
+    }
+}
+
 /// Where a group is led from, and where else it could be.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lead {
@@ -18,4 +24,6 @@ pub struct Lead {
     pub place: Place,
     /// The backups that have been well, and level with the primary, for some seconds.
     pub successors: Vec<(MemberId, Place)>,
+    /// Whether they are well or not.
+    pub backups_zones: Vec<u32>,
 }

@@ -179,7 +179,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let elsewhere = || backups.iter().filter(|backup| backup.health.place != place);
         let steady = elsewhere().filter(|b| self.is_steady(b) && b.health.reluctance == Reluctance::None);
         let successors = steady.map(|backup| (backup.member, backup.health.place)).collect();
-        elsewhere().next().map(|_| Lead { term: self.term(), place, successors })
+        let backups_zones = elsewhere().map(|backup| backup.health.place.zone).collect();
+        elsewhere().next().map(|_| Lead { term: self.term(), place, successors, backups_zones })
     }
 
     /// Makes one attempt to hand over, to that backup or else to the best.

@@ -13,9 +13,10 @@ use bson::{Document, doc};
 use crate::client::{ADMIN, DATABASE, Driver, Transaction};
 use crate::dice::{Dice, micros, seconds};
 use crate::history::Outcome;
+use crate::network::Process;
 use crate::violation::{Promise, Violation, ensure};
 use crate::workload::place_sites;
-use crate::world::{Shape, World};
+use crate::world::{Death, Shape, World};
 
 const GROUPS: u32 = 5;
 const WAREHOUSES: i32 = 5;
@@ -25,6 +26,7 @@ const COUNTS_PER_SECOND: f64 = 82.0;
 const COUNT_PAUSE: Duration = Duration::from_millis(200);
 const WARM_UP: Duration = Duration::from_secs(20);
 const WARM_UP_MOVES: usize = 400;
+const ROUND_TRIP_IN_ZONE: Duration = Duration::from_micros(250);
 const DURATION: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
@@ -36,17 +38,46 @@ pub struct BusyItem {
     span: (Duration, Duration),
 }
 
+/// How far apart the processes are, and where the primaries.
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Zones {
+    /// All are equally far apart.
+    Flat,
+    /// The routers share a zone with one member of each group. The primaries are spread over all three.
+    Spread,
+    /// The primaries are in the routers' zone.
+    Preferred,
+}
+
 impl BusyItem {
     /// Moves arrive at random, at this rate, and wait for one of the clients. Each client has a router beside it, and all
-    /// else is `round_trip` apart.
-    pub fn measure(moves_per_second: f64, round_trip: Duration, clients: i32) -> Result<Self, Violation> {
+    /// else is `round_trip` apart, except within the routers' zone. If it `loses_zone`, the nodes there lose power half way through,
+    /// and the routers stand for those of another zone.
+    pub fn measure(
+        moves_per_second: f64,
+        round_trip: Duration,
+        clients: i32,
+        zones: Zones,
+        loses_zone: bool,
+    ) -> Result<Self, Violation> {
         let mut dice = Dice::new(0);
         let shape =
             Shape { latency_max: round_trip, client_latency: Some(micros(100)), workers: 4, ..Shape::new(GROUPS, 2) };
-        let mut world = World::new(shape, dice.fork(), false)?;
+        let has_zones = shape.has_zones || zones != Zones::Flat;
+        let mut world = World::new(Shape { has_zones, ..shape }, dice.fork(), false)?;
         world.register_groups(GROUPS)?;
         let installer = world.spawn(world.patient_lock_predictor(), |driver| set_up(driver, clients));
         world.finish(&[installer], seconds(60), "creating the collections")?;
+
+        let zone: Vec<_> = (0..world.nodes.len()).step_by(3).map(Process::Node).collect();
+        if zones != Zones::Flat {
+            let routers = (0..world.routers.len()).map(Process::Router);
+            world.network.neighbours = (zone.iter().copied().chain(routers).collect(), ROUND_TRIP_IN_ZONE - micros(50));
+        }
+        if zones == Zones::Preferred {
+            let operator = world.spawn(world.patient_lock_predictor(), prefer_first_zone);
+            world.finish(&[operator], seconds(60), "preferring a zone")?;
+        }
 
         // By then routers have learned which reads to lock, and have spread the primaries.
         let start = world.now() + WARM_UP + seconds(1);
@@ -59,6 +90,10 @@ impl BusyItem {
         let clients: Vec<_> = (0..clients).map(spawn).collect();
         for _ in 0..(COUNTS_PER_SECOND * COUNT_PAUSE.as_secs_f64()) as usize {
             world.spawn(world.patient_lock_predictor(), |driver| count_stock(driver, start + DURATION));
+        }
+        if loses_zone {
+            world.run_for(start + DURATION / 2 - world.now())?;
+            zone.into_iter().for_each(|node| world.stop(node, Death::PowerLoss));
         }
         world.finish(&clients, 100 * DURATION, "the moves")?;
         let mut record = record.take();
@@ -76,10 +111,11 @@ impl fmt::Display for BusyItem {
             (moves as f64 / (self.span.1 - self.span.0).as_secs_f64(), 100.0 * self.reruns as f64 / moves as f64);
         write!(
             f,
-            "{rate:.0} moves/s, p50 {:.1} ms, p90 {:.1}, p99 {:.1}, {reruns:.1}% rerun",
+            "{rate:.0} moves/s, p50 {:.1} ms, p90 {:.1}, p99 {:.1}, worst {:.1}, {reruns:.1}% rerun",
             ms(500),
             ms(900),
-            ms(990)
+            ms(990),
+            self.latencies.last().map_or(0.0, |it| it.as_secs_f64() * 1e3)
         )
     }
 }
@@ -101,6 +137,12 @@ async fn set_up(mut driver: Driver, clients: i32) -> Result<(), Violation> {
         let reply = driver.call(database, command.clone()).await?;
         ensure!(reply.success().is_some(), Promise::Progress, "{command} got {reply:?}");
     }
+    Ok(())
+}
+
+async fn prefer_first_zone(mut driver: Driver) -> Result<(), Violation> {
+    let reply = driver.call(ADMIN, doc! {"preferZone": "1"}).await?;
+    ensure!(reply.success().is_some(), Promise::Progress, "preferZone got {reply:?}");
     Ok(())
 }
 

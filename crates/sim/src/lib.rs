@@ -54,7 +54,7 @@ mod workload;
 mod world;
 
 pub use batch::{Batch, run_batch};
-pub use busy_item::BusyItem;
+pub use busy_item::{BusyItem, Zones};
 pub use counters::{COUNTER_SEEDS, HASTY_COUNTER_SEEDS, MOVING_COUNTER_SEEDS, TYING_COUNTER_SEEDS};
 pub use coverage::{Coverage, Path};
 pub use patience::{CALM_SEEDS, PATIENT_SEEDS};

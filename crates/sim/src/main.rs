@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::Parser;
-use waybill_sim::{BusyItem, run, run_batch};
+use waybill_sim::{BusyItem, Zones, run, run_batch};
 
 /// Runs Waybill's cores under faults drawn from seeds, and checks every promise.
 #[derive(Parser)]
@@ -31,6 +31,12 @@ struct Arguments {
     /// The most moves that may be under way at once in that.
     #[arg(long, default_value_t = 200)]
     clients: i32,
+    /// Where the routers and the primaries are in that.
+    #[arg(long, default_value = "flat")]
+    zones: Zones,
+    /// Half way through that, cut the power of the nodes in the routers' zone.
+    #[arg(long)]
+    lose_zone: bool,
 }
 
 fn main() -> ExitCode {
@@ -38,7 +44,13 @@ fn main() -> ExitCode {
     let passed = match arguments.seed {
         Some(seed) => replay(seed, arguments.trace),
         None if !arguments.busy_item.is_empty() => arguments.busy_item.iter().all(|&rate| {
-            let measured = BusyItem::measure(rate, Duration::from_micros(arguments.round_trip_us), arguments.clients);
+            let measured = BusyItem::measure(
+                rate,
+                Duration::from_micros(arguments.round_trip_us),
+                arguments.clients,
+                arguments.zones,
+                arguments.lose_zone,
+            );
             measured.map(|item| println!("offered {rate}: {item}")).map_err(|violation| println!("{violation}")).is_ok()
         }),
         None => search(arguments.seeds, arguments.threads),

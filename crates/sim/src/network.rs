@@ -18,6 +18,8 @@ pub(crate) enum Process {
 pub(crate) struct Network<M> {
     dice: Dice,
     latency_max: Duration,
+    /// Processes that are nearer to each other than to the rest, and the longest latency between them.
+    pub neighbours: (Vec<Process>, Duration),
     pub storm: Option<Storm>,
     /// A storm on one process's links alone.
     pub bad_links: Option<(Process, Storm)>,
@@ -49,6 +51,7 @@ impl<M: Clone> Network<M> {
         Self {
             dice,
             latency_max,
+            neighbours: Default::default(),
             storm: None,
             bad_links: None,
             cuts: BTreeMap::new(),
@@ -87,7 +90,8 @@ impl<M: Clone> Network<M> {
                 return arrive(now + self.dice.span(millis(1)..=lateness_max), message);
             }
         }
-        let earliest = now + self.latency();
+        let is_near = [from, to].iter().all(|process| self.neighbours.0.contains(process));
+        let earliest = now + if is_near { self.dice.span(micros(50)..=self.neighbours.1) } else { self.latency() };
         let arrival = self.last_arrival.entry((from, to)).or_default();
         *arrival = earliest.max(*arrival);
         arrive(*arrival, message);

@@ -41,6 +41,7 @@ pub(crate) struct Local {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Chore {
+    ReadPrimaryZone,
     TellLaggard(GroupId),
     TellIfDropped(GroupId, CollectionId),
 }

@@ -3,14 +3,20 @@
 //! Each primary says where it is, and where its steady backups are. A router looks for a chain of handovers that makes
 //! the spread strictly more even, so an even cluster is left alone and nothing moves back and forth. Routers do not
 //! confer: with the same view they choose the same chain, and each waits for its view to stop changing.
+//!
+//! If an operator prefers a zone, every group that can be is led from there, and only the rest are spread.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Mutex;
 use std::time::Duration;
 
+use bson::rawdoc;
+use waybill_document::Code;
 use waybill_protocol::{GroupId, Instant, Lead, MemberId, Place, RouterMessage};
 
-use super::Balancer;
+use super::{Balancer, Chore};
+use crate::error::{Cause, Result};
+use crate::operation::Operation;
 use crate::runtime::lock;
 
 /// Two rounds of pings, by when every router has the same view.
@@ -27,6 +33,8 @@ pub(crate) struct Spread(Mutex<View>);
 struct View {
     leads: BTreeMap<GroupId, (Lead, Instant)>,
     changed_at: Instant,
+    /// Absent until it has been read, or a router that had just started would undo the others' work.
+    preferred_zone: Option<Option<u32>>,
 }
 
 type Leads = BTreeMap<GroupId, Lead>;
@@ -39,7 +47,27 @@ struct Move {
     to: Place,
 }
 
+impl Operation {
+    /// With `None`, primaries are spread over all zones again.
+    pub async fn set_primary_zone(&mut self, zone: Option<String>) -> Result<()> {
+        self.change("", async move |worker, _| match zone {
+            Some(zone) if !Balancer::of(worker).knows_zone(&zone) => Err(Cause::new(
+                Code::BadValue,
+                format!("no group has a member in the zone `{zone}`, and others elsewhere"),
+            )),
+            Some(zone) => worker.change_settings(rawdoc! { "primaryZone": zone }).await,
+            None => worker.change_settings(rawdoc! { "primaryZone": null }).await,
+        })
+        .await
+    }
+}
+
 impl Balancer {
+    fn knows_zone(&self, name: &str) -> bool {
+        let (view, zone) = (lock(&self.process().spread.0), Place::named(name, "").zone);
+        view.leads.values().any(|(lead, _)| lead.place.zone == zone || lead.backups_zones.contains(&zone))
+    }
+
     pub(crate) fn handle_lead(&self, group: GroupId, lead: Lead) {
         let (mut view, now) = (lock(&self.process().spread.0), self.now().instant);
         match view.leads.get(&group) {
@@ -53,19 +81,36 @@ impl Balancer {
     pub(crate) fn spread_primaries(&self) {
         let (mut view, now) = (lock(&self.process().spread.0), self.now().instant);
         view.leads.retain(|_, (_, heard_at)| now < *heard_at + REMEMBERED_FOR);
-        if now < view.changed_at + STEADY_FOR {
+        if view.leads.is_empty() {
             return;
         }
+        self.start_chore(Chore::ReadPrimaryZone, async |worker| {
+            let zone = worker.balancer_settings().await?.primary_zone;
+            lock(&worker.process().spread.0).preferred_zone = Some(zone.map(|name| Place::named(&name, "").zone));
+            Ok(())
+        });
+        let Some(preferred_zone) = view.preferred_zone.filter(|_| now >= view.changed_at + STEADY_FOR) else { return };
         let leads: Leads = view.leads.iter().map(|(group, (lead, _))| (*group, lead.clone())).collect();
         drop(view);
-        for Move { group, successor, .. } in plan(leads.clone()) {
+        for Move { group, successor, .. } in plan(leads.clone(), preferred_zone) {
             self.tell(group, RouterMessage::HandOver { term: leads[&group].term, successor });
         }
     }
 }
 
 /// The catalog has little work, so it is placed last, and never displaces another group.
-fn plan(mut leads: Leads) -> Vec<Move> {
+fn plan(mut leads: Leads, preferred_zone: Option<u32>) -> Vec<Move> {
+    if let Some(zone) = preferred_zone {
+        let inward = leads.iter().filter(|(_, lead)| lead.place.zone != zone).filter_map(|(&group, lead)| {
+            lead.successors.iter().find(|(_, to)| to.zone == zone).map(|&(successor, to)| Move { group, successor, to })
+        });
+        let inward: Vec<_> = inward.take(leads.len().div_ceil(GROUPS_PER_CHAIN)).collect();
+        if !inward.is_empty() {
+            return inward;
+        }
+        let inside = leads.values_mut().filter(|lead| lead.place.zone == zone);
+        inside.for_each(|lead| lead.successors.retain(|(_, to)| to.zone == zone));
+    }
     let catalog = leads.remove(&GroupId::CATALOG);
     let mut moves = Vec::new();
     for _ in 0..leads.len().div_ceil(GROUPS_PER_CHAIN) {
@@ -136,17 +181,21 @@ mod tests {
 
     use super::*;
 
+    fn settle(groups: &[[Place; 3]], primaries: Vec<usize>) -> (usize, Vec<Place>) {
+        settle_preferring(None, groups, primaries)
+    }
+
     /// Follows plans until there is none. Returns the handovers made, and where the primaries end.
-    fn settle(groups: &[[Place; 3]], mut primaries: Vec<usize>) -> (usize, Vec<Place>) {
+    fn settle_preferring(zone: Option<u32>, groups: &[[Place; 3]], mut primaries: Vec<usize>) -> (usize, Vec<Place>) {
         let mut handovers = 0;
         loop {
             let lead = |(places, &primary): (&[Place; 3], &usize)| {
                 let others = (0..3).filter(|member| *member != primary);
                 let successors = others.map(|member| (MemberId(member as u64), places[member])).collect();
-                Lead { term: Term(1), place: places[primary], successors }
+                Lead { term: Term(1), place: places[primary], successors, backups_zones: Vec::new() }
             };
             let leads: Leads = (0..).map(GroupId).zip(groups.iter().zip(&primaries).map(lead)).collect();
-            let moves = plan(leads.clone());
+            let moves = plan(leads.clone(), zone);
             if moves.is_empty() {
                 return (handovers, leads.values().map(|lead| lead.place).collect());
             }
@@ -190,6 +239,14 @@ mod tests {
         let on = |machines: [u32; 3]| machines.map(|machine| Place { zone: 0, machine });
         let (handovers, ends) = settle(&[on([0, 0, 1]), on([0, 0, 0]), on([1, 1, 2])], vec![0; 3]);
         assert_eq!((handovers, ends), (2, on([1, 0, 2]).to_vec()));
+    }
+
+    #[test]
+    fn a_preferred_zone_leads_all_that_it_can_and_the_rest_are_spread() {
+        let across = |zones: [u32; 3]| zones.map(|zone| Place { zone, machine: 0 });
+        let groups = [vec![across([0, 1, 2]); 30], vec![across([1, 2, 3]); 30]].concat();
+        let (_, ends) = settle_preferring(Some(0), &groups, vec![1; 60]);
+        assert_eq!([0, 1, 2, 3].map(|zone| count(&ends, |place| place.zone == zone)), [30, 10, 10, 10]);
     }
 
     #[test]

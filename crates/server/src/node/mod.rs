@@ -145,10 +145,7 @@ fn core_config(config: &NodeConfig, settings: &Settings) -> waybill_node::NodeCo
     let mut core = waybill_node::NodeConfig::new(ReplicaConfig {
         bootstrap: config.new_group,
         addresses: config.members.clone(),
-        place: Place {
-            zone: crc32c::crc32c(config.zone.as_bytes()),
-            machine: crc32c::crc32c(config.machine.as_bytes()),
-        },
+        place: Place::named(&config.zone, &config.machine),
         replaces: config.replaces.clone(),
         log_retention_bytes: settings.log_retention_mib << 20,
         disk_reserve_bytes: settings.disk_reserve_mib << 20,

@@ -139,7 +139,9 @@ impl World {
         (config.replica.seed, config.replica.bootstrap) = (self.dice.seed(), host.machine.run == 1);
         (config.replica.addresses, config.replica.replaces) = (Self::addresses(host.group), host.replaces.clone());
         config.replica.addresses[host.member.0 as usize - 1].clone_from(&host.address);
-        config.replica.place.zone = if self.shape.has_zones { host.member.0 as u32 } else { 0 };
+        if self.shape.has_zones {
+            config.replica.place = waybill_protocol::Place::named(&host.member.to_string(), "");
+        }
         let store = SimulatedStore::open(host.disk.clone(), self.shape.miss_chance);
         match Node::open(config, store, host.disk.clone(), host.disk.clone(), host.machine.clock.read(now)) {
             Ok(core) => {

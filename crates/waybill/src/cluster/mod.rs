@@ -64,6 +64,17 @@ pub(crate) enum Command {
         /// The group, such as g2
         name: String,
     },
+    /// Have every group led from one zone, while its member there is well
+    PreferZone {
+        #[command(flatten)]
+        target: groups::Target,
+        /// As its nodes' --zone has it
+        #[arg(required_unless_present = "none", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+        zone: Option<String>,
+        /// Spread the primaries over all zones again
+        #[arg(long, conflicts_with = "zone")]
+        none: bool,
+    },
     /// Replace a member, dead or alive, with a new node at a new address; wait until that has caught up; print its name
     Replace {
         #[command(flatten)]
@@ -141,6 +152,9 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
         Command::Start { cluster, name } => start(&Layout::load(&cluster.dir)?, &name),
         Command::AddGroup(args) => groups::add(&args),
         Command::RemoveGroup { target, name } => groups::remove(&target, &name),
+        Command::PreferZone { target, zone, none: _ } => {
+            target.run(bson::doc! { "preferZone": zone.unwrap_or_default() }).map(drop)
+        }
         Command::Replace { cluster, name } => replace::run(&cluster.dir, &name),
         Command::Restart { cluster, names, settings } => restart::run(&cluster.dir, &names, &settings),
         Command::Settings(args) => control::settings(&args),

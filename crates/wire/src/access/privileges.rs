@@ -66,7 +66,7 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
         "enableSharding" | "shardCollection" => Need::Namespace(Shard),
         "addShard" | "removeShard" | "split" | "moveChunk" | "moveRange" => Need::Cluster(ManageCluster),
         "stopShardDraining" | "movePrimary" | "moveCollection" | "abortMove" => Need::Cluster(ManageCluster),
-        "balancerStart" | "balancerStop" | "configureBalancer" => Need::Cluster(ManageCluster),
+        "balancerStart" | "balancerStop" | "configureBalancer" | "preferZone" => Need::Cluster(ManageCluster),
         "changeSettings" | "stepDownPrimary" | "emptyMachine" => Need::Cluster(ManageCluster),
         "rotateCertificates" => Need::Cluster(ManageHosts),
         "listSettings" => Need::Cluster(Monitor),

@@ -29,6 +29,13 @@ pub(super) async fn configure(call: &mut Call<'_>, operation: &mut Operation) ->
     operation.set_range_mib(mib).await
 }
 
+/// `{preferZone: <name>}` has every group led from that zone, while its member there is well. `{preferZone: ""}` ends that.
+pub(super) async fn prefer_zone(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let zone: &str = call.subject()?;
+    call.finish_arguments()?;
+    operation.set_primary_zone((!zone.is_empty()).then(|| zone.to_owned())).await
+}
+
 /// MongoDB's way to give the same settings: `update` on `config.settings`.
 pub(super) async fn update_settings(
     call: &mut Call<'_>,
@@ -74,6 +81,9 @@ pub(super) async fn status(call: &mut Call<'_>, operation: &mut Operation) -> Re
     let is_running = !status.settings.stopped && !status.uneven.is_empty();
     call.reply.string("mode", if status.settings.stopped { "off" } else { "full" });
     call.reply.boolean("inBalancerRound", is_running).count("chunkSize", status.settings.range_mib.into());
+    if let Some(zone) = &status.settings.primary_zone {
+        call.reply.string("preferredZone", zone);
+    }
     call.reply.boolean("balanced", status.uneven.is_empty());
     call.reply.count("bytesToMove", status.uneven.iter().map(|(_, bytes)| bytes).sum());
     call.reply.count("orphanSweeps", status.sweeps as u64).array("moves", &status.moves, write_move);

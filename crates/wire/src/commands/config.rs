@@ -53,7 +53,7 @@ async fn documents(operation: &mut Operation, namespace: &str) -> Result<Vec<Raw
             vec![rawdoc! { "_id": 1, "clusterId": operation.cluster_id()? }]
         }
         "config.settings" => {
-            let BalancerSettings { stopped, range_mib } = operation.balancer_settings().await?;
+            let BalancerSettings { stopped, range_mib, .. } = operation.balancer_settings().await?;
             vec![
                 rawdoc! { "_id": "balancer", "mode": if stopped { "off" } else { "full" }, "stopped": stopped },
                 rawdoc! { "_id": "autosplit", "enabled": !stopped },

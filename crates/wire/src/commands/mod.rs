@@ -147,6 +147,7 @@ commands! {
     "balancerStatus": Other, admin, operation(balancing::status);
     "balancerCollectionStatus": Other, admin, operation(balancing::collection_status);
     "configureBalancer": Other, admin, operation(balancing::configure);
+    "preferZone": Other, admin, operation(balancing::prefer_zone);
     "locate": Other, any, operation(sharding::locate);
 
     "configureChangeStreams": Other, admin, operation(changes::configure);

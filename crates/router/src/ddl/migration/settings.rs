@@ -11,11 +11,13 @@ use crate::operation::{Operation, perform};
 const RANGE_MIB_DEFAULT: u32 = 64;
 const RANGE_MIB_MAX: u32 = 1024;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct BalancerSettings {
     pub stopped: bool,
     /// A ranged collection's ranges are split when they outgrow this.
     pub range_mib: u32,
+    /// Groups are led from this zone when they can be.
+    pub primary_zone: Option<String>,
 }
 
 impl Operation {
@@ -71,10 +73,11 @@ impl Ddl {
         Ok(BalancerSettings {
             stopped: stored.is_some_and(|stored| stored.get_bool("stopped").unwrap_or(false)),
             range_mib: range_mib.unwrap_or(RANGE_MIB_DEFAULT),
+            primary_zone: stored.and_then(|stored| stored.get_str("primaryZone").ok()).map(str::to_owned),
         })
     }
 
-    async fn change_settings(&self, fields: RawDocumentBuf) -> Result<(), Cause> {
+    pub(crate) async fn change_settings(&self, fields: RawDocumentBuf) -> Result<(), Cause> {
         let id = rawdoc! { "_id": "balancer" };
         self.insert_in_catalog(SystemCollection::Settings, id.clone()).await?;
         self.replace_in_catalog(SystemCollection::Settings, id, rawdoc! { "$set": fields }).await.map(drop)
