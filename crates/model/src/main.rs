@@ -7,6 +7,7 @@
 //! `claims` checks that only one attempt at an ID gets as far as `commit`, `anchors` that a rival can still stop it, and `claim_replicas` that its arbiters can move.
 //! `loss` checks what becomes of a commit when one of its groups is lost for good, `epochs` of a snapshot, `lost_claim_replicas` of a claim,
 //! and `reservations` of a retryable write.
+//! `freshness` checks that a transaction misses no earlier write, though it asks only the groups that it touches.
 //!
 //! `cargo test` checks small bounds, and that each rule is needed. `cargo run --release` checks larger ones.
 
@@ -16,6 +17,7 @@ mod claims;
 mod commit;
 mod epochs;
 mod escrow;
+mod freshness;
 mod group;
 mod loss;
 mod lost_claim_replicas;
@@ -42,6 +44,7 @@ fn main() {
     report(lost_claim_replicas::LostClaimReplicas { without: None });
     report(escrow::Escrow { transactions: 4, other_writers: false, without: None });
     report(escrow::Escrow { transactions: 4, other_writers: true, without: None });
+    report(freshness::Freshness { jump: 6, without: None });
     report(read_locks::ReadLocks { without: None });
     report(group::Group { term_max: 2, restarts_max: 3, disk_losses_max: 1, beyond: None, without: None });
     report(group::Group { term_max: 3, restarts_max: 1, disk_losses_max: 1, beyond: None, without: None });
@@ -72,6 +75,7 @@ impl Checkable for claims::Claims {}
 impl Checkable for commit::Commit {}
 impl Checkable for epochs::Epochs {}
 impl Checkable for escrow::Escrow {}
+impl Checkable for freshness::Freshness {}
 impl Checkable for group::Group {}
 impl Checkable for anchors::Anchors {}
 impl Checkable for loss::Loss {}

@@ -199,7 +199,7 @@ pub enum Reply {
         next: Option<SessionId>,
     },
     /// No write here that had been acknowledged when the request arrived is later than this.
-    Acknowledged(Timestamp),
+    Acknowledged(crate::request::Acknowledged),
     ParticipantLists(Vec<ParticipantList>),
     /// While only one clock is wrong, it is no earlier than when the request arrived.
     Date(Timestamp),

@@ -46,6 +46,14 @@ pub enum Rule {
     FreshAboveCommitted,
     /// It is above every decided commit too.
     FreshAboveDecided,
+    /// A transaction shows no result of a write until its primary is known to have led since the transaction began.
+    ConfirmLocks,
+    /// What a transaction reads is checked up to its group's answer to a freshness probe.
+    CheckReadsAreCurrent,
+    /// So is the search of a write that matched nothing.
+    CheckMissesAreCurrent,
+    /// A read that locks its matches looks for any that have come since its snapshot.
+    CheckLockedAreAll,
     /// A page is made good for later times only up to the next write that would change it.
     ProlongOnlyUnchanged,
     /// A page that is kept is checked against the later writes that had been staged before it was read.
@@ -238,6 +246,10 @@ impl Rule {
         Rule::SplitOnlyCurrentLists,
         Rule::FreshAboveCommitted,
         Rule::FreshAboveDecided,
+        Rule::ConfirmLocks,
+        Rule::CheckReadsAreCurrent,
+        Rule::CheckMissesAreCurrent,
+        Rule::CheckLockedAreAll,
         Rule::ProlongOnlyUnchanged,
         Rule::KeptPagesHeedStaged,
         Rule::CheckDraft,

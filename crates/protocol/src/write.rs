@@ -237,6 +237,8 @@ pub enum StatementResult {
 /// The whole answer to a read, with every document in it locked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Locked {
+    /// No write that this primary has acknowledged, however late, would change which documents match.
+    pub is_current: bool,
     pub documents: Vec<LockedDocument>,
     /// As in `Page`.
     pub pin: Option<Pin>,

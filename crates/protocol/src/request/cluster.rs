@@ -4,7 +4,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::pairs;
-use crate::{GroupId, GroupIncarnation, HeldAttempts, OneRoundRecords, ParticipantList, Reply, Request, Timestamp};
+use crate::{
+    GroupId, GroupIncarnation, HeldAttempts, OneRoundRecords, ParticipantList, Reply, Request, Term, Timestamp,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ClusterRequest {
@@ -23,7 +25,7 @@ pub enum ClusterRequest {
 pairs! {
     ClusterRequest in Request::Cluster;
     Enrol -> () { Reply::Done => () }
-    FreshnessProbe -> Timestamp { Reply::Acknowledged(it) => it }
+    FreshnessProbe -> Acknowledged { Reply::Acknowledged(it) => it }
     ReadWallClock -> Timestamp { Reply::WallClock(it) => it }
     Date -> Timestamp { Reply::Date(it) => it }
     ChooseEpoch -> () { Reply::Done => () }
@@ -42,6 +44,14 @@ pub struct Enrol(pub GroupIncarnation);
 /// Answered by a primary that has confirmed that it still leads.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FreshnessProbe;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Acknowledged {
+    /// No later one had begun when the probe arrived.
+    pub term: Term,
+    /// No write that had been acknowledged by then is later than this.
+    pub time: Timestamp,
+}
 
 /// A time that two of the group's members have reached.
 #[derive(Clone, Debug, Serialize, Deserialize)]

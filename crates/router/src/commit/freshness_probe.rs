@@ -1,112 +1,138 @@
-//! Making a transaction's snapshot cover every write that was acknowledged before it began, whatever the clocks say.
+//! Asking groups how late a write they have acknowledged, for a transaction that must miss none; see `operation::catch_up`.
 //!
-//! A snapshot is taken from the router's clock, which keeps up only with the clocks that it hears of. So as a transaction
-//! begins, every group is asked how late a write it has acknowledged. Any answer to a question that was put after the
-//! transaction began will do. It is put at once because a later answer would cover later writes, and move the snapshot for
-//! nothing. Nobody waits for the answer of a group that it does not touch.
-//!
-//! Invariant: nothing is read or written in a group until the snapshot is at or above one such answer of that group's.
+//! Any answer to a question that was put after the transaction began will do, so a group is asked when it is first used. But a
+//! late answer also covers writes from after the beginning, and a transaction that meets one may have to be run again. So one
+//! that is likely to need answers asks a few groups *early*, as it begins. Nobody waits for those, and no result rests on the guess.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::pin::pin;
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use waybill_catalog::Groups;
-use waybill_protocol::{GroupId, Instant, Timestamp, request};
+use waybill_protocol::request::{self, Acknowledged};
+use waybill_protocol::{CollectionId, GroupId, Instant, Timestamp};
 
 use super::Coordinator;
-use crate::error::Cause;
 use crate::runtime::lock;
 
-/// A large cluster's freshness probes are a millisecond apart for each this many groups, which bounds what a thread spends on them.
-const GROUPS_PER_MILLISECOND: usize = 16;
+/// A larger cluster's early probes go to the groups where a late answer has most recently covered a change.
+const EARLY_GROUPS_MAX: usize = 8;
+const BUSY_FOR: Duration = Duration::from_secs(60);
+/// After this many transactions of one kind in a row have had no use for an early probe, the next makes none.
+const NEEDLESS_MAX: u8 = 8;
+const KINDS: usize = 256;
 /// So that a silent group builds up no backlog.
 const ANSWERS_WAIT: Duration = Duration::from_millis(500);
 
-/// The answers to one freshness probe, so far. Transactions that begin together share it.
-#[derive(Default)]
-pub(crate) struct Probed(Mutex<FxHashMap<GroupId, Timestamp>>);
-
-/// One worker's.
-#[derive(Default)]
-pub(crate) struct FreshnessProbes {
-    /// None of its requests has been made yet.
-    next: RefCell<Option<Arc<Probed>>>,
-    next_due: Cell<Instant>,
+/// What a router has learned of which transactions should probe early, and where.
+pub(crate) struct EarlyProbes {
+    needless: [AtomicU8; KINDS],
+    /// Latest last, each with when it is forgotten.
+    busy: Mutex<VecDeque<(GroupId, Instant)>>,
 }
 
 /// What one transaction knows of the groups.
 pub(crate) struct Hearing {
-    probed: Arc<Probed>,
-    /// The snapshot covers these, whatever the probe has of them.
-    caught_up: Groups,
+    /// How often it has been run before, up to two.
+    reruns: u8,
+    /// Its kind, which is a hash of its first request, and the groups that that went to.
+    first: Option<(usize, Groups)>,
+    early: Option<Arc<Mutex<FxHashMap<GroupId, Acknowledged>>>>,
+    own: RefCell<SmallVec<[(GroupId, Acknowledged); 4]>>,
+    /// Nothing rests on its snapshot yet, so even one that is fixed may move.
+    pub(crate) is_snapshot_unused: bool,
 }
 
-impl Probed {
-    fn answer(&self, group: GroupId) -> Option<Timestamp> {
-        lock(&self.0).get(&group).copied()
+impl Default for EarlyProbes {
+    fn default() -> Self {
+        Self { needless: [const { AtomicU8::new(0) }; KINDS], busy: Mutex::default() }
     }
 }
 
 impl Hearing {
-    pub(crate) fn new(probed: Arc<Probed>) -> Self {
-        Self { probed, caught_up: Groups::new() }
+    pub(crate) fn new(reruns: u8) -> Self {
+        Self { reruns, first: None, early: None, own: RefCell::default(), is_snapshot_unused: true }
     }
 
-    pub(crate) fn answer(&self, group: GroupId) -> Option<Timestamp> {
-        self.probed.answer(group)
+    pub(crate) fn answer(&self, group: GroupId) -> Option<Acknowledged> {
+        let early = self.early.as_ref().and_then(|early| lock(early).get(&group).copied());
+        early.or_else(|| self.own.borrow().iter().find(|it| it.0 == group).map(|it| it.1))
     }
 
-    pub(crate) fn note_caught_up(&mut self, groups: Groups) {
-        self.caught_up.extend(groups);
+    pub(crate) fn note_answer(&self, group: GroupId, answer: Acknowledged) {
+        self.own.borrow_mut().push((group, answer));
     }
 
-    pub(crate) fn covers(&self, group: GroupId, snapshot: Timestamp) -> bool {
-        self.caught_up.contains(&group) || self.probed.answer(group).is_some_and(|time| time <= snapshot)
+    /// The highest time in any answer so far.
+    pub(crate) fn latest(&self) -> Timestamp {
+        let early = self.early.as_ref().and_then(|early| lock(early).values().map(|it| it.time).max());
+        self.own.borrow().iter().map(|it| it.1.time).chain(early).max().unwrap_or_default()
     }
 }
 
 impl Coordinator {
-    /// Returns when its requests are due, without waiting for any answer.
-    pub(crate) async fn join_freshness_probe(&self) -> Arc<Probed> {
-        let calls = &self.local().freshness_probes;
-        let due = calls.next_due.get();
-        let start = || {
-            let (probed, worker) = (Arc::<Probed>::default(), Self::of(&self.under(None)));
-            let shared = probed.clone();
-            self.spawn(async move { worker.probe_freshness(&shared, due).await });
-            probed
-        };
-        let probed = calls.next.borrow_mut().get_or_insert_with(start).clone();
-        self.sleep(due - self.now().instant).await;
-        probed
-    }
-
-    async fn probe_freshness(&self, probed: &Probed, due: Instant) {
-        self.sleep(due - self.now().instant).await;
-        let (mut groups, now) = (self.directory().groups(), self.now().instant);
-        groups.retain(|&group| self.serving_term(group).is_some());
-        self.local().freshness_probes.next.take();
-        self.local()
-            .freshness_probes
-            .next_due
-            .set(now + Duration::from_millis((groups.len() / GROUPS_PER_MILLISECOND) as u64));
-        let mut calls = self.call_each(&groups, |_| request::FreshnessProbe);
-        let listen = async {
-            while let Some((group, answer)) = calls.next().await {
-                if let Ok(time) = self.heed_freshness_probe(answer) {
-                    lock(&probed.0).insert(group, time);
+    /// Comes before each of a transaction's requests, and does nothing after the first. Its own `groups` are left to it.
+    pub(crate) fn probe_early(
+        &self,
+        hearing: &mut Hearing,
+        collection: CollectionId,
+        is_read: bool,
+        groups: &[GroupId],
+    ) {
+        if hearing.first.is_some() {
+            return;
+        }
+        let (known, kind) = (&self.process().early_probes, (2 * collection.0 as usize + usize::from(is_read)) % KINDS);
+        hearing.first = Some((kind, groups.into()));
+        let is_likely = known.needless[kind].fetch_update(Relaxed, Relaxed, |it| (it < NEEDLESS_MAX).then_some(it + 1));
+        if is_likely.is_err() && hearing.reruns == 0 {
+            return;
+        }
+        let (mut others, now) = (self.directory().groups(), self.now().instant);
+        // A second rerun asks them all, or one that reads in many busy groups might never finish.
+        if others.len() > EARLY_GROUPS_MAX && hearing.reruns < 2 {
+            let busy = lock(&known.busy);
+            others.retain(|group| busy.iter().any(|(it, until)| it == group && now < *until));
+        }
+        others.retain(|&group| !groups.contains(&group) && self.serving_term(group).is_some());
+        if others.is_empty() {
+            return;
+        }
+        let (answers, worker) = (hearing.early.insert(Arc::default()).clone(), Self::of(&self.under(None)));
+        self.spawn(async move {
+            let mut calls = worker.call_each(&others, |_| request::FreshnessProbe);
+            let listen = async {
+                while let Some((group, answer)) = calls.next().await {
+                    if let Ok(answer) = answer {
+                        worker.observe_time(answer.time);
+                        lock(&answers).insert(group, answer);
+                    }
                 }
-            }
-        };
-        self.until(now + ANSWERS_WAIT, pin!(listen)).await;
+            };
+            worker.until(now + ANSWERS_WAIT, pin!(listen)).await;
+        });
     }
 
-    pub(crate) fn heed_freshness_probe(&self, answer: Result<Timestamp, Cause>) -> Result<Timestamp, Cause> {
-        let time = answer?;
-        self.observe_time(time);
-        Ok(time)
+    /// For a result that no lock shows to be current.
+    pub(crate) fn note_answer_needed(&self, hearing: &Hearing, group: GroupId) {
+        if let Some((kind, _)) = hearing.first.as_ref().filter(|(_, first)| !first.contains(&group)) {
+            self.process().early_probes.needless[*kind].store(0, Relaxed);
+        }
+    }
+
+    /// Its answer has covered a change to what some transaction was reading.
+    pub(crate) fn note_busy(&self, group: GroupId) {
+        let mut busy = lock(&self.process().early_probes.busy);
+        busy.retain(|&(it, _)| it != group);
+        busy.push_back((group, self.now().instant + BUSY_FOR));
+        if busy.len() > EARLY_GROUPS_MAX {
+            busy.pop_front();
+        }
     }
 }

@@ -28,7 +28,7 @@ pub(crate) use self::claim::{aborted, defeat};
 use self::claim_replicas::KnownClaimPlacement;
 pub(crate) use self::epochs::Epoch;
 use self::epochs::Epochs;
-use self::freshness_probe::FreshnessProbes;
+use self::freshness_probe::EarlyProbes;
 pub(crate) use self::freshness_probe::Hearing;
 pub use self::hold::HoldPoint;
 use self::hold::Holds;
@@ -53,6 +53,7 @@ own_state!(Coordinator in commit);
 #[derive(Default)]
 pub(crate) struct Shared {
     epochs: Epochs,
+    early_probes: EarlyProbes,
     claim_placement: KnownClaimPlacement,
     loss_watermarks: LossWatermarks,
     reports: Reports,
@@ -63,7 +64,6 @@ pub(crate) struct Shared {
 
 #[derive(Default)]
 pub(crate) struct Local {
-    freshness_probes: FreshnessProbes,
     chores: Chores<Chore>,
 }
 

@@ -1,16 +1,39 @@
-//! Moving a transaction's snapshot up to what the groups have acknowledged; see `commit::freshness_probe`.
+//! Making a transaction see every write that was acknowledged before it began, whatever the clocks say.
+//!
+//! Its snapshot is taken from the router's clock, so such a write may be above it. But no write of a group's is above that group's
+//! answer to a freshness probe: a commit across groups has told every one of them its time before it is acknowledged.
+//!
+//! Invariant: a result is shown only once one of these holds for its group.
+//!
+//! - The snapshot is at or above the group's answer.
+//! - What the statement examined has been the same from the snapshot to the answer.
+//! - It rests on locks, which only a document's latest version can have, and which a primary gave that had not been deposed.
+//!
+//! Otherwise the snapshot moves and the statement runs again, or else the transaction must.
 
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use waybill_catalog::{Groups, Route};
-use waybill_protocol::{GroupId, ReadTime, Timestamp, request};
+use waybill_catalog::Route;
+use waybill_protocol::request::{self, Acknowledged};
+use waybill_protocol::{GroupId, Query, ReadTime, Rule, Timestamp, Write, Written};
 
-use super::Operation;
 use super::refresh::conflict;
+use super::{Operation, Scope};
 use crate::commit::Hearing;
-use crate::error::{Cause, is_transient};
+use crate::error::{Cause, Fault, is_transient};
 use crate::routing::WayOut;
+use crate::transaction::Limit;
+
+/// One group's result, which no lock shows to be current.
+#[derive(Clone, Copy)]
+pub(crate) struct Unlocked<'a> {
+    pub(crate) group: GroupId,
+    pub(crate) query: &'a Query,
+    pub(crate) limit: Option<Limit>,
+    /// Then it also stands if the query fails at the later time.
+    pub(crate) is_error: bool,
+}
 
 impl Operation {
     /// Whether it is in a transaction that must see all that was acknowledged before it began.
@@ -18,52 +41,83 @@ impl Operation {
         self.hearing().is_some()
     }
 
-    /// Those that the snapshot is not yet known to cover.
-    pub(crate) fn unheard_among(&self, groups: impl IntoIterator<Item = GroupId>) -> Groups {
-        let Some((hearing, snapshot)) = self.hearing() else { return Groups::new() };
-        groups.into_iter().filter(|&group| !hearing.covers(group, snapshot)).collect()
+    pub(crate) fn probe_early(&mut self, route: &Route, is_read: bool, groups: &[GroupId]) {
+        if let Scope::Transaction(transaction) = &mut self.scope
+            && let Some(hearing) = &mut transaction.hearing
+        {
+            self.worker.probe_early(hearing, route.entry().id, is_read, groups);
+        }
     }
 
-    /// Returns whether it had to move the snapshot. If it cannot, it fails with a conflict.
-    pub(crate) async fn catch_up_with(&mut self, route: &Arc<Route>, unheard: &[GroupId]) -> Result<bool, Cause> {
-        let (Some(transaction), Some((hearing, _))) = (self.transaction(), self.hearing()) else { return Ok(false) };
-        let worker = &self.worker;
-        let hear = async |group| {
-            if let Some(time) = hearing.answer(group) {
-                return Ok(Some((group, time)));
+    pub(crate) fn note_snapshot_used(&mut self) {
+        if let Some(hearing) = self.transaction_mut().and_then(|transaction| transaction.hearing.as_mut()) {
+            hearing.is_snapshot_unused = false;
+        }
+    }
+
+    /// Gives the latest of their answers.
+    pub(crate) async fn hear_each(&self, route: &Arc<Route>, groups: &[GroupId]) -> Result<Option<Timestamp>, Cause> {
+        let answers = try_join_all(groups.iter().map(|&group| self.hear(route, group))).await?;
+        Ok(answers.into_iter().flatten().map(|it| it.time).max())
+    }
+
+    /// As `ask_write`, but a deposed primary's answer is a conflict.
+    pub(crate) async fn ask_leading_primary(
+        &self,
+        route: &Arc<Route>,
+        group: GroupId,
+        write: Write,
+    ) -> Result<(Write, Written), Fault> {
+        // All of a transaction's writes to a group are answered in one term.
+        let is_first = self.transaction().is_some_and(|it| it.hearing.is_some() && it.writes_at(group).is_none());
+        if !is_first || !Rule::ConfirmLocks.holds() {
+            return self.ask_write(route, group, write).await;
+        }
+        let heard = async { Ok(self.hear(route, group).await) };
+        let (heard, (write, written)) =
+            Box::pin(futures::future::try_join(heard, self.ask_write(route, group, write))).await?;
+        if heard?.is_none_or(|heard| heard.term > written.term) {
+            return Err(conflict().into());
+        }
+        Ok((write, written))
+    }
+
+    /// Whether they would be the same with every write that was acknowledged before the transaction began.
+    pub(crate) async fn are_current(&self, route: &Arc<Route>, results: &[Unlocked<'_>]) -> Result<bool, Cause> {
+        let Some((hearing, snapshot)) = self.hearing() else { return Ok(true) };
+        let is_current = async |&Unlocked { group, query, limit, is_error }: &Unlocked<'_>| {
+            self.worker.note_answer_needed(hearing, group);
+            let later = self.hear(route, group).await?.map(|it| it.time).filter(|&time| time > snapshot);
+            // Reading again costs no more than a check, and spares the later statements theirs.
+            if self.moves_freely() {
+                return Ok(hearing.latest() <= snapshot);
             }
-            let call = worker.call(group, request::FreshnessProbe, transaction.watch(group));
-            let answer = worker.await_unless_overtaken(call, route, group, WayOut::Abort).await;
-            match worker.heed_freshness_probe(answer.reply()) {
-                // The probe's own answer has usually come meanwhile, and is the earlier.
-                Ok(late) => Ok(Some((group, hearing.answer(group).unwrap_or(late)))),
-                // Nothing can be read or written there, and only a try at that replaces the route which names it.
-                Err(_) if worker.is_gone(group) => Ok(None),
-                Err(cause) => Err(or_conflict(cause)),
+            let Some(later) = later else { return Ok(true) };
+            match self.is_unchanged(route, query, (group, limit), snapshot, later).await {
+                Ok(true) => Ok(true),
+                Err(Fault::Failed(cause)) if is_transient(cause.code) => Err(cause),
+                Err(Fault::Failed(_)) if is_error => Ok(true),
+                Ok(false) | Err(_) => {
+                    self.worker.note_busy(group);
+                    Ok(false)
+                }
             }
         };
-        let answers = try_join_all(unheard.iter().copied().map(&hear)).await?;
-        let is_behind = answers.iter().flatten().any(|&(_, time)| time > transaction.snapshot);
-        let heard: Groups = answers.into_iter().flatten().map(|(group, _)| group).collect();
-        if is_behind {
-            self.move_to_the_present_of(&heard).await?;
-        }
-        if let Some(hearing) = self.transaction_mut().and_then(|transaction| transaction.hearing.as_mut()) {
-            hearing.note_caught_up(heard);
-        }
-        Ok(is_behind)
+        Ok(try_join_all(results.iter().map(&is_current)).await?.into_iter().all(|it| it))
     }
 
-    fn hearing(&self) -> Option<(&Hearing, Timestamp)> {
-        self.transaction().and_then(|transaction| Some((transaction.hearing.as_ref()?, transaction.snapshot)))
-    }
-
-    async fn move_to_the_present_of(&mut self, groups: &[GroupId]) -> Result<(), Cause> {
-        let fresh = ReadTime::Fresh { floor: self.worker.floor() };
-        try_join_all(groups.iter().map(|&group| self.read_nothing(group, fresh))).await.map_err(or_conflict)?;
+    /// Moves the snapshot above every answer so far. If it cannot, it fails with a conflict. A move that must be checked goes
+    /// to the present of these groups, so that it need not soon be made again.
+    pub(crate) async fn catch_up(&mut self, groups: &[GroupId]) -> Result<(), Cause> {
+        let (fresh, moves_freely) = (ReadTime::Fresh { floor: self.worker.floor() }, self.moves_freely());
+        if !moves_freely {
+            try_join_all(groups.iter().map(|&group| self.read_nothing(group, fresh))).await.map_err(or_conflict)?;
+        }
         let (epoch, to) = (self.worker.epochs().current(), self.worker.tick());
         let Some(transaction) = self.transaction_mut() else { return Ok(()) };
-        if !transaction.start_no_earlier_than(epoch, to) {
+        if moves_freely {
+            (transaction.snapshot, transaction.epoch) = (to, epoch);
+        } else if !transaction.start_no_earlier_than(epoch, to) {
             if !transaction.may_refresh() {
                 return Err(conflict());
             }
@@ -71,6 +125,41 @@ impl Operation {
             self.move_snapshot(to);
         }
         Ok(())
+    }
+
+    /// Whether a first statement had better wait for the answers: a group whose primary is new, or that has taken a lost one's
+    /// place, may be unable to serve the router's time at all.
+    pub(crate) fn may_be_far_behind(&self, groups: &[GroupId]) -> bool {
+        let precedes_successor =
+            self.snapshot() < Some(Timestamp(self.worker.group_incarnations().successors_listed_by()));
+        self.moves_freely() && (precedes_successor || groups.iter().any(|&it| self.worker.serving_term(it).is_none()))
+    }
+
+    pub(crate) fn moves_freely(&self) -> bool {
+        self.transaction()
+            .is_some_and(|it| it.groups().is_empty() && it.hearing.as_ref().is_some_and(|it| it.is_snapshot_unused))
+    }
+
+    /// `None` if no answer is needed.
+    async fn hear(&self, route: &Arc<Route>, group: GroupId) -> Result<Option<Acknowledged>, Cause> {
+        let (Some(transaction), Some((hearing, _))) = (self.transaction(), self.hearing()) else { return Ok(None) };
+        if hearing.answer(group).is_none() {
+            let call = self.worker.call(group, request::FreshnessProbe, transaction.watch(group));
+            match self.worker.await_unless_overtaken(call, route, group, WayOut::Abort).await.reply() {
+                Ok(answer) => {
+                    self.worker.observe_time(answer.time);
+                    hearing.note_answer(group, answer);
+                }
+                // Nothing can be read or written there, and only a try at that replaces the route which names it.
+                Err(_) if self.worker.is_gone(group) => {}
+                Err(cause) => return Err(or_conflict(cause)),
+            }
+        }
+        Ok(hearing.answer(group))
+    }
+
+    fn hearing(&self) -> Option<(&Hearing, Timestamp)> {
+        self.transaction().and_then(|transaction| Some((transaction.hearing.as_ref()?, transaction.snapshot)))
     }
 }
 

@@ -28,6 +28,7 @@ use waybill_catalog::Route;
 use waybill_document::{Code, Collation, Resources, UpdateContext};
 use waybill_protocol::{SessionId, Timestamp, TransactionId};
 
+pub(crate) use self::catch_up::Unlocked;
 pub use self::cost::{Cost, CostMeter};
 use self::memory::Shares;
 pub(crate) use self::transit::Loan;
@@ -303,6 +304,7 @@ impl Operation {
         if !self.is_noted {
             self.fix_snapshot();
         }
+        self.note_snapshot_used();
         let transaction = self.take_transaction()?;
         let token = transaction.token().signed(&self.worker);
         self.worker.check_in(transaction);

@@ -7,9 +7,12 @@
 //! Often no group need be asked, because each has leased those locks up to the new time. A transaction that is next
 //! in line for a busy document is given *notice*, and has the check made while the one before it commits.
 
+use std::sync::Arc;
+
 use futures::future::{try_join, try_join_all};
+use waybill_catalog::Route;
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Read, ReadTime, Rule, Timestamp, Yield, request};
+use waybill_protocol::{GroupId, Query, Read, ReadTime, Rule, Timestamp, Yield, request};
 
 use super::Operation;
 use crate::error::{Cause, Fault, is_transient};
@@ -49,15 +52,32 @@ impl Operation {
     async fn check(
         &self,
         reading: &Reading,
-        (group, first_limit): (GroupId, Option<Limit>),
+        part: (GroupId, Option<Limit>),
         since: Timestamp,
         to: Timestamp,
     ) -> Result<(), Cause> {
+        match self.is_unchanged(&reading.route, &reading.query, part, since, to).await {
+            Ok(true) => Ok(()),
+            Err(Fault::Failed(cause)) if is_transient(cause.code) => Err(cause),
+            // It worked before, so an error means that something has changed: a hinted index may be gone.
+            Ok(false) | Err(_) => Err(conflict()),
+        }
+    }
+
+    /// Also false if finding out would take too long.
+    pub(super) async fn is_unchanged(
+        &self,
+        route: &Arc<Route>,
+        query: &Query,
+        (group, first_limit): (GroupId, Option<Limit>),
+        since: Timestamp,
+        to: Timestamp,
+    ) -> Result<bool, Fault> {
         let (mut limit, mut resume) = (first_limit.map(|limit| limit.documents), None);
         for _ in 0..PAGES_MAX {
             let read = Read {
-                collection: reading.route.reference(group),
-                query: reading.query.clone(),
+                collection: route.reference(group),
+                query: query.clone(),
                 time: ReadTime::At(to),
                 // Its own writes would hide the very change that made it advance.
                 transaction: None,
@@ -67,24 +87,19 @@ impl Operation {
                 page_documents_max: u32::MAX,
                 resume,
             };
-            let page = match self.ask_read(&reading.route, group, read).await {
-                Ok(page) => page,
-                Err(Fault::Failed(cause)) if is_transient(cause.code) => return Err(cause),
-                // It worked before, so something has changed: a hinted index may be gone.
-                Err(_) => return Err(conflict()),
-            };
+            let page = self.ask_read(route, group, read).await?;
             if page.unchanged_since > since || first_limit.is_some_and(|limit| limit.index != page.index) {
-                return Err(conflict());
+                return Ok(false);
             }
             if page.ordered {
                 limit = limit.map(|limit| limit.saturating_sub(page.matched));
             }
             resume = page.resume;
             if resume.is_none() || limit == Some(0) {
-                return Ok(());
+                return Ok(true);
             }
         }
-        Err(conflict())
+        Ok(false)
     }
 }
 

@@ -37,6 +37,7 @@ impl Operation {
         // The collection may exist by a later snapshot, and no group could be asked whether it does.
         if route.is_none() {
             self.fix_snapshot();
+            self.note_snapshot_used();
         }
         Ok(route)
     }
@@ -56,6 +57,7 @@ impl Operation {
     async fn check_view(&mut self, entry: &CollectionEntry) -> Result<(), Cause> {
         // No group could be asked whether a view is the same at a later snapshot.
         self.fix_snapshot();
+        self.note_snapshot_used();
         if let Some(time) = self.snapshot().filter(|_| entry.view().is_some() || entry.was_view())
             && self.worker.view_at(&entry.namespace, time).await?.is_some() != entry.view().is_some()
         {

@@ -4,6 +4,7 @@
 //! those is the scan's time. A page read at or after it is good as it is; only a group that read earlier is asked
 //! again. To make that rare, they all stay as near to the router's time as their acknowledged writes allow.
 
+mod current;
 mod locking;
 mod stranded;
 
@@ -84,6 +85,8 @@ struct Fetched {
     page: Page,
     bytes: usize,
     loan: Loan,
+    /// As in `Locked`.
+    is_current: bool,
 }
 
 type Pages = SmallVec<[Fetched; 1]>;
@@ -163,7 +166,6 @@ impl Scan {
                 let Some(candidates) = Box::pin(narrowing.look_up(operation, &route, time, entries)).await? else {
                     break;
                 };
-                catch_up(operation, &route, &candidates.groups).await?;
                 let narrowed = Self::open_narrowed(operation, &route, &plan, &narrowing, candidates, time);
                 if let Some((scan, pages)) = Box::pin(narrowed).await? {
                     operation.worker.process().narrowed.increment();
@@ -183,7 +185,7 @@ impl Scan {
 
     /// `None` if the candidates turn out not to be enough.
     async fn open_narrowed(
-        operation: &Operation,
+        operation: &mut Operation,
         route: &Arc<Route>,
         plan: &ScanPlan,
         narrowing: &Narrowing,
@@ -202,8 +204,9 @@ impl Scan {
         }
         let mut scan = Self::new(route.clone(), plan, &candidates.groups)?;
         scan.narrowed_by = Some(narrowing.index_name.clone());
+        operation.probe_early(route, true, &candidates.groups);
         let pages = async {
-            let mut pages = scan.first_pages(operation, time.no_earlier_than(candidates.time)).await?;
+            let mut pages = scan.first_pages_and_answers(operation, time.no_earlier_than(candidates.time)).await?;
             if scan.time > candidates.time && Rule::LookUpAgain.holds() {
                 let Some(missed) = narrowing.catch_up(operation, route, &candidates, scan.time).await? else {
                     return Ok(None);
@@ -219,7 +222,10 @@ impl Scan {
         match pages.await {
             // The hint may be to blame, if the index has just been hidden or dropped.
             Err(Fault::Failed(cause)) if cause.code == Code::BadValue => Ok(None),
-            pages => Ok(pages?.map(|pages| (scan, pages))),
+            pages => match pages.transpose() {
+                Some(pages) => Ok(Some(scan.keep_if_current(operation, pages).await?).map(|pages| (scan, pages))),
+                None => Ok(None),
+            },
         }
     }
 
@@ -235,14 +241,21 @@ impl Scan {
         plan: ScanPlan,
         targets: &[GroupId],
     ) -> Result<Self, Fault> {
-        catch_up(operation, &route, targets).await?;
         let mut scan = Self::new(route, plan, targets)?;
         let time = first_time(operation);
         if targets.len() > 1 {
             scan.share_out(time, operation.worker.config().trim_margin);
         }
         let mut pages = match operation.transaction() {
-            Some(_) => Box::pin(scan.first_pages_in_transaction(operation)).await?,
+            Some(_) => {
+                operation.probe_early(&scan.route, true, targets);
+                if operation.may_be_far_behind(targets) {
+                    Box::pin(operation.try_to_catch_up(&scan.route, targets)).await?;
+                    (first_time(operation) == time).then_some(()).ok_or(Fault::Moved)?;
+                }
+                let pages = Box::pin(scan.first_pages_in_transaction(operation)).await;
+                scan.keep_if_current(operation, pages).await?
+            }
             None => scan.first_pages(operation, time).await?,
         };
         let pin = match &mut pages[..] {
@@ -250,13 +263,17 @@ impl Scan {
             _ => None,
         };
         if let Some(transaction) = operation.transaction_mut() {
-            let parts = scan.streams.iter().zip(&pages).map(|(stream, Fetched { page, .. })| {
-                let limit = if stream.was_trimmed(page) { Some(page.matched) } else { scan.plan.limit };
-                (stream.group, limit.map(|documents| Limit { documents, index: page.index }))
-            });
+            let parts =
+                scan.streams.iter().zip(&pages).map(|(it, fetched)| (it.group, scan.limit_of(it, &fetched.page)));
             transaction.note_read(&scan.route, &scan.plan.query, parts, pin);
         }
         scan.begin(operation, pages).await
+    }
+
+    /// How far the answer can reach in the stream that has this first page.
+    fn limit_of(&self, stream: &Stream, page: &Page) -> Option<Limit> {
+        let limit = if stream.was_trimmed(page) { Some(page.matched) } else { self.plan.limit };
+        limit.map(|documents| Limit { documents, index: page.index })
     }
 
     /// Asks each group for no more than its share of a limit, and of a list of shard keys.
@@ -475,7 +492,7 @@ impl Scan {
             asks.end(place);
             bytes = page.documents.iter().map(Document::len).sum();
             if loan.covers(bytes) || borrower().is_none_or(|borrower| borrower.grow_now(&mut loan, bytes)) {
-                return Ok(Fetched { page, bytes, loan });
+                return Ok(Fetched { page, bytes, loan, is_current: false });
             }
         }
     }
@@ -530,13 +547,6 @@ impl Scan {
     }
 }
 
-/// If that moves the snapshot, the scan must be planned again, since the ranges may be elsewhere by then.
-async fn catch_up(operation: &mut Operation, route: &Arc<Route>, groups: &[GroupId]) -> Result<(), Fault> {
-    let unheard = operation.unheard_among(groups.iter().copied());
-    let has_moved = !unheard.is_empty() && Box::pin(operation.catch_up_with(route, &unheard)).await?;
-    if has_moved { Err(Fault::Moved) } else { Ok(()) }
-}
-
 fn first_time(operation: &Operation) -> ReadTime {
     operation.snapshot().map_or_else(|| ReadTime::Fresh { floor: operation.worker.floor() }, ReadTime::At)
 }
@@ -569,7 +579,7 @@ impl Stream {
     }
 
     /// Only when the last page has been used up.
-    fn take(&mut self, Fetched { page, bytes, loan }: Fetched) {
+    fn take(&mut self, Fetched { page, bytes, loan, .. }: Fetched) {
         (self.loan, self.page_bytes, self.trimmed_limit) = (loan, bytes, None);
         if page.ordered {
             self.limit = self.limit.map(|limit| limit.saturating_sub(page.matched));

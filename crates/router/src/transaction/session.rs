@@ -195,8 +195,7 @@ impl Transactions {
                 CheckOut::Wait => self.sleep(IN_USE_PAUSE).await,
                 CheckOut::Claim(attempt) => {
                     let _claimant = Claimant { worker: self, id, attempt };
-                    let hearing = Hearing::new(Box::pin(self.join_freshness_probe()).await);
-                    if let Some(mut transaction) = self.open(id, attempt, at, hearing) {
+                    if let Some(mut transaction) = self.open(id, attempt, at) {
                         transaction.pass = pass;
                         let first_claim = self.start_first_claim(&transaction);
                         return Ok((transaction, Some(first_claim)));
@@ -208,13 +207,7 @@ impl Transactions {
     }
 
     /// Gives the transaction checked out, unless it has been aborted meanwhile.
-    fn open(
-        &self,
-        id: TransactionId,
-        attempt: Attempt,
-        at: Option<Timestamp>,
-        hearing: Hearing,
-    ) -> Option<Box<Transaction>> {
+    fn open(&self, id: TransactionId, attempt: Attempt, at: Option<Timestamp>) -> Option<Box<Transaction>> {
         let mut shard = self.process().sessions.0.shard(&id.session);
         let session = shard.get_mut(&id.session).filter(|session| is_claiming(session, attempt))?;
         let tick = self.tick();
@@ -228,7 +221,7 @@ impl Transactions {
         if at.is_some() {
             transaction.read_set.fix_snapshot();
         } else {
-            transaction.hearing = Some(hearing);
+            transaction.hearing = Some(Hearing::new(u8::from(is_rerun) + u8::from(transaction.has_lost_twice)));
         }
         (session.stage, session.unclaimed) = (Stage::running(&transaction), Some(attempt));
         Some(transaction)

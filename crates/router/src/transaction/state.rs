@@ -220,6 +220,11 @@ impl Transaction {
         }
     }
 
+    /// A check reads committed data alone. The transaction's own writes may have changed where a limit cut in.
+    pub(crate) fn checkable_limit(&self, group: GroupId, limit: Option<Limit>) -> Option<Limit> {
+        limit.filter(|_| self.writes_at(group).is_none())
+    }
+
     /// A pin comes with whether the read found the document in its place.
     pub(crate) fn note_read(
         &mut self,
@@ -228,8 +233,7 @@ impl Transaction {
         parts: impl IntoIterator<Item = (GroupId, Option<Limit>)>,
         pin: Option<(Pin, bool)>,
     ) {
-        // The check reads committed data alone. The transaction's own writes may have changed where a limit cut in.
-        let checkable = |(group, limit): (_, Option<_>)| (group, limit.filter(|_| self.writes_at(group).is_none()));
+        let checkable = |(group, limit)| (group, self.checkable_limit(group, limit));
         let parts: SmallVec<[_; 1]> = parts.into_iter().map(checkable).collect();
         let hold = match pin {
             // A lock keeps only its own document's range from moving, and a read that missed may be of another.

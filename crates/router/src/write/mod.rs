@@ -5,6 +5,7 @@
 
 mod after_loss;
 mod batch;
+mod current;
 mod defer;
 mod families;
 mod haul;

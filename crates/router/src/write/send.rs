@@ -13,6 +13,7 @@ use waybill_protocol::{
 };
 
 use super::Writes;
+use super::current::{changed_search, is_costly_to_check, unlocked};
 use super::post::inserted;
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::operation::{Operation, Scope};
@@ -161,9 +162,15 @@ impl Operation {
         if let Some((transaction, (group, _))) = self.transaction().zip(round.runs.first()) {
             self.worker.anchor_in(transaction, *group);
         }
-        let unheard = self.unheard_among(round.runs.iter().map(|(group, _)| *group));
-        if !unheard.is_empty() {
-            Box::pin(self.catch_up_with(route, &unheard)).await?;
+        if self.must_cover_earlier_writes() {
+            let groups: Groups = round.runs.iter().map(|(group, _)| *group).collect();
+            self.probe_early(route, false, &groups);
+            let statements = || round.runs.iter().flat_map(|(_, run)| run);
+            // A read that locks has its own copy of the snapshot.
+            let may_move = round.ahead.is_none() && !statements().all(|it| matches!(it.change, Change::Lock { .. }));
+            if may_move && (is_costly_to_check(statements()) || self.may_be_far_behind(&groups)) {
+                Box::pin(self.try_to_catch_up(route, &groups)).await?;
+            }
         }
         if let Scope::Transaction(transaction) = &mut self.scope {
             round.runs.iter().for_each(|(group, _)| transaction.enlist(&self.worker, route, *group));
@@ -210,7 +217,7 @@ impl Operation {
                 Write { collection, scope, statements, ordered, unvalidated, may_use_reserve, posted: Vec::new() };
             note_posted(&mut write, &needed);
             let mut reply = RunReply { group, numbers, notice: None, written: None, statements: Vec::new() };
-            let written = match this.ask_write(route, group, write).await {
+            let written = match this.ask_leading_primary(route, group, write).await {
                 Ok((write, written)) if this.transaction().is_none() && !written.unposted.is_empty() => {
                     Box::pin(this.post_and_go_on(route, group, write, written)).await
                 }
@@ -291,6 +298,22 @@ impl Operation {
                     Box::pin(self.check_refresh(time, &[group])).await?;
                 }
                 self.move_snapshot(time);
+            }
+        }
+        if !only_locks && self.must_cover_earlier_writes() {
+            let results = answers.iter().flat_map(|RunReply { group, statements, written, .. }| {
+                let results = statements.iter().zip(written.iter().flat_map(|it| &it.results));
+                results.filter_map(|(statement, result)| unlocked(*group, &statement.change, result))
+            });
+            let results: Vec<_> = results.collect();
+            if !results.is_empty() && !Box::pin(self.are_current(route, &results)).await? {
+                // Any other has had some effect, or would now run after the statements that followed it.
+                let has_missed = |it: &RunReply| it.written.iter().all(|it| it.results == [StatementResult::NO_MATCH]);
+                let missed = answers.pop().filter(|it| is_alone && has_missed(it)).ok_or_else(changed_search)?;
+                Box::pin(self.catch_up(&[missed.group])).await?;
+                let mut round = Round::default();
+                missed.statements.into_iter().for_each(|statement| round.push(missed.group, statement, 0));
+                return Box::pin(self.send_round(route, round, id, ordered)).await;
             }
         }
         // After this round's own move, which they hold at, and before any other.

@@ -50,7 +50,10 @@ pub(super) fn serve_cluster(
             migrations.enrol(log, *cluster)?;
             (Reply::Done, Safety::Logged)
         }
-        ClusterRequest::FreshnessProbe(_) => (Reply::Acknowledged(log.acknowledged().bound()), Safety::Leading),
+        ClusterRequest::FreshnessProbe(_) => {
+            let answer = request::Acknowledged { term: env.term(), time: log.acknowledged().bound() };
+            (Reply::Acknowledged(answer), Safety::Leading)
+        }
         ClusterRequest::ReadWallClock(_) => (Reply::WallClock(env.peer_clocks().surely_past(env.now())), Safety::Now),
         ClusterRequest::Date(_) => (Reply::Date(env.peer_clocks().median(env.now())), Safety::Now),
     })

@@ -23,6 +23,7 @@ use crate::txn::context::{Context, done};
 struct Claimed {
     documents: Vec<(DocumentKey, Document)>,
     pin: Option<Pin>,
+    is_current: bool,
 }
 
 /// Runs a `Change::Lock`. Whatever would fail the statement only makes it decline.
@@ -48,7 +49,7 @@ pub(super) fn lock_for_read(
         let time = *refreshed_to.insert(log.clock());
         claimed = claim_matches(env, log, data, txns, context.at(time), attempt, target, *limit);
     }
-    let Claimed { documents, pin } = match claimed {
+    let Claimed { documents, pin, is_current } = match claimed {
         Ok(Some(claimed)) => claimed,
         Ok(None) | Err(Halt::Fail(_)) => return Ok(StatementResult::NO_MATCH),
         Err(halt) => return Err(halt),
@@ -60,7 +61,7 @@ pub(super) fn lock_for_read(
     }
     let contended = refreshed_to.is_some() || documents.iter().any(|(key, _)| txns.read_then_written().contains(key));
     let documents = documents.into_iter().map(|(key, body)| LockedDocument { key: Pin(key.bytes().clone()), body });
-    Ok(StatementResult::Locked(Box::new(Locked { documents: documents.collect(), pin, contended })))
+    Ok(StatementResult::Locked(Box::new(Locked { documents: documents.collect(), pin, contended, is_current })))
 }
 
 fn claim_matches(
@@ -103,7 +104,36 @@ fn claim_matches(
         };
     }
     let any_one = documents.first().map(|(key, _)| key).filter(|key| limit == 1 && search.collection.can_pin(key));
-    Ok(Some(Claimed { pin: search.point().or(any_one).map(|key| Pin(key.bytes().clone())), documents }))
+    let pin = search.point().or(any_one).map(|key| Pin(key.bytes().clone()));
+    let has_all = count >= limit || count > 0 && pin.is_some() || !Rule::CheckLockedAreAll.holds();
+    let is_current = has_all || is_unchanged_since_snapshot(env, log, data, txns, context, target)?;
+    Ok(Some(Claimed { pin, documents, is_current }))
+}
+
+/// Up to the latest acknowledged write. It waits for nothing: if in doubt, the router checks for itself.
+fn is_unchanged_since_snapshot(
+    env: &mut Env,
+    log: &Log,
+    data: &mut Data,
+    txns: &mut Transactions,
+    context: Context<'_>,
+    target: &Target,
+) -> Result<bool> {
+    let later = context.at(log.acknowledged().bound());
+    if later.snapshot <= context.snapshot {
+        return Ok(true);
+    }
+    let searched = statement::ready_search(env, log, data, txns, later, target).and_then(|search| {
+        statement::run_search(env, log, data, txns, later, target, &search, &mut |_, _| Ok(ControlFlow::Continue(())))
+    });
+    match searched {
+        Ok(searched) => {
+            let changed_at = searched.changed_at.max(context.collection.placed_as_of(later.snapshot));
+            Ok(searched.stopped_at.is_none() && changed_at <= context.snapshot)
+        }
+        Err(Halt::Wait(_) | Halt::Fail(_)) => Ok(false),
+        Err(halt) => Err(halt),
+    }
 }
 
 /// Returns whether they all took effect. Nothing waits, and a repeat changes nothing.

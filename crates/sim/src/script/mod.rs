@@ -5,13 +5,13 @@
 //!
 //! | Command | Does |
 //! |---|---|
-//! | `cluster groups=N routers=N [SETTING=VALUE]...` | Forms a cluster, perhaps with `log_retention`, `resync_rate`, `ceiling_lead` or `election_wait`. Document `g1/pallet` lives in group `g1`. |
+//! | `cluster groups=N routers=N [SETTING=VALUE]...` | Forms a cluster, perhaps with `log_retention`, `resync_rate`, `ceiling_lead`, `lock_reads_after` or `election_wait`. Document `g1/pallet` lives in group `g1`. |
 //! | `kill`, `power-off`, `start`, `pause`, `resume NAME` | Acts on a member, or on a router such as `router-0`. |
 //! | `cut NAME from NAME`, `mend` | Cuts a process off from another, its `peers`, the `routers` or the `catalog`, both ways; mends every cut. |
 //! | `time-out-links` | Closes the routers' links that are cut, as kernels do after some seconds. |
 //! | `back-up NAME`, `restore NAME`, `erase NAME` | Copies a member's data directory, puts it back, or empties it. |
 //! | `fail-sync NAME` | Fails a member's next sync, and leaves what it wrote readable. The member stops and restarts. |
-//! | `clock NAME behind=SPAN` | Sets a wall clock wrong. |
+//! | `clock NAME behind=SPAN`, `clock NAME ahead=SPAN` | Sets a wall clock wrong. |
 //! | `hold POINT`, `lift POINT` | Parks commits or moves on every router at one of its `HoldPoint`s. |
 //! | `wait SPAN`, `elect GROUP`, `settle` | Lets time pass: a span, until a new primary, or until all is at rest. |
 //! | `show GROUP` | Prints each member's state. |
@@ -82,6 +82,9 @@ impl Story {
         if let Some(lead) = arguments.take_key("ceiling_lead") {
             shape.node.shard.ceiling_lead = span(lead)?;
         }
+        if let Some(count) = arguments.take_key("lock_reads_after") {
+            shape.router.lock_reads_after = count.parse()?;
+        }
         if let Some(wait) = arguments.take_key("election_wait") {
             shape.router.election_wait = span(wait)?;
         }
@@ -108,8 +111,12 @@ impl Story {
                     "pause" => self.world.machine(process).paused = true,
                     "resume" => self.world.resume(process),
                     _ => {
-                        let behind = span(arguments.take_key("behind").ok_or("behind by how much?")?)?;
-                        self.world.machine(process).clock.wall_error_ms = -(behind.as_millis() as i64);
+                        self.world.machine(process).clock.wall_error_ms = match arguments.take_key("ahead") {
+                            Some(ahead) => span(ahead)?.as_millis() as i64,
+                            None => {
+                                -(span(arguments.take_key("behind").ok_or("behind by how much?")?)?.as_millis() as i64)
+                            }
+                        };
                     }
                 }
             }

@@ -30,7 +30,7 @@ impl Scan {
         let transaction = operation.transaction().ok_or_else(unexpected_reply)?;
         let (shape, may_lock) = (self.shape(transaction), transaction.may_refresh());
         if !(may_lock && shape.is_some_and(|shape| operation.worker.lock_predictor().expects_writes(shape))) {
-            let pages = self.first_pages(operation, first_time(operation)).await?;
+            let pages = self.first_pages_and_answers(operation, first_time(operation)).await?;
             if !(may_lock && matches!(&pages[..], [only] if only.page.contended)) {
                 self.watch(operation, shape, Unwritten::Count(matched(&pages)));
                 return Ok(pages);
@@ -189,7 +189,12 @@ impl Scan {
             may_have_twins: false,
             index: None,
         };
-        Ok((bytes <= Locked::BYTES_MAX).then(|| Fetched { page, bytes, loan: Loan::default() }))
+        Ok((bytes <= Locked::BYTES_MAX).then(|| Fetched {
+            page,
+            bytes,
+            loan: Loan::default(),
+            is_current: locked.is_current,
+        }))
     }
 }
 
