@@ -18,6 +18,7 @@ pub(crate) enum Rule {
     AnswerCoversPrecommit,
     OnlyLeaderAnswers,
     LockInAnswersTerm,
+    BackupInLocksTerm,
     MissIsNoLock,
     HandoverIsAChange,
     CheckBeforeMoving,
@@ -50,6 +51,8 @@ struct Reader {
     owed: Writes,
     /// Each group's term and bound.
     answers: [Option<(u8, Time)>; 2],
+    /// The term that a backup of each has given.
+    backups: [Option<u8>; 2],
     /// For each document: who answered, and with what.
     shown: [Option<(usize, Writes)>; 2],
 }
@@ -75,6 +78,7 @@ pub(crate) enum Action {
     Begin(Time),
     Probe { primary: usize },
     Read { document: usize, primary: usize, locks: bool },
+    AskBackup(usize),
     CatchUp,
 }
 
@@ -116,8 +120,8 @@ impl Freshness {
     }
 
     fn read(&self, state: &mut State, document: usize, from: usize, locks: bool) -> Option<()> {
-        let (group, Reader { snapshot, answers, shown, .. }) = (state.group_of(from)?, state.reader?);
-        let ((term, bound), primary) = (answers[group]?, &mut state.primaries[from]);
+        let (group, Reader { snapshot, answers, backups, shown, .. }) = (state.group_of(from)?, state.reader?);
+        let primary = &mut state.primaries[from];
         // Ownership is by time.
         let owner = if primary.moved_at.is_some_and(|at| at <= snapshot) { 0 } else { document };
         require(shown[document].is_none() && group == owner)?;
@@ -125,8 +129,12 @@ impl Freshness {
         if locks && (writes != 0 || !self.holds(Rule::MissIsNoLock)) {
             let changes = primary.versions[document].into_iter().chain([primary.moved_at]);
             require(primary.prepared.is_none() && changes.flatten().all(|at| at <= snapshot))?;
-            require(primary.term >= term || !self.holds(Rule::LockInAnswersTerm))?;
-        } else if bound > snapshot && self.holds(Rule::CheckUpToAnswer) {
+            let by_backup = backups[group].is_some_and(|it| it == primary.term || !self.holds(Rule::BackupInLocksTerm));
+            require(by_backup || answers[group]?.0 <= primary.term || !self.holds(Rule::LockInAnswersTerm))?;
+        } else if let (_, bound) = answers[group]?
+            && bound > snapshot
+            && self.holds(Rule::CheckUpToAnswer)
+        {
             self.check(primary, document, snapshot, bound)?;
         }
         state.reader.as_mut()?.shown[document] = Some((from, writes));
@@ -186,6 +194,10 @@ impl Freshness {
                 state.reader.as_mut()?.answers[group].get_or_insert((term, bound));
             }
             Action::Read { document, primary, locks } => self.read(state, document, primary, locks)?,
+            // While a deposed primary still answers, both other members have voted in the later term.
+            Action::AskBackup(group) => {
+                state.reader.as_mut()?.backups[group].get_or_insert(state.primaries[group].term);
+            }
             Action::CatchUp => {
                 let Reader { snapshot, answers, shown, .. } = state.reader?;
                 let to = answers.into_iter().flatten().map(|it| it.1).max().filter(|&to| to > snapshot)?;
@@ -223,7 +235,8 @@ impl Model for Freshness {
             actions.extend([Action::Write { wall }, Action::Move { wall }]);
             actions.extend([0, 1].map(|group| Action::Prepare { group, wall }));
         }
-        actions.extend((0..2).flat_map(|group| [Action::Decide(group), Action::Elect(group)]));
+        actions
+            .extend((0..2).flat_map(|group| [Action::Decide(group), Action::Elect(group), Action::AskBackup(group)]));
         for primary in 0..3 {
             actions.push(Action::Probe { primary });
             actions.extend(
@@ -274,6 +287,7 @@ fn each_rule_is_needed() {
         AnswerCoversPrecommit,
         OnlyLeaderAnswers,
         LockInAnswersTerm,
+        BackupInLocksTerm,
         MissIsNoLock,
         HandoverIsAChange,
         CheckBeforeMoving,

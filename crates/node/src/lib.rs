@@ -22,8 +22,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{
-    GroupId, Identity, Instant, Lead, LinkId, MemberId, Membership, NodeMessage, Now, RouterMessage, Term, Timestamp,
-    WallClock, encode,
+    GroupId, Identity, Instant, Lead, LinkId, MemberId, Membership, NodeMessage, Now, Reply, RouterMessage, Term,
+    Timestamp, WallClock, encode,
 };
 pub use waybill_replica::{
     Counters, Event, Fatal, PeerMessage, ProcessorUse, Progress, ReplicaConfig, ReplicaStatus, ResyncProgress, State,
@@ -156,6 +156,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
             }
             RouterMessage::RelayBacklog { unsent_bytes } => {
                 return self.tunnels.note_backlog(now.instant, link, unsent_bytes);
+            }
+            RouterMessage::AskConfiguration { id } => {
+                let configuration = self.replica.configuration_as_backup();
+                return self.postscripts.push_back((link, NodeMessage::Configuration { id, configuration }));
             }
             RouterMessage::Unanswered { term } => return self.replica.handle_complaint(now.instant, term),
             RouterMessage::Ping { wall, reaches_catalog, .. } => {
@@ -371,7 +375,14 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
                 self.postscripts.extend(self.primary.as_ref().map(|_| (link, NodeMessage::Date(self.date))));
                 Some((link, NodeMessage::Leadership { term, primary, clock, wall, identity: self.identity() }))
             }
-            None => self.primary.as_mut()?.shard.poll_message(),
+            None => {
+                let (link, mut message) = self.primary.as_mut()?.shard.poll_message()?;
+                if let NodeMessage::Reply { result: Ok(Reply::Written(written)), .. } = &mut message {
+                    written.configuration =
+                        self.replica.configuration().filter(|_| written.term == self.replica.term());
+                }
+                Some((link, message))
+            }
         }
     }
 

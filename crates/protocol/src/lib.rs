@@ -59,7 +59,7 @@ pub use ids::{
     Attempt, CollectionId, GroupId, GroupIncarnation, IndexId, LinkId, LogIndex, MemberId, MoveId, RequestId, RouterId,
     SessionId, Term, TransactionId,
 };
-pub use membership::{Membership, Replacement};
+pub use membership::{Configuration, Membership, Replacement};
 pub use message::{
     EPOCH_LEAD, Failure, Identity, NodeMessage, RELAY_NEWS_LIFETIME, Reply, RightOfWay, RouterMessage,
     replaced_meanwhile,

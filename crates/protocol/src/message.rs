@@ -63,6 +63,8 @@ pub enum RouterMessage {
     GaveUp(crate::MigrationAttempt),
     /// An operator wants another member to lead. It may be lost.
     StepDown { term: Term },
+    /// For a backup, which answers with `Configuration`.
+    AskConfiguration { id: RequestId },
 }
 
 /// Asks that a collection's writers wait, if they began after one write that keeps losing its document to them.
@@ -132,6 +134,11 @@ pub enum NodeMessage {
     Suspect {
         id: RequestId,
         term: Term,
+    },
+    /// Absent unless the node is a backup that could confirm its primary's lead by itself.
+    Configuration {
+        id: RequestId,
+        configuration: Option<crate::Configuration>,
     },
     /// The node's thread is held up, but its process is running. Sent by the process around the node.
     Busy,

@@ -181,6 +181,8 @@ pub struct Written {
     /// `SearchTooLong`.
     pub results: Vec<StatementResult>,
     pub term: Term,
+    /// The node fills it in as it sends this.
+    pub configuration: Option<crate::Configuration>,
     /// The results hold at this later snapshot, which is now the transaction's. Before it shows them, the
     /// router must check that every earlier read, and every other statement that matched nothing, is unchanged
     /// since the old one, and that its other groups still hold its locks; otherwise it must abort.

@@ -6,9 +6,10 @@
 //! A backup answers from memory: what it remembers is never behind what it has promised. One is asked, in the same
 //! write as its entries; all are asked if it does not answer promptly.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
-use waybill_protocol::{Instant, MemberId, Term};
+use waybill_protocol::{Configuration, Instant, MemberId, Term};
 use waybill_storage::{LogFiles, MarkFile, ReplicaStore};
 
 use crate::Replica;
@@ -37,6 +38,23 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         } else {
             self.send(first, ask)
         }
+    }
+
+    /// For a router that makes the check itself, in the round trip of its request; see `Configuration`.
+    pub fn configuration(&self) -> Option<Configuration> {
+        let mut digest = DefaultHasher::new();
+        (self.group_incarnation()?.0, self.term().0, self.membership().version()).hash(&mut digest);
+        for member in (1..=self.group_size() as u64).map(MemberId) {
+            let disk = self.disk_generation_of(member);
+            (disk.number, disk.draw).hash(&mut digest);
+        }
+        (self.gate.is_open() && self.peers_needed() == 1).then(|| Configuration(digest.finish()))
+    }
+
+    /// A primary that has stepped down must not count twice.
+    pub fn configuration_as_backup(&mut self) -> Option<Configuration> {
+        self.stop_if_machine_is_restored();
+        self.primary().filter(|&primary| primary != self.config.member).and_then(|_| self.configuration())
     }
 
     pub fn is_confirming(&self) -> bool {

@@ -101,6 +101,9 @@ impl Worker {
             NodeMessage::Date(date) => self.driver().handle_date(from.group, date),
             NodeMessage::InDoubt(doubt) => self.handle_doubt(doubt),
             NodeMessage::StillOpen(attempts) => self.release_ended(from.group, attempts),
+            NodeMessage::Configuration { id, configuration } => {
+                self.driver().handle_configuration(from, id, configuration)
+            }
             NodeMessage::Report { id, report } => self.driver().handle_report(from, id, report),
         }
     }

@@ -14,6 +14,7 @@ scripts!(
     rollback,
     deposed_primary,
     deposed_primary_in_a_transaction,
+    silent_backup,
     late_read,
     late_miss,
     late_locking_read,

@@ -11,9 +11,11 @@
 //!
 //! Otherwise the snapshot moves and the statement runs again, or else the transaction must.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use waybill_catalog::Route;
 use waybill_protocol::request::{self, Acknowledged};
 use waybill_protocol::{GroupId, Query, ReadTime, Rule, Timestamp, Write, Written};
@@ -24,6 +26,9 @@ use crate::commit::Hearing;
 use crate::error::{Cause, Fault, is_transient};
 use crate::routing::WayOut;
 use crate::transaction::Limit;
+
+/// From the primary's reply. After it the primary is probed instead.
+const BACKUP_PATIENCE: Duration = Duration::from_millis(5);
 
 /// One group's result, which no lock shows to be current.
 #[derive(Clone, Copy)]
@@ -73,9 +78,28 @@ impl Operation {
         if !is_first || !Rule::ConfirmLocks.holds() {
             return self.ask_write(route, group, write).await;
         }
-        let heard = async { Ok(self.hear(route, group).await) };
-        let (heard, (write, written)) =
-            Box::pin(futures::future::try_join(heard, self.ask_write(route, group, write))).await?;
+        Box::pin(self.ask_and_confirm(route, group, write)).await
+    }
+
+    async fn ask_and_confirm(
+        &self,
+        route: &Arc<Route>,
+        group: GroupId,
+        write: Write,
+    ) -> Result<(Write, Written), Fault> {
+        let is_unheard = self.hearing().is_some_and(|(hearing, _)| hearing.answer(group).is_none());
+        let question = is_unheard.then(|| self.worker.ask_backup(group)).flatten();
+        // A write can get past a stale route, where a probe only fails.
+        let probe = async { Ok(if question.is_none() { self.hear(route, group).await } else { Ok(None) }) };
+        let (mut heard, (write, written)) = try_join(probe, self.ask_write(route, group, write)).await?;
+        if let Some(mut question) = question {
+            let answer = self.worker.until(self.worker.now().instant + BACKUP_PATIENCE, pin!(question.answer())).await;
+            if written.configuration.is_some() && answer == Some(written.configuration) {
+                return Ok((write, written));
+            }
+            question.ask_another_next_time();
+            heard = Box::pin(self.hear(route, group)).await;
+        }
         if heard?.is_none_or(|heard| heard.term > written.term) {
             return Err(conflict().into());
         }

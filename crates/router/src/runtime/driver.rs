@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use waybill_protocol::{Document, GroupId, Instant, Now, RequestId, Timestamp};
+use waybill_protocol::{Configuration, Document, GroupId, Instant, Now, RequestId, Timestamp};
 
 use super::executor::TaskId;
 use super::links::{Effect, Links, NodeId};
@@ -44,6 +44,10 @@ impl Driver<'_> {
 
     pub(crate) fn handle_report(&self, from: NodeId, id: RequestId, report: Document) {
         self.0.local().inspections.borrow_mut().handle_report(from, id, report);
+    }
+
+    pub(crate) fn handle_configuration(&self, from: NodeId, id: RequestId, configuration: Option<Configuration>) {
+        self.0.local().questions.borrow_mut().handle_answer(from, id, configuration);
     }
 
     /// If so, the caller must `ping`.

@@ -43,6 +43,8 @@ pub(super) struct Group {
     /// Kept while it is merely silent, since it may still hear us.
     pub(super) primary: Option<MemberId>,
     pub(super) detour: Detour,
+    /// The backup that last failed to confirm the primary's lead in time.
+    pub(super) passed_over: Option<MemberId>,
     unanswered_pings: u32,
     /// For each member, since no primary has been answering.
     unanswered_in_trouble: Vec<u32>,
@@ -72,6 +74,7 @@ impl Group {
             term: Term(0),
             primary: None,
             detour: Detour::default(),
+            passed_over: None,
             unanswered_pings: 0,
             unanswered_in_trouble: vec![0; addresses.len()],
             complaint_due: None,
@@ -97,6 +100,11 @@ impl Group {
 
     pub(super) fn is_up(&self, member: MemberId) -> bool {
         self.up.get(place_of(member)).is_some_and(|&up| up)
+    }
+
+    pub(super) fn backup_to_ask(&self) -> Option<MemberId> {
+        let primary = self.primary?;
+        self.members().filter(|&it| it != primary && self.is_up(it)).min_by_key(|&it| self.passed_over == Some(it))
     }
 
     pub(super) fn handle_link(&mut self, now: Instant, member: MemberId, up: bool) {

@@ -3,6 +3,7 @@
 //! Invariant: a request keeps its number, which no other has, and is sent again until it is answered or nobody waits for it.
 //! So a reply reaches only the task that asked. Nothing outside this folder touches the links.
 
+mod backups;
 mod call;
 mod chores;
 mod clock;
@@ -86,6 +87,7 @@ pub(crate) struct Local {
     executor: Executor,
     timers: RefCell<Timers>,
     links: RefCell<Links>,
+    questions: RefCell<backups::Questions>,
     inspections: RefCell<Inspections>,
     random: RefCell<SmallRng>,
     pace: Cell<Pace>,
@@ -137,6 +139,7 @@ impl Local {
             executor: Executor::default(),
             timers: RefCell::default(),
             links: RefCell::new(links),
+            questions: RefCell::default(),
             inspections: RefCell::default(),
             random: RefCell::new(random),
             pace: Cell::default(),

@@ -72,6 +72,7 @@ pub(super) fn write_alone(
         unposted,
         results: std::mem::take(&mut progress.results),
         term: env.term(),
+        configuration: None,
         refreshed_to: None,
         shared: false,
         locked_until: Timestamp::ZERO,

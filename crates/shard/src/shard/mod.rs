@@ -158,6 +158,7 @@ impl Shard {
             RouterMessage::Forget { attempt } => self.txns.forget_outcome(&mut self.log, attempt),
             RouterMessage::Inspect { .. }
             | RouterMessage::Unanswered { .. }
+            | RouterMessage::AskConfiguration { .. }
             | RouterMessage::Relay { .. }
             | RouterMessage::RelayBacklog { .. } => {}
             RouterMessage::GaveUp(migration_attempt) => self.migrations.note_given_up(migration_attempt),

@@ -67,7 +67,15 @@ impl Transactions {
                 let refreshed_to = open.refreshed_to.take();
                 let (results, shared) = (std::mem::take(&mut open.partial), !open.writes.shares.is_empty());
                 let unposted = std::mem::take(&mut open.unposted);
-                let written = Written { results, term: env.term(), refreshed_to, shared, locked_until, unposted };
+                let written = Written {
+                    results,
+                    term: env.term(),
+                    configuration: None,
+                    refreshed_to,
+                    shared,
+                    locked_until,
+                    unposted,
+                };
                 open.sequence += 1;
                 open.keep_reply(written.clone());
                 let stall = if is_next { open.stall_elsewhere } else { std::mem::take(&mut open.stall_elsewhere) };

@@ -142,6 +142,7 @@ impl World {
     pub(super) fn watch_node_message(&mut self, router: Process, node: Process, message: &NodeMessage) {
         let (stage, path) = match message {
             NodeMessage::Report { .. } | NodeMessage::CatalogServes | NodeMessage::RelayIsFull(_) => (None, None),
+            NodeMessage::Configuration { .. } => (None, None),
             NodeMessage::InDoubt(_) => (None, Some(Path::InDoubt)),
             NodeMessage::Suspect { .. } | NodeMessage::Busy | NodeMessage::Relayed { .. } => (None, None),
             NodeMessage::Membership(_) | NodeMessage::Lead(_) | NodeMessage::Date(_) | NodeMessage::Wounded { .. } => {

@@ -111,6 +111,16 @@ impl Links {
         self.groups.get(&node.group).is_some_and(|group| group.is_up(node.member))
     }
 
+    pub(crate) fn ask_backup(&mut self, group: GroupId, id: RequestId) -> Option<NodeId> {
+        let backup = NodeId { group, member: self.groups.get(&group)?.backup_to_ask()? };
+        self.outbox.push(Outgoing::ToMember(backup, RouterMessage::AskConfiguration { id }));
+        Some(backup)
+    }
+
+    pub(crate) fn pass_over(&mut self, backup: NodeId) {
+        self.groups.get_mut(&backup.group).into_iter().for_each(|group| group.passed_over = Some(backup.member));
+    }
+
     /// Sent with the next ping at the latest, which is well before the group would report the attempt in doubt.
     pub(crate) fn forget(&mut self, group: GroupId, attempt: Attempt) {
         self.groups.get_mut(&group).into_iter().for_each(|group| group.finished.push(attempt));
