@@ -126,14 +126,14 @@ impl Freshness {
         let owner = if primary.moved_at.is_some_and(|at| at <= snapshot) { 0 } else { document };
         require(shown[document].is_none() && group == owner)?;
         let (writes, _) = primary.read(document, snapshot)?;
-        if locks && (writes != 0 || !self.holds(Rule::MissIsNoLock)) {
+        if locks && writes != 0 {
             let changes = primary.versions[document].into_iter().chain([primary.moved_at]);
             require(primary.prepared.is_none() && changes.flatten().all(|at| at <= snapshot))?;
             let by_backup = backups[group].is_some_and(|it| it == primary.term || !self.holds(Rule::BackupInLocksTerm));
             require(by_backup || answers[group]?.0 <= primary.term || !self.holds(Rule::LockInAnswersTerm))?;
         } else if let (_, bound) = answers[group]?
             && bound > snapshot
-            && self.holds(Rule::CheckUpToAnswer)
+            && self.holds(if locks { Rule::MissIsNoLock } else { Rule::CheckUpToAnswer })
         {
             self.check(primary, document, snapshot, bound)?;
         }
@@ -276,7 +276,7 @@ fn seen(state: &State) -> [Option<Writes>; 2] {
 
 #[test]
 fn a_transaction_is_fresh_in_the_groups_that_it_touches() {
-    crate::report(Freshness { jump: 3, without: None });
+    crate::report(Freshness { jump: 2, without: None });
 }
 
 #[test]

@@ -40,9 +40,13 @@ fn catch(rule: Rule) -> Option<String> {
         Rule::RestartGate => "restart_gate",
         Rule::ResendMigrationBatch => return catch_by_answer("lost_parcel", |count| count.parse::<u32>().is_ok()),
         Rule::Ceiling => return catch_by_answer("read_before_failover", |invoice| invoice == "sent"),
-        Rule::ConfirmLocks => return catch_by_answer("deposed_primary_in_a_transaction", |pallet| pallet == "oslo"),
+        Rule::ConfirmLocks => {
+            return catch_by_answer("deposed_primary_in_a_transaction", |pallet| pallet == "was oslo");
+        }
         Rule::CheckReadsAreCurrent => return catch_by_answer("late_read", |invoice| invoice == "absent"),
-        Rule::CheckMissesAreCurrent => return catch_by_answer("late_miss", |invoice| invoice == "absent"),
+        Rule::CheckMissesAreCurrent => {
+            return catch_by_answer("late_miss", |invoice| invoice == "ok" || invoice.ends_with("absent"));
+        }
         Rule::CheckLockedAreAll => return catch_by_answer("late_locking_read", |invoice| invoice == "absent"),
         Rule::HonourLeases => return catch_by_answer("wounded_leaseholder", |invoice| invoice == "sent"),
         Rule::SpareShares

@@ -156,7 +156,10 @@ impl Operation {
     pub(crate) fn may_be_far_behind(&self, groups: &[GroupId]) -> bool {
         let precedes_successor =
             self.snapshot() < Some(Timestamp(self.worker.group_incarnations().successors_listed_by()));
-        self.moves_freely() && (precedes_successor || groups.iter().any(|&it| self.worker.serving_term(it).is_none()))
+        // A router hears of an epoch's leap in pings, and of the epoch only in a reply.
+        let may_have_leapt = self.transaction().is_some_and(|it| !it.epoch.is_safe(it.snapshot));
+        self.moves_freely()
+            && (precedes_successor || may_have_leapt || groups.iter().any(|&it| self.worker.serving_term(it).is_none()))
     }
 
     pub(crate) fn moves_freely(&self) -> bool {
