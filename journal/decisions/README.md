@@ -38,6 +38,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Change streams](change-streams.md) | 2027-01-08 | current |
 | [Control without a restart, and the last day](live-control.md) | 2027-01-08 | current |
 | [Packages, and what a build says about itself](packages.md) | 2027-01-08 | current |
+| [Preferring a zone for primaries](preferring-a-zone.md) | 2027-01-08 | current |
 | [Windows, percentiles and the other stages of reports](reports.md) | 2027-01-08 | current |
 
 ## Queries
@@ -176,5 +177,6 @@ The problem, the options that were tried, and why one was chosen.
 | [Ratifying every commit across groups](ratify-every-commit.md) | 2027-01-08 | current |
 | [Reserving numbers, so that a single write takes one round](reservations.md) | 2027-01-08 | current |
 | [Room for small writes beside a crowd on a large document](headroom.md) | 2027-01-08 | current |
+| [Taking freshness from the groups that a transaction touches](freshness-from-touched-groups.md) | 2027-01-08 | current |
 | [The order of a batch](order-of-a-batch.md) | 2027-01-08 | current |
 | [The shard is eight parts, and its handlers borrow them](shard-parts.md) | 2027-01-08 | current |
