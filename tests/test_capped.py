@@ -39,6 +39,22 @@ def test_a_large_document_removes_as_many_as_it_must(db):
     assert ids(log.find()) == [-8999, 1]
 
 
+def test_a_batch_beside_a_dropped_collection_does_not_stop_its_primary(db):
+    for count in [60_000, 3000]:
+        db.client.drop_database(db)
+        log = db.create_collection("log", capped=True, size=1 << 30)
+        log.insert_many({"_id": -number} for number in range(count))
+    assert log.count_documents({}) == 3000
+
+
+@pytest.mark.waybill_only
+def test_an_insert_follows_what_was_restored_from_a_cluster_with_a_fast_clock(db):
+    log = db.create_collection("log", capped=True, size=4096)
+    db.command("insert", "log", documents=[{"_id": 9, "\x01position": 1 << 60}, {"_id": 8, "\x01position": 1 << 61}], allowTwins=True)
+    log.insert_many([{"_id": 7}, {"_id": 6}])
+    assert list(log.find()) == [{"_id": id} for id in (9, 8, 7, 6)]
+
+
 def test_a_cursor_tails_what_matches_until_it_is_overtaken(db):
     log = db.create_collection("log", capped=True, size=4096, max=4)
     log.insert_many([{"_id": 9, "to": "a"}, {"_id": 8, "to": "a"}])

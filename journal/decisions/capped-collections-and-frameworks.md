@@ -13,6 +13,9 @@ An insert evicts *before* it is staged, so a cache miss or a full time slice jus
 A tailable cursor reads again from its last position, and fails if that document is gone. It filters in the router, so that it does not read the same misses at every poll.
 It polls: parking a read in the primary would save up to 50 ms, and is the next step if anyone needs that.
 
+The first version found the newest position by a scan backwards. Beside a collection that had just been dropped, RocksDB stepped over all of its entries for each insert, and the watchdog deposed the primary.
+The position is now the clock's, with one seek forwards. Before that change, 20,000 inserts into a full collection took 2.9 s, and 0.5 s in an unreplicated MongoDB, on a busy machine.
+
 ## `collMod` to unique
 
 Setting the flag in place needs a scan for duplicates that is safe against open transactions and moves. A build has all that, so it builds a unique copy, swaps the names, and drops the old index.

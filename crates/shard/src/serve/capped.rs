@@ -41,11 +41,7 @@ pub(super) fn positioned(
                 "Cannot insert into a capped collection in a transaction",
             ));
         }
-        None => {
-            // The clock keeps positions rising after the newest is deleted. Restored ones may be ahead of it.
-            let newest = end(env, log, data, txns, context, -1)?.and_then(|(_, body)| Cap::position(trusted(&body)));
-            newest.unwrap_or(0).saturating_add(1).max((log.clock().0 / 2).cast_signed())
-        }
+        None => next_position(env, log, data, txns, context)?,
     };
     Ok(Cap::with_position(trusted(after), Some(position)).into_bytes().into())
 }
@@ -66,21 +62,37 @@ pub(super) fn eviction(
     if cap.holds(held.documents + 1, held.bytes + new.len() as u64) {
         return Ok(None);
     }
-    let Some((oldest, _)) = end(env, log, data, txns, context, 1)? else { return Ok(None) };
+    let Some((oldest, _)) = first_from(env, log, data, txns, context, None)? else { return Ok(None) };
     let before = txns.claim(env, log, data, context, &oldest)?;
     checked_edit(env, log, data, txns, context, oldest, before, None).map(Some)
 }
 
-/// The first document in this direction, as it is stored.
-fn end(
+/// The clock's reading, which rises with every write. Restored positions may be ahead of it, and the last is then found by halving:
+/// a scan backwards can cost as much as all the entries of a dropped collection that lie before it.
+fn next_position(env: &mut Env, log: &Log, data: &mut Data, txns: &Transactions, context: Context<'_>) -> Result<i64> {
+    let mut next = i64::MIN.wrapping_add_unsigned(log.clock().0);
+    let (mut sought, mut vacant_from) = (next, i64::MAX);
+    while next < vacant_from {
+        let first = first_from(env, log, data, txns, context, Some(sought))?;
+        match first.and_then(|(_, body)| Cap::position(trusted(&body))) {
+            Some(taken) => next = taken.saturating_add(1),
+            None => vacant_from = sought,
+        }
+        sought = next.saturating_add_unsigned(next.abs_diff(vacant_from) / 2);
+    }
+    Ok(next)
+}
+
+/// As it is stored.
+fn first_from(
     env: &mut Env,
     log: &Log,
     data: &mut Data,
     txns: &Transactions,
     context: Context<'_>,
-    direction: i32,
+    position: Option<i64>,
 ) -> Result<Option<(DocumentKey, Document)>> {
-    let [filter, sort, hint] = [Cap::stored_from(None), Cap::order(direction), rawdoc! { "hint": Cap::INDEX }]
+    let [filter, sort, hint] = [Cap::stored_from(position), Cap::order(1), rawdoc! { "hint": Cap::INDEX }]
         .map(|document| Document::from(document.into_bytes()));
     let target = Target { query: Query { filter, sort: Some(sort), hint: Some(hint) }, only: None };
     let (search, mut first) = (ready_search(env, log, data, txns, context, &target)?, None);
