@@ -14,7 +14,7 @@ A tailable cursor reads again from its last position, and fails if that document
 It polls: parking a read in the primary would save up to 50 ms, and is the next step if anyone needs that.
 
 The first version found the newest position by a scan backwards. Beside a collection that had just been dropped, RocksDB stepped over all of its entries for each insert, and the watchdog deposed the primary.
-The position is now the clock's, with one seek forwards. Before that change, 20,000 inserts into a full collection took 2.9 s, and 0.5 s in an unreplicated MongoDB, on a busy machine.
+The position is now the clock's, with one seek forwards. 20,000 inserts that nearly all evict take 2.4 to 3.2 s, and 0.5 s in an unreplicated MongoDB, on a busy machine.
 
 ## `collMod` to unique
 

@@ -432,8 +432,8 @@ fn words_and_collations_draw_on_the_budget() {
     let (text, collated) =
         (doc! { "key": { "a": "text" } }, doc! { "key": { "a": 1 }, "collation": { "locale": "vi" } });
     assert_eq!(keyed(text.clone(), names(100_000).join("ingly ")), Ok(100_000));
-    assert_eq!(keyed(text.clone(), "ay".repeat(1 << 20)), Err(BUDGET));
-    assert_eq!(keyed(text.clone(), "ay".repeat(20_000)), Ok(1));
+    assert_eq!(keyed(text.clone(), "ay".repeat(1 << 20)), Ok(1));
+    assert_eq!(keyed(text.clone(), ("ay".repeat(500) + " ").repeat(10_000)), Err(BUDGET));
     assert_eq!(keyed(text, "éΣ ".repeat(2 << 20)), Err(BUDGET));
     assert_eq!(keyed(collated.clone(), "Ålesund ".repeat(1 << 17)), Ok(1));
     assert_eq!(keyed(collated.clone(), "\u{fdfa}".repeat(1 << 17)), Ok(1));

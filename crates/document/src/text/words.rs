@@ -24,6 +24,8 @@ pub(super) struct Word<'a> {
     language: Language,
 }
 
+/// Anything longer is encoded data, and no word.
+const STEMMED_BYTES_MAX: usize = 1024;
 const STEM_WORK: usize = 400;
 /// For each byte of text that is not all ASCII.
 const LOOKUP_WORK: usize = 40;
@@ -46,6 +48,9 @@ impl Word<'_> {
     }
 
     pub(super) fn term(&self, heeded: Sensitivity) -> Cow<'_, str> {
+        if self.written.len() > STEMMED_BYTES_MAX {
+            return heeded.fold(self.written, self.language);
+        }
         // A stemmer copies the word for each letter that it marks.
         work::charge(STEM_WORK + self.written.len() * (LOOKUP_WORK + self.written.len() / 16));
         let stem = match if heeded.case { self.written.into() } else { lowered(self.written, self.language) } {
