@@ -41,6 +41,19 @@ The simulator runs each job whole, at a random step. The first four of these hap
 | The horizon passes the read's time, or its index is dropped | Both are checked again when the page comes back |
 | A commit beneath the page's time, of a document that fails its filter, is staged while it is read | A kept page heeds every entry gained since its read was admitted |
 
+## What they gained together
+
+One group of three on an idle machine with 32 AMD EPYC cores, real syncs, `make quick` builds and `waybill bench`. Old and new ran alternately, three times each
+for 5 s. Cells are medians, with ranges.
+
+| | Before | After |
+|---|--:|--:|
+| Flat out, 512 clients, four times a 48 MiB cache: writes a second | 6,350 (6,005–6,858) | 9,559 (9,437–10,854) |
+| Writes per CPU-second | 2,003 (1,857–2,132) | 1,704 (1,659–1,856) |
+| Median write and move, ms | 35, 82 | 22, 80 |
+| At 2,000 writes a second: writes per CPU-second | 933 (919–996) | 939 (913–963) |
+| Median write and move, ms | 1.8, 9.1 | 1.8, 8.9 |
+
 ## What each change gained
 
 All of these are `make quick` builds on a shared machine with two or three runnable threads for each core, and data on tmpfs. The deciding thread waited for a
@@ -61,12 +74,12 @@ processor for a third of its time, and everything cost about twice what it does 
 | The overlay's keys within its tree's nodes | Share of the deciding thread in adding and removing rows, one profile each | 8.9% | 6.5% |
 
 Three rows got worse. Workers cost a tenth more CPU in all while they are in use, which is why a quiet primary does without them. Flat out, with a fixed number
-of clients, moves slowed while all else quickened: a guess is that they gained more from passing a long backlog than a short one. And a lone scan was slower;
+of clients, moves slowed while all else quickened: a guess is that they gained more from passing a long backlog than a short one, and the idle machine did not show it. And a lone scan was slower;
 the old build was run once, and the cause was not found.
 
 ## What is left
 
-The target was three times the writes, for half the CPU. The deciding thread's cost fell by 1.6 to 1.8 times, and the total did not fall. Its profile is now flat:
+The target was three times the writes, for half the CPU. Writes rose by 1.5 times, and flat out each costs a sixth more. The deciding thread's profile is now flat:
 
 | Share of the deciding thread | |
 |---|--:|
@@ -81,5 +94,5 @@ The target was three times the writes, for half the CPU. The deciding thread's c
 We had guessed that only a third of the thread was serial. But a document that a worker has loaded is cold in the deciding thread's cache: reading its length
 alone is 2% of that thread. Allocating and freeing are 12%, spread through the rows above.
 
-Caching claims, and giving the sockets to workers, would remove about a quarter, and reach some 2.3 times. Three times therefore needs lanes under one log, which
+Caching claims, and giving the sockets to workers, would remove about a quarter, and reach about twice the old rate. Three times therefore needs lanes under one log, which
 divide every row of the table but the first. Plans kept by shape were not built. They would now save the workers' time, and a quiet primary's.
