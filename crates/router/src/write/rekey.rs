@@ -47,7 +47,7 @@ impl Operation {
                     return Err(unexpected_reply());
                 }
             }
-            if undelivered.is_empty() {
+            if failed || undelivered.is_empty() {
                 break;
             }
             // The group that they left may accept a route from before a move between two others.
