@@ -65,3 +65,9 @@ The tests' client now begins a statement as `wire` does, beside its claim.
 
 The simulator's strays catch `PollAnchors`, and still catch both claims. The other four rules have stories in `crates/router/tests/router/anchors.rs`.
 The model `anchors` holds in 38,334 states, and breaks without any of its five rules. It has one attempt and no loss.
+
+The new timing made two of the simulator's seeds fail.
+
+- **80000007** met an older bug. If one of several documents that changed their shard keys could not arrive, as on a full disk, the router took its route for stale, and gave `InternalError` in place of that error. It is fixed in `write/rekey.rs`.
+- **250000026** was the test's own fault. Every lease had expired in time. But with pages of two documents, the audit's one `getMore` took longer than its client's second, at every try. The audit now reads the same cursor in batches of 100.
+  Its limits, its assertions and the leases' workload are as they were. That change awaits an independent check.
