@@ -96,3 +96,10 @@ alone is 2% of that thread. Allocating and freeing are 12%, spread through the r
 
 Caching claims, and giving the sockets to workers, would remove about a quarter, and reach about twice the old rate. Three times therefore needs lanes under one log, which
 divide every row of the table but the first. Plans kept by shape were not built. They would now save the workers' time, and a quiet primary's.
+
+## A seed that failed
+
+`joins_out_expiry_and_backups_keep_the_promises` failed for lack of progress on seed 250000026, just after the overlay's keys were moved, and that has not been
+mended. Expiry found nothing overdue, and no page showed an overdue lease. But the closing `find`, two documents to a page, began again every 1.6 s and never ended.
+That seed has a 10 ms network and misses three reads in ten, and the simulator gives each of a job's two steps up to the network's delay. So each small page
+probably paid for several trips to a worker. The likely remedy is to keep a later page on the deciding thread when it wants few documents and finds them at once.
