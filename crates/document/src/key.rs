@@ -2,10 +2,13 @@
 //!
 //! Invariants: `memcmp` on two encodings agrees with `compare`, so equal values such as 1 and 1.0 encode alike; no
 //! encoding is a prefix of another, so keys can be joined, and inverted to sort backwards; and the first byte is never
-//! 0x00 or 0xFF. Keys are stored and hashes place documents, so neither may ever change. Nothing decodes them.
+//! 0x00 or 0xFF. Keys are stored and hashes place documents, so neither may ever change.
+
+mod decode;
 
 use bson::RawBsonRef;
 
+pub(crate) use self::decode::Reader;
 use crate::{
     Collation, Result,
     value::{Kind, Number, Scientific, Value, ValueBuf},

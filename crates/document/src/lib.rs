@@ -43,7 +43,10 @@ pub use error::{Code, Error, Result};
 pub use expression::may_be_random;
 pub use faults::{arm_fail_point, is_panic_survivable, survive_panics};
 pub use filter::{Filter, FilterCache, KeptFilter};
-pub use index::{Candidate, IndexKeys, IndexSpec, KeyPattern, KeyRange, Plan, Rings, Union, plan, stored_key};
+pub use index::{
+    Candidate, Contents, Cover, FirstOfEach, IndexKeys, IndexSpec, KeyPattern, KeyRange, Needs, Plan, Rings, Sample,
+    Union, plan, plan_again, plan_for, stored_key,
+};
 pub use memory::{Reservation, Resources, Scratch, ScratchFile};
 pub use metadata::Measured;
 pub use pipeline::PARSED_GROWTH;

@@ -339,7 +339,7 @@ fn a_validator_that_is_too_much_work_neither_accepts_nor_refuses() {
 fn planning_is_bounded() {
     let filter = Filter::parse(&raw(&doc! { "a": "x".repeat(4 << 20), "b": { "$in": numbers(100_000) } })).unwrap();
     let spec = IndexSpec::parse(&raw(&doc! { "key": { "a": 1, "b": 1 } })).unwrap();
-    let candidates = [Candidate { spec: &spec, multikey: false }];
+    let candidates = [Candidate::without_arrays(&spec)];
     assert_eq!(measured(|| plan(&filter, None, None, &candidates)).unwrap().ranges.len(), 1);
     assert_eq!(spec.pattern().ranges(&filter).len(), 1);
     assert_eq!(measured(|| plan(&filter, None, None, &[candidates[0]; 64])).err(), Some(BUDGET));

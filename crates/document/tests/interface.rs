@@ -79,7 +79,7 @@ fn hints_are_obeyed_or_refused() {
     let spec = IndexSpec::parse(&rawdoc! { "key": { "a": 1 } }).unwrap();
     let filter = Filter::parse(&rawdoc! { "a": 1 }).unwrap();
     let hinted = |hint: RawBsonRef| {
-        let plan = plan(&filter, None, Some(hint), &[Candidate { spec: &spec, multikey: false }]);
+        let plan = plan(&filter, None, Some(hint), &[Candidate::without_arrays(&spec)]);
         plan.map(|plan| (plan.index, plan.reverse)).map_err(|error| error.code)
     };
     assert_eq!(hinted("a_1".into()), Ok((Some(0), false)));

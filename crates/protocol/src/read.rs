@@ -3,7 +3,7 @@
 use bson::rawdoc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_document::{Filter, Measured, Projection, Sort, trusted};
+use waybill_document::{Filter, FirstOfEach, Measured, Needs, Partial, Projection, Sort, trusted};
 
 use crate::{CollectionRef, Document, GroupId, IndexId, Participation, Timestamp};
 
@@ -81,6 +81,8 @@ pub struct Read {
     pub trimmed_limit: Option<u32>,
     /// A page ends at this many documents, or sooner when it is large or has examined many.
     pub page_documents_max: u32,
+    /// Whether the reader heeds `Page::later_parts`.
+    pub may_split: bool,
     /// From the previous page, whose time must then be given as `ReadTime::At`.
     pub resume: Option<Bytes>,
 }
@@ -127,16 +129,23 @@ pub enum Yield {
     Documents,
     /// The document under this `find` projection. With a sort, it must keep the fields that the router merges by.
     Projected(#[serde(deserialize_with = "crate::well_formed")] Document),
-    /// As `Projected`, but a page leaves out a row that it has already.
-    Distinct(#[serde(deserialize_with = "crate::well_formed")] Document),
+    /// As `Projected`, or else `Documents`, but a page may leave out all but the `first` matches, and rows that it has already.
+    Distinct {
+        #[serde(deserialize_with = "crate::well_formed")]
+        projection: Option<Document>,
+        first: Box<FirstOfEach>,
+    },
     /// `{_id}`, and in a sharded collection the encoded shard key as `key`.
     Ids,
     /// As `Ids`, for those that have had a `DocumentIncarnation` since this time.
     IdsPresentSince(Timestamp),
-    /// Nothing but `Page::matched`.
+    /// Nothing but `Page::matched`. Each match is read, so `Page::unchanged_since` speaks for its contents too.
     Count,
+    /// As `Count`, by the quickest way: from index entries alone, or from the collection's tally.
+    Total,
     /// As `Count`, and the page has one document: `{plan: <stages>, keys: <examined>, bytes: <of the matches>}`.
-    Plan,
+    /// It is planned for a reader with these needs.
+    Plan(Box<Needs>),
     /// In place of the documents, what these leading stages of a pipeline make of the whole page: see `Partial` in the
     /// document crate. Not with a sort or a limit.
     Partial(#[serde(deserialize_with = "crate::well_formed")] Document),
@@ -146,6 +155,28 @@ pub enum Yield {
 }
 
 impl Yield {
+    pub fn projection(&self) -> Option<&Document> {
+        match self {
+            Self::Projected(projection) | Self::Distinct { projection: Some(projection), .. } => Some(projection),
+            _ => None,
+        }
+    }
+
+    /// One that cannot be parsed needs everything, and fails when it is used.
+    pub fn needs(&self) -> Needs {
+        let paths = || Projection::parse(trusted(self.projection()?)).ok()?.needed_paths();
+        match self {
+            Self::Projected(_) => Needs { paths: paths(), ..Needs::default() },
+            Self::Distinct { first, .. } => {
+                Needs { paths: paths(), first: Some((**first).clone()), ..Needs::default() }
+            }
+            Self::Total => Needs::count(),
+            Self::Plan(needs) => (**needs).clone(),
+            Self::Partial(stages) => Partial::parse(trusted(stages)).map(Partial::into_needs).unwrap_or_default(),
+            Self::Documents | Self::Ids | Self::IdsPresentSince(_) | Self::Count | Self::Stored => Needs::default(),
+        }
+    }
+
     pub fn is_ids(&self) -> bool {
         matches!(self, Self::Ids | Self::IdsPresentSince(_))
     }
@@ -169,6 +200,9 @@ pub struct Page {
     pub ordered: bool,
     /// Absent when the scan is complete. A page may be empty and still have a successor.
     pub resume: Option<Bytes>,
+    /// A first page may split the rest of a long scan, so that several cores can read it. These resume the parts that come after
+    /// `resume`'s, in order.
+    pub later_parts: Vec<Bytes>,
     /// On a read `At` a time: the one document that the whole answer depends on, if there is such a one.
     pub pin: Option<Pin>,
     /// Transactions that read the pinned document have lately gone on to write it, and lost a race. One that has not

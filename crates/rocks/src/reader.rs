@@ -33,6 +33,10 @@ impl Store for Reader<'_> {
         Some(Box::new(Self { reach: Reach::Memory, ..*self }))
     }
 
+    fn scan_keys<'a>(&'a self, scan: Scan<'_>) -> Box<dyn Rows + 'a> {
+        Box::new(RocksRows::open_keys(*self, scan))
+    }
+
     fn holds_at_least(&self, scan: Scan<'_>, rows: u32) -> Result<bool, StoreError> {
         rows::holds_at_least(*self, scan, rows)
     }

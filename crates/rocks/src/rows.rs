@@ -58,6 +58,13 @@ impl<'a> RocksRows<'a> {
         Self::open_with(reader, scan, ReadOptions::default())
     }
 
+    /// It reads no blob.
+    pub(crate) fn open_keys(reader: Reader<'a>, scan: Scan<'_>) -> Self {
+        let mut options = ReadOptions::default();
+        options.set_allow_unprepared_value(true);
+        Self::open_with(reader, scan, options)
+    }
+
     fn open_with(Reader { database, reach, .. }: Reader<'a>, scan: Scan<'_>, mut options: ReadOptions) -> Self {
         options.set_iterate_upper_bound(scan.end);
         if scan.reverse {
@@ -98,6 +105,24 @@ impl Rows for RocksRows<'_> {
 
     fn value(&self) -> &[u8] {
         self.iterator.value().expect("`advance` found a row")
+    }
+
+    fn seek(&mut self, edge: &[u8]) -> bool {
+        let seek = || {
+            if !self.reverse {
+                return self.iterator.seek(edge);
+            }
+            self.iterator.seek_for_prev(edge);
+            if self.iterator.key() == Some(edge) {
+                self.iterator.prev();
+            }
+        };
+        // Parts of an iterator remember a failed read.
+        let is_sound = self.moved.is_ok();
+        if is_sound {
+            (self.moved, self.started) = (self.reach.read(|| counting_tombstones(&mut self.tombstones, seek)), false);
+        }
+        is_sound
     }
 
     fn tombstones_passed(&self) -> u64 {

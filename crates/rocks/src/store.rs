@@ -143,6 +143,13 @@ impl Store for RocksStore {
         }
     }
 
+    fn scan_keys<'a>(&'a self, scan: Scan<'_>) -> Box<dyn Rows + 'a> {
+        match self.database() {
+            Ok(database) => Box::new(RocksRows::open_keys(database.reader(), scan)),
+            Err(error) => Box::new(error),
+        }
+    }
+
     fn cached(&self) -> Option<Box<dyn Store + '_>> {
         let Open { database, versions, .. } = self.open.as_ref().ok()?;
         Some(Box::new(Reader { database, reach: Reach::Memory, versions: Some(versions) }))

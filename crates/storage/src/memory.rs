@@ -46,9 +46,30 @@ impl MemoryStore {
     }
 }
 
+struct ShortValues<'a>(Box<dyn Rows + 'a>);
+
+impl Rows for ShortValues<'_> {
+    fn advance(&mut self) -> Result<bool, StoreError> {
+        self.0.advance()
+    }
+
+    fn key(&self) -> &[u8] {
+        self.0.key()
+    }
+
+    fn value(&self) -> &[u8] {
+        Some(self.0.value()).filter(|value| value.len() < 80).unwrap_or_default()
+    }
+}
+
 impl Store for MemoryStore {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
         Ok(self.tables[table as usize].get(key).cloned())
+    }
+
+    /// It hides more values than RocksDB does, so that tests meet that case often.
+    fn scan_keys<'a>(&'a self, scan: Scan<'_>) -> Box<dyn Rows + 'a> {
+        Box::new(ShortValues(self.scan(scan)))
     }
 
     fn scan<'a>(&'a self, scan: Scan<'_>) -> Box<dyn Rows + 'a> {

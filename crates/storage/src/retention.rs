@@ -38,23 +38,33 @@ pub fn split_version(key: &[u8]) -> Option<(&[u8], Timestamp, VersionKind)> {
 
 /// The value of an index entry.
 ///
-/// Entries have no versions. One says only that its document may have that key, and a reader checks the document.
-/// So an update costs one blind write for each key that it gains or loses.
+/// Entries have no versions, so an update costs one blind write for each key that it gains or loses. For a time that
+/// an entry says nothing of, a reader checks the document.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IndexEntry {
+    /// The document has this key now. Format 29 wrote no time.
     Live,
+    /// The document has had this key from then on.
+    LiveSince(Timestamp),
     /// The document has not had this key since then.
     DeadSince(Timestamp),
 }
 
+const LIVE: u8 = 1;
+
 impl IndexEntry {
     pub fn decode(value: &[u8]) -> Self {
-        value.try_into().map_or(Self::Live, |time| Self::DeadSince(Timestamp(u64::from_be_bytes(time))))
+        match value.split_first_chunk().map(|(time, rest)| (Timestamp(u64::from_be_bytes(*time)), rest)) {
+            Some((time, [])) => Self::DeadSince(time),
+            Some((time, [LIVE])) => Self::LiveSince(time),
+            _ => Self::Live,
+        }
     }
 
     pub fn encode(self) -> Vec<u8> {
         match self {
             Self::Live => Vec::new(),
+            Self::LiveSince(time) => [&time.0.to_be_bytes()[..], &[LIVE]].concat(),
             Self::DeadSince(time) => time.0.to_be_bytes().to_vec(),
         }
     }

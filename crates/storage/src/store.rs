@@ -100,6 +100,11 @@ pub trait Store {
     /// Starts before the first row; the rows do not change while the scan is open.
     fn scan<'a>(&'a self, scan: Scan<'_>) -> Box<dyn Rows + 'a>;
 
+    /// As `scan`, but a value that would take a read of its own may seem empty.
+    fn scan_keys<'a>(&'a self, scan: Scan<'_>) -> Box<dyn Rows + 'a> {
+        self.scan(scan)
+    }
+
     /// The same rows, except that a read which would wait for the disk fails at once with `StoreError::Miss`. A scan
     /// is of no use after that. `None` if no read ever waits.
     fn cached(&self) -> Option<Box<dyn Store + '_>> {
@@ -126,6 +131,11 @@ pub trait Rows {
     fn advance(&mut self) -> Result<bool, StoreError>;
     fn key(&self) -> &[u8];
     fn value(&self) -> &[u8];
+
+    /// Goes on as if the scan had begun at this place ahead. False if it cannot, and has not moved.
+    fn seek(&mut self, _edge: &[u8]) -> bool {
+        false
+    }
 
     /// How many removed rows it has had to step over so far. A scan of one document need not count them.
     fn tombstones_passed(&self) -> u64 {

@@ -258,6 +258,11 @@ impl Expression {
             Self::Document(fields) => fields.iter().all(|(_, field)| field.paths(visit)),
         }
     }
+
+    /// The path, if it is no more than `"$path"`.
+    pub(crate) fn as_field(&self) -> Option<&str> {
+        if let Self::Path(Variable::Root, path) = self { path.as_deref() } else { None }
+    }
 }
 
 /// Unlike a filter's, this path maps over arrays and keeps their shape, and a number in it is only ever a name.

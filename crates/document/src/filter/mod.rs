@@ -98,6 +98,10 @@ impl Filter {
         Self { root, collation: Collation::current(), specials: None }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.root.conjuncts().is_empty() && self.specials.is_none()
+    }
+
     pub fn collation(&self) -> Collation {
         self.collation
     }

@@ -4,9 +4,15 @@
 //! so whoever scans them applies the filter again.
 
 mod bounds;
+mod choice;
 mod collated;
+mod contents;
+mod describe;
+mod entries;
 mod implication;
+mod intervals;
 mod long;
+mod needs;
 mod old_null;
 mod pattern;
 mod plan;
@@ -17,9 +23,11 @@ mod tuples;
 mod union;
 
 pub use self::{
+    contents::Contents,
     long::stored_key,
+    needs::{Cover, FirstOfEach, Needs, Sample},
     pattern::KeyPattern,
-    plan::{Candidate, Plan, plan},
+    plan::{Candidate, Plan, plan, plan_again, plan_for},
     range::KeyRange,
     spec::{IndexKeys, IndexSpec},
     special::Rings,

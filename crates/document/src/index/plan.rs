@@ -1,22 +1,47 @@
-//! Choosing how to scan. The choice follows from the query and the indexes alone, with no statistics, so that every
-//! page of a scan chooses alike on whichever node is primary.
+//! Plans. They follow from the query and the indexes alone, with no statistics, so that every page of a scan plans
+//! alike on whichever node is primary.
 
 use bson::{RawBsonRef, RawDocument};
-use smallvec::SmallVec;
 
-use super::{IndexSpec, KeyPattern, KeyRange, Order, bounds, bounds::Scan, long};
+use super::{
+    Contents, FirstOfEach, IndexSpec, KeyPattern, KeyRange, bounds::Limits, choice::Wanted, describe::Ends,
+    entries::Skips, long,
+};
 use crate::{Collation, Filter, Result, Sort, filter::Condition, key, value::Value};
-
-const RIVALS_MAX: usize = 3;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Candidate<'a> {
     pub spec: &'a IndexSpec,
     /// Whether any document's keys have ever been `multikey`.
     pub multikey: bool,
+    /// Absent if that is not known: the index is of format 29, is no ordinary one, or has had a long key.
+    pub contents: Option<&'a Contents>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+impl<'a> Candidate<'a> {
+    pub fn without_arrays(spec: &'a IndexSpec) -> Self {
+        Self { spec, multikey: false, contents: None }
+    }
+
+    /// For `explain`: each path, and the values of it that a scan for this condition visits.
+    pub(super) fn describe(self, condition: &Condition) -> Vec<(&'a str, Vec<String>)> {
+        self.spec.keyed(condition, |condition| {
+            let mut limits = Limits::new(&self.spec.pattern().fields, condition, self.multikey, self.contents);
+            let ordinary = self.spec.pattern().fields.iter().take_while(|field| !field.is_special());
+            let describe = |(position, field): (usize, &'a super::Field)| {
+                let limit = limits.get(position).map(|it| Ends::of(condition, &field.path).describe(&it.intervals));
+                (&*field.path, limit.unwrap_or_else(|| vec!["[MinKey, MaxKey]".to_owned()]))
+            };
+            ordinary.enumerate().map(describe).collect()
+        })
+    }
+
+    pub fn bounds(self, filter: &Filter) -> Vec<(&'a str, Vec<String>)> {
+        filter.collation().bounded(|| Ok(self.describe(&filter.root))).unwrap_or_default()
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Plan {
     /// A position among the candidates. Without one the scan is by `_id`, perhaps of the whole collection.
     pub index: Option<usize>,
@@ -34,7 +59,20 @@ pub struct Plan {
     pub leads_with_values: bool,
     /// Whether it is likely to read less than the whole collection.
     pub narrowed: bool,
-    /// Plans by other fields, one of which may read far less. Each is what `plan` would give if its index were the only one.
+    /// Whether it has no ranges, or only keys of a unique index.
+    pub is_small: bool,
+    /// Whether only a negation narrows it, so that it may well read more than a plain scan.
+    pub is_negative: bool,
+    /// Whether no document has two keys in the ranges.
+    pub once: bool,
+    /// Whether every document that has a key in the ranges, and within `later_limits`, is a match.
+    pub exact: bool,
+    /// Present if the sort's order can be had by merging one scan for each value of so many leading fields.
+    pub merged_fields: Option<usize>,
+    /// For fields that the ranges do not limit: the position of each, and the ranges of its part of a key.
+    pub(super) later_limits: Vec<(usize, Vec<KeyRange>)>,
+    pub(super) skips: Option<Box<Skips>>,
+    /// Other plans, one of which may read far less. Each is what a hint of its index would give.
     pub rivals: Vec<Plan>,
     /// The keys that `min` and `max` allow, if `ranges` may hold others.
     pub confined_to: Option<KeyRange>,
@@ -52,9 +90,20 @@ impl Plan {
             listed: true,
             leads_with_values: true,
             narrowed: true,
-            rivals: Vec::new(),
-            confined_to: None,
+            is_small: true,
+            ..Self::default()
         }
+    }
+
+    /// Whether it satisfies the sort, as it is or merged.
+    pub fn is_sorted(&self) -> bool {
+        self.ordered || self.merged_fields.is_some()
+    }
+
+    /// The same scan, of ranges that did not come from the filter.
+    pub fn over(&self, ranges: Vec<KeyRange>) -> Self {
+        let Self { index, reverse, ordered, leads_with_values, .. } = *self;
+        Self { index, ranges, reverse, ordered, leads_with_values, narrowed: true, ..Self::default() }
     }
 
     /// `min` and `max`: scans the keys from one up to the other, whatever the filter. `index` is the plan's.
@@ -68,8 +117,7 @@ impl Plan {
         let full = KeyRange::full();
         let range = KeyRange { start: min.map_or(Ok(full.start), encode)?, end: max.map_or(Ok(full.end), encode)? };
         ensure!(range.start < range.end, 51175, "The value provided for min() does not come before that for max()");
-        self.confined_to = Some(range.clone()).filter(KeyRange::is_long);
-        (self.ranges, self.point, self.listed, self.narrowed) = (vec![range], None, false, true);
+        *self = Self { confined_to: Some(range.clone()).filter(KeyRange::is_long), ..self.over(vec![range]) };
         Ok(())
     }
 
@@ -84,12 +132,33 @@ impl Plan {
             let is_point = |range: &KeyRange| *range == KeyRange::prefixed(range.start.clone());
             self.ranges = long::stored_ranges(&self.ranges, self.listed && self.ranges.iter().all(is_point));
         }
-        Self { rivals: self.rivals.into_iter().map(Self::over_stored_keys).collect(), ..self }
+        self
     }
 }
 
 /// As in MongoDB, a hint that names a sparse or partial index is obeyed even if the index leaves matches out.
 pub fn plan(filter: &Filter, sort: Option<&Sort>, hint: Option<RawBsonRef>, candidates: &[Candidate]) -> Result<Plan> {
+    plan_for(filter, sort, hint, candidates, None)
+}
+
+/// The plan of an index that an earlier page has chosen, as the only candidate.
+pub fn plan_again(
+    filter: &Filter,
+    sort: Option<&Sort>,
+    chosen: Candidate,
+    first: Option<&FirstOfEach>,
+) -> Result<Plan> {
+    filter.collation().bounded(|| Ok(Wanted { filter: &filter.root, sort, first }.consider(Some(0), chosen, true).1))
+}
+
+/// As `plan`, for a reader that may need only some of the matches.
+pub fn plan_for(
+    filter: &Filter,
+    sort: Option<&Sort>,
+    hint: Option<RawBsonRef>,
+    candidates: &[Candidate],
+    first: Option<&FirstOfEach>,
+) -> Result<Plan> {
     filter.collation().bounded(|| {
         let hint = hint.map(|hint| Hint::parse(hint, candidates)).transpose()?.flatten();
         if let Some(specials) = &filter.specials {
@@ -101,108 +170,13 @@ pub fn plan(filter: &Filter, sort: Option<&Sort>, hint: Option<RawBsonRef>, cand
         {
             return Ok(Plan::of_id(key::of(id.view())));
         }
-        let filter = &filter.root;
+        let wanted = Wanted { filter: &filter.root, sort, first };
         Ok(match hint {
-            Some(Hint::Index(index)) => consider(filter, sort, Some(index), candidates[index]).1,
-            Some(Hint::Id) => consider(filter, sort, None, Candidate { spec: IndexSpec::primary(), multikey: false }).1,
-            None => best(filter, sort, candidates),
+            Some(Hint::Index(index)) => wanted.consider(Some(index), candidates[index], true).1,
+            Some(Hint::Id) => wanted.consider(None, Candidate::without_arrays(IndexSpec::primary()), true).1,
+            None => wanted.best(candidates),
         })
     })
-}
-
-pub(super) fn best(filter: &Condition, sort: Option<&Sort>, candidates: &[Candidate]) -> Plan {
-    let by_id = consider(filter, sort, None, Candidate { spec: IndexSpec::primary(), multikey: false });
-    let usable = candidates
-        .iter()
-        .enumerate()
-        .filter(|(_, c)| c.spec.keyed(filter, |filter| c.spec.holds_all(filter, c.multikey)));
-    let options = usable.map(|(index, candidate)| consider(filter, sort, Some(index), *candidate));
-    let mut options: SmallVec<[_; 2]> = options.filter(|option| option.0 > by_id.0).collect();
-    options.sort_by(|a, b| b.0.cmp(&a.0));
-    let mut options = options.into_iter();
-    let Some((merit, mut best)) = options.next() else { return by_id.1 };
-    if !merit.is_empty && !merit.is_unique {
-        let leading = |plan: &Plan| plan.index.and_then(|index| candidates[index].spec.pattern().paths().next());
-        let rivals = options.map(|(_, plan)| plan).filter(|plan| plan.narrowed && leading(plan) != leading(&best));
-        best.rivals = rivals.take(RIVALS_MAX).collect();
-    }
-    best
-}
-
-/// Greater is better. Ties go to `_id`, which needs no second read, and then to the earlier index.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Merit {
-    is_empty: bool,
-    /// Every field of a unique index is listed, so there are few matches.
-    is_unique: bool,
-    listed: usize,
-    bounded: bool,
-    ordered: bool,
-    fixed: usize,
-    /// A sparse or partial index that holds every match has left other documents out.
-    is_subset: bool,
-}
-
-fn consider(filter: &Condition, sort: Option<&Sort>, index: Option<usize>, candidate: Candidate) -> (Merit, Plan) {
-    let fields = &candidate.spec.pattern().fields;
-    let Scan { ranges, listed, fixed, bounded } =
-        candidate.spec.keyed(filter, |filter| match candidate.spec.special() {
-            Some(special) => special.scan(filter, candidate.multikey),
-            None => Scan::new(fields, filter, candidate.multikey),
-        });
-    let reverse = sort.map_or(Some(false), |sort| direction(filter, sort, candidate));
-    let is_unique = (index.is_none() || candidate.spec.is_unique()) && listed == fields.len();
-    let ordered = reverse.is_some();
-    let is_subset = candidate.spec.is_sparse() || candidate.spec.partial_filter().is_some();
-    let merit = Merit { is_empty: ranges.is_empty(), is_unique, listed, bounded, ordered, fixed, is_subset };
-    let narrowed = listed > 0 || bounded || is_subset;
-    (
-        merit,
-        Plan {
-            index,
-            ranges,
-            reverse: reverse.unwrap_or(false),
-            ordered,
-            point: None,
-            listed: listed == fields.len() && candidate.spec.special().is_none(),
-            leads_with_values: listed > 0,
-            narrowed,
-            rivals: Vec::new(),
-            confined_to: None,
-        },
-    )
-}
-
-/// Whether to scan backwards to get the sort's order, or nothing if neither way does.
-fn direction(filter: &Condition, sort: &Sort, candidate: Candidate) -> Option<bool> {
-    // An array sorts by its least item, which need not be the one that the ranges hold.
-    if candidate.multikey && !sort.fields.is_empty() {
-        return None;
-    }
-    if candidate.spec.collation() != Collation::current() || candidate.spec.special().is_some() {
-        return sort.fields.is_empty().then_some(false);
-    }
-    let fields = &candidate.spec.pattern().fields;
-    let is_constant = |path: &str| {
-        fields.iter().any(|field| *field.path == *path)
-            && bounds::intervals(filter, path, false).is_some_and(|all| matches!(&all[..], [one] if one.is_point))
-    };
-    // Entries with equal keys lie in `_id` order, by the simple collation. By any other, even two `_id`s may tie.
-    let is_simple = Collation::current().is_simple();
-    let scanned = fields.iter().chain(IndexSpec::primary().pattern().fields.iter().filter(|_| is_simple));
-    let mut scanned = scanned.filter(|field| !is_constant(&field.path));
-    let mut reverse = None;
-    for wanted in sort.fields.iter().filter(|field| !is_constant(&field.path)) {
-        let field = scanned.next().filter(|field| field.path == wanted.path && field.order != Order::Hashed)?;
-        let opposite = field.order != wanted.order;
-        if *reverse.get_or_insert(opposite) != opposite {
-            return None;
-        }
-        if is_simple && &*field.path == "_id" {
-            break;
-        }
-    }
-    Some(reverse.unwrap_or(false))
 }
 
 enum Hint {

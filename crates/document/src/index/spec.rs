@@ -10,10 +10,11 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::{
-    KeyPattern, KeyRange, bounds, collated, for_each_tuple,
+    Contents, KeyPattern, KeyRange, bounds, collated, for_each_tuple,
     implication::implies,
     long, old_null,
     special::{self, Special},
+    tuples::for_each_tuple_and_array,
 };
 use crate::{
     Collation, Error, FilterCache, KeptFilter, Result,
@@ -54,6 +55,8 @@ pub struct IndexKeys {
     /// Whether an indexed path met an array, even one of a single item, or a key is too long to store whole. Plans must be
     /// told once that has happened.
     pub multikey: bool,
+    /// Absent if a key is long, or the index is no ordinary one.
+    pub contents: Option<Contents>,
     /// Of the whole keys.
     pub bytes: usize,
     /// What listing them took. It is the same every time.
@@ -431,6 +434,11 @@ impl IndexSpec {
         listed.finish()
     }
 
+    /// As in `IndexKeys`, before it has any entry.
+    pub fn no_contents(&self) -> Option<Contents> {
+        self.special.is_none().then(|| Contents::empty(self.pattern.fields.len()))
+    }
+
     /// As they are stored.
     pub fn keys(&self, document: &RawDocument) -> Result<IndexKeys> {
         self.keys_within(document, None)
@@ -443,7 +451,7 @@ impl IndexSpec {
             listed.keys.iter_mut().for_each(|key| *key = long::stored_key(key).into());
             listed.keys.sort_unstable();
             listed.keys.dedup();
-            listed.multikey = true;
+            (listed.multikey, listed.contents) = (true, None);
         }
         Ok(listed)
     }
@@ -467,10 +475,10 @@ impl IndexSpec {
                     old_null::matches(&filter.root, document.into())?
                 }
             {
-                return Ok(IndexKeys { work: meter.read(), ..IndexKeys::default() });
+                return Ok(IndexKeys { work: meter.read(), contents: self.no_contents(), ..IndexKeys::default() });
             }
             let mut keys = SmallVec::<[Vec<u8>; 1]>::new();
-            let mut bytes = 0;
+            let (mut bytes, mut contents) = (0, None);
             let multikey = if let Some(special) = &self.special {
                 special.keys(document.into(), wanted, &mut |head, tail| {
                     work::charge(work::ENTRY_WORK + (head.len() + tail.len()) / 2);
@@ -478,19 +486,30 @@ impl IndexSpec {
                     keys.extend((bytes <= KEY_BYTES_MAX).then(|| [head, tail].concat()));
                 })
             } else {
-                for_each_tuple(&self.pattern.fields, document.into(), &mut |values| {
-                    if bytes <= KEY_BYTES_MAX && !(self.sparse && values.iter().all(|value| value.is_missing())) {
-                        work::charge(work::ENTRY_WORK);
-                        let mut key = Vec::with_capacity(48);
-                        self.pattern
-                            .fields
-                            .iter()
-                            .zip(values)
-                            .for_each(|(field, value)| field.append(*value, &mut key));
-                        bytes += key.len();
-                        keys.push(key);
-                    }
-                })
+                let id = Value::from(document).get("_id");
+                let [mut seen, mut arrays] = [(); 2].map(|()| Contents::empty(self.pattern.fields.len()));
+                let meet = &mut |field, reach| arrays.note_array(field, reach);
+                let listed = for_each_tuple_and_array(
+                    &self.pattern.fields,
+                    document.into(),
+                    &mut |values| {
+                        seen.note_values(document.into(), values.iter().copied().chain([id]));
+                        if bytes <= KEY_BYTES_MAX && !(self.sparse && values.iter().all(|value| value.is_missing())) {
+                            work::charge(work::ENTRY_WORK);
+                            let mut key = Vec::with_capacity(48);
+                            self.pattern
+                                .fields
+                                .iter()
+                                .zip(values)
+                                .for_each(|(field, value)| field.append(*value, &mut key));
+                            bytes += key.len();
+                            keys.push(key);
+                        }
+                    },
+                    meet,
+                );
+                contents.insert(seen).widen(&arrays);
+                listed
             }?;
             ensure!(
                 bytes <= KEY_BYTES_MAX,
@@ -505,7 +524,7 @@ impl IndexSpec {
             );
             keys.sort_unstable();
             keys.dedup();
-            Ok(IndexKeys { bytes: keys.iter().map(Vec::len).sum(), keys, multikey, work: meter.read() })
+            Ok(IndexKeys { bytes: keys.iter().map(Vec::len).sum(), keys, multikey, contents, work: meter.read() })
         })
     }
 
@@ -531,7 +550,7 @@ impl IndexSpec {
     /// Whether a scan of this index finds every document that matches.
     pub(super) fn holds_all(&self, condition: &Condition, multikey: bool) -> bool {
         let is_present = |path: &str| {
-            let absent = [key::of(Value::NULL), key::of(Value::UNDEFINED)];
+            let absent = [key::of(Value::NULL), key::of(if multikey { Value::UNDEFINED } else { Value::NULL })];
             let limited = bounds::intervals(condition, path, multikey).is_some_and(|intervals| {
                 !intervals.iter().any(|interval| absent.iter().any(|key| interval.range.contains(key)))
             });

@@ -14,8 +14,18 @@ pub(crate) fn for_each_tuple<'a>(
     document: Value<'a>,
     visit: &mut dyn FnMut(&[Value<'a>]),
 ) -> Result<bool> {
+    for_each_tuple_and_array(fields, document, visit, &mut |_, _| {})
+}
+
+/// Also tells of each array that a field meets: the field's position, and the length of the path to the array.
+pub(super) fn for_each_tuple_and_array<'a>(
+    fields: &[Field],
+    document: Value<'a>,
+    visit: &mut dyn FnMut(&[Value<'a>]),
+    meet: &mut dyn FnMut(usize, usize),
+) -> Result<bool> {
     let cursors: Cursors = fields.iter().map(|field| Cursor::within(document, &field.path)).collect();
-    expand(fields, &cursors, visit)?;
+    expand(fields, &cursors, visit, meet)?;
     Ok(cursors.iter().any(|cursor| cursor.expands))
 }
 
@@ -67,7 +77,12 @@ impl<'a, 'p> Cursor<'a, 'p> {
     }
 }
 
-fn expand<'a>(fields: &[Field], cursors: &[Cursor<'a, '_>], visit: &mut dyn FnMut(&[Value<'a>])) -> Result<()> {
+fn expand<'a>(
+    fields: &[Field],
+    cursors: &[Cursor<'a, '_>],
+    visit: &mut dyn FnMut(&[Value<'a>]),
+    meet: &mut dyn FnMut(usize, usize),
+) -> Result<()> {
     work::charge(work::STEP_WORK + 8 * cursors.len());
     let Some(first) = cursors.iter().position(|cursor| cursor.expands) else {
         visit(&cursors.iter().map(|cursor| cursor.value).collect::<SmallVec<[_; 4]>>());
@@ -84,17 +99,18 @@ fn expand<'a>(fields: &[Field], cursors: &[Cursor<'a, '_>], visit: &mut dyn FnMu
             fields[index].path,
             fields[first].path
         );
+        meet(index, fields[index].path.len() - cursor.rest.map_or(0, |rest| rest.len() + 1));
         match cursor.by_position()? {
             Some(cursor) => next[index] = cursor,
             None => moving.push(index),
         }
     }
     if moving.is_empty() {
-        return expand(fields, &next, visit);
+        return expand(fields, &next, visit, meet);
     }
     for item in array.items().chain(array.is_empty().then_some(Value::UNDEFINED)) {
         moving.iter().for_each(|&index| next[index] = cursors[index].by_item(item));
-        expand(fields, &next, visit)?;
+        expand(fields, &next, visit, meet)?;
     }
     Ok(())
 }

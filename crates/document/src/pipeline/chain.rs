@@ -6,7 +6,7 @@
 use bson::RawDocumentBuf;
 
 use super::{Host, Task, holes::Touched};
-use crate::{Result, work};
+use crate::{FirstOfEach, Result, work};
 
 pub(super) trait Stage: Send {
     /// May answer with a document at once, as a stage that keeps nothing does.
@@ -33,6 +33,22 @@ pub(super) trait Stage: Send {
     fn locality(&self) -> Locality {
         Locality::Router
     }
+
+    /// Present if it makes no use of the other documents.
+    fn first_of_each(&self) -> Option<FirstOfEach> {
+        None
+    }
+
+    /// If it only counts its input: takes so many documents unseen, and returns true.
+    fn push_count(&mut self, _count: usize) -> Result<bool> {
+        Ok(false)
+    }
+
+    /// For one that draws random numbers.
+    fn reseed(&mut self, _seed: u64) {}
+
+    /// For a `$sample`: its input was itself picked at random, as this share of the documents.
+    fn note_share(&mut self, _share: f64) {}
 
     /// Nothing if it cannot be given documents with holes.
     fn holes(&self) -> Option<Touched<'_>> {
@@ -171,6 +187,13 @@ impl Chain {
     pub(super) fn stages(&self) -> &[Box<dyn Stage>] {
         &self.stages
     }
+}
+
+/// The only paths of their input that these stages read or pass on, if that can be told.
+pub(super) fn paths_read(stages: &[Box<dyn Stage>]) -> Option<Vec<&str>> {
+    let mut paths = Vec::new();
+    let last = stages.iter().map(|stage| stage.reads(&mut |path| paths.push(path))).find(|it| *it != Reads::AtLeast)?;
+    (last == Reads::Only).then_some(paths)
 }
 
 impl Step {

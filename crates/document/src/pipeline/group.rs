@@ -14,7 +14,7 @@ use super::{
     output::{Output, State},
 };
 use crate::{
-    Reservation, Result, Sorter,
+    FirstOfEach, Reservation, Result, Sorter,
     accumulator::ENTRY_BYTES,
     expression::{Expression, Names, OPTIONAL, Scope},
     key,
@@ -274,6 +274,28 @@ impl Stage for Group {
 
     fn locality(&self) -> Locality {
         Locality::Mergeable
+    }
+
+    fn first_of_each(&self) -> Option<FirstOfEach> {
+        let path =
+            self.id.as_field().filter(|_| self.buckets.is_none() && self.outputs.iter().all(Output::is_first))?;
+        Some(FirstOfEach { path: path.to_owned(), count: 1, is_of_items: false })
+    }
+
+    fn push_count(&mut self, count: usize) -> Result<bool> {
+        let (Expression::Constant(id), None, true) =
+            (&self.id, &self.buckets, self.outputs.iter().all(Output::is_count))
+        else {
+            return Ok(false);
+        };
+        if count > 0 {
+            let (id, count) = (ValueBuf::from(id.view().or_null()), ValueBuf::count(count));
+            self.update(
+                id.view(),
+                |_, state| if let State::Summary(sum) = state { sum.add(count.view()) } else { Ok(0) },
+            )?;
+        }
+        Ok(true)
     }
 
     fn take_partials(&mut self) -> Result<Vec<RawDocumentBuf>> {

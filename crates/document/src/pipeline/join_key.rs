@@ -4,9 +4,12 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bson::RawDocumentBuf;
 
-use super::{Context, Host, stages::Spec};
+use super::{
+    Context, Host,
+    stages::{Spec, wanted},
+};
 use crate::{
-    Reservation, Result, Variables,
+    FirstOfEach, Reservation, Result, Variables,
     accumulator::ENTRY_BYTES,
     filter::Parser,
     key, path,
@@ -19,6 +22,8 @@ pub(super) struct JoinKey {
     local: Local,
     /// A filter that every match passes, whatever it is joined to.
     common: ValueBuf,
+    /// Present if the join keeps only so many matches, with the order in which it takes them.
+    first: Option<(u64, Option<ValueBuf>)>,
 }
 
 enum Local {
@@ -33,7 +38,7 @@ enum Local {
 pub(super) struct Candidates {
     pub documents: Arc<Vec<RawDocumentBuf>>,
     places: BTreeMap<Vec<u8>, Vec<usize>>,
-    _memory: Reservation,
+    memory: Reservation,
 }
 
 const CANDIDATE_BYTES_MAX: usize = 16 << 20;
@@ -46,8 +51,26 @@ impl JoinKey {
             None => in_filter(filter)?,
         };
         let common = ValueBuf::document(filter.fields().filter(|(name, _)| !name.starts_with('$')));
+        let is_all = match &local {
+            Local::Field(_) => filter.len() == common.view().len(),
+            Local::Equals(_) | Local::Contains(_) => {
+                filter.len() == common.view().len() + 1
+                    && filter.get("$expr").first_key().is_some_and(|it| it != "$and")
+            }
+        };
+        let first = is_all.then(|| first_of(&specs[usize::from(!filter.is_missing())..])).flatten();
         // In an array, a number is both a position and a name.
-        foreign.split('.').all(|name| path::index(name).is_none()).then_some(Self { foreign, local, common })
+        foreign.split('.').all(|name| path::index(name).is_none()).then_some(Self { foreign, local, common, first })
+    }
+
+    /// For a join on a field, with a filter that has no variables.
+    pub(super) fn restricted(foreign: &str, common: ValueBuf) -> Option<Self> {
+        Self::of(Some(&(String::new(), foreign.to_owned())), &[]).map(|key| Self { common, ..key })
+    }
+
+    /// A group merges only so many sorted scans, and otherwise reads every match of each.
+    pub(super) fn batch_max(&self) -> usize {
+        if matches!(self.first, Some((_, Some(_)))) { 128 } else { 2048 }
     }
 
     /// Every match has one of these values. For a `localField`, all that have one match. Nothing if they are of a kind
@@ -61,7 +84,6 @@ impl JoinKey {
                 list.view().items().map(ValueBuf::from).collect()
             }
         };
-        let is_plain = |value: &ValueBuf| !matches!(value.kind(), Kind::Array | Kind::Undefined) && is_listable(value);
         values.iter().all(is_plain).then_some(values)
     }
 
@@ -85,8 +107,16 @@ impl JoinKey {
         let is_null = Parser::path(&self.foreign, Value::NULL)?;
         let Ok(keys) = keys_of(values) else { return Ok(None) };
         let mut places: BTreeMap<_, _> = keys.into_iter().map(|key| (key, Vec::new())).collect();
-        let (mut search, mut memory) = (context.find(namespace, filter.view())?, context.reserve());
-        let mut documents = Vec::new();
+        // To an expression, null and absence differ, though they have one key.
+        let has_one_key_each = matches!(self.local, Local::Field(_)) || !values.contains(&ValueBuf::null());
+        let mut search = match self.first.as_ref().filter(|_| has_one_key_each) {
+            Some((count, sort)) => {
+                let first = FirstOfEach { path: self.foreign.clone(), count: *count, is_of_items: false };
+                context.find_first(namespace, filter.view(), sort.as_ref().map(ValueBuf::view), first)?
+            }
+            None => context.find(namespace, filter.view())?,
+        };
+        let (mut documents, mut memory) = (Vec::new(), context.reserve());
         while let Some(document) = search.pull(host).await? {
             let is_null = work::bounded(|| is_null.matches((&document).into()))?;
             let keys = work::bounded(|| {
@@ -104,11 +134,15 @@ impl JoinKey {
             }
             documents.push(document);
         }
-        Ok(Some(Candidates { documents: Arc::new(documents), places, _memory: memory }))
+        Ok(Some(Candidates { documents: Arc::new(documents), places, memory }))
     }
 }
 
 impl Candidates {
+    pub(super) fn bytes(&self) -> usize {
+        self.memory.bytes()
+    }
+
     /// The places of those that have any of these values, in order.
     pub(super) fn having(&self, values: &[ValueBuf]) -> Result<Vec<usize>> {
         let mut keys = keys_of(values)?;
@@ -119,6 +153,18 @@ impl Candidates {
         places.dedup();
         Ok(places)
     }
+}
+
+fn first_of(specs: &[Spec]) -> Option<(u64, Option<ValueBuf>)> {
+    match specs {
+        [("$sort", sort), rest @ ..] => Some((wanted(rest)?, Some((*sort).into()))),
+        _ => Some((wanted(specs)?, None)),
+    }
+}
+
+/// Whether all that equal it can be found by its key.
+pub(super) fn is_plain(value: &ValueBuf) -> bool {
+    !matches!(value.kind(), Kind::Array | Kind::Undefined) && is_listable(value)
 }
 
 fn keys_of(values: &[ValueBuf]) -> Result<Vec<Vec<u8>>> {

@@ -89,9 +89,11 @@ impl Lookup {
         let has_input = from.is_some() || matches!(specs[..], [("$documents", _), ..]);
         ensure!(has_input, FailedToParse, "must specify 'from' field for a $lookup");
         stages::forbid(&specs, &["$out", "$merge"], "$lookup", 51047)?;
+        let key = JoinKey::of(fields.as_ref(), &specs).filter(|_| from.is_some());
         let lookup = Self {
             context: context.nested()?,
-            key: JoinKey::of(fields.as_ref(), &specs).filter(|_| from.is_some()),
+            batch_ceiling: key.as_ref().map_or(1, JoinKey::batch_max),
+            key,
             from,
             fields,
             definitions: Definitions::parse(definitions)?,
@@ -101,7 +103,6 @@ impl Lookup {
             batch: VecDeque::new(),
             is_emptying: false,
             batch_max: 32,
-            batch_ceiling: 2048,
             candidates: None,
             batch_memory: context.reserve(),
             last: None,

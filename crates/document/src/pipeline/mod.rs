@@ -22,6 +22,7 @@ mod namespaces;
 mod output;
 mod partial;
 mod redact;
+mod reorder;
 mod reshape;
 mod sort;
 mod source;
@@ -54,7 +55,7 @@ pub use self::{
     source::Source,
 };
 use crate::{
-    Collation, DOCUMENT_BYTES_MAX, PatternMeter, Reservation, Resources, Result, Variables,
+    Collation, DOCUMENT_BYTES_MAX, FirstOfEach, PatternMeter, Reservation, Resources, Result, Variables,
     accumulator::ENTRY_BYTES,
     expression::may_be_random,
     faults,
@@ -78,6 +79,8 @@ pub struct Environment {
     pub database: String,
     pub resources: Resources,
     pub collation: Collation,
+    /// Whether a `Source` is to list the stages, as they will be run.
+    pub explains: bool,
     /// For `$sample` and `$rand`.
     pub seed: AtomicU64,
     /// Collections that the caller has made in memory, by namespace. The host is never asked for these.
@@ -236,8 +239,15 @@ impl Pipeline {
             let specs = measured.as_deref().unwrap_or(specs);
             let patterns = PatternMeter::start();
             let mut stages = stages::parse(specs, context)?;
+            // Parsing them again must not be what makes them too much work.
+            let reordered = (work::remaining() > work::WORK_MAX / 4 * 3).then(|| reorder::reorder(specs)).flatten();
+            let reordered = reordered.as_ref().map(|all| Vec::from_iter(all.iter().map(|it| (it.0, it.1.view()))));
+            let specs = reordered.as_deref().unwrap_or(specs);
+            if reordered.is_some() {
+                stages = stages::parse(specs, context)?;
+            }
             let namespace = namespace.ok_or_else(|| error!(InvalidNamespace, "this pipeline needs a collection"))?;
-            let source = Source::take(specs, &mut stages).under(context.environment.collation);
+            let source = Source::take(specs, &mut stages, context).under(context.environment.collation);
             Self::new(
                 Input::Unopened(namespace.to_owned(), Box::new(source)),
                 Chain::new(stages),
@@ -320,6 +330,18 @@ impl Context {
 
     fn reserve(&self) -> Reservation {
         self.environment.resources.reserve()
+    }
+
+    /// As `find`, in some order. It may leave out all but the `first` matches.
+    fn find_first(&self, namespace: &str, filter: Value, sort: Option<Value>, first: FirstOfEach) -> Result<Pipeline> {
+        let specs = Vec::from_iter([("$match", filter)].into_iter().chain(sort.map(|sort| ("$sort", sort))));
+        let mut pipeline = Pipeline::on_collection(Some(namespace), &specs, self)?;
+        if let (Input::Unopened(_, source), false) =
+            (&mut pipeline.input, self.environment.views.contains_key(namespace))
+        {
+            source.first = Some(first);
+        }
+        Ok(pipeline)
     }
 
     /// A plain search of another collection.

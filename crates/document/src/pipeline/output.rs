@@ -90,6 +90,14 @@ impl Output {
         Self::summary(name, Expression::Constant(1.into()), Accumulator::Sum(Default::default()))
     }
 
+    pub(super) fn is_count(&self) -> bool {
+        matches!((&self.start, &self.input), (State::Summary(Accumulator::Sum(_)), Expression::Constant(one)) if *one == 1.into())
+    }
+
+    pub(super) fn is_first(&self) -> bool {
+        matches!(self.start, State::Summary(Accumulator::First(_)))
+    }
+
     fn summary(name: &str, input: Expression, start: Accumulator) -> Self {
         Self { name: name.to_owned(), input, order: Order::Arrival, count: None, start: State::Summary(start) }
     }

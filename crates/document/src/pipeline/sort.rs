@@ -8,7 +8,10 @@ use super::{
     chain::{Locality, Reads, Stage, Step},
     holes::{Touched, visible},
 };
-use crate::{Result, Sort, Sorter, path, value::Value};
+use crate::{
+    Result, Sort, Sorter, path,
+    value::{Value, ValueBuf, Writer},
+};
 
 pub(super) struct Sorting {
     order: Order,
@@ -19,7 +22,7 @@ pub(super) struct Sorting {
 
 enum Order {
     By(Sort),
-    Random { seed: u64, seen: u64 },
+    Random { seed: u64, seen: u64, share: f64 },
 }
 
 /// A page has about this many documents, so a group could leave none out for a longer limit.
@@ -43,7 +46,7 @@ impl Sorting {
         let size =
             size.saturated().try_into().map_err(|_| error!(28747, "size argument to $sample must not be negative"))?;
         let seed = context.next_seed();
-        Ok(Self::new(Order::Random { seed, seen: 0 }, Some(size), context))
+        Ok(Self::new(Order::Random { seed, seen: 0, share: 1.0 }, Some(size), context))
     }
 
     fn new(order: Order, wanted: Option<u64>, context: &Context) -> Self {
@@ -55,7 +58,7 @@ impl Stage for Sorting {
     fn push(&mut self, document: RawDocumentBuf) -> Result<Option<RawDocumentBuf>> {
         let key = match &mut self.order {
             Order::By(sort) => sort.key(&visible(&document, self.has_holes))?,
-            Order::Random { seed, seen } => {
+            Order::Random { seed, seen, .. } => {
                 *seen += 1;
                 xxh3_64_with_seed(&seen.to_le_bytes(), *seed).to_be_bytes().to_vec()
             }
@@ -87,13 +90,48 @@ impl Stage for Sorting {
     }
 
     fn locality(&self) -> Locality {
-        match (&self.order, self.wanted) {
-            (Order::By(_), Some(..=MERGEABLE_MAX)) => Locality::Mergeable,
+        match self.wanted {
+            Some(..=MERGEABLE_MAX) => Locality::Mergeable,
             _ => Locality::Router,
         }
     }
 
+    fn reseed(&mut self, new: u64) {
+        if let Order::Random { seed, .. } = &mut self.order {
+            *seed = new;
+        }
+    }
+
+    fn note_share(&mut self, new: f64) {
+        if let Order::Random { share, .. } = &mut self.order {
+            *share = new;
+        }
+    }
+
+    /// A sample's documents go with their keys, which cannot be worked out again.
     fn take_partials(&mut self) -> Result<Vec<RawDocumentBuf>> {
-        self.sorter.take_values()?.map(|document| Ok(RawDocumentBuf::from_bytes(document)?)).collect()
+        let Order::Random { share, .. } = self.order else {
+            return self.sorter.take_values()?.map(|document| Ok(RawDocumentBuf::from_bytes(document)?)).collect();
+        };
+        let mut partials = Vec::new();
+        while let Some((key, document)) = self.sorter.pop()? {
+            // As if they had had the least keys of all, so that a larger group gives more of the sample.
+            let key = key.first_chunk().map_or(0, |key| (u64::from_be_bytes(*key) as f64 * share) as u64).to_be_bytes();
+            let mut partial = Writer::new();
+            partial.field("key", ValueBuf::binary(&key).view());
+            partial.field("document", crate::trusted(&document).into());
+            partials.push(partial.finish());
+        }
+        Ok(partials)
+    }
+
+    fn merge(&mut self, partial: RawDocumentBuf) -> Result<()> {
+        let parts = Value::from(&partial);
+        match (&self.order, parts.item(0).binary(), parts.item(1).document()) {
+            (Order::Random { .. }, Some((_, key)), Some(document)) => {
+                self.sorter.push(key.to_vec(), document.as_bytes())
+            }
+            _ => self.push(partial).map(drop),
+        }
     }
 }

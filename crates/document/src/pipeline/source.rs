@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use bson::{RawArray, RawDocumentBuf};
 
 use super::{
-    Environment, Pipeline,
-    chain::{Locality, Reads, Stage},
+    Context, Environment, Pipeline,
+    chain::{Locality, Stage, paths_read},
     stages::{self, Spec},
 };
 use crate::{
-    Collation, Result,
+    Collation, FirstOfEach, Result,
     expression::may_be_random,
     path, projection,
     value::{Value, ValueBuf, Writer},
@@ -28,19 +28,22 @@ pub struct Source {
     /// Further stages that the groups must run, for `Partial::parse`. There is then no sort, skip, limit or projection.
     pub partial: Option<RawDocumentBuf>,
     pub(super) partial_stages: usize,
-    /// How many of the pipeline's stages the groups have a part in, for `explain`.
-    pub stages_in_groups: usize,
+    /// Only a saving too: the later stages make no use of other matches.
+    pub first: Option<FirstOfEach>,
+    /// For `explain`: the stages that the groups have a part in, and the rest.
+    pub split: [Vec<RawDocumentBuf>; 2],
 }
 
 impl Source {
     /// What a pipeline on this collection would ask of it.
     pub fn of(namespace: &str, stages: &RawArray) -> Result<Self> {
-        let environment = Environment { database: path::split(namespace).0.to_owned(), ..Environment::default() };
+        let environment =
+            Environment { database: path::split(namespace).0.to_owned(), explains: true, ..Environment::default() };
         Ok(Pipeline::parse(Some(namespace), stages, environment)?.source().cloned().unwrap_or_default())
     }
 
     /// Removes the leading stages that it can stand for.
-    pub(super) fn take(specs: &[Spec], stages: &mut Vec<Box<dyn Stage>>) -> Self {
+    pub(super) fn take(specs: &[Spec], stages: &mut Vec<Box<dyn Stage>>, context: &Context) -> Self {
         let mut source = Self::default();
         let mut filters = Vec::new();
         let taken =
@@ -56,10 +59,16 @@ impl Source {
             }
         };
         if source.sort.is_none() && source.skip == 0 && source.limit.is_none() {
-            source.delegate(&specs[taken..], stages);
+            source.delegate(&specs[taken..], stages, context);
         }
-        source.stages_in_groups = taken + source.partial_stages;
+        if context.environment.explains {
+            let written = |&spec: &Spec| crate::trusted(ValueBuf::document([spec]).view().bytes).to_owned();
+            let parts: [_; 2] = specs.split_at(taken + source.partial_stages).into();
+            source.split = parts.map(|specs| specs.iter().map(written).collect());
+        }
         if source.partial.is_none() {
+            let is_whole = source.skip == 0 && source.limit.is_none();
+            source.first = stages.first().filter(|_| is_whole).and_then(|stage| stage.first_of_each());
             source.projection = source.needed_fields(stages);
         }
         source
@@ -90,7 +99,7 @@ impl Source {
     }
 
     /// Has the groups run every leading stage up to the last that makes their pages smaller.
-    fn delegate(&mut self, specs: &[Spec], stages: &[Box<dyn Stage>]) {
+    fn delegate(&mut self, specs: &[Spec], stages: &[Box<dyn Stage>], context: &Context) {
         let mut sent = 0;
         for (count, stage) in (1..).zip(stages) {
             match stage.locality() {
@@ -111,6 +120,9 @@ impl Source {
             let stages: Vec<_> = specs[..sent].iter().map(|&spec| ValueBuf::document([spec])).collect();
             let mut partial = Writer::new();
             partial.field("stages", ValueBuf::array(stages.iter().map(ValueBuf::view)).view());
+            if specs[..sent].iter().any(|(name, _)| *name == "$sample") {
+                partial.field("seed", ValueBuf::from(context.next_seed().cast_signed()).view());
+            }
             self.partial = Some(partial.finish());
         }
     }
@@ -118,10 +130,7 @@ impl Source {
     fn needed_fields(&self, stages: &[Box<dyn Stage>]) -> Option<RawDocumentBuf> {
         let mut names = BTreeSet::from(["_id"]);
         names.extend(self.sort.iter().flat_map(|sort| Value::from(sort).fields()).map(|(path, _)| path::split(path).0));
-        let mut reads = stages.iter().map(|stage| stage.reads(&mut |path| names.extend([path::split(path).0])));
-        if reads.find(|reads| *reads != Reads::AtLeast)? != Reads::Only {
-            return None;
-        }
+        names.extend(paths_read(stages)?.into_iter().map(|path| path::split(path).0));
         projection::including(names)
     }
 }

@@ -168,7 +168,7 @@ fn unknown(name: &str) -> Error {
 }
 
 /// How many documents these stages can use, if they start with a limit.
-fn wanted(specs: &[Spec]) -> Option<u64> {
+pub(super) fn wanted(specs: &[Spec]) -> Option<u64> {
     match specs.split_first()? {
         (&("$limit", count), _) => limit(count).ok(),
         (&("$skip", count), rest) => skip(count).ok()?.checked_add(wanted(rest)?),
@@ -291,6 +291,11 @@ impl Stage for Count {
 
     fn locality(&self) -> Locality {
         Locality::Mergeable
+    }
+
+    fn push_count(&mut self, count: usize) -> Result<bool> {
+        self.count += count;
+        Ok(true)
     }
 
     fn take_partials(&mut self) -> Result<Vec<RawDocumentBuf>> {

@@ -202,6 +202,31 @@ impl Projection {
         (is_known && !self.keeps_others && !self.is_positional()).then(|| including(names))?
     }
 
+    /// The only paths that it reads, if that can be told.
+    pub fn needed_paths(&self) -> Option<Vec<String>> {
+        let mut paths = Vec::new();
+        let is_known = !self.keeps_others
+            && !self.is_positional()
+            && self.root.computed_paths(&mut |it| paths.push(it.to_owned()));
+        (is_known && self.root.kept_paths("", &mut paths)).then_some(paths)
+    }
+
+    /// The top-level field of its input in which this path has the value that it has in the result. `of_filter` allows
+    /// for the items of an array to have been dropped, if they have no fields.
+    pub(crate) fn origin<'a>(&'a self, path: &'a str, of_filter: bool) -> Option<&'a str> {
+        let (root, mut rest) = path::split(path);
+        let mut rule = self.root.rule(root.as_bytes());
+        if let Some(Rule::Computed(expression)) = rule {
+            return expression.as_field().filter(|source| !source.contains('.'));
+        }
+        while let Some(Rule::Nested(level @ Level { computes: false, .. })) = rule {
+            let name;
+            (name, rest) = path::split(rest.filter(|_| of_filter)?);
+            rule = path::index(name).is_none().then(|| level.rule(name.as_bytes()))?;
+        }
+        rule.map_or(self.keeps_others, |rule| matches!(rule, Rule::Include)).then_some(root)
+    }
+
     pub(crate) fn keeps_others(&self) -> bool {
         self.keeps_others
     }
@@ -290,6 +315,19 @@ impl Level {
                 _ => paths.push(format!("{prefix}{name}")),
             }
         }
+    }
+
+    /// False if there are more than an index could have, or a rule reads more than its own path.
+    fn kept_paths(&self, prefix: &str, paths: &mut Vec<String>) -> bool {
+        self.rules.iter().all(|(name, rule)| match rule {
+            Rule::Include => {
+                paths.push(format!("{prefix}{name}"));
+                paths.len() <= 2 * crate::sort::FIELDS_MAX
+            }
+            Rule::Nested(level) => !level.computes && level.kept_paths(&format!("{prefix}{name}."), paths),
+            Rule::Exclude | Rule::Computed(_) => true,
+            _ => false,
+        })
     }
 
     fn marks_any_place(&self) -> bool {

@@ -57,7 +57,8 @@ fn check_plans(
     let indexes: Vec<_> = specs.iter().filter_map(|spec| IndexSpec::parse(&raw(spec)).ok()).collect();
     documents.retain(|document| indexes.iter().all(|index| index.keys(document).is_ok()));
     let is_multikey = |spec: &IndexSpec| documents.iter().any(|document| spec.keys(document).unwrap().multikey);
-    let candidates: Vec<_> = indexes.iter().map(|spec| Candidate { spec, multikey: is_multikey(spec) }).collect();
+    let candidates: Vec<_> =
+        indexes.iter().map(|spec| Candidate { spec, multikey: is_multikey(spec), contents: None }).collect();
     // A hint makes even a poor index serve, unless it may leave documents out.
     let whole = indexes.first().filter(|index| index.to_document().iter().count() == 3).map(IndexSpec::name);
     for (written, sort, hinted) in queries {
@@ -144,7 +145,8 @@ fn plans_are_selective() {
         rawdoc! { "key": { "owed": 1 }, "partialFilterExpression": { "owed": { "$gt": 90 } } },
     ]
     .map(|spec| IndexSpec::parse(&spec).unwrap());
-    let candidates: Vec<_> = indexes.iter().map(|spec| Candidate { spec, multikey: spec.name() == "tags_1" }).collect();
+    let candidates: Vec<_> =
+        indexes.iter().map(|spec| Candidate { spec, multikey: spec.name() == "tags_1", contents: None }).collect();
     let document =
         |n: i32| rawdoc! { "_id": n, "site": n % 4, "due": n, "code": format!("c{n}"), "tags": [n, n + 50], "owed": n };
     let documents: Vec<_> = (0..100).map(document).collect();

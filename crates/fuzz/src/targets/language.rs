@@ -76,7 +76,8 @@ fn plan(filter: &Filter, sort: Option<&Sort>, index: Option<&IndexSpec>) {
     let usual = IndexSpec::parse(&rawdoc! {"key": {"a": 1, "b": -1}, "name": "usual"}).expect("it is valid");
     for multikey in [false, true] {
         let specs = index.into_iter().chain([&usual]);
-        let candidates: Vec<_> = specs.map(|spec| waybill_document::Candidate { spec, multikey }).collect();
+        let candidates: Vec<_> =
+            specs.map(|spec| waybill_document::Candidate { spec, multikey, contents: None }).collect();
         let _ = waybill_document::plan(filter, sort, None, &candidates);
     }
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bson::raw::CStr;
 use bson::{RawDocumentBuf, rawdoc};
-use futures::future::join_all;
+use futures::{StreamExt, stream};
 use rustc_hash::FxBuildHasher;
 use waybill_catalog::{CollectionEntry, Route, database_of};
 use waybill_document::{Code, IndexSpec};
@@ -34,12 +34,13 @@ use crate::runtime::lock;
 pub(super) const EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Each is a request of its own, so that a locked document holds up no other.
-const DELETES_AT_ONCE: usize = 64;
+const DELETES_AT_ONCE: usize = 128;
+const DELETES_PER_ROUND: usize = 1024;
 /// A document that stays locked for this long is left to the next pass.
 const LOCK_PATIENCE: Duration = Duration::from_secs(1);
-/// The pause after each round of deletes is as long as the round took, within these bounds. So expiry gives way when
-/// groups are busy.
-const PAUSE_MIN: Duration = Duration::from_millis(5);
+/// A round that takes longer than this is followed by a pause as long as the excess. So expiry gives way when groups
+/// are busy, and otherwise goes at 20,000 documents a second or more.
+const QUICK_ROUND: Duration = Duration::from_millis(50);
 const PAUSE_MAX: Duration = Duration::from_millis(200);
 /// A pass reads one snapshot, which keeps old versions.
 const PASS_MAX: Duration = Duration::from_secs(30);
@@ -172,18 +173,21 @@ impl Admin {
         let deadline = self.now().instant + PASS_MAX;
         while self.now().instant < deadline {
             let mut deletes = Vec::new();
-            while deletes.len() < DELETES_AT_ONCE
+            while deletes.len() < DELETES_PER_ROUND
                 && let Some((group, id)) = scan.next(&operation).await?
             {
-                deletes.push(self.delete_if_due(route, group, &test, id));
+                deletes.push((group, id));
             }
             let began = self.now().instant;
-            let found = join_all(deletes).await.into_iter().collect::<Result<Vec<_>, _>>()?;
+            let deletes = stream::iter(deletes).map(|(group, id)| self.delete_if_due(route, group, &test, id));
+            // A document that fails must not keep those after it from going.
+            let found: Vec<_> = deletes.buffer_unordered(DELETES_AT_ONCE).collect().await;
+            let found = found.into_iter().collect::<Result<Vec<_>, _>>()?;
             let gone = found.iter().filter(|found| !**found).count();
-            if found.len() < DELETES_AT_ONCE || gone > found.len() / 2 {
+            if found.len() < DELETES_PER_ROUND || gone > found.len() / 2 {
                 break;
             }
-            self.sleep((self.now().instant - began).clamp(PAUSE_MIN, PAUSE_MAX)).await;
+            self.sleep((self.now().instant - began).saturating_sub(QUICK_ROUND).min(PAUSE_MAX)).await;
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bson::{RawDocumentBuf, rawdoc};
 use futures::future::try_join_all;
 use waybill_catalog::{GroupEntry, Route};
-use waybill_document::{Cap, Code, Digest, Filter, FilterCache, IndexSpec, Sort, Validator, trusted};
+use waybill_document::{Cap, Code, Digest, Filter, FilterCache, IndexSpec, Needs, Sort, Validator, trusted};
 use waybill_protocol::{
     CollectionId, Document, Footprint, GroupId, IndexId, Query, Read, ReadTime, Tally, Timestamp, Yield, request,
 };
@@ -60,6 +60,7 @@ impl Operation {
         &mut self,
         namespace: &str,
         query: Query,
+        needs: &Needs,
         limit: Option<u64>,
         to_the_end: bool,
     ) -> Result<Vec<GroupPlan>> {
@@ -67,7 +68,9 @@ impl Operation {
             let query = query.measured(None)?.map_or(query.clone(), |(query, _)| query);
             while let Some(route) = self.route(namespace, false).await? {
                 let query = route.binding().bind(&query).unwrap_or_else(|| query.clone());
-                if let Some(plans) = Fault::unless_moved(self.explain_by(&route, &query, limit, to_the_end).await)? {
+                if let Some(plans) =
+                    Fault::unless_moved(self.explain_by(&route, &query, needs, limit, to_the_end).await)?
+                {
                     return Ok(plans);
                 }
             }
@@ -150,6 +153,7 @@ impl Operation {
         &mut self,
         route: &Arc<Route>,
         query: &Query,
+        needs: &Needs,
         limit: Option<u64>,
         to_the_end: bool,
     ) -> Result<Vec<GroupPlan>, Fault> {
@@ -164,7 +168,7 @@ impl Operation {
             Some(scan) => scan.parts(),
             None => (route.targets(trusted(&query.filter))?, query),
         };
-        let explain = |&group| self.explain_in(route, group, query, limit, to_the_end);
+        let explain = |&group| self.explain_in(route, group, query, needs, limit, to_the_end);
         let plans = try_join_all(groups.iter().map(explain)).await?;
         let global_index = narrowed.and_then(|scan| scan.narrowed_by);
         Ok(plans.into_iter().map(|plan| GroupPlan { global_index: global_index.clone(), ..plan }).collect())
@@ -175,6 +179,7 @@ impl Operation {
         route: &Arc<Route>,
         group: GroupId,
         query: &Query,
+        needs: &Needs,
         limit: Option<u64>,
         to_the_end: bool,
     ) -> Result<GroupPlan, Fault> {
@@ -183,8 +188,9 @@ impl Operation {
             query: query.clone(),
             time: ReadTime::Fresh { floor: self.worker.floor() },
             transaction: None,
-            yields: Yield::Plan,
+            yields: Yield::Plan(needs.clone().into()),
             limit,
+            may_split: false,
             trimmed_limit: None,
             page_documents_max: if to_the_end { u32::MAX } else { 1 },
             resume: None,
@@ -258,7 +264,7 @@ impl Operation {
             );
             // A scan gives a document only at the entry for its first key, so it counts those that are not missing.
             let query = Query { hint: Some(rawdoc! { "hint": name }.into_bytes().into()), ..everything.clone() };
-            match self.count(&route.entry().namespace, query, 0, None).await {
+            match self.count_by(Yield::Count, &route.entry().namespace, query, 0, None).await {
                 Ok(count) if count == documents => {}
                 Ok(count) => found.errors.push(format!("the index {name} holds {count} documents of {documents}")),
                 Err(error) if error.cause.code == Code::BadValue => {

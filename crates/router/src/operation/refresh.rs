@@ -83,6 +83,7 @@ impl Operation {
                 transaction: None,
                 yields: Yield::Count,
                 limit,
+                may_split: false,
                 trimmed_limit: None,
                 page_documents_max: u32::MAX,
                 resume,

@@ -11,7 +11,7 @@ use waybill_document::{
     Access, Code, Collation, Destination, Environment, Feed, Host, Pipeline, Sorter, Source, Task, Variables,
     namespaces, trusted,
 };
-use waybill_protocol::{Document, Query, Timestamp};
+use waybill_protocol::{Document, Timestamp};
 
 use super::commands::{Find, Inherits};
 use super::cursor::{Batch, Batching};
@@ -166,7 +166,7 @@ impl Operation {
             Pipeline::parse(
                 own,
                 &bound,
-                Environment { database, resources, collation, seed: seed.into(), given, views },
+                Environment { explains: false, database, resources, collation, seed: seed.into(), given, views },
             )
         };
         let mut pipeline = parse()?;
@@ -297,16 +297,14 @@ impl Aggregation {
 impl Host for Reader<'_> {
     fn open<'a>(&'a mut self, namespace: &'a str, source: &'a Source) -> Task<'a, Feed> {
         Box::pin(async move {
-            let Source { filter, sort, skip, limit, projection, partial, .. } = source.clone();
-            let query = Query { filter: shared(filter), sort: sort.map(shared), hint: self.hint.take() };
+            let (find, saving) = Find::of_source(source.clone(), self.hint.take());
             if let Some(confinement) = self.confined {
-                confinement.admit(namespace, &query.filter)?;
+                confinement.admit(namespace, &find.query.filter)?;
             }
-            let find = Find { query, projection: projection.map(shared), skip, limit };
             let mut fixed = self.time.map(|time| self.operation.reading_at(time));
             let operation = fixed.as_mut().unwrap_or(self.operation);
             let first_batch = Batching::default().first_size();
-            let found = operation.found(namespace, find, partial.map(shared), first_batch, Inherits::No).await;
+            let found = operation.found(namespace, find, saving, first_batch, Inherits::No).await;
             self.operation.met_collation = self.operation.met_collation.or(fixed.and_then(|it| it.met_collation));
             let mut found = found?;
             found.count_pages(&self.operation.resources())?;

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use bson::raw::CStr;
 use bson::{RawArrayBuf, RawBson, RawBsonRef, RawDocumentBuf, cstr};
 use waybill_document::{
-    Code, Collation, DOCUMENT_BYTES_MAX, Filter, PARSED_GROWTH, PatternMeter, Projection, Sort, bounded, field, trusted,
+    Code, Collation, DOCUMENT_BYTES_MAX, Filter, FirstOfEach, PARSED_GROWTH, PatternMeter, Projection, Sort, Source,
+    bounded, field, trusted,
 };
 use waybill_protocol::{Document, Query, Yield};
 
@@ -31,6 +32,36 @@ pub(super) enum Inherits {
     No,
 }
 
+/// What a pipeline lets the groups do, so as to send less; see `Source`.
+pub(super) enum Saving {
+    None,
+    Partial(Document),
+    First(FirstOfEach),
+}
+
+const PROJECTED_DEPTH_MAX: usize = 32;
+/// Sending fewer documents than this costs less than another round trip.
+const SKIP_IN_GROUP_MIN: u64 = 200;
+
+impl Saving {
+    pub(super) fn applied_to(self, yields: Yield) -> Yield {
+        match self {
+            Self::None => yields,
+            Self::Partial(stages) => Yield::Partial(stages),
+            Self::First(first) => Yield::Distinct { projection: yields.projection().cloned(), first: first.into() },
+        }
+    }
+}
+
+impl Find {
+    pub(super) fn of_source(source: Source, hint: Option<Document>) -> (Self, Saving) {
+        let Source { filter, sort, skip, limit, projection, partial, first, .. } = source;
+        let query = Query { filter: shared(filter), sort: sort.map(shared), hint };
+        let saving = partial.map(shared).map(Saving::Partial).or(first.map(Saving::First));
+        (Self { query, projection: projection.map(shared), skip, limit }, saving.unwrap_or(Saving::None))
+    }
+}
+
 impl Operation {
     pub async fn find(&mut self, namespace: &str, find: Find, batching: Batching) -> Result<Batch> {
         perform_read!(self, async {
@@ -38,7 +69,8 @@ impl Operation {
                 Some((query, projection)) => Find { query, projection: Some(projection), ..find },
                 None => find.clone(),
             };
-            let found = match self.found(namespace, measured, None, batching.first_size(), Inherits::Yes).await {
+            let found = match self.found(namespace, measured, Saving::None, batching.first_size(), Inherits::Yes).await
+            {
                 Err(cause) if cause.code == Code::CommandNotSupportedOnView => {
                     return Box::pin(self.find_in_view(namespace, &find, batching)).await;
                 }
@@ -49,10 +81,21 @@ impl Operation {
     }
 
     pub async fn count(&mut self, namespace: &str, query: Query, skip: u64, limit: Option<u64>) -> Result<u64> {
+        self.count_by(Yield::Total, namespace, query, skip, limit).await
+    }
+
+    pub(crate) async fn count_by(
+        &mut self,
+        yields: Yield,
+        namespace: &str,
+        query: Query,
+        skip: u64,
+        limit: Option<u64>,
+    ) -> Result<u64> {
         perform_read!(self, async {
             let needed = limit.map(|limit| limit.saturating_add(skip));
             let plan =
-                ScanPlan { limit: needed, ..ScanPlan::whole(Query { sort: None, ..query.clone() }, Yield::Count) };
+                ScanPlan { limit: needed, ..ScanPlan::whole(Query { sort: None, ..query.clone() }, yields.clone()) };
             let scan = match self.scan(namespace, plan, Inherits::Yes).await {
                 Err(cause) if cause.code == Code::CommandNotSupportedOnView => {
                     return Box::pin(self.count_in_view(namespace, &query, skip, limit)).await;
@@ -68,8 +111,8 @@ impl Operation {
 
     pub async fn distinct(&mut self, namespace: &str, path: &str, query: Query) -> Result<RawArrayBuf> {
         perform_read!(self, async {
+            let plan = ScanPlan::whole(Query { sort: None, ..query.clone() }, values_at(path)?);
             let path: Vec<_> = path.split('.').collect();
-            let plan = ScanPlan::whole(Query { sort: None, ..query.clone() }, only_field(path[0])?);
             let mut values = Distinct::default();
             let mut gather = |document: &Document, collation| {
                 values.collation = collation;
@@ -99,17 +142,16 @@ impl Operation {
             && self.read_only
     }
 
-    /// `partial` is as in `Source`.
     pub(super) async fn found(
         &mut self,
         namespace: &str,
         find: Find,
-        partial: Option<Document>,
+        saving: Saving,
         first_batch: u32,
         inherits: Inherits,
     ) -> Result<Found, Cause> {
         let Find { query, projection, skip, limit } = find;
-        let (asked, is_partial) = (projection.clone(), partial.is_some());
+        let (asked, is_partial) = (projection.clone(), matches!(saving, Saving::Partial(_)));
         let (yields, mut projection) = match (projection, &query.sort) {
             (Some(projection), Some(sort)) if waybill_catalog::natural_direction(trusted(sort)).is_none() => {
                 let patterns = PatternMeter::start();
@@ -123,25 +165,49 @@ impl Operation {
                     (inputs.map_or(Yield::Documents, Yield::Projected), Some(Box::new((parsed, filter, bytes))))
                 }
             }
-            (projection, _) => {
-                (projection.map(Yield::Projected).or(partial.map(Yield::Partial)).unwrap_or(Yield::Documents), None)
-            }
+            (projection, _) => (projection.map_or(Yield::Documents, Yield::Projected), None),
         };
+        let yields = saving.applied_to(yields);
         let first_page = skip.saturating_add(first_batch.into()).try_into().unwrap_or(u32::MAX);
         let unbound_bytes = query.filter.len();
         let plan = ScanPlan { query, yields, limit: limit.map(|limit| limit.saturating_add(skip)), first_page };
-        let scan = self.scan(namespace, plan, inherits).await?.filter(|_| limit != Some(0));
+        let beyond = match skip {
+            ..SKIP_IN_GROUP_MIN => None,
+            _ => Box::pin(self.scan_beyond(namespace, &plan, skip, inherits)).await?,
+        };
+        let (scan, unskipped) =
+            if beyond.is_some() { (beyond, 0) } else { (self.scan(namespace, plan, inherits).await?, skip) };
+        let scan = scan.filter(|_| limit != Some(0));
         if let Some(query) = scan.as_ref().filter(|_| !is_partial).and_then(Scan::query_for_twins) {
             drop(scan);
             let find = Find { query, projection: asked, skip, limit };
-            return Box::pin(self.found(namespace, find, None, first_batch, inherits)).await;
+            return Box::pin(self.found(namespace, find, Saving::None, first_batch, inherits)).await;
         }
         if let (Some(kept), Some(asked), Some(scan)) = (&mut projection, &asked, &scan)
             && scan.query().filter.len() != unbound_bytes
         {
             (kept.0, kept.1) = scan.query().parsed_projection(asked)?;
         }
-        Ok(Found { scan, skip, limit, projection, pages: None })
+        Ok(Found { scan, skip: unskipped, limit, projection, pages: None })
+    }
+
+    /// Has a query's one group pass over its first matches, which it can often do in an index alone. `None` if it cannot.
+    async fn scan_beyond(
+        &mut self,
+        namespace: &str,
+        plan: &ScanPlan,
+        skip: u64,
+        inherits: Inherits,
+    ) -> Result<Option<Scan>, Cause> {
+        let groups =
+            self.worker.routes().get(namespace).and_then(|route| route.targets(trusted(&plan.query.filter)).ok());
+        let is_plain = matches!(plan.yields, Yield::Documents | Yield::Projected(_)) && self.transaction().is_none();
+        if !is_plain || plan.first_page == u32::MAX || groups.is_none_or(|groups| groups.len() != 1) {
+            return Ok(None);
+        }
+        let counting = ScanPlan { yields: Yield::Total, first_page: skip as u32, ..plan.clone() };
+        let Some(scan) = self.scan(namespace, counting, inherits).await? else { return Ok(None) };
+        scan.go_on_as(self, plan.yields.clone(), plan.first_page - skip as u32).await
     }
 
     /// `None` if there is no such collection.
@@ -172,23 +238,30 @@ impl Operation {
         // No group will look at the query, and a bad one is an error all the same.
         Filter::parse(trusted(&plan.query.filter))?;
         plan.query.sort.map(|sort| Sort::parse(trusted(&sort))).transpose()?;
-        if let Yield::Projected(projection) | Yield::Distinct(projection) = &plan.yields {
+        if let Some(projection) = plan.yields.projection() {
             Projection::parse(trusted(projection))?;
         }
         Ok(None)
     }
 }
 
-fn only_field(name: &str) -> Result<Yield, Cause> {
-    if name.is_empty() || name.starts_with('$') {
-        return Ok(Yield::Documents);
-    }
+pub(super) fn values_at(path: &str) -> Result<Yield, Cause> {
+    // A projection cannot pick an array's item by its number, so it stops short of one.
+    let is_name = |&(depth, name): &(usize, &str)| {
+        !name.is_empty()
+            && !name.starts_with('$')
+            && (depth == 0 || name.parse::<usize>().is_err() && !name.contains('\0'))
+    };
+    let names: Vec<_> =
+        path.split('.').enumerate().take(PROJECTED_DEPTH_MAX).take_while(is_name).map(|it| it.1).collect();
+    let Some(&root) = names.first() else { return Ok(Yield::Documents) };
     let mut projection = RawDocumentBuf::new();
-    projection.append(<&CStr>::try_from(name)?, 1);
-    if name != "_id" {
+    projection.append(<&CStr>::try_from(names.join(".").as_str())?, 1);
+    if root != "_id" {
         projection.append(cstr!("_id"), 0);
     }
-    Ok(Yield::Distinct(shared(projection)))
+    let first = FirstOfEach { path: path.to_owned(), count: 1, is_of_items: true }.into();
+    Ok(Yield::Distinct { projection: Some(shared(projection)), first })
 }
 
 #[derive(Default)]

@@ -190,6 +190,7 @@ impl Operation {
             transaction: None,
             yields: Yield::Count,
             limit: Some(1),
+            may_split: false,
             trimmed_limit: None,
             page_documents_max: 1,
             resume: None,

@@ -79,7 +79,7 @@ impl Narrowing {
         let filter = Filter::parse(trusted(&query.filter)).ok()?;
         let sort = query.sort.as_ref().map(|sort| Sort::parse(trusted(sort))).transpose().ok()?;
         // An index shard that could have a document with an array says so, and is not used.
-        let candidates: Vec<_> = usable.iter().map(|it| Candidate { spec: &it.spec, multikey: false }).collect();
+        let candidates: Vec<_> = usable.iter().map(|it| Candidate::without_arrays(&it.spec)).collect();
         let plan = plan(&filter, sort.as_ref(), hint, &candidates).ok()?;
         let global = usable[plan.index?];
         // The groups look for a hinted pattern among all the indexes, and may find another.

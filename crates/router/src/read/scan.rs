@@ -31,6 +31,8 @@ const PAGE_DOCUMENTS: u32 = 1000;
 const FILTER_BYTES_PER_DOCUMENT: usize = 64;
 /// How many groups' pages an unsorted scan fetches at once. It bounds what a cursor holds.
 const READ_AHEAD_GROUPS: usize = 8;
+/// A part that is waiting for its turn asks for no more pages once it holds this much.
+const GATHERED_BYTES_MAX: usize = 512 << 10;
 
 pub(crate) struct Scan {
     route: Arc<Route>,
@@ -52,10 +54,11 @@ pub(crate) struct ScanPlan {
     pub(crate) yields: Yield,
     /// The most that any one group need give. The scan as a whole may give more.
     pub(crate) limit: Option<u64>,
+    /// With `Yield::Total`, how many matches to count before `go_on_as`, or the greatest number for all.
     pub(crate) first_page: u32,
 }
 
-/// One group's part.
+/// One group's part, or a part of that.
 pub(super) struct Stream {
     pub(super) group: GroupId,
     documents: Buffer,
@@ -71,6 +74,8 @@ pub(super) struct Stream {
     /// In place of the query's: one that matches the same documents in this group.
     filter: Option<Document>,
     ordered: bool,
+    /// It is a later part of a split scan, and the one before it has not ended. Until then it only gathers pages.
+    is_waiting: bool,
     may_have_twins: bool,
     pub(super) matched: u64,
 }
@@ -93,7 +98,8 @@ type Pages = SmallVec<[Fetched; 1]>;
 
 impl ScanPlan {
     pub(crate) fn whole(query: Query, yields: Yield) -> Self {
-        Self { query, yields, limit: None, first_page: PAGE_DOCUMENTS }
+        let first_page = if matches!(yields, Yield::Total) { u32::MAX } else { PAGE_DOCUMENTS };
+        Self { query, yields, limit: None, first_page }
     }
 }
 
@@ -287,12 +293,17 @@ impl Scan {
     }
 
     async fn begin(mut self, operation: &mut Operation, pages: Pages) -> Result<Self, Fault> {
-        self.streams.iter_mut().zip(pages).for_each(|(stream, page)| stream.take(page));
+        for (place, mut fetched) in pages.into_iter().enumerate().rev() {
+            let (first, later) = (&mut self.streams[place], std::mem::take(&mut fetched.page.later_parts));
+            first.take(fetched)?;
+            let later: Vec<_> = later.into_iter().map(|resume| first.later_part(resume)).collect();
+            self.streams.insert_many(place + 1, later);
+        }
         operation.read_time = self.time;
         if self.streams.iter().any(|stream| stream.resume.is_some()) {
             self.time_pin = Some(operation.worker.pins().pin(self.time));
         }
-        if self.streams.iter().any(|stream| !stream.ordered) {
+        if self.streams.iter().any(|stream| !stream.ordered) && !matches!(self.plan.yields, Yield::Total) {
             Box::pin(self.sort_unordered(operation)).await?;
         }
         Ok(self)
@@ -327,6 +338,24 @@ impl Scan {
         }
     }
 
+    /// For a scan that began by counting its `first_page` matches: gives those after them. `None` unless they all come
+    /// from one group, in order.
+    pub(super) async fn go_on_as(
+        mut self,
+        operation: &Operation,
+        yields: Yield,
+        first_page: u32,
+    ) -> Result<Option<Self>, Cause> {
+        while let ([stream @ Stream { ordered: true, .. }], None) = (&self.streams[..], &self.narrowed_by) {
+            if stream.resume.is_none() || stream.matched >= self.plan.first_page.into() {
+                (self.plan.yields, self.plan.first_page) = (yields, first_page);
+                return Ok(Some(self));
+            }
+            self.fetch_for(operation, &[0]).await?;
+        }
+        Ok(None)
+    }
+
     /// For a change of route that comes too late to start again.
     pub(crate) fn interrupted(&self, operation: &Operation) -> Cause {
         let code = if operation.transaction().is_some() { Code::SnapshotUnavailable } else { Code::QueryPlanKilled };
@@ -342,8 +371,8 @@ impl Scan {
     /// What its pages and its query take up.
     pub(super) fn bytes(&self) -> usize {
         let shape = match &self.plan.yields {
-            Yield::Projected(shape) | Yield::Distinct(shape) | Yield::Partial(shape) => shape.len(),
-            _ => 0,
+            Yield::Partial(stages) => stages.len(),
+            other => other.projection().map_or(0, Document::len),
         };
         let own = |stream: &Stream| stream.documents.memory_bytes() + stream.filter.as_ref().map_or(0, Document::len);
         self.plan.query.filter.len() + shape + self.streams.iter().map(own).sum::<usize>()
@@ -359,6 +388,9 @@ impl Scan {
             let group = key.last_chunk().expect("a key ends with its group");
             return Ok(Next::Document(GroupId(u32::from_be_bytes(*group)), document.into()));
         }
+        for place in 1..self.streams.len() {
+            self.streams[place].is_waiting &= !self.streams[place - 1].has_ended();
+        }
         let place = match &self.sort {
             Some(_) if self.streams.iter().any(Stream::needs_page) => None,
             Some(sort) if self.streams.len() > 1 => {
@@ -368,7 +400,7 @@ impl Scan {
                 let heads = self.streams.iter().enumerate();
                 heads.filter_map(|(place, stream)| Some((stream.head.as_ref()?, place))).min().map(|(_, place)| place)
             }
-            _ => self.streams.iter().position(|stream| !stream.documents.is_empty()),
+            _ => self.streams.iter().position(|stream| !stream.is_waiting && !stream.documents.is_empty()),
         };
         if let Some(stream) = place.map(|place| &mut self.streams[place])
             && let Some(document) = stream.documents.pop()?
@@ -380,7 +412,7 @@ impl Scan {
     }
 
     pub(super) async fn fetch(&mut self, operation: &Operation) -> Result<(), Cause> {
-        let counting = matches!(self.plan.yields, Yield::Count);
+        let counting = matches!(self.plan.yields, Yield::Count | Yield::Total);
         let at_once = if self.sort.is_some() || counting { usize::MAX } else { READ_AHEAD_GROUPS };
         let places = (0..self.streams.len()).filter(|&place| self.streams[place].needs_page());
         self.fetch_for(operation, &places.take(at_once).collect::<Vec<_>>()).await
@@ -391,6 +423,8 @@ impl Scan {
         if let ReadTime::Fresh { floor } = time
             && (self.streams.len() > 1 || self.narrowed_by.is_some())
             && !self.plan.yields.is_ids()
+            // A group is sure to have the tally only of its present.
+            && !(trusted(&self.plan.query.filter).is_empty() && self.plan.yields.needs().only_counts)
         {
             time = ReadTime::EarliestFresh { floor };
         }
@@ -452,8 +486,7 @@ impl Scan {
         let pages = Fault::unless_moved(self.read_each(operation, places, ReadTime::At(self.time)).await)?;
         let pages = pages.ok_or_else(|| self.interrupted(operation))?;
         self.check_epoch(operation)?;
-        places.iter().zip(pages).for_each(|(&place, page)| self.streams[place].take(page));
-        Ok(())
+        places.iter().zip(pages).try_for_each(|(&place, page)| self.streams[place].take(page))
     }
 
     async fn read_each(&self, operation: &Operation, places: &[usize], time: ReadTime) -> Result<Vec<Fetched>, Fault> {
@@ -500,7 +533,10 @@ impl Scan {
     fn ask(&self, operation: &Operation, place: usize, time: ReadTime) -> impl Future<Output = Result<Page, Fault>> {
         let stream = &self.streams[place];
         let page_documents_max = match (&self.plan.yields, &stream.resume) {
-            (Yield::Count | Yield::Partial(_) | Yield::Distinct(_), _) => u32::MAX,
+            (Yield::Total, _) if self.plan.first_page < u32::MAX => {
+                self.plan.first_page.saturating_sub(stream.matched as u32)
+            }
+            (Yield::Count | Yield::Total | Yield::Partial(_) | Yield::Distinct { .. }, _) => u32::MAX,
             (_, None) => self.plan.first_page.max(1),
             // Each page sends, parses and plans the filter again, which must not outweigh its documents.
             (_, Some(_)) => {
@@ -520,6 +556,7 @@ impl Scan {
             limit: stream.limit,
             trimmed_limit: stream.trimmed_limit,
             page_documents_max,
+            may_split: true,
             resume: stream.resume.clone(),
         };
         operation.ask_read(&self.route, stream.group, read)
@@ -565,28 +602,45 @@ impl Stream {
             trimmed_limit: None,
             filter: None,
             ordered: true,
+            is_waiting: false,
             may_have_twins: false,
             matched: 0,
         }
     }
 
     fn needs_page(&self) -> bool {
-        self.documents.is_empty() && self.resume.is_some()
+        (self.documents.is_empty()
+            || self.is_waiting && self.documents.memory_bytes() < GATHERED_BYTES_MAX && !self.documents.is_spilled())
+            && self.resume.is_some()
+    }
+
+    fn has_ended(&self) -> bool {
+        !self.is_waiting && self.documents.is_empty() && self.resume.is_none()
+    }
+
+    fn later_part(&self, resume: Bytes) -> Self {
+        let (filter, ordered) = (self.filter.clone(), self.ordered);
+        Self { resume: Some(resume), filter, ordered, is_waiting: true, ..Self::new(self.group, self.limit) }
     }
 
     fn was_trimmed(&self, page: &Page) -> bool {
         page.ordered && self.trimmed_limit.is_some_and(|rows| page.matched >= rows.into())
     }
 
-    /// Only when the last page has been used up.
-    fn take(&mut self, Fetched { page, bytes, loan, .. }: Fetched) {
+    /// Only when the last page has been used up, or while it is waiting.
+    fn take(&mut self, Fetched { page, bytes, loan, .. }: Fetched) -> Result<(), Cause> {
         (self.loan, self.page_bytes, self.trimmed_limit) = (loan, bytes, None);
         if page.ordered {
             self.limit = self.limit.map(|limit| limit.saturating_sub(page.matched));
         }
         self.resume = page.resume.filter(|_| self.limit != Some(0));
-        self.documents = page.documents.into();
+        if self.documents.is_empty() {
+            self.documents = page.documents.into();
+        } else {
+            page.documents.into_iter().try_for_each(|document| self.documents.push(document))?;
+        }
         (self.ordered, self.may_have_twins) = (page.ordered, page.may_have_twins);
         self.matched = self.matched.saturating_add(page.matched);
+        Ok(())
     }
 }

@@ -52,6 +52,7 @@ pub(crate) fn whole(collection: CollectionRef, time: ReadTime) -> Read {
         transaction: None,
         yields: Yield::Documents,
         limit: None,
+        may_split: false,
         trimmed_limit: None,
         page_documents_max: u32::MAX,
         resume: None,

@@ -84,7 +84,7 @@ impl Operation {
         Ok(views)
     }
 
-    async fn resolve_met_view(&mut self, namespace: &str) -> Result<Resolved, Cause> {
+    pub(super) async fn resolve_met_view(&mut self, namespace: &str) -> Result<Resolved, Cause> {
         let met = self.met_view.take();
         let met = met.as_deref().map(Route::entry);
         let resolved = self.worker.resolve_view(namespace, self.snapshot(), met).await?;
@@ -160,7 +160,7 @@ impl Operation {
     }
 }
 
-fn stages_of(query: &Query, skip: u64, limit: Option<u64>) -> Vec<Document> {
+pub(super) fn stages_of(query: &Query, skip: u64, limit: Option<u64>) -> Vec<Document> {
     let number = |count: u64| i64::try_from(count).unwrap_or(i64::MAX);
     let stages: [Option<RawDocumentBuf>; 4] = [
         Some(rawdoc! { "$match": Collation::detach(trusted(&query.filter)) }),

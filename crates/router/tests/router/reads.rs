@@ -51,8 +51,9 @@ fn explain_names_an_index_that_another_router_has_just_made() {
     let mut cluster = Cluster::with_stock();
     let spec = bytes(rawdoc! { "key": { "count": 1 }, "name": "count" });
     cluster.run(0, async |client| client.begin().await?.create_indexes(STOCK, vec![spec]).await).unwrap();
-    let plans = cluster
-        .run(1, async |client| client.begin().await?.explain(STOCK, query(rawdoc! { "count": 0 }), None, false).await);
+    let plans = cluster.run(1, async |client| {
+        client.begin().await?.explain(STOCK, query(rawdoc! { "count": 0 }), &Default::default(), None, false).await
+    });
     assert_eq!(plans.unwrap().iter().filter(|plan| plan.stages.get_document("inputStage").is_ok()).count(), 3);
 }
 

@@ -34,6 +34,11 @@ impl<K: Hash + Eq, V> Cache<K, V> {
         Self { slots: LruCache::with_hasher(usize::MAX, FxBuildHasher), bytes: 0, bytes_max }
     }
 
+    /// Whether it is far from evicting anything.
+    pub(crate) fn has_room(&self) -> bool {
+        self.bytes < self.bytes_max / 4 * 3
+    }
+
     /// Does not count as a use.
     pub(crate) fn peek(&self, key: &K) -> Option<&V> {
         self.slots.peek(key).map(|slot| &slot.value)

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! Documents  collection, _id, 0x80, !time, kind       a whole document, a delta, or nothing
-//! Indexes    collection, index, key, _id, _id length  live, or dead since a time
+//! Indexes    collection, index, key, _id, _id length  live or dead, since a time
 //!            (a key of over 8 KiB is cut there, and ends with a hash; see `stored_key`)
 //!            (in both, a twin's _id is followed by 0xFFFF and the number of its place; see `twins`)
 //!            collection, generation, key, shard key, two lengths    an entry of a global index
@@ -23,6 +23,7 @@
 //!            g, 0                                     its count of restores; see `restores`
 //!            h                                        the horizon
 //!            i, collection, index                     how far the index is built, and whether it has met an array
+//!            i, collection, index, 0                  what its fields have held; see `Contents`. Format 29 wrote none
 //!            j, collection                            a copy of its entry in the catalog
 //!            k, collection, generation                what an index shard knows of a global index
 //!            l, session, block                        which of 512 numbers committed or were refused
@@ -225,8 +226,13 @@ impl EntryKey {
         &self.0[INDEX_PREFIX_BYTES..self.id_range().start]
     }
 
+    /// As `DocumentKey::encoded_id`.
+    pub(crate) fn id(&self) -> &[u8] {
+        &self.0[self.id_range()]
+    }
+
     pub(crate) fn document(&self) -> DocumentKey {
-        DocumentKey::new(CollectionId((self.ids() >> 32) as u32), &self.0[self.id_range()])
+        DocumentKey::new(CollectionId((self.ids() >> 32) as u32), self.id())
     }
 }
 
@@ -251,6 +257,10 @@ pub(crate) fn collection(id: CollectionId) -> Vec<u8> {
 
 pub(crate) fn index_state(collection: CollectionId, index: IndexId) -> Vec<u8> {
     [b"i".as_slice(), &index_prefix(collection, index)].concat()
+}
+
+pub(crate) fn index_contents(collection: CollectionId, index: IndexId) -> Vec<u8> {
+    [&index_state(collection, index)[..], &[0]].concat()
 }
 
 pub(crate) fn copy(id: CollectionId) -> Vec<u8> {

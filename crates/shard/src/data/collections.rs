@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_document::{Cap, Code, Error, Filter, FilterCache, IndexSpec, KeyPattern, Validator, WorkMeter, trusted};
+use waybill_document::{
+    Candidate, Cap, Code, Contents, Error, Filter, FilterCache, IndexKeys, IndexSpec, KeyPattern, Validator, WorkMeter,
+    trusted,
+};
 use waybill_protocol::{
     Collection, CollectionId, CollectionRef, Failure, GlobalIndex, GroupId, IndexId, NameFilter, NameHash, SessionId,
     Survivors, Timestamp,
@@ -57,6 +60,8 @@ pub(crate) struct Index {
     pub(crate) id: IndexId,
     pub(crate) spec: Arc<IndexSpec>,
     pub(crate) state: IndexState,
+    /// As in `Candidate`.
+    pub(crate) contents: Option<Arc<Contents>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,6 +86,16 @@ pub(crate) enum Build {
 }
 
 impl Index {
+    pub(crate) fn candidate(&self) -> Candidate<'_> {
+        Candidate { spec: &self.spec, multikey: self.state.multikey, contents: self.contents.as_deref() }
+    }
+
+    /// Whether plans already reckon with such keys.
+    pub(crate) fn allows_for(&self, keys: &IndexKeys) -> bool {
+        (self.state.multikey || !keys.multikey)
+            && self.contents.as_ref().is_none_or(|known| keys.contents.as_ref().is_some_and(|new| known.includes(new)))
+    }
+
     pub(crate) fn is_ready_at(&self, time: Timestamp) -> bool {
         matches!(self.state.build, Build::Ready(at) if at <= time)
     }
@@ -91,7 +106,7 @@ impl CollectionState {
         let parse = |key: &Option<Bytes>| key.as_ref().map(|key| KeyPattern::parse(trusted(key))).transpose();
         let (shard_key, coming_shard_key) = (parse(&definition.shard_key)?, parse(&definition.coming_shard_key)?);
         let index = |(index, state): (&waybill_protocol::Index, IndexState)| {
-            Ok(Index { id: index.id, spec: IndexSpec::stored(&index.spec, filters)?.into(), state })
+            Ok(Index { id: index.id, spec: IndexSpec::stored(&index.spec, filters)?.into(), state, contents: None })
         };
         let indexes = definition.indexes.iter().zip(states).map(index).collect::<Result<_, Error>>()?;
         let validator = Validator::stored(&definition.options, filters)?.map(Arc::new);
@@ -203,6 +218,10 @@ impl Definitions {
             };
             let states = definition.indexes.iter().map(state_of).collect::<Result<_, _>>()?;
             let mut state = CollectionState::new(definition, states, &self.filters).map_err(damaged)?;
+            for index in &mut state.indexes {
+                let row = store.get(Table::Records, &keys::index_contents(state.definition.id, index.id))?;
+                index.contents = row.as_deref().map(decode_row).transpose()?.map(Arc::new);
+            }
             if let Some(orphan_ranges) = store.get(Table::Records, &keys::orphan_ranges(state.id()))? {
                 state.orphan_ranges = decode_row(&orphan_ranges)?;
             }
@@ -306,6 +325,7 @@ impl Collections {
         let (id, held) = (state.id(), Arc::make_mut(&mut self.by_id).remove(&state.id()));
         for gone in held.iter().flat_map(|held| &held.indexes).filter(|index| state.index(index.id).is_none()) {
             log.append(Mutation::Delete { table: Table::Records, key: &keys::index_state(id, gone.id) });
+            save_contents(log, id, gone.id, None);
         }
         if state.definition.dropped {
             log.append(Mutation::Delete { table: Table::Records, key: &keys::collection(id) });
@@ -314,6 +334,7 @@ impl Collections {
         }
         for new in state.indexes.iter().filter(|index| held.as_ref().is_none_or(|it| it.index(index.id).is_none())) {
             log.append_record(&keys::index_state(id, new.id), &new.state);
+            save_contents(log, id, new.id, new.contents.as_deref());
         }
         log.append_record(&keys::collection(id), &state.definition);
         (state.revision, state.written_in) = (held.map_or(0, |held| held.revision + 1), log.latest());
@@ -354,11 +375,36 @@ impl Collections {
         }
     }
 
+    /// `index` may be an earlier copy.
+    pub(crate) fn note_keys(&mut self, log: &mut Log, collection: CollectionId, index: &Index, keys: &IndexKeys) {
+        let is_current =
+            || self.known(collection).and_then(|held| held.index(index.id)).is_none_or(|it| it.allows_for(keys));
+        if index.allows_for(keys) || is_current() {
+            return;
+        }
+        let held = Arc::make_mut(Arc::make_mut(&mut self.by_id).get_mut(&collection).expect("it was just found"));
+        let contents = &mut held.indexes.iter_mut().find(|it| it.id == index.id).expect("it was just found").contents;
+        match (&mut *contents, &keys.contents) {
+            (Some(known), Some(new)) => Arc::make_mut(known).widen(new),
+            _ => *contents = None,
+        }
+        save_contents(log, collection, index.id, contents.as_deref());
+        self.change_index(log, collection, index.id, |state| state.multikey |= keys.multikey);
+    }
+
     pub(crate) fn unbuilt_indexes(&self) -> impl Iterator<Item = (CollectionId, IndexId)> {
         self.by_id.iter().flat_map(|(&collection, state)| {
             let unbuilt = state.indexes.iter().filter(|index| matches!(index.state.build, Build::Running { .. }));
             unbuilt.map(move |index| (collection, index.id))
         })
+    }
+}
+
+fn save_contents(log: &mut Log, collection: CollectionId, index: IndexId, contents: Option<&Contents>) {
+    let key = &keys::index_contents(collection, index);
+    match contents {
+        Some(contents) => log.append_record(key, contents),
+        None => log.append(Mutation::Delete { table: Table::Records, key }),
     }
 }
 

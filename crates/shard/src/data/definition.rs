@@ -51,6 +51,7 @@ impl Data {
         }
         if next.dropped {
             self.sizes.forget(log, next.id);
+            self.recounts.forget(next.id);
             if held.orphan_ranges != OrphanRanges::default() {
                 log.append(Mutation::Delete { table: Table::Records, key: &keys::orphan_ranges(next.id) });
             }

@@ -17,7 +17,7 @@ use crate::data::holders::{Holders, UniqueKey};
 use crate::env::budget::{KEYS_PER_ROW, rows_in};
 use crate::log::dead_runs::LeapingRows;
 use crate::log::overlay::{EntryNumber, View};
-use crate::log::view_rows::ViewRows;
+use crate::log::view_rows::{Values, ViewRows};
 
 /// They are passed without a break. A large one counts as many.
 const VERSIONS_PASSED_MAX: usize = 50_000;
@@ -96,6 +96,11 @@ impl Documents {
             }
         }
         Ok(latest)
+    }
+
+    /// Whether a long scan may leave its documents here, since they would push no others out.
+    pub(crate) fn has_room(&self) -> bool {
+        self.latest.lock().has_room()
     }
 
     pub(crate) fn forget(&self, key: &DocumentKey) {
@@ -192,15 +197,37 @@ pub(crate) struct DocumentScan<'a> {
     rows: LeapingRows<'a>,
     /// The document that the rows are on.
     last: Option<DocumentKey>,
+    cache: Option<&'a Documents>,
+    /// Each document that the cache has adds one, and each that must be sought takes two.
+    credit: usize,
+}
+
+/// A document that a scan has come to.
+pub(crate) enum Met {
+    Version(Version),
+    /// It was judged where it lay, and has been neither copied nor checked.
+    Rejected {
+        time: Timestamp,
+        bytes: usize,
+    },
 }
 
 /// Stepping over this many versions costs about as much as seeking past them.
 const STEPS_BEFORE_SEEK: usize = 16;
+/// Copying and checking a document of this size costs about as much as finding it in the cache.
+const COPIED_BYTES_MAX: usize = 256;
 
 impl<'a> DocumentScan<'a> {
     pub(crate) fn new(view: View<'a>, start: Vec<u8>, end: Vec<u8>, reverse: bool, time: Timestamp) -> Self {
         let range = Scan { table: Table::Documents, start: &start, end: &end, reverse, one_document: false };
-        Self { view, reverse, time, rows: LeapingRows::new(view, range, time), last: None }
+        Self { view, reverse, time, rows: LeapingRows::new(view, range, time), last: None, cache: None, credit: 8 }
+    }
+
+    /// A large document takes a read of its own, so for as long as the cache has most of them, only their keys are scanned.
+    pub(crate) fn through(mut self, cache: &'a Documents) -> Self {
+        self.rows.set_values(Values::AtHand);
+        self.cache = Some(cache);
+        self
     }
 
     /// `rows_max` is the most that the caller will take.
@@ -210,25 +237,78 @@ impl<'a> DocumentScan<'a> {
     }
 
     pub(crate) fn next(&mut self) -> Result<Option<(DocumentKey, Version)>, StoreError> {
-        if !self.advance_to_next_document()? {
-            return Ok(None);
+        Ok(match self.next_unless(|_| false)? {
+            Some((key, Met::Version(version))) => Some((key, version)),
+            _ => None,
+        })
+    }
+
+    /// `is_rejected` is asked only of the documents that lie whole in one row.
+    pub(crate) fn next_unless(
+        &mut self,
+        is_rejected: impl Fn(&[u8]) -> bool,
+    ) -> Result<Option<(DocumentKey, Met)>, StoreError> {
+        while self.advance_to_next_document()? {
+            let rows = self.rows.rows();
+            let (document, time, kind) = split_version(rows.key()).ok_or_else(|| damaged("a version's key"))?;
+            let key = DocumentKey::from_row(document).ok_or_else(|| damaged("a document's key"))?;
+            let (row, reveal_after) = (rows.value(), rows.reveal_after());
+            let is_current = time <= self.time && !self.reverse;
+            if is_current
+                && kind == VersionKind::Whole
+                && bson::RawDocument::from_bytes(row).is_ok()
+                && is_rejected(row)
+            {
+                let bytes = row.len();
+                self.view.note_seen(reveal_after);
+                self.pass(&key, None);
+                return Ok(Some((key, Met::Rejected { time, bytes })));
+            }
+            let newest = if time > self.time {
+                None
+            } else if let Some(newest) = self.newest(&key, kind)? {
+                Some(newest).filter(|newest| newest.time <= self.time)
+            } else {
+                self.rows.read_all_from(key.bytes());
+                continue;
+            };
+            self.pass(&key, newest.as_ref().filter(|newest| newest.body.is_none()));
+            let version = newest.map_or_else(|| load(self.view, &key, self.time), Ok)?;
+            self.view.note_seen(version.reveal_after);
+            return Ok(Some((key, Met::Version(version))));
         }
-        let rows = self.rows.rows();
-        let (document, first_met, _) = split_version(rows.key()).ok_or_else(|| damaged("a version's key"))?;
-        let key = DocumentKey::from_row(document).ok_or_else(|| damaged("a document's key"))?;
-        let newest = if first_met > self.time {
-            None
-        } else if self.reverse {
-            Some(load(self.view, &key, Timestamp::MAX)?).filter(|newest| newest.time <= self.time)
-        } else {
-            Some(assemble(rows, &key)?)
-        };
-        let deletion = newest.as_ref().filter(|newest| newest.body.is_none());
+        Ok(None)
+    }
+
+    fn pass(&mut self, key: &DocumentKey, deletion: Option<&Version>) {
         self.rows.pass(key.bytes(), deletion.map(|deletion| (deletion.time, deletion.reveal_after)));
-        let version = newest.map_or_else(|| load(self.view, &key, self.time), Ok)?;
-        self.view.note_seen(version.reveal_after);
         self.last = Some(key.clone());
-        Ok(Some((key, version)))
+    }
+
+    /// Of the document that the rows are on. Nothing if the scan would do better to read every value.
+    fn newest(&mut self, key: &DocumentKey, kind: VersionKind) -> Result<Option<Version>, StoreError> {
+        let bytes = self.rows.rows().value().len();
+        let is_in_row = kind == VersionKind::Deleted || kind == VersionKind::Whole && bytes > 0;
+        let is_at_hand = !self.reverse && (is_in_row || self.rows.values() == Values::All);
+        let cache = self.cache.filter(|_| !(is_at_hand && is_in_row && bytes <= COPIED_BYTES_MAX));
+        if let Some(cached) = cache.and_then(|it| it.latest.lock().peek(key).filter(|it| it.body.is_some()).cloned()) {
+            self.credit += 1;
+            return Ok(Some(cached));
+        } else if is_at_hand {
+            return assemble(self.rows.rows(), key).map(Some);
+        } else if self.reverse {
+            return load(self.view, key, Timestamp::MAX).map(Some);
+        }
+        let sought = match (cache.filter(|cache| cache.has_room()), self.credit.checked_sub(2)) {
+            (Some(cache), _) => cache.latest(self.view, key),
+            (None, Some(credit)) => {
+                self.credit = credit;
+                load(self.view, key, Timestamp::MAX)
+            }
+            (None, None) => return Ok(None),
+        };
+        // From the disk, a scan's rows are fetched together.
+        if matches!(sought, Err(StoreError::Miss)) { Ok(None) } else { sought.map(Some) }
     }
 
     pub(crate) fn leapt_dead_by(&self) -> Timestamp {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waybill_document::{Code, EntryBytes, Error, IndexKeys, KeptFilter, field, trusted};
-use waybill_protocol::{Document, IndexId, Timestamp};
+use waybill_protocol::{Document, Timestamp};
 use waybill_storage::{IndexEntry, StoreError, Table, VersionKind, version_key};
 
 use crate::base::halt::{Result, damaged};
@@ -83,7 +83,7 @@ impl Edit {
         key: DocumentKey,
         before: Version,
         after: Option<Document>,
-        mut note_multikey: impl FnMut(IndexId),
+        mut note_novel_keys: impl FnMut(&Index, &IndexKeys),
     ) -> Result<(Self, usize)> {
         let (mut entries, mut entry_bytes) = (Vec::new(), EntryBytes::new(key.encoded_id()));
         // An index that was built while it was an orphan has passed it by.
@@ -98,8 +98,8 @@ impl Edit {
             new.iter().try_for_each(|keys| entry_bytes.add(keys))?;
             // An old version that cannot be indexed has no entries: it will fail the index's build.
             let old = keys_of(&before.body).and_then(Result::ok);
-            if new.as_ref().is_some_and(|new| new.multikey) && !index.state.multikey {
-                note_multikey(index.id);
+            if let Some(new) = new.as_ref().filter(|new| !index.allows_for(new)) {
+                note_novel_keys(index, new);
             }
             let (old, new) = (sorted_keys(&old), sorted_keys(&new));
             let present = if may_lack_entries { &[] } else { old };
@@ -188,9 +188,8 @@ impl Data {
         after: Option<Document>,
     ) -> Result<Edit> {
         let id = key.collection();
-        let (edit, rows) = Edit::plan(collection, key, before, after, |index| {
-            self.collections.change_index(log, id, index, |state| state.multikey = true);
-        })?;
+        let (edit, rows) =
+            Edit::plan(collection, key, before, after, |index, keys| self.note_keys(log, id, index, keys))?;
         env.charge(rows);
         Ok(edit)
     }
@@ -231,10 +230,13 @@ impl Data {
         };
         log.put(Table::Documents, version_key(key.bytes(), time, kind).into(), value, secrecy);
         let log_entry = log.latest();
+        // One document may have a hundred thousand entries, and they share their values.
+        let mut values: [Option<Bytes>; 2] = Default::default();
         for EntryChange { entry, gained, .. } in entries {
             if collection.is_some_and(|held| held.index(entry.index()).is_some()) {
-                let state = if gained { IndexEntry::Live } else { IndexEntry::DeadSince(time) };
-                log.put(Table::Indexes, entry.bytes().clone(), state.encode().into(), secrecy);
+                let state = if gained { IndexEntry::LiveSince(time) } else { IndexEntry::DeadSince(time) };
+                let value = values[usize::from(gained)].get_or_insert_with(|| state.encode().into());
+                log.put(Table::Indexes, entry.bytes().clone(), value.clone(), secrecy);
             }
         }
         if collection.is_some() {
@@ -281,6 +283,10 @@ impl Data {
         let Some(collection) = self.collections.known(key.collection()) else { return };
         let tally = self.growth.is_kept(env.now().instant).then(|| self.tally(key.collection()));
         self.sizes.note(log, collection, before, after, time);
+        // An update may turn a spare copy into a document of the group's own.
+        if before.is_some() != after.is_some() || !collection.orphan_ranges.is_tidy() {
+            self.recounts.note(key.collection(), time, log.latest());
+        }
         if let Some(tally) = tally {
             self.growth.note(key.collection(), time, tally, self.sizes.of_owned(key.collection()));
         }

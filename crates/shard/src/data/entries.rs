@@ -15,6 +15,15 @@ pub(crate) struct EntryScan<'a> {
     rows: LeapingRows<'a>,
 }
 
+/// Whether an entry's document has its key at the scan's time.
+#[derive(Clone, Copy)]
+pub(crate) enum Standing {
+    LiveSince(Timestamp),
+    DeadSince(Timestamp),
+    /// Only the document can tell.
+    Unsure,
+}
+
 impl<'a> EntryScan<'a> {
     /// `rows_max` is the most that the caller will take.
     pub(crate) fn new(view: View<'a>, range: Scan<'_>, time: Timestamp, rows_max: u32) -> Self {
@@ -24,20 +33,29 @@ impl<'a> EntryScan<'a> {
         Self { view, time, rows }
     }
 
-    /// The next entry and, if it is dead at the scan's time, when it died.
-    pub(crate) fn next(&mut self) -> Result<Option<(EntryKey, Option<Timestamp>)>, StoreError> {
+    pub(crate) fn next(&mut self) -> Result<Option<(EntryKey, Standing)>, StoreError> {
         if !self.rows.advance()? {
             return Ok(None);
         }
         let row = self.rows.rows();
         let entry = EntryKey::from_row(row.key()).ok_or_else(|| damaged("an index entry's key"))?;
-        let died = match IndexEntry::decode(row.value()) {
-            IndexEntry::DeadSince(since) if since <= self.time => Some((since, row.reveal_after())),
-            _ => None,
+        let (standing, died) = match IndexEntry::decode(row.value()) {
+            IndexEntry::DeadSince(since) if since <= self.time => {
+                (Standing::DeadSince(since), Some((since, row.reveal_after())))
+            }
+            IndexEntry::LiveSince(since) if since <= self.time => (Standing::LiveSince(since), None),
+            _ => (Standing::Unsure, None),
         };
-        died.into_iter().for_each(|(_, reveal_after)| self.view.note_seen(reveal_after));
+        if !matches!(standing, Standing::Unsure) {
+            self.view.note_seen(row.reveal_after());
+        }
         self.rows.pass(entry.bytes(), died);
-        Ok(Some((entry, died.map(|(since, _)| since))))
+        Ok(Some((entry, standing)))
+    }
+
+    /// Passes the entries before this edge.
+    pub(crate) fn seek(&mut self, edge: &[u8]) {
+        self.rows.seek(edge);
     }
 
     pub(crate) fn leapt_dead_by(&self) -> Timestamp {

@@ -89,10 +89,21 @@ pub(crate) struct Candidacy {
 impl PageKey {
     /// Only for a first page that is the same for every reader. One with a limit of one may name a pin.
     pub(crate) fn of(read: &Read) -> Option<Self> {
-        let Read { collection, query, time: _, transaction, yields, limit, trimmed_limit, page_documents_max, resume } =
-            read;
+        let Read {
+            collection,
+            query,
+            time: _,
+            may_split: _,
+            transaction,
+            yields,
+            limit,
+            trimmed_limit,
+            page_documents_max,
+            resume,
+        } = read;
         let is_personal = transaction.is_some() || *limit == Some(1) && query.sort.is_none();
-        if is_personal || resume.is_some() || matches!(yields, Yield::Plan) || query.filter.len() > REQUEST_BYTES_MAX {
+        if is_personal || resume.is_some() || matches!(yields, Yield::Plan(_)) || query.filter.len() > REQUEST_BYTES_MAX
+        {
             return None;
         }
         let key = encode(&(collection, query, yields, limit, trimmed_limit, page_documents_max));
@@ -167,8 +178,7 @@ impl KeptPages {
             return;
         };
         let gained_checked = gained_checked.min(gained_before);
-        let ranges =
-            search.legs().iter().flat_map(|leg| leg.plan.rivals.iter().chain([&leg.plan])).flat_map(|it| &it.ranges);
+        let ranges = search.legs().iter().flat_map(|leg| &leg.plan.ranges);
         let range_bytes = ranges.map(|range| size_of_val(range) + range.start.len() + range.end.len());
         let bytes = page.documents.iter().map(Document::len).chain(range_bytes).sum::<usize>()
             + key.0.len()

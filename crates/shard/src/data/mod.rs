@@ -7,6 +7,7 @@
 
 pub(crate) mod changes;
 pub(crate) mod collections;
+mod cursor;
 mod definition;
 mod delta;
 pub(crate) mod document_incarnation;
@@ -28,6 +29,7 @@ pub(crate) mod observer;
 pub(crate) mod orphan_ranges;
 mod passed;
 mod postings;
+mod quantiles;
 mod race;
 pub(crate) mod restores;
 mod rings;
@@ -42,7 +44,7 @@ pub(crate) mod writes;
 
 use std::sync::Arc;
 
-use waybill_document::{Filter, WorkMeter};
+use waybill_document::{Filter, IndexKeys, WorkMeter};
 use waybill_protocol::{
     CollectionId, CollectionRef, Document, Expiry, Failure, GroupId, IndexId, IndexTraffic, KeySpan, LocationHint,
     LocationHintKey, Page, Request, Survivors, Tally, Timestamp,
@@ -53,7 +55,7 @@ use crate::base::halt::Result;
 use crate::base::keys::{self, DocumentKey};
 use crate::base::rota::Rota;
 use crate::data::changes::Changes;
-use crate::data::collections::{CollectionState, Collections, Definitions, IndexState};
+use crate::data::collections::{CollectionState, Collections, Definitions, Index, IndexState};
 use crate::data::documents::{Documents, Version};
 use crate::data::filters::ParsedFilters;
 use crate::data::footprint::IndexUses;
@@ -63,7 +65,7 @@ use crate::data::kept_pages::{Candidacy, KeptPage, KeptPages, PageKey};
 use crate::data::location_hints::LocationHints;
 use crate::data::scan::Source;
 use crate::data::search::Search;
-use crate::data::sizes::Sizes;
+use crate::data::sizes::{Recounts, Sizes};
 use crate::data::trail::Trail;
 use crate::data::twins::Places;
 use crate::data::walk::{Limits, Stretch, Walk};
@@ -78,6 +80,7 @@ pub(crate) struct Data {
     filters: ParsedFilters,
     kept_pages: KeptPages,
     sizes: Sizes,
+    recounts: Recounts,
     growth: Growth,
     /// The collections that have orphans to delete.
     sweeps: Rota<CollectionId>,
@@ -100,6 +103,7 @@ impl Data {
             filters: ParsedFilters::default(),
             kept_pages: KeptPages::new(cache_bytes / 32, log.clock()),
             sizes: Sizes::load(store, &collections)?,
+            recounts: Recounts::new(log.clock()),
             growth: Growth::default(),
             sweeps: unswept.map(|held| held.id()).collect(),
             closed: store.get(Table::Records, keys::CLOSED)?.is_some(),
@@ -244,6 +248,11 @@ impl Data {
         change: impl FnOnce(&mut IndexState),
     ) {
         self.collections.change_index(log, collection, index, change)
+    }
+
+    /// Must come before entries with these keys are staged or prepared.
+    pub(crate) fn note_keys(&mut self, log: &mut Log, collection: CollectionId, index: &Index, keys: &IndexKeys) {
+        self.collections.note_keys(log, collection, index, keys)
     }
 
     pub(crate) fn condense_dropped(&mut self, log: &mut Log, survivors: &Survivors) {

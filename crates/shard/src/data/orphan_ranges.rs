@@ -66,10 +66,14 @@ impl Sweep {
 
 impl CollectionState {
     pub(crate) fn shows(&self, body: &[u8], time: Timestamp) -> bool {
-        let Some(index_shard) = self.orphan_ranges.index_shard else { return true };
-        (self.orphan_ranges.is_tidy() && time >= self.orphan_ranges.tidy_since)
-            || self.definition.ownership.owner(&self.shard_key_of(body), time) == Some(index_shard)
+        self.hides_nothing(time)
+            || self.definition.ownership.owner(&self.shard_key_of(body), time) == self.orphan_ranges.index_shard
             || !Rule::HideOrphans.holds()
+    }
+
+    pub(crate) fn hides_nothing(&self, time: Timestamp) -> bool {
+        self.orphan_ranges.index_shard.is_none()
+            || self.orphan_ranges.is_tidy() && time >= self.orphan_ranges.tidy_since
     }
 
     /// A twin can arrive without changing the document in the first place, so a pin on that would not notice.

@@ -1,30 +1,33 @@
 //! Running a planned search against the store, a page at a time.
 
-use std::cmp::Ordering;
+mod entries;
+
+use std::cell::Cell;
 use std::ops::{Bound, ControlFlow};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_document::{KeyRange, Plan, WorkMeter, trusted};
+use smallvec::{SmallVec, smallvec};
+use waybill_document::{KeyRange, WorkMeter, trusted};
 use waybill_protocol::{Document, Timestamp};
-use waybill_storage::{Scan, StoreError, Table, versions_end};
+use waybill_storage::StoreError;
 
+pub(crate) use self::entries::KEYS_PER_COVERED_ENTRY;
 use crate::base::halt::{Halt, Result};
-use crate::base::keys::{DocumentKey, collection_prefix, index_prefix};
-use crate::data::collections::{Build, Index};
-use crate::data::documents::{DocumentScan, Documents, Version};
-use crate::data::entries::EntryScan;
-use crate::data::holders::UniqueKey;
+use crate::base::keys::{DocumentKey, collection_prefix};
+use crate::data::cursor::{Remaining, edge_after};
+use crate::data::documents::{DocumentScan, Documents, Met, Version};
 use crate::data::passed::Passed;
+use crate::data::quantiles::ROWS_PER_PICK;
 use crate::data::rings::Ring;
-use crate::data::search::{Access, Bookmark, Leg, Search, is_within};
+use crate::data::search::{Access, Bookmark, Leg, Search};
 use crate::data::trail::Trail;
 use crate::data::twins::listed_places;
 use crate::data::writes::Writes;
-use crate::env::budget::{KEYS_PER_ROW, rows_in};
+use crate::env::budget::rows_in;
 use crate::log::overlay::View;
 
-/// A search that fetches more documents than this is a scan, and the rest are not worth caching.
+/// A search that fetches more documents than this is a scan, and the rest are cached only where they displace nothing.
 const CACHED_PER_SEARCH: u32 = 32;
 /// A very long list of values gets longer slices, so that it takes about this many pages.
 const PAGES_OF_RANGES_MAX: usize = 32;
@@ -38,15 +41,24 @@ pub(crate) const READ_AHEAD: usize = 3;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Stop {
     legs_done: usize,
-    ranges_done: usize,
-    /// The last row examined in the next range.
-    after: Option<Bytes>,
+    /// As in `Remaining`, for each of the scans that are merged.
+    edges: Edges,
     passed: Passed,
     /// For a search by distance, of which the rest is about this ring alone.
     pub(super) ring: Option<Box<Ring>>,
 }
 
+type Edges = SmallVec<[Option<Bytes>; 1]>;
+
 impl Stop {
+    pub(super) fn at(edge: Bytes) -> Self {
+        Self { edges: smallvec![Some(edge)], ..Self::default() }
+    }
+
+    pub(super) fn edge(&self) -> Option<&[u8]> {
+        self.edges.first()?.as_deref()
+    }
+
     pub(super) fn within(self, ring: Ring) -> Self {
         Self { ring: Some(ring.into()), ..self }
     }
@@ -68,6 +80,9 @@ pub(crate) struct Searched {
     pub(crate) stopped_at: Option<Stop>,
     /// The time of the latest change to anything examined, whether or not it matched.
     pub(crate) changed_at: Timestamp,
+    pub(crate) matched: u64,
+    /// Present if the matches were picked at random, with their share of the collection.
+    pub(crate) sampled_share: Option<f64>,
     pub(crate) documents: u32,
     /// How many of those were reached by no index entry.
     pub(crate) documents_by_id: u32,
@@ -97,9 +112,11 @@ impl Search {
             visit,
             searched,
             legs_done: 0,
-            ranges_done: 0,
+            light_work: 0,
             passed: Passed::default(),
             is_resumed: bookmark.is_some(),
+            is_known_match: false,
+            cache_has_room: false,
             misses_left: None,
         };
         let ran = self.drive(&mut run, bookmark);
@@ -120,14 +137,36 @@ impl Search {
         if let (Some(shard_key), [Leg { plan, .. }]) = (&self.shard_key, self.legs()) {
             return run.twin(DocumentKey::new(self.collection.id(), &plan.ranges[0].start), shard_key);
         }
+        if let (Some(sample), None, None) = (self.sample, bookmark, run.source.own)
+            && let Some(picked) = self.pick(run.source, sample)?
+        {
+            run.searched.sampled_share = Some(picked.len() as f64 / self.documents_in_all as f64);
+            run.searched.rows += picked.len() * ROWS_PER_PICK as usize;
+            for (key, body) in picked {
+                // They fit in a page, so whether the visitor wants more does not matter.
+                let _ =
+                    run.offer(key, Version { time: run.source.time, body: Some(body), ..Version::default() }, |_| {
+                        Ok(true)
+                    })?;
+            }
+            return Ok(());
+        }
         // Every page parses and plans the query again, which must not outweigh the rest.
         let ranges: usize = self.legs().iter().map(|leg| leg.plan.ranges.len()).sum();
         run.rows_max = run.searched.rows + run.rows_max.max(ranges / PAGES_OF_RANGES_MAX);
         let mut stop = bookmark.map(|bookmark| &bookmark.stop);
-        for (legs_done, leg) in self.legs().iter().enumerate().skip(stop.map_or(0, |stop| stop.legs_done)) {
-            run.legs_done = legs_done;
-            run.passed = stop.map(|stop| stop.passed.clone()).unwrap_or_default();
-            if run.leg(leg, stop.take())?.is_break() {
+        let legs_at_once = if self.is_merged() { self.legs().len() } else { 1 };
+        for (legs_done, legs) in
+            self.legs().chunks(legs_at_once).enumerate().skip(stop.map_or(0, |stop| stop.legs_done))
+        {
+            let Stop { edges, passed, .. } = stop.take().cloned().unwrap_or_default();
+            (run.legs_done, run.passed) = (legs_done, passed);
+            match legs {
+                _ if run.searched.rows >= run.rows_max => run.stop(edges),
+                [leg @ Leg { index: None, .. }] => run.by_id(leg, edges.into_iter().next().flatten())?,
+                _ => run.by_index(legs, &edges)?,
+            }
+            if run.searched.stopped_at.is_some() {
                 break;
             }
         }
@@ -142,55 +181,43 @@ struct Run<'a, 'b, 'c> {
     searched: Searched,
     rows_max: usize,
     legs_done: usize,
-    ranges_done: usize,
+    /// Done on entries alone, and not yet counted as a row.
+    light_work: usize,
     passed: Passed,
+    cache_has_room: bool,
     is_resumed: bool,
+    /// The next document to be offered has passed the filter already.
+    is_known_match: bool,
     /// Present once a read has missed the cache. From then on the search only looks for more to prefetch.
     misses_left: Option<usize>,
 }
 
 impl Run<'_, '_, '_> {
-    fn leg(&mut self, Leg { plan, index }: &Leg, stop: Option<&Stop>) -> Result<ControlFlow<()>> {
-        if let Some(Build::Ready(at)) = index.as_ref().map(|index| &index.state.build) {
-            self.searched.changed_at = self.searched.changed_at.max(*at);
-        }
-        let prefix = match index {
-            Some(index) => index_prefix(self.search.collection.id(), index.id).to_vec(),
-            None => collection_prefix(self.search.collection.id()).to_vec(),
-        };
-        let after = stop.and_then(|stop| stop.after.as_deref());
-        let ranges = in_direction(plan.ranges.iter(), plan.reverse).enumerate();
-        for (ranges_done, range) in ranges.skip(stop.map_or(0, |stop| stop.ranges_done)) {
+    fn by_id(&mut self, Leg { plan, .. }: &Leg, edge: Option<Bytes>) -> Result<()> {
+        let collection = &self.search.collection;
+        let mut remaining = Remaining::new(&collection_prefix(collection.id()), &plan.ranges, plan.reverse, edge);
+        while let Some((range, start, end)) = remaining.first() {
             if self.searched.rows >= self.rows_max {
-                self.stop(ranges_done, None);
-                return Ok(ControlFlow::Break(()));
+                self.stop(smallvec![remaining.edge()]);
+                break;
             }
-            self.ranges_done = ranges_done;
             let rows_before = self.searched.rows;
-            let (mut start, mut end) = ([&prefix[..], &range.start].concat(), [&prefix[..], &range.end].concat());
-            match after {
-                Some(after) if plan.reverse => end = end.min(after.to_vec()),
-                Some(after) => start = start.max(versions_end(after)),
-                None => {}
-            }
-            let flow = match index {
-                _ if start >= end => continue,
-                Some(index) => self.entries(plan, index, &start, &end),
-                None if plan.listed
-                    && *range == KeyRange::prefixed(range.start.clone())
-                    && !self.search.collection.orphan_ranges.twinned.may_contain(&range.start) =>
-                {
-                    self.document(DocumentKey::new(self.search.collection.id(), &range.start), &start, &end)
-                }
-                None => self.documents(plan.reverse, start, end),
+            let is_one_document = plan.listed
+                && *range == KeyRange::prefixed(range.start.clone())
+                && !collection.orphan_ranges.twinned.may_contain(&range.start);
+            let flow = match is_one_document {
+                _ if start >= end => Ok(ControlFlow::Continue(())),
+                true => self.document(DocumentKey::new(collection.id(), &range.start), &start, &end),
+                false => self.documents(plan.reverse, start, end),
             };
             if self.read_ahead(flow, ControlFlow::Continue(()))?.is_break() {
-                return Ok(ControlFlow::Break(()));
+                break;
             }
             // An empty range still cost a seek.
             self.searched.rows = self.searched.rows.max(rows_before + 1);
+            remaining.pass_range();
         }
-        Ok(ControlFlow::Continue(()))
+        Ok(())
     }
 
     /// The document that a router has named, without reading the others that have its `_id`.
@@ -227,12 +254,21 @@ impl Run<'_, '_, '_> {
         let bounds = (Bound::Included(&start[..]), Bound::Excluded(&end[..]));
         let own = self.source.own.map(|own| own.edits.range::<[u8], _>(bounds).map(|(key, _)| key));
         let mut own = in_direction(own.into_iter().flatten(), reverse).peekable();
-        let mut scan =
-            DocumentScan::new(self.source.view, start, end, reverse, self.source.time).paged(self.source.rows_max);
+        let mut scan = DocumentScan::new(self.source.view, start, end, reverse, self.source.time)
+            .paged(self.source.rows_max)
+            .through(self.source.documents);
+        let Search { filter, collection, .. } = self.search;
+        let judges_rows = self.source.own.is_none() && !filter.is_empty() && collection.hides_nothing(self.source.time);
         let (mut stored, mut exhausted) = (None, false);
         loop {
+            let (meter, verdict) = (WorkMeter::start(), Cell::new(None));
             if stored.is_none() && !exhausted {
-                stored = scan.next()?;
+                stored = scan.next_unless(|row| {
+                    let matches = judges_rows.then(|| filter.matches(trusted(row)));
+                    let is_rejected = matches!(matches, Some(Ok(false)));
+                    verdict.set(matches);
+                    is_rejected
+                })?;
                 self.searched.changed_at = self.searched.changed_at.max(scan.leapt_dead_by());
                 exhausted = stored.is_none();
             }
@@ -240,102 +276,33 @@ impl Run<'_, '_, '_> {
                 return Ok(ControlFlow::Continue(()));
             };
             let row = key.bytes().clone();
-            let flow = self.offer(key, version.unwrap_or_default(), |_| Ok(true))?;
+            self.searched.rows += rows_in(meter.read());
+            let flow = match version.unwrap_or(Met::Version(Version::default())) {
+                Met::Rejected { time, bytes } => {
+                    self.searched.changed_at = self.searched.changed_at.max(time);
+                    self.searched.rows += rows_in(bytes);
+                    self.searched.documents += 1;
+                    self.searched.documents_by_id += 1;
+                    ControlFlow::Continue(())
+                }
+                Met::Version(version) => {
+                    self.is_known_match = verdict.take().transpose()?.is_some();
+                    self.offer(key, version, |_| Ok(true))?
+                }
+            };
             if self.stops_at(&row, flow) {
                 return Ok(ControlFlow::Break(()));
             }
         }
     }
 
-    fn entries(&mut self, plan: &Plan, index: &Index, start: &[u8], end: &[u8]) -> Result<ControlFlow<()>> {
-        let unique = self.search.unique_key();
-        if let Some((entry, key, version)) = unique.map(|unique| self.guess_holder(unique)).transpose()?.flatten() {
-            self.searched.keys += 1;
-            let flow = self.offer(key, version, |_| Ok(true))?;
-            return Ok(if self.stops_at(&entry, flow) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) });
-        }
-        let Source { view, time, rows_max, .. } = self.source;
-        let own =
-            self.source.own.map(|own| own.entries.range::<[u8], _>((Bound::Included(start), Bound::Excluded(end))));
-        let mut own = in_direction(own.into_iter().flatten(), plan.reverse).peekable();
-        let range = Scan { table: Table::Indexes, start, end, reverse: plan.reverse, one_document: false };
-        let mut scan = EntryScan::new(view, range, time, rows_max);
-        let (mut stored, mut dead) = (None, 0);
-        loop {
-            if stored.is_none() {
-                stored = scan.next()?;
-                self.searched.changed_at = self.searched.changed_at.max(scan.leapt_dead_by());
-            }
-            let Some((entry, dead_since)) = merge(&mut stored, &mut own, plan.reverse) else {
-                return Ok(ControlFlow::Continue(()));
-            };
-            let extra_rows = rows_in(entry.bytes().len());
-            self.searched.rows += extra_rows;
-            let flow = match dead_since.flatten() {
-                Some(since) if !self.source.own.is_some_and(|own| own.entries.contains(&entry)) => {
-                    self.searched.changed_at = self.searched.changed_at.max(since);
-                    dead += 1;
-                    if dead % KEYS_PER_ROW != 0 && extra_rows == 0 {
-                        continue;
-                    }
-                    ControlFlow::Continue(())
-                }
-                _ if index.state.multikey && self.passed.contains(&entry.document()) => {
-                    self.searched.keys += 1;
-                    ControlFlow::Continue(())
-                }
-                _ => {
-                    self.searched.keys += 1;
-                    let (key, rows_before) = (entry.document(), self.searched.rows);
-                    let version = self.fetch(&key)?;
-                    unique.into_iter().for_each(|unique| self.source.documents.note_holder(unique, &key));
-                    // A document is offered once, at the first of its keys in range, and only if it has this one now.
-                    let (mut listed, mut is_ahead) = (0, false);
-                    let flow = self.offer(key.clone(), version, |body| {
-                        let keys = index.spec.keys_within(trusted(body), Some(&plan.ranges))?.keys;
-                        listed = keys.len();
-                        let mut in_range = in_direction(keys.iter(), plan.reverse)
-                            .filter(|key| keys.len() == 1 || is_within(&plan.ranges, key));
-                        let order = in_range.next().map(|first| first[..].cmp(entry.key()));
-                        is_ahead = order == Some(if plan.reverse { Ordering::Less } else { Ordering::Greater });
-                        let is_allowed = |range| index.spec.has_key_in(trusted(body), range);
-                        Ok(order == Some(Ordering::Equal) && plan.confined_to.as_ref().map_or(Ok(true), is_allowed)?)
-                    })?;
-                    self.searched.rows += listed / KEYS_PER_ROW;
-                    if index.state.multikey && !is_ahead {
-                        self.passed.note(key, self.searched.rows - rows_before);
-                    }
-                    flow
-                }
-            };
-            if self.stops_at(entry.bytes(), flow) {
-                return Ok(ControlFlow::Break(()));
-            }
-        }
-    }
-
-    /// The entry, and the document that had the key at the search's time, if the guess at it is right.
-    fn guess_holder(&mut self, unique: UniqueKey<'_>) -> Result<Option<(Bytes, DocumentKey, Version)>> {
-        let guess = self.source.documents.guess_holder(unique);
-        // The transaction may have given the key to another document, or taken this one out of a partial or sparse
-        // index.
-        let is_affected =
-            |key| self.source.own.is_some_and(|own| !own.entries.is_empty() || own.edits.contains_key(key));
-        let Some(key) = guess.as_ref().filter(|key| !is_affected(*key) && !self.is_resumed).cloned() else {
-            return Ok(None);
-        };
-        let version = self.fetch(&key)?;
-        let holds = |body| unique.is_held_by(body) && self.search.collection.shows(body, self.source.time);
-        Ok(version
-            .body
-            .as_ref()
-            .is_some_and(holds)
-            .then(|| (unique.entry_of(&key).bytes().clone(), key, version.clone())))
-    }
-
     fn fetch(&mut self, key: &DocumentKey) -> Result<Version> {
         self.searched.trail.note_fetch(key);
-        let remember = self.searched.documents < CACHED_PER_SEARCH;
+        // The cache's lock is shared, so a long scan does not ask for each document.
+        if self.searched.documents % CACHED_PER_SEARCH == CACHED_PER_SEARCH - 1 {
+            self.cache_has_room = self.source.documents.has_room();
+        }
+        let remember = self.searched.documents < CACHED_PER_SEARCH || self.cache_has_room;
         let version = self.source.documents.at(self.source.view, key, self.source.time, remember);
         self.read_ahead(version.map_err(Halt::from), Version::default())
     }
@@ -356,6 +323,7 @@ impl Run<'_, '_, '_> {
         committed: Version,
         belongs_here: impl FnOnce(&Document) -> Result<bool>,
     ) -> Result<ControlFlow<()>> {
+        let is_known_match = std::mem::take(&mut self.is_known_match) || self.search.filter.is_empty();
         self.searched.changed_at = self.searched.changed_at.max(committed.time);
         if self.source.own.is_some_and(|own| own.shares.contains(&key)) {
             self.searched.own_share = Some(key.clone());
@@ -384,11 +352,13 @@ impl Run<'_, '_, '_> {
         let leg = self.search.legs().get(self.legs_done);
         self.searched.documents_by_id += u32::from(leg.is_none_or(|leg| leg.index.is_none()));
         let (meter, bytes) = (WorkMeter::start(), body.len());
-        let matches =
-            self.search.filter.matches(trusted(&body))? && belongs_here(&body)? && self.is_of_this_leg(&body)?;
+        let matches = (is_known_match || self.search.filter.matches(trusted(&body))?)
+            && belongs_here(&body)?
+            && self.is_of_this_leg(&body)?;
         if let Some(sort) = self.search.sort.as_ref().filter(|_| matches && self.search.is_by_one_id()) {
             sort.check(trusted(&body))?;
         }
+        self.searched.matched += u64::from(matches);
         let flow = if matches { (self.visit)(key, body)? } else { ControlFlow::Continue(()) };
         self.searched.rows = self.searched.rows.max(rows_before + rows_in(bytes + meter.read()));
         Ok(flow)
@@ -399,17 +369,19 @@ impl Run<'_, '_, '_> {
         Ok(union.assigns(&self.search.filter, trusted(body), self.legs_done)?)
     }
 
-    fn stop(&mut self, ranges_done: usize, after: Option<Bytes>) {
+    fn stop(&mut self, edges: Edges) {
         let (legs_done, passed) = (self.legs_done, std::mem::take(&mut self.passed));
-        self.searched.trail.note_stop(after.clone());
-        self.searched.stopped_at = Some(Stop { legs_done, ranges_done, after, passed, ring: None });
+        if let [edge] = &edges[..] {
+            self.searched.trail.note_stop(edge.clone());
+        }
+        self.searched.stopped_at = Some(Stop { legs_done, edges, passed, ring: None });
     }
 
     fn stops_at(&mut self, row: &Bytes, flow: ControlFlow<()>) -> bool {
         self.searched.rows += 1;
         let stops = flow.is_break() || self.searched.rows >= self.rows_max;
         if stops {
-            self.stop(self.ranges_done, Some(row.clone()));
+            self.stop(smallvec![Some(edge_after(row, self.search.legs()[self.legs_done].plan.reverse))]);
         }
         stops
     }

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 use waybill_document::{
-    Candidate, Code, Filter, IndexSpec, KeyRange, Plan, Rings, Sort, Union, encode_id, field, plan, trusted,
+    Candidate, Code, Contents, Cover, Filter, IndexSpec, KeyRange, Needs, Plan, Rings, Sample, Sort, Union, encode_id,
+    field, plan_again, plan_for, trusted,
 };
-use waybill_protocol::{Document, Expiry, IndexId, Query, Timestamp};
+use waybill_protocol::{Document, Expiry, IndexId, Query, Timestamp, Yield};
 
 use crate::base::halt::{Result, fail};
 use crate::base::keys::DocumentKey;
@@ -17,7 +18,9 @@ use crate::data::documents::Documents;
 use crate::data::edit::key_of;
 use crate::data::holders::UniqueKey;
 use crate::data::scan::Stop;
+use crate::data::sizes::Sizes;
 use crate::env::budget::rows_in;
+use crate::log::overlay::View;
 
 /// A query with its plan.
 pub(crate) struct Search {
@@ -34,11 +37,27 @@ pub(crate) struct Search {
     twins_spoil_order: bool,
     /// As in `Page`.
     pub(crate) may_have_twins: bool,
-    /// The indexes that the plan was chosen among, and whether each was multikey.
-    pub(crate) considered: Considered,
+    /// Other ways to the same matches, until `race` has chosen among them.
+    pub(super) rivals: Vec<Access>,
+    /// Zero until `note_size`.
+    pub(super) documents_in_all: u64,
+    /// Its reader wants only a few of the collection's documents, at random.
+    pub(super) sample: Option<Sample>,
+    /// For a part of a scan that has been split, the key of its index at which that ends.
+    until: Option<Vec<u8>>,
+    /// As in `Needs`.
+    pub(crate) only_counts: bool,
+    /// For a union, the indexes that its branches chose among. Any other plan goes on with its own alone.
+    considered: Vec<Index>,
 }
 
-type Considered = SmallVec<[(IndexId, bool); 4]>;
+/// An index as it was when a search began, which is all that the search's time can need.
+#[derive(Serialize, Deserialize)]
+struct Considered {
+    id: IndexId,
+    multikey: bool,
+    contents: Option<Contents>,
+}
 
 pub(super) enum Access {
     Point(DocumentKey),
@@ -54,12 +73,16 @@ pub(crate) struct Leg {
     pub(crate) plan: Plan,
     /// Without one, the scan is of the documents, by `_id`.
     pub(crate) index: Option<Index>,
+    /// Present if its entries can stand in for their documents.
+    pub(crate) cover: Option<Box<Cover>>,
 }
 
 /// Where a search goes on from. Indexes may change between pages, so it carries what is needed to plan alike.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Bookmark {
-    considered: Considered,
+    considered: SmallVec<[Considered; 1]>,
+    is_union: bool,
+    until: Option<Vec<u8>>,
     index: Option<IndexId>,
     twins_spoil_order: bool,
     pub(super) stop: Stop,
@@ -71,6 +94,7 @@ impl Search {
     pub(crate) fn new(
         collection: Arc<CollectionState>,
         query: &Query,
+        yields: &Yield,
         time: Timestamp,
         bookmark: Option<&Bookmark>,
     ) -> Result<Self> {
@@ -78,26 +102,33 @@ impl Search {
         let sort = query.parsed_sort()?;
         let [hint, min, max] = ["hint", "min", "max"].map(|name| field(trusted(query.hint.as_ref()?), name));
         let expiring = Expiry::of(query).map(|expiry| expiry.index);
-        let usable: SmallVec<[(&Index, bool); 4]> = match bookmark {
-            Some(bookmark) => bookmark
-                .considered
-                .iter()
-                .filter_map(|&(id, multikey)| Some((collection.index(id)?, multikey)))
-                .filter(|(index, _)| index.is_ready_at(time))
-                .collect(),
-            None => {
-                let is_offered = |index: &Index| expiring.map_or(!index.spec.is_hidden(), |id| id == index.id);
-                let ready = |index: &&Index| index.is_ready_at(time) && is_offered(index);
-                collection.indexes.iter().filter(ready).map(|index| (index, index.state.multikey)).collect()
-            }
+        let as_it_was = |it: &Considered| {
+            let mut index = collection.index(it.id).filter(|index| index.is_ready_at(time))?.clone();
+            (index.state.multikey, index.contents) = (it.multikey, it.contents.clone().map(Arc::new));
+            Some(index)
         };
-        let candidates: SmallVec<[_; 4]> =
-            usable.iter().map(|&(index, multikey)| Candidate { spec: &index.spec, multikey }).collect();
-        let hint = expiring.map_or(hint, |_| usable.first().map(|&(index, _)| index.spec.name().into()));
+        let earlier: Vec<_> = bookmark.iter().flat_map(|it| &it.considered).filter_map(as_it_was).collect();
+        let is_offered = |index: &Index| expiring.map_or(!index.spec.is_hidden(), |id| id == index.id);
+        let usable: SmallVec<[&Index; 8]> = match bookmark {
+            Some(_) => earlier.iter().collect(),
+            None => collection.indexes.iter().filter(|index| index.is_ready_at(time) && is_offered(index)).collect(),
+        };
+        let mut candidates: SmallVec<[_; 8]> = usable.iter().map(|index| index.candidate()).collect();
+        if min.is_some() || max.is_some() {
+            // The scan will meet an array's other items too.
+            candidates.iter_mut().for_each(|candidate| candidate.contents = None);
+        }
+        let hint = expiring.map_or(hint, |_| usable.first().map(|index| index.spec.name().into()));
         let killed = || fail(Code::QueryPlanKilled, "the index that the cursor was using has been dropped");
         let has_lost_an_index = bookmark.is_some_and(|bookmark| usable.len() < bookmark.considered.len());
-        let mut plan = plan(&filter, sort.as_ref(), hint, &candidates)
-            .map_err(|error| if has_lost_an_index { killed() } else { error.into() })?;
+        let needs = if filter.equality("_id").is_some() { Needs::default() } else { yields.needs() };
+        let mut plan = match (bookmark, &candidates[..]) {
+            (Some(Bookmark { is_union: false, .. }), &[chosen]) => {
+                plan_again(&filter, sort.as_ref(), chosen, needs.first.as_ref())
+            }
+            _ => plan_for(&filter, sort.as_ref(), hint, &candidates, needs.first.as_ref()),
+        }
+        .map_err(|error| if has_lost_an_index { killed() } else { error.into() })?;
         if min.is_some() || max.is_some() {
             let spec = plan.index.map_or(IndexSpec::primary(), |chosen| candidates[chosen].spec);
             plan.confine(spec, min.and_then(|it| it.as_document()), max.and_then(|it| it.as_document()))?;
@@ -106,7 +137,8 @@ impl Search {
         if let Some((start, end)) = bound("from").zip(bound("until")) {
             plan.clip(&KeyRange { start, end });
         }
-        let considered = usable.iter().map(|&(index, multikey)| (index.id, multikey)).collect();
+        let until = bookmark.and_then(|bookmark| bookmark.until.clone());
+        until.iter().for_each(|end| plan.clip(&KeyRange { start: Vec::new(), end: end.clone() }));
         let twinned = &collection.orphan_ranges.twinned;
         let point = plan.point.as_ref().filter(|id| !twinned.may_contain(id));
         let goes_past_id =
@@ -121,29 +153,49 @@ impl Search {
                 .shard_key
                 .iter()
                 .any(|key| key.twins_order(&filter, query.sort.as_deref().map(trusted)).is_some());
+        let (mut rivals, mut considered) = (Vec::new(), Vec::new());
         let access = match point {
             Some(id) => Access::Point(DocumentKey::new(collection.id(), id)),
             None => {
-                let leg = |plan: Plan| Leg {
-                    index: plan.index.map(|chosen| usable[chosen].0.clone()),
-                    plan: plan.over_stored_keys(),
+                // An entry does not say whether its document is an orphan, and a twin's `_id` is followed by its place.
+                let may_cover = collection.hides_nothing(time) && twinned.is_empty();
+                let leg = |plan: Plan, may_cover: bool| {
+                    let index = plan.index.map(|chosen| usable[chosen]);
+                    let cover = |index: &Index| Cover::of(&plan, index.candidate(), &filter, sort.as_ref(), &needs);
+                    let cover = index.filter(|_| may_cover).and_then(cover).map(Box::new);
+                    Leg { index: index.cloned(), cover, plan: plan.over_stored_keys() }
                 };
                 let is_natural =
                     |hint: bson::RawBsonRef| hint.as_document().is_some_and(|it| field(it, "$natural").is_some());
                 let hints_id = plan.index.is_none() && hint.is_some_and(|hint| !is_natural(hint));
-                let union =
-                    (hint.is_none() && !plan.narrowed).then(|| Union::plan(&filter, sort.as_ref(), &candidates));
-                match union.flatten() {
-                    Some((union, plans)) => {
-                        Access::Ranges { legs: plans.into_iter().map(leg).collect(), union: Some(union), hints_id }
+                let alone = |plan| Access::Ranges { legs: smallvec![leg(plan, may_cover)], union: None, hints_id };
+                let may_unite = hint.is_none() && !plan.is_small && bookmark.is_none_or(|it| it.is_union);
+                let union = may_unite.then(|| Union::plan(&filter, sort.as_ref(), &candidates, &plan)).flatten();
+                let prefers_union = !plan.narrowed || bookmark.is_some();
+                // A plain scan is no rival of a union, unless its order lets a limit end it.
+                let is_rival = plan.narrowed || plan.is_sorted() && sort.is_some();
+                rivals.extend(std::mem::take(&mut plan.rivals).into_iter().map(alone));
+                let mut access = alone(plan);
+                if let Some((union, plans)) = union {
+                    let legs = plans.into_iter().map(|plan| leg(plan, false)).collect();
+                    let mut other = Access::Ranges { legs, union: Some(union), hints_id };
+                    if prefers_union {
+                        std::mem::swap(&mut access, &mut other);
                     }
-                    None => Access::Ranges { legs: smallvec![leg(plan)], union: None, hints_id },
+                    rivals.extend(is_rival.then_some(other));
+                    considered.extend(usable.iter().copied().cloned());
                 }
+                access
             }
         };
         drop((candidates, usable));
         let planning_rows = rows_in(query.filter.len());
         let search = Self {
+            documents_in_all: 0,
+            sample: needs.sample.filter(|_| filter.is_empty() && query.hint.is_none()),
+            until,
+            only_counts: needs.only_counts,
+            rivals,
             collection,
             filter,
             planning_rows,
@@ -161,19 +213,11 @@ impl Search {
         Ok(search)
     }
 
-    /// Takes one of the plan's rivals in its place. Later pages are given no other index to consider.
-    pub(crate) fn adopt(&mut self, rival: Plan) {
-        let Some(chosen @ (index, _)) = rival.index.map(|place| self.considered[place]) else { return };
-        let leg = Leg { plan: Plan { index: Some(0), ..rival }, index: self.collection.index(index).cloned() };
-        self.access = Access::Ranges { legs: smallvec![leg], union: None, hints_id: false };
-        self.considered = smallvec![chosen];
-    }
-
     /// Tests one document against the filter; see `Target::only`.
     pub(crate) fn only(collection: Arc<CollectionState>, filter: Arc<Filter>, only: &Document) -> Result<Self> {
         let first = key_of(&collection, only)?;
         let access = if collection.orphan_ranges.twinned.may_contain(first.encoded_id()) {
-            let leg = Leg { plan: Plan::of_id(first.encoded_id().to_vec()), index: None };
+            let leg = Leg { plan: Plan::of_id(first.encoded_id().to_vec()), index: None, cover: None };
             Access::Ranges { legs: smallvec![leg], union: None, hints_id: false }
         } else {
             Access::Point(first)
@@ -188,7 +232,12 @@ impl Search {
             document_incarnation: None,
             twins_spoil_order: false,
             may_have_twins: false,
-            considered: Considered::new(),
+            rivals: Vec::new(),
+            documents_in_all: 0,
+            sample: None,
+            until: None,
+            only_counts: false,
+            considered: Vec::new(),
         })
     }
 
@@ -204,10 +253,16 @@ impl Search {
 
     /// None for a point.
     pub(crate) fn legs(&self) -> &[Leg] {
-        match &self.access {
-            Access::Point(_) => &[],
-            Access::Ranges { legs, .. } => legs,
-        }
+        self.access.legs()
+    }
+
+    pub(crate) fn union(&self) -> Option<&Union> {
+        if let Access::Ranges { union, .. } = &self.access { union.as_ref() } else { None }
+    }
+
+    /// Whether its legs are scanned side by side, in the order of the sort.
+    pub(crate) fn is_merged(&self) -> bool {
+        self.legs().first().is_some_and(|leg| leg.plan.merged_fields.is_some())
     }
 
     /// Whether it relies on documents being stored by `_id`, which tells a use of that index from a scan of the
@@ -235,7 +290,7 @@ impl Search {
     }
 
     pub(crate) fn is_ordered(&self) -> bool {
-        !self.twins_spoil_order && self.legs().iter().all(|leg| leg.plan.ordered) || self.rings().is_some()
+        !self.twins_spoil_order && self.legs().iter().all(|leg| leg.plan.is_sorted()) || self.rings().is_some()
     }
 
     /// As `Filter::measured`.
@@ -245,26 +300,48 @@ impl Search {
 
     /// If it is sorted by distance, and its index can give that order.
     pub(super) fn rings(&self) -> Option<Rings> {
-        let [Leg { plan, index: Some(index) }] = self.legs() else { return None };
-        let candidate = Candidate { spec: &index.spec, multikey: self.considered[plan.index?].1 };
-        Rings::of(&self.filter, self.sort.as_ref()?, candidate)
+        let [Leg { index: Some(index), .. }] = self.legs() else { return None };
+        Rings::of(&self.filter, self.sort.as_ref()?, index.candidate())
     }
 
     /// A part of it, in no order: these ranges of its one index.
     pub(super) fn over(&self, ranges: Vec<KeyRange>) -> Self {
-        let Leg { plan, index } = &self.legs()[0];
-        let leg = Leg { plan: Plan { ranges, ..plan.clone() }, index: index.clone() };
+        let Leg { plan, index, .. } = &self.legs()[0];
+        let leg = Leg { plan: plan.over(ranges), index: index.clone(), cover: None };
         self.through(Access::Ranges { legs: smallvec![leg], union: None, hints_id: false })
     }
 
     pub(super) fn through(&self, access: Access) -> Self {
-        let (collection, filter, considered) = (self.collection.clone(), self.filter.clone(), self.considered.clone());
-        Self { collection, filter, planning_rows: 0, sort: None, access, shard_key: None, considered, ..*self }
+        let (collection, filter, rivals, considered) =
+            (self.collection.clone(), self.filter.clone(), Vec::new(), Vec::new());
+        Self {
+            collection,
+            filter,
+            planning_rows: 0,
+            sort: None,
+            access,
+            shard_key: None,
+            until: None,
+            rivals,
+            considered,
+            ..*self
+        }
     }
 
     pub(crate) fn bookmark(&self, stop: Stop, rows: usize) -> Bookmark {
+        let indexes = match self.legs() {
+            [leg] => leg.index.as_slice(),
+            _ => &self.considered,
+        };
+        let note = |it: &Index| Considered {
+            id: it.id,
+            multikey: it.state.multikey,
+            contents: it.contents.as_deref().cloned(),
+        };
         Bookmark {
-            considered: self.considered.clone(),
+            considered: indexes.iter().map(note).collect(),
+            until: self.until.clone(),
+            is_union: self.union().is_some(),
             index: self.index(),
             twins_spoil_order: self.twins_spoil_order,
             stop,
@@ -272,8 +349,28 @@ impl Search {
         }
     }
 
+    /// As `bookmark`, for each of the parts that the rest of a long scan can be split into, in order.
+    pub(crate) fn split(&self, view: View<'_>, mut stop: Stop, rows: usize) -> Vec<Bookmark> {
+        // It is only a saving, so it waits for no disk.
+        let cuts = stop.edge().and_then(|edge| self.cuts(view, edge).ok()).unwrap_or_default();
+        let mut parts = Vec::new();
+        for cut in cuts {
+            let until = Some(cut[self.rows_of(&self.legs()[0]).1.len()..].to_vec());
+            parts.push(Bookmark { until, ..self.bookmark(std::mem::replace(&mut stop, Stop::at(cut.into())), rows) });
+        }
+        parts.push(self.bookmark(stop, rows));
+        parts
+    }
+
+    /// For its first page, which may be read on another thread.
+    pub(crate) fn note_size(&mut self, sizes: &Sizes) {
+        if self.point().is_none() {
+            self.documents_in_all = sizes.of(self.collection.id()).documents;
+        }
+    }
+
     pub(super) fn unique_key(&self) -> Option<UniqueKey<'_>> {
-        let [Leg { plan, index: Some(index) }] = self.legs() else { return None };
+        let [Leg { plan, index: Some(index), .. }] = self.legs() else { return None };
         UniqueKey::sought_by(self.collection.id(), plan, index)
     }
 
@@ -295,8 +392,25 @@ impl Search {
 
     /// The `_id`s that a match can have, whatever is written to it, if the planner has worked them out.
     pub(crate) fn id_ranges(&self) -> Option<&[KeyRange]> {
-        let [Leg { plan, .. }] = self.legs() else { return None };
-        std::iter::once(plan).chain(&plan.rivals).find(|plan| plan.index.is_none()).map(|plan| &plan.ranges[..])
+        std::iter::once(&self.access).chain(&self.rivals).find_map(|access| match access.legs() {
+            [Leg { plan, index: None, .. }] => Some(&plan.ranges[..]),
+            _ => None,
+        })
+    }
+}
+
+impl Access {
+    pub(super) fn legs(&self) -> &[Leg] {
+        match self {
+            Self::Point(_) => &[],
+            Self::Ranges { legs, .. } => legs,
+        }
+    }
+}
+
+impl Leg {
+    pub(crate) fn candidate(&self) -> Candidate<'_> {
+        self.index.as_ref().map_or(Candidate::without_arrays(IndexSpec::primary()), Index::candidate)
     }
 }
 

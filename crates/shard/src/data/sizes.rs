@@ -19,9 +19,32 @@ use crate::data::orphan_ranges::OrphanRanges;
 use crate::env::Env;
 use crate::env::budget::KEYS_PER_ROW;
 use crate::log::Log;
+use crate::log::overlay::EntryNumber;
 use crate::log::size_changes::Size;
 
 pub(crate) struct Sizes(FxHashMap<CollectionId, Size>);
+
+/// For each collection, a time and an entry by which its number of documents had last changed.
+pub(crate) struct Recounts {
+    latest: FxHashMap<CollectionId, (Timestamp, EntryNumber)>,
+    /// Above every write of an earlier primary.
+    began: Timestamp,
+}
+
+impl Recounts {
+    pub(crate) fn new(began: Timestamp) -> Self {
+        Self { latest: FxHashMap::default(), began }
+    }
+
+    pub(crate) fn note(&mut self, collection: CollectionId, time: Timestamp, entry: EntryNumber) {
+        let latest = self.latest.entry(collection).or_insert((self.began, entry));
+        *latest = (latest.0.max(time), entry);
+    }
+
+    pub(crate) fn forget(&mut self, collection: CollectionId) {
+        self.latest.remove(&collection);
+    }
+}
 
 impl Size {
     fn count(&mut self, spare_range: Option<&KeySpan>, change: impl Fn(Tally) -> Tally) {
@@ -143,6 +166,22 @@ impl Data {
     /// Lets `tally_at` answer for the times from now on, for a while.
     pub(crate) fn keep_growth(&mut self, env: &Env, log: &Log) {
         self.growth.keep(log.clock(), env.now().instant);
+    }
+
+    /// As `tally_at`: the number of documents, and since when it had been that.
+    pub(crate) fn count_at(
+        &self,
+        env: &mut Env,
+        log: &Log,
+        collection: CollectionId,
+        time: Timestamp,
+    ) -> Option<(u64, Timestamp)> {
+        let (changed_at, entry) =
+            self.recounts.latest.get(&collection).copied().unwrap_or((self.recounts.began, EntryNumber::NONE));
+        log.note_seen(entry);
+        let tally =
+            if changed_at <= time { self.tally(collection) } else { self.tally_at(env, collection, time).ok()? };
+        Some((tally.documents, changed_at.min(time)))
     }
 
     /// Right only if the group has owned the same keys since then.

@@ -19,7 +19,7 @@ const DOCUMENTS_MAX: usize = 64;
 pub(crate) struct Trail {
     /// Whether or not they matched, or even existed.
     fetched: SmallVec<[DocumentMark; 6]>,
-    /// The last row that it examined, if it stopped before its end.
+    /// How far it got, if it stopped before its end.
     last_row: Option<Bytes>,
 }
 
@@ -44,7 +44,7 @@ impl Trail {
 
     /// The documents fetched and the entries passed, if the search was short and simple enough for those to tell all.
     pub(crate) fn extent(&self, search: &Search) -> Option<(&[DocumentMark], RangeInclusive<EntryMark>)> {
-        let [Leg { plan, index: Some(index) }] = search.legs() else { return None };
+        let [Leg { plan, index: Some(index), .. }] = search.legs() else { return None };
         let prefix = index_prefix(search.collection.id(), index.id);
         let mark = |key: &[u8]| EntryMark::of(prefix.iter().chain(key));
         let (start, end) = (mark(&plan.ranges.first()?.start), mark(&plan.ranges.last()?.end));

@@ -57,8 +57,8 @@ pub(crate) fn other_holder(
                 holder.dead_entries_passed += 1 + rows_in(other.bytes().len()) * KEYS_PER_ROW;
                 died = Some((time, reveal_after));
             }
-            IndexEntry::Live if other == *entry || own_change(&other) == Some(false) => {}
-            IndexEntry::Live => holder.document = Some(other.document()),
+            _ if other == *entry || own_change(&other) == Some(false) => {}
+            IndexEntry::Live | IndexEntry::LiveSince(_) => holder.document = Some(other.document()),
         }
         scan.pass(other.bytes(), died);
     }

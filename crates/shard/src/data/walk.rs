@@ -15,7 +15,7 @@ use waybill_storage::{IndexEntry, Mutation, Scan, StoreError, Table};
 use crate::base::keys::{DocumentKey, EntryKey, collection_prefix, index_prefix, prefix_end};
 use crate::data::collections::CollectionState;
 use crate::data::documents::{DocumentScan, Documents};
-use crate::data::entries::EntryScan;
+use crate::data::entries::{EntryScan, Standing};
 use crate::env::budget::{KEYS_PER_ROW, rows_in};
 use crate::log::Log;
 use crate::log::overlay::{Secrecy, View};
@@ -144,8 +144,12 @@ enum Found {
 impl Source<'_> {
     fn next(&mut self) -> Result<Option<(Bytes, DocumentKey, Found)>, StoreError> {
         Ok(match self {
-            Source::Listing(scan) => scan.next()?.map(|(entry, died)| {
-                (entry.bytes().clone(), entry.document(), if died.is_some() { Found::Dead } else { Found::Listed })
+            Source::Listing(scan) => scan.next()?.map(|(entry, standing)| {
+                (
+                    entry.bytes().clone(),
+                    entry.document(),
+                    if matches!(standing, Standing::DeadSince(_)) { Found::Dead } else { Found::Listed },
+                )
             }),
             Source::Documents(scan) => {
                 scan.next()?.map(|(key, version)| (key.bytes().clone(), key, Found::Version(version.body)))

@@ -82,6 +82,11 @@ impl Env {
         self.slices.note_live(self.now.instant);
     }
 
+    /// How many of those there have been since it was last asked.
+    pub(crate) fn take_live_requests(&mut self) -> u32 {
+        self.slices.take_live_requests()
+    }
+
     /// For a slice that left work undone.
     pub(crate) fn note_long(&mut self, rows: usize) {
         self.slices.note_long(self.now.instant, rows);

@@ -25,17 +25,23 @@ pub(crate) struct TimeSlices {
     rows_max: u32,
     live_until: Option<Instant>,
     live_since_rest: u32,
+    live_requests: u32,
     resting_until: Option<Instant>,
 }
 
 impl TimeSlices {
     pub(crate) fn new(rows_max: u32) -> Self {
-        Self { rows_max, live_until: None, live_since_rest: 0, resting_until: None }
+        Self { rows_max, live_until: None, live_since_rest: 0, live_requests: 0, resting_until: None }
     }
 
     /// For a request that needed only one slice.
     pub(crate) fn note_live(&mut self, now: Instant) {
         (self.live_until, self.live_since_rest) = (Some(now + LIVE_FOR), self.live_since_rest.saturating_add(1));
+        self.live_requests = self.live_requests.saturating_add(1);
+    }
+
+    pub(crate) fn take_live_requests(&mut self) -> u32 {
+        std::mem::take(&mut self.live_requests)
     }
 
     /// How many rows a slice that starts now may examine.

@@ -14,7 +14,7 @@ use crate::base::halt::Result;
 use crate::base::rota::Rota;
 use crate::data::Data;
 use crate::env::Env;
-use crate::jobs::index_build::{BUILD_PAUSE, Takeovers};
+use crate::jobs::index_build::{Takeovers, pause_after};
 use crate::jobs::upkeep::UPKEEP_PERIOD;
 use crate::ledger::Ledger;
 use crate::log::Log;
@@ -69,7 +69,7 @@ impl Jobs {
             self.upkeep(env, log, data, ledger, txns, scheduler, migrations, store)?;
         }
         if !self.builds.is_empty() && now.instant >= self.builds_due {
-            self.builds_due = now.instant + BUILD_PAUSE;
+            self.builds_due = now.instant + pause_after(env.take_live_requests());
             self.continue_builds(env, log, data, txns, scheduler, store)?;
         }
         Ok(())

@@ -17,7 +17,7 @@ use waybill_storage::{Batch, Mutation, Scan, Store, StoreError, Table};
 use crate::base::halt::decode_row;
 use crate::log::size_changes::SizeChanges;
 use crate::log::staged::{Row, RowKey, StagedRows};
-use crate::log::view_rows::ViewRows;
+use crate::log::view_rows::{Values, ViewRows};
 
 /// Counts the log entries of one term's primary, from 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -213,7 +213,15 @@ impl<'a> View<'a> {
 
     /// The caller must `note_seen` the rows that bear on its answer.
     pub(crate) fn scan(self, scan: Scan<'_>) -> ViewRows<'a> {
-        ViewRows::open(self.store, self.staged, scan)
+        self.scan_with(scan, Values::All)
+    }
+
+    pub(crate) fn scan_with(self, scan: Scan<'_>, values: Values) -> ViewRows<'a> {
+        ViewRows::open(self.store, self.staged, scan, values)
+    }
+
+    pub(crate) fn estimate_bytes(self, scan: Scan<'_>) -> Result<u64, StoreError> {
+        self.store.estimate_bytes(scan)
     }
 
     pub(crate) fn stores_at_least(self, scan: Scan<'_>, rows: u32) -> Result<bool, StoreError> {

@@ -23,6 +23,19 @@ pub(crate) struct ViewRows<'a> {
     reverse: bool,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Values {
+    All,
+    /// As in `Store::scan_keys`.
+    AtHand,
+}
+
+impl Values {
+    fn scan<'a>(self, store: &'a dyn Store, scan: Scan<'_>) -> Box<dyn Rows + 'a> {
+        if self == Self::All { store.scan(scan) } else { store.scan_keys(scan) }
+    }
+}
+
 #[derive(PartialEq)]
 enum Stored {
     Used,
@@ -33,6 +46,7 @@ enum Stored {
 /// The part of the range that lies beyond the staged rows in hand.
 struct Uncopied<'a> {
     store: &'a dyn Store,
+    values: Values,
     staged: &'a StagedRows,
     table: Table,
     start: Vec<u8>,
@@ -43,15 +57,15 @@ struct Uncopied<'a> {
 }
 
 impl<'a> ViewRows<'a> {
-    pub(super) fn open(store: &'a dyn Store, staged: &'a StagedRows, scan: Scan<'_>) -> Self {
+    pub(super) fn open(store: &'a dyn Store, staged: &'a StagedRows, scan: Scan<'_>, values: Values) -> Self {
         let (Scan { table, start, end, reverse, .. }, rows_max) = (scan, COPIED_ROWS_MIN);
         let (copied, applied) = staged.copy(scan, rows_max);
         let uncopied = copied.get(rows_max - 1).map(|(last, _)| {
             let (start, end) = (start.to_vec(), end.to_vec());
-            Box::new(Uncopied { store, staged, table, start, end, rows_max, applied }).beyond(last, reverse)
+            Box::new(Uncopied { store, values, staged, table, start, end, rows_max, applied }).beyond(last, reverse)
         });
         Self {
-            stored: store.scan(scan),
+            stored: values.scan(store, scan),
             stored_is: Stored::Used,
             earlier_tombstones: 0,
             copied: copied.into_iter(),
@@ -90,6 +104,17 @@ impl<'a> ViewRows<'a> {
         }
     }
 
+    /// As `Rows::seek`.
+    pub(crate) fn seek(&mut self, edge: &[u8]) -> bool {
+        let passed = self.copied.as_slice().partition_point(|(key, _)| (key[..] < *edge) != self.reverse);
+        let has_moved = (self.uncopied.is_none() || passed < self.copied.len()) && self.stored.seek(edge);
+        if has_moved {
+            self.copied.by_ref().take(passed).for_each(drop);
+            self.stored_is = Stored::Used;
+        }
+        has_moved
+    }
+
     /// The scan stands on the last row that was copied.
     fn copy_more(&mut self) {
         let Some(mut rest) = self.uncopied.take() else { return };
@@ -100,7 +125,7 @@ impl<'a> ViewRows<'a> {
         // Rows have gone to the store since its scan was opened, and that would not show them.
         if applied != rest.applied {
             self.earlier_tombstones = self.tombstones_passed();
-            (self.stored, self.stored_is) = (rest.store.scan(scan), Stored::Used);
+            (self.stored, self.stored_is) = (rest.values.scan(rest.store, scan), Stored::Used);
         }
         (rest.rows_max, rest.applied) = (rows_max, applied);
         self.uncopied = copied.get(rows_max - 1).map(|(last, _)| rest.beyond(last, reverse));

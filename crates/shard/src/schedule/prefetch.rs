@@ -170,6 +170,19 @@ impl<'a> Cached<'a> {
         self.misses.into_inner()
     }
 
+    fn watch<'r>(&'r self, rows: Box<dyn Rows + 'r>, scan: Scan<'_>) -> Box<dyn Rows + 'r> {
+        let (Scan { table, start, end, reverse, one_document }, cached) = (scan, self);
+        Box::new(CachedRows {
+            cached,
+            rows,
+            table,
+            bounds: [start, end].concat(),
+            end_at: start.len(),
+            reverse,
+            one_document,
+        })
+    }
+
     fn noting<T>(&self, read: Result<T, StoreError>, miss: impl FnOnce() -> Miss) -> Result<T, StoreError> {
         if matches!(read, Err(StoreError::Miss)) {
             self.misses.borrow_mut().push(miss());
@@ -192,9 +205,11 @@ impl Store for Cached<'_> {
     }
 
     fn scan<'a>(&'a self, scan: Scan<'_>) -> Box<dyn Rows + 'a> {
-        let Scan { table, start, end, reverse, one_document } = scan;
-        let (rows, bounds) = (self.store.scan(scan), [start, end].concat());
-        Box::new(CachedRows { cached: self, rows, table, bounds, end_at: start.len(), reverse, one_document })
+        self.watch(self.store.scan(scan), scan)
+    }
+
+    fn scan_keys<'a>(&'a self, scan: Scan<'_>) -> Box<dyn Rows + 'a> {
+        self.watch(self.store.scan_keys(scan), scan)
     }
 
     fn holds_at_least(&self, scan: Scan<'_>, rows: u32) -> Result<bool, StoreError> {
@@ -233,6 +248,16 @@ impl Rows for CachedRows<'_> {
 
     fn value(&self) -> &[u8] {
         self.rows.value()
+    }
+
+    fn seek(&mut self, edge: &[u8]) -> bool {
+        let has_moved = self.rows.seek(edge);
+        if has_moved && self.reverse {
+            self.bounds.splice(self.end_at.., edge.iter().copied());
+        } else if has_moved {
+            self.bounds.splice(..std::mem::replace(&mut self.end_at, edge.len()), edge.iter().copied());
+        }
+        has_moved
     }
 
     fn tombstones_passed(&self) -> u64 {

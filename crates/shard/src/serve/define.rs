@@ -18,7 +18,7 @@ use crate::data::collections::{Build, CollectionState, IndexState};
 use crate::data::documents::DocumentScan;
 use crate::env::Env;
 use crate::jobs::Jobs;
-use crate::jobs::index_build::BUILD_PAUSE;
+use crate::jobs::index_build::PAUSE_MAX;
 use crate::log::Log;
 use crate::log::safety::Safety;
 use crate::migration::Migrations;
@@ -278,6 +278,10 @@ pub(super) fn redefine(
     let states = definition.indexes.iter().map(|index| held_index(index.id).map_or(&unbuilt, |held| &held.state));
     let states = states.cloned().collect();
     let mut state = CollectionState::new(definition, states, &data.collections().filters)?;
+    for index in &mut state.indexes {
+        index.contents =
+            held_index(index.id).map_or_else(|| index.spec.no_contents().map(Into::into), |it| it.contents.clone());
+    }
     migrations.end_migrations(log, &state);
     data.settle_orphan_ranges(env, log, &state);
     state.orphan_ranges = data.collections().known(id).map(|held| held.orphan_ranges.clone()).unwrap_or_default();
@@ -324,7 +328,7 @@ fn await_index(env: &Env, data: &Data, collection: CollectionId, index: IndexId)
     }
     match held.and_then(|held| held.index(index)).map(|index| &index.state.build) {
         Some(Build::Ready(_)) => Ok(()),
-        Some(Build::Running { .. }) => Err(Wait::Until(env.now().instant + BUILD_PAUSE).into()),
+        Some(Build::Running { .. }) => Err(Wait::Until(env.now().instant + PAUSE_MAX).into()),
         Some(Build::Failed(error)) => Err(error.clone().into()),
         None => Err(fail(Code::IndexNotFound, "the index was dropped before it was built")),
     }

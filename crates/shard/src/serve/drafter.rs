@@ -104,7 +104,7 @@ impl Drafting<'_> {
         if read.resume.is_some() || matches!(read.yields, Yield::Stored) {
             return None;
         }
-        let search = self.plan(&read.query)?;
+        let search = self.plan(&read.query, &read.yields)?;
         // Any other will come back to a worker once it has been admitted, unless its page has been kept.
         let is_sought = search.finds_one_at_most() || read.transaction.is_some();
         if let Some(key) = search.point() {
@@ -129,7 +129,7 @@ impl Drafting<'_> {
             Change::Lock { target, limit } => (target, None, *limit),
             _ => return None,
         };
-        let search = target.only.is_none().then(|| self.plan(&target.query))??;
+        let search = target.only.is_none().then(|| self.plan(&target.query, &Yield::Documents))??;
         let found = self.seek(&search, limit);
         let edit = found.zip(update.as_ref()).and_then(|(key, update)| self.update(&search, update, key));
         Some(Draft::new(self.collection.clone(), Some(search), update).with_edit(edit))
@@ -139,9 +139,9 @@ impl Drafting<'_> {
         (text.len() <= TEXT_BYTES_MAX).then(|| self.bytes += PARSED_BYTES_PER_BYTE * text.len()).map(|()| text)
     }
 
-    fn plan(&mut self, query: &Query) -> Option<Search> {
+    fn plan(&mut self, query: &Query, yields: &Yield) -> Option<Search> {
         self.admit(&query.filter)?;
-        Search::new(self.collection.clone(), query, Timestamp::MAX, None).ok()
+        Search::new(self.collection.clone(), query, yields, Timestamp::MAX, None).ok()
     }
 
     /// Loads its first matches, and returns the last of them.
@@ -171,7 +171,8 @@ impl Drafting<'_> {
         }
         check_stored_as(Origin::Written, trusted(&after), self.collection.required_key()).ok()?;
         let mut changes_an_index = false;
-        let (edit, rows) = Edit::plan(self.collection, key, before, Some(after), |_| changes_an_index = true).ok()?;
+        let (edit, rows) =
+            Edit::plan(self.collection, key, before, Some(after), |_, _| changes_an_index = true).ok()?;
         let entry_bytes: usize = edit.entries.iter().map(|it| size_of_val(it) + it.entry.bytes().len()).sum();
         (!changes_an_index && entry_bytes <= DOCUMENT_BYTES_MAX).then(|| {
             self.bytes += body_bytes + entry_bytes;

@@ -1,7 +1,8 @@
 //! What a group tells of a query's plan.
 
+use bson::raw::CString;
 use bson::{RawArrayBuf, RawDocumentBuf, rawdoc};
-use waybill_document::IndexSpec;
+use waybill_document::{Candidate, IndexSpec};
 use waybill_protocol::{AccessPath, Document, Effort, IndexId};
 
 use crate::data::scan::Searched;
@@ -9,13 +10,26 @@ use crate::data::search::{Leg, Search};
 
 /// The one document of a page that yields `Yield::Plan`.
 pub(crate) fn plan_page(search: &Search, searched: &Searched, bytes_matched: usize) -> Document {
+    let scans = (0..).zip(search.legs()).map(|(number, leg)| leg_scan(search, number, leg));
+    let join = if search.is_merged() { "SORT_MERGE" } else { "OR" };
+    let joined = || rawdoc! { "stage": join, "inputStages": scans.collect::<RawArrayBuf>() };
     let stage = match search.legs() {
-        [] => fetch(index_scan(IndexSpec::primary(), false, false)),
+        [] => {
+            let primary = Candidate::without_arrays(IndexSpec::primary());
+            fetch(index_scan("IXSCAN", primary, false, primary.bounds(&search.filter)))
+        }
         [leg] if leg.index.is_none() && !search.uses_id_index() => {
             rawdoc! { "stage": "COLLSCAN", "direction": direction(leg.plan.reverse) }
         }
-        [leg] => fetch(leg_scan(leg)),
-        legs => fetch(rawdoc! { "stage": "OR", "inputStages": legs.iter().map(leg_scan).collect::<RawArrayBuf>() }),
+        [leg] => {
+            let scan = if search.is_merged() && !leg.plan.ordered { joined() } else { leg_scan(search, 0, leg) };
+            if leg.cover.is_some() {
+                rawdoc! { "stage": "PROJECTION_COVERED", "inputStage": scan }
+            } else {
+                fetch(scan)
+            }
+        }
+        _ => fetch(joined()),
     };
     let stage = if search.is_ordered() {
         stage
@@ -31,16 +45,18 @@ fn fetch(input: RawDocumentBuf) -> RawDocumentBuf {
     rawdoc! { "stage": "FETCH", "inputStage": input }
 }
 
-fn leg_scan(leg: &Leg) -> RawDocumentBuf {
-    match &leg.index {
-        Some(index) => index_scan(&index.spec, index.state.multikey, leg.plan.reverse),
-        None => index_scan(IndexSpec::primary(), false, leg.plan.reverse),
-    }
+fn leg_scan(search: &Search, number: usize, leg: &Leg) -> RawDocumentBuf {
+    let (index, filter) = (leg.candidate(), &search.filter);
+    let bounds = search.union().map_or_else(|| index.bounds(filter), |union| union.bounds(filter, number, index));
+    index_scan(if leg.plan.skips_repeats() { "DISTINCT_SCAN" } else { "IXSCAN" }, index, leg.plan.reverse, bounds)
 }
 
-fn index_scan(spec: &IndexSpec, multikey: bool, reverse: bool) -> RawDocumentBuf {
+fn index_scan(stage: &str, index: Candidate, reverse: bool, bounds: Vec<(&str, Vec<String>)>) -> RawDocumentBuf {
+    let Candidate { spec, multikey, .. } = index;
+    let bounds =
+        bounds.into_iter().filter_map(|(path, all)| Some((CString::try_from(path).ok()?, RawArrayBuf::from_iter(all))));
     rawdoc! {
-        "stage": "IXSCAN",
+        "stage": stage,
         "keyPattern": spec.pattern().as_document().to_owned(),
         "indexName": spec.name(),
         "isMultiKey": multikey,
@@ -48,6 +64,7 @@ fn index_scan(spec: &IndexSpec, multikey: bool, reverse: bool) -> RawDocumentBuf
         "isSparse": spec.is_sparse(),
         "isPartial": spec.partial_filter().is_some(),
         "direction": direction(reverse),
+        "indexBounds": RawDocumentBuf::from_iter(bounds),
     }
 }
 

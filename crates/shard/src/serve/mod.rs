@@ -19,6 +19,7 @@ mod scan_job;
 mod sessions;
 mod share;
 mod statement;
+mod tally;
 mod transfer;
 mod voting;
 pub(crate) mod write;

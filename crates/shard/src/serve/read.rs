@@ -24,6 +24,7 @@ use crate::env::budget::{ROWS_PER_STATEMENT, rows_in};
 use crate::log::Log;
 use crate::schedule::workers::{Admitted, Found, PageRead, PageWork, Scanning};
 use crate::serve::explain::plan_page;
+use crate::serve::tally;
 use crate::txn::Transactions;
 use crate::txn::open::aborted;
 
@@ -93,13 +94,21 @@ pub(super) fn read(
     let meter = PatternMeter::start();
     let mut search = match draft.and_then(|draft| draft.take_search(&collection, time)) {
         Some(search) => search,
-        None => Search::new(collection, &read.query, time, bookmark.as_ref())?,
+        None => Search::new(collection, &read.query, &read.yields, time, bookmark.as_ref())?,
     };
     if let Yield::IdsPresentSince(time) = read.yields {
         search.document_incarnation = Some(DocumentIncarnationTest::new(DocumentIncarnation(time), log.horizon()));
     }
     let candidacy = key.map(|key| data.kept_pages().candidacy(key, meter.bytes()));
+    let uses_tally = tally::answers(read, &search);
+    if uses_tally {
+        data.keep_growth(env, log);
+    }
     let clear_through = admit(env, log, data, txns, read, &search, time, progress)?;
+    if uses_tally && let Some(page) = tally::page(env, log, data, read, &search, time)? {
+        return Ok(page);
+    }
+    search.note_size(data.sizes());
     let mut admitted = Admitted { search, time, clear_through, candidacy };
     if let Some(offer) = offer {
         // Or a transaction could be prepared beneath that time while the worker reads.
@@ -273,7 +282,7 @@ pub(super) fn page(
     bookmark: Option<Bookmark>,
 ) -> Result<PageRead> {
     let time = source.time;
-    let mut cost = if begins_query(read) { search.race(source.view, time, read.limit.is_some())? } else { 0 };
+    let mut cost = if begins_query(read) { search.race(source, read.limit)? } else { 0 };
     let search = &*search;
     let ordered = search.is_ordered();
     let mut page = Page {
@@ -283,6 +292,7 @@ pub(super) fn page(
         unchanged_since: search.collection.placed_as_of(time),
         ordered,
         resume: None,
+        later_parts: Vec::new(),
         pin: None,
         contended: false,
         may_have_twins: search.may_have_twins,
@@ -295,13 +305,10 @@ pub(super) fn page(
     let wanted = if top.is_some() { u64::MAX } else { limit.min(read.page_documents_max.max(1).into()) };
     let (mut found, mut bytes, mut last_match) = (Vec::new(), 0, None);
     let (mut bytes_matched, mut sort_keys) = (0, Vec::new());
-    let projection = match &read.yields {
-        Yield::Projected(projection) | Yield::Distinct(projection) => {
-            Some(Projection::of_query(trusted(projection), &search.filter)?)
-        }
-        _ => None,
-    };
-    let mut distinct = matches!(read.yields, Yield::Distinct(_)).then(BTreeSet::new);
+    let projection =
+        read.yields.projection().map(|it| Projection::of_query(trusted(it), &search.filter)).transpose()?;
+    let mut distinct =
+        matches!(&read.yields, Yield::Distinct { first, projection: Some(_) } if first.is_of_items).then(BTreeSet::new);
     let mut partial = match &read.yields {
         Yield::Partial(stages) => {
             cost += rows_in(stages.len());
@@ -321,10 +328,10 @@ pub(super) fn page(
         last_match = Some(key);
         bytes_matched += body.len();
         let body = search.measured(body)?;
-        if let Some(partial) = &mut partial {
+        if let Some(partial) = partial.as_mut().filter(|_| !search.only_counts) {
             partial.add(body);
             bytes = partial.bytes();
-        } else if !matches!(read.yields, Yield::Count | Yield::Plan) {
+        } else if !search.only_counts && !matches!(read.yields, Yield::Count | Yield::Total | Yield::Plan(_)) {
             // A projection may be far larger than its document, so it is the projection that fills the page.
             let body = if top.is_some() { body } else { shape(body)? };
             // Here its cost counts towards the slice.
@@ -340,6 +347,11 @@ pub(super) fn page(
             ControlFlow::Continue(())
         })
     })?;
+    partial
+        .iter_mut()
+        .filter(|_| search.only_counts)
+        .try_for_each(|partial| partial.add_count(page.matched as usize))?;
+    partial.iter_mut().zip(searched.sampled_share).for_each(|(partial, share)| partial.note_share(share));
     found.extend(partial.map(Partial::finish).transpose()?.into_iter().flatten().map(Document::from));
     // When any one match will do, the answer stands for as long as that document does.
     let any_one = last_match.as_ref().filter(|_| read.limit == Some(1) && search.sort.is_none() && bookmark.is_none());
@@ -361,19 +373,34 @@ pub(super) fn page(
         }
     }
     page.documents = found;
-    if matches!(read.yields, Yield::Plan) {
+    if matches!(read.yields, Yield::Plan(_)) {
         page.documents = vec![plan_page(search, &searched, bytes_matched)];
     }
     page.examined = searched.documents;
     page.unchanged_since = page.unchanged_since.max(searched.changed_at);
     if let Some(stop) = searched.stopped_at.take().filter(|_| !(ordered && page.matched >= limit)) {
         let rows = bookmark.map_or(0, |bookmark| bookmark.rows).saturating_add(searched.rows);
-        page.resume = Some(encode(&search.bookmark(stop, rows)).into());
+        let may_split =
+            read.may_split && begins_query(read) && source.own.is_none() && is_worth_splitting(read, search, &searched);
+        let parts = if may_split { search.split(source.view, stop, rows) } else { vec![search.bookmark(stop, rows)] };
+        let mut parts = parts.iter().map(|part| encode(part).into());
+        (page.resume, page.later_parts) = (parts.next(), parts.collect());
         if read.time.is_fresh() {
             page.unchanged_since = time;
         }
     }
     Ok(PageRead { page, pinned, rows: cost + ROWS_PER_STATEMENT + searched.rows + rows_in(bytes), searched })
+}
+
+/// Whether the reader is sure to want all of a scan, and will be sent little of what that examines.
+fn is_worth_splitting(read: &Read, search: &Search, searched: &Searched) -> bool {
+    let is_whole = read.limit.is_none() && search.sort.is_none();
+    match read.yields {
+        Yield::Documents | Yield::Projected(_) if is_whole => 8 * searched.matched < searched.rows as u64,
+        Yield::Documents | Yield::Projected(_) => read.limit.is_some() && !search.is_ordered(),
+        Yield::Total | Yield::Partial(_) | Yield::Distinct { .. } => is_whole && read.page_documents_max == u32::MAX,
+        _ => false,
+    }
 }
 
 /// `{_id}`.

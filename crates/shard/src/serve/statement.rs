@@ -7,7 +7,7 @@ use bson::oid::ObjectId;
 use waybill_document::{
     Cap, Code, Error, Filter, Origin, Update, UpdateContext, WorkMeter, check_stored, check_stored_as, trusted,
 };
-use waybill_protocol::{Change, Document, DocumentIncarnation, Image, StatementResult, Target};
+use waybill_protocol::{Change, Document, DocumentIncarnation, Image, StatementResult, Target, Yield};
 
 use crate::base::halt::{Result, conflict, disk_full, fail};
 use crate::base::keys::DocumentKey;
@@ -186,7 +186,7 @@ pub(super) fn search_for(
         }
         None => match context.draft.and_then(|draft| draft.take_search(&collection, context.snapshot)) {
             Some(search) => Ok(search),
-            None => Search::new(collection, &target.query, context.snapshot, None),
+            None => Search::new(collection, &target.query, &Yield::Documents, context.snapshot, None),
         },
     }
 }
@@ -241,7 +241,8 @@ pub(super) fn ready_search(
             sole.is_some() && context.attempt.is_none_or(|attempt| txns.locks().mode_held_by(&lock, attempt).is_none());
         return Err(if queues { Wait::ToWrite(lock) } else { Wait::ToRead(lock) }.into());
     }
-    env.charge(search.race(log.view(context.store), context.snapshot, true)?);
+    search.note_size(data.sizes());
+    env.charge(search.race(data.source(log.view(context.store), None, context.snapshot, 0), Some(1))?);
     Ok(search)
 }
 

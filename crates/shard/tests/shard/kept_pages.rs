@@ -150,7 +150,14 @@ fn kept_pages_agree_with_searches_through_random_writes_and_at_past_times() {
             times.push(ReadTime::At(kept.time));
             // A request that has never been seen is not answered from memory.
             let novel = Read { time: ReadTime::At(kept.time), page_documents_max: 101 + step, ..read };
-            let searched = page(primary.call(Request::Read(novel)));
+            let mut searched = page(primary.call(Request::Read(novel.clone())));
+            // Plans are chosen by what their indexes hold now, and each has its own order for ties.
+            if searched.index != kept.index {
+                let index = primary.collection.indexes.iter().find(|index| Some(index.id) == kept.index);
+                let name = index.map_or("_id_", |it| waybill_document::trusted(&it.spec).get_str("name").unwrap());
+                let query = Query { hint: Some(bytes(rawdoc! { "hint": name })), ..novel.query.clone() };
+                searched = page(primary.call(Request::Read(Read { query, ..novel })));
+            }
             assert_eq!(kept.documents, searched.documents, "seed {seed}, step {step}");
         }
         served_in_all += served(&primary);

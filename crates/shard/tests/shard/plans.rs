@@ -9,9 +9,10 @@ use bson::{Bson, RawBsonRef, RawDocumentBuf, bson, doc};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
-use waybill_document::{Filter, IndexSpec, Projection, field, key, trusted};
+use waybill_document::{Filter, FirstOfEach, IndexSpec, Projection, field, key, trusted};
 use waybill_protocol::*;
 use waybill_shard::ShardConfig;
+use waybill_storage::{Batch, IndexEntry, Mutation, Scan, Store, Table};
 
 use crate::primary::*;
 
@@ -215,16 +216,22 @@ impl World {
         let mut fields = doc! { "_id": self.dice.pick(&[0, 1]) };
         fields.extend(paths.iter().chain(order.iter().flat_map(|it| it.keys())).map(|path| (path.clone(), bson!(1))));
         let fields = bytes(raw(&fields));
-        let distinct = Yield::Distinct(bytes(raw(&doc! { "_id": 0, &path: 1 })));
-        let yields = self.dice.pick(&[Yield::Documents, Yield::Projected(fields), Yield::Count, distinct]);
-        let has_rows = matches!(yields, Yield::Documents | Yield::Projected(_));
+        let first = FirstOfEach { path: path.clone(), count: 1, is_of_items: true }.into();
+        let distinct = Yield::Distinct { projection: Some(bytes(raw(&doc! { "_id": 0, &path: 1 }))), first };
+        let first = FirstOfEach { path: path.clone(), count: self.dice.pick(&[1, 2]), is_of_items: false }.into();
+        let firsts = Yield::Distinct { projection: None, first };
+        let yields = self.dice.pick(&[Yield::Documents, Yield::Projected(fields), Yield::Total, distinct, firsts]);
+        let has_rows = !matches!(yields, Yield::Total | Yield::Distinct { projection: Some(_), .. });
         let query = Query { sort: order.as_ref().filter(|_| has_rows).map(raw).map(bytes), ..query(raw(&written)) };
         let sort = query.parsed_sort().unwrap();
         let sort_key = |document: &Document| sort.as_ref().map(|sort| sort.key(trusted(document))).transpose();
         if matches.iter().any(|document| sort_key(document).is_err()) {
             return;
         }
-        let limit = self.dice.pick(&[None, None, Some(1), Some(5)]).filter(|_| has_rows);
+        let limit = self
+            .dice
+            .pick(&[None, None, Some(1), Some(5)])
+            .filter(|_| matches!(yields, Yield::Documents | Yield::Projected(_)));
         let shape = |document: &Document| match &yields {
             Yield::Projected(it) => {
                 bytes(Projection::parse(trusted(it)).unwrap().apply(trusted(document), &filter).unwrap())
@@ -243,7 +250,7 @@ impl World {
             let query = Query { hint: hint.map(|hint| bytes(raw(&doc! { "hint": hint }))), ..query.clone() };
             let read = self.primary.read_request(query, ReadTime::At(at.time), at.transaction);
             let (rows, matched, ordered) = self.read(Read { yields: yields.clone(), limit, ..read });
-            if let Yield::Distinct { .. } = yields {
+            if let Yield::Distinct { projection: Some(_), .. } = yields {
                 assert_eq!(values_at(&path, &rows), values_at(&path, &matches), "{case}");
             } else if has_rows {
                 let mut left = expected.clone();
@@ -258,6 +265,16 @@ impl World {
                     continue;
                 }
                 assert!(!ordered || found.is_sorted(), "{case}");
+                if let Yield::Distinct { first, .. } = &yields {
+                    let precedes = |row: &Document, other: &Document| {
+                        let [ours, theirs] = [row, other].map(|it| values_at(&path, std::slice::from_ref(it)));
+                        (ours == theirs || ours.is_empty() || theirs.is_empty())
+                            && sort_key(row).unwrap() <= sort_key(other).unwrap()
+                    };
+                    let is_spare = |it| rows.iter().filter(|row| precedes(row, it)).count() as u64 >= first.count;
+                    assert!(left.iter().all(is_spare), "{case}");
+                    continue;
+                }
                 for keys in [&mut found, &mut wanted] {
                     keys.sort();
                     keys.truncate(limit.unwrap_or(u64::MAX) as usize);
@@ -267,6 +284,24 @@ impl World {
                 assert_eq!(matched, matches.len() as u64, "{case}");
             }
         }
+    }
+
+    /// Its entries had no time of birth, and its indexes no record of their contents.
+    fn go_back_to_format_29(&mut self) {
+        let mut batch = Batch::default();
+        for (table, start, end) in [(Table::Indexes, &[0], &[1]), (Table::Records, b"i", b"j")] {
+            let mut rows = self.primary.store.scan(Scan { table, start, end, reverse: false, one_document: false });
+            while rows.advance().unwrap() {
+                let (key, value) = (rows.key(), &IndexEntry::Live.encode());
+                match (table, IndexEntry::decode(rows.value())) {
+                    (Table::Indexes, IndexEntry::LiveSince(_)) => batch.push(Mutation::Put { table, key, value }),
+                    (Table::Records, _) if key.len() == 10 => batch.push(Mutation::Delete { table, key }),
+                    _ => {}
+                }
+            }
+        }
+        self.primary.store.apply_entry(&batch.into_entry()).unwrap();
+        self.primary.fail_over();
     }
 
     fn transact(&mut self) {
@@ -333,6 +368,7 @@ fn run(seed: u64) {
                 let name = world.dice.pick(&names);
                 world.dice.levels.entry(name).and_modify(|level| *level = (*level + 1).min(5));
             }
+            15 if seed.is_multiple_of(4) => world.go_back_to_format_29(),
             11..15 => world.transact(),
             turn => {
                 if turn < 32 || model.is_empty() {

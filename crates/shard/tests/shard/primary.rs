@@ -302,6 +302,7 @@ impl Primary {
             transaction: transaction.map(|transaction| transaction.participation),
             yields: Yield::Documents,
             limit: None,
+            may_split: false,
             trimmed_limit: None,
             page_documents_max: 3,
             resume: None,

@@ -4,9 +4,9 @@
 //! changes nothing. A pipeline is explained by the query that feeds it, and by which stages the groups run.
 
 use bson::{RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, rawdoc};
-use waybill_document::{Code, Collation, Error, Source, Variables, trusted};
+use waybill_document::{Code, Collation, Error, Needs, Variables, trusted};
 use waybill_protocol::{Document, Query};
-use waybill_router::{GroupPlan, Operation, Result, WriteOp};
+use waybill_router::{Explained, Find, GroupPlan, Operation, Purpose, Result, WriteOp};
 
 use super::reads::{collated, hint, read_count, read_find, unsorted_query};
 use super::variables;
@@ -47,12 +47,19 @@ pub(super) async fn explain_aggregate(call: &mut Call<'_>, operation: &mut Opera
 async fn describe(call: &mut Call<'_>, operation: &mut Operation, with_statistics: bool) -> Result<()> {
     let namespace = call.namespace()?;
     let variables = variables::take(call, operation)?;
-    let (mut query, skip, limit) = read_query(call, &variables)?;
-    variables::bind_filter(&variables, &mut query.filter)?;
+    let (mut find, purpose) = read_query(call, &variables)?;
+    variables::bind_filter(&variables, &mut find.query.filter)?;
     call.finish_arguments()?;
+    let Explained { namespace, find: Find { query, skip, limit, .. }, needs, split } = match purpose {
+        Some(purpose) => Box::pin(operation.explained(&namespace, find, purpose)).await?,
+        None => Explained { namespace, find, needs: Needs::default(), split: None },
+    };
+    if let Some([near, far]) = split.map(|parts| parts.map(RawArrayBuf::from_iter)) {
+        call.reply.fields(&rawdoc! { "splitPipeline": { "shardsPart": near, "mergerPart": far } });
+    }
     let filter = query.filter.clone();
     let (needed, began) = (limit.map(|limit| limit.saturating_add(skip)), call.worker().now().instant);
-    let plans = operation.explain(&namespace, query, needed, with_statistics).await?;
+    let plans = operation.explain(&namespace, query, &needs, needed, with_statistics).await?;
     let millis = (call.worker().now().instant - began).as_millis() as i64;
 
     let stage = match plans.len() {
@@ -108,33 +115,26 @@ async fn describe(call: &mut Call<'_>, operation: &mut Operation, with_statistic
     Ok(())
 }
 
-/// The query that the command would send to groups, with its skip and its limit.
-fn read_query(call: &mut Call, variables: &Variables) -> Result<(Query, u64, Option<u64>), Error> {
-    let namespace = call.namespace()?;
+/// A write has no `Purpose`, since it cannot be on a view.
+fn read_query(call: &mut Call, variables: &Variables) -> Result<(Find, Option<Purpose>), Error> {
+    let find = |query, limit| Find { query, projection: None, skip: 0, limit };
     let arguments = &mut call.arguments;
     arguments.ignore::<RawBsonRef>(&["ordered", "cursor", "allowDiskUse", "bypassDocumentValidation"])?;
     let write = match call.name {
-        "find" => return read_find(arguments).map(|(find, _)| (find.query, find.skip, find.limit)),
-        "count" => return read_count(arguments).map(|find| (find.query, find.skip, find.limit)),
+        "find" => return Ok((read_find(arguments)?.0, Some(Purpose::Find))),
+        "count" => return Ok((read_count(arguments)?, Some(Purpose::Count))),
         "distinct" => {
-            arguments.required::<&str>("key")?;
-            return Ok((unsorted_query(arguments, "query")?, 0, None));
+            let path = arguments.required::<&str>("key")?.to_owned();
+            return Ok((find(unsorted_query(arguments, "query")?, None), Some(Purpose::Distinct(path))));
         }
         "aggregate" => {
             let mut stages: Vec<Document> = arguments.required("pipeline")?;
             variables::bind_stages(variables, &mut stages)?;
-            let list = |stages: &[Document]| stages.iter().map(|stage| trusted(stage)).collect::<RawArrayBuf>();
-            let source = Source::of(&namespace, &list(&stages))?;
-            // `$geoNear` counts as several.
-            let (near, far) = stages.split_at(source.stages_in_groups.min(stages.len()));
-            call.reply.fields(&rawdoc! { "splitPipeline": { "shardsPart": list(near), "mergerPart": list(far) } });
-            let owned = |document: RawDocumentBuf| Document::from(document.into_bytes());
-            let query = Query {
-                filter: collated(owned(source.filter), arguments)?,
-                sort: source.sort.map(owned),
-                hint: hint(arguments)?,
-            };
-            return Ok((query, source.skip, source.limit));
+            let filter = collated(RawDocumentBuf::new().into_bytes().into(), arguments)?;
+            return Ok((
+                find(Query { filter, sort: None, hint: hint(arguments)? }, None),
+                Some(Purpose::Aggregate(stages)),
+            ));
         }
         "update" => read_update(&only_statement(arguments, "updates")?)?,
         "delete" => read_delete(&only_statement(arguments, "deletes")?)?,
@@ -145,7 +145,7 @@ fn read_query(call: &mut Call, variables: &Variables) -> Result<(Query, u64, Opt
     };
     match write {
         WriteOp::Update { query, multi, .. } | WriteOp::Delete { query, multi, .. } => {
-            Ok((query, 0, (!multi).then_some(1)))
+            Ok((find(query, (!multi).then_some(1)), None))
         }
         WriteOp::Insert(_) => Err(Error::unsupported("explaining an insert")),
     }

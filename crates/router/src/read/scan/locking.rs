@@ -184,6 +184,7 @@ impl Scan {
             unchanged_since: time,
             ordered: true,
             resume: None,
+            later_parts: Vec::new(),
             pin: locked.pin.clone(),
             contended: locked.contended,
             may_have_twins: false,

@@ -12,7 +12,7 @@ use waybill_storage::{Scan, StoreError, Table, versions_end};
 use crate::log::dead_runs::{Age, Run};
 use crate::log::overlay::{EntryNumber, View};
 use crate::log::staged::Sequence;
-use crate::log::view_rows::ViewRows;
+use crate::log::view_rows::{Values, ViewRows};
 
 /// Walking fewer rows than this costs less than a seek.
 const RUN_ROWS_MIN: u32 = 16;
@@ -23,6 +23,7 @@ const SETTLES_AFTER: Duration = Duration::from_secs(1);
 pub(crate) struct LeapingRows<'a> {
     view: View<'a>,
     table: Table,
+    values: Values,
     reverse: bool,
     time: Timestamp,
     began: Sequence,
@@ -82,6 +83,7 @@ impl<'a> LeapingRows<'a> {
         Self {
             view,
             table,
+            values: Values::All,
             reverse,
             time,
             began: view.staged().sequence(table),
@@ -98,6 +100,21 @@ impl<'a> LeapingRows<'a> {
     /// Says how many rows the caller will take at most. However short its pages, each must be able to note a run.
     pub(crate) fn set_rows_max(&mut self, rows_max: u32) {
         self.run_rows_min = (rows_max / 4).clamp(1, RUN_ROWS_MIN);
+    }
+
+    pub(crate) fn values(&self) -> Values {
+        self.values
+    }
+
+    /// Before the first row.
+    pub(crate) fn set_values(&mut self, values: Values) {
+        self.values = values;
+    }
+
+    /// Goes back to the start of the document that it stands on, and from there on reads every value.
+    pub(crate) fn read_all_from(&mut self, document: &Bytes) {
+        self.values = Values::All;
+        self.move_to(Edge::Before(document.clone()).into_key(self.reverse));
     }
 
     /// A time by which all that has been leapt over had died.
@@ -155,6 +172,21 @@ impl<'a> LeapingRows<'a> {
         self.move_to(Edge::After(document.clone()).into_key(self.reverse));
     }
 
+    /// Goes on from a place ahead. What lies between is not known to be dead, so no run may span it.
+    pub(crate) fn seek(&mut self, edge: &[u8]) {
+        self.note_last_dead();
+        self.walked = Walked::from(Edge::At(edge.to_vec()));
+        let mut stretch = self.stretch.take().filter(|stretch| stretch.run.is_none());
+        self.move_to(edge.to_vec());
+        self.stretch = stretch.take_if(|stretch| stretch.rows.as_mut().is_some_and(|rows| rows.seek(edge)));
+    }
+
+    fn note_last_dead(&mut self) {
+        if let Some(last) = self.walked.last_dead.take() {
+            self.note_walked(Edge::After(last), Edge::At(Vec::new()));
+        }
+    }
+
     fn move_to(&mut self, key: Vec<u8>) {
         self.stretch = None;
         *(if self.reverse { &mut self.end } else { &mut self.start }) = key;
@@ -167,7 +199,7 @@ impl<'a> LeapingRows<'a> {
             Some((start, _)) => (&self.start, start),
             None => (&self.start, &self.end),
         };
-        let rows = (start < end).then(|| self.view.scan(self.scan_of(start, end)));
+        let rows = (start < end).then(|| self.view.scan_with(self.scan_of(start, end), self.values));
         Ok(Stretch { rows, tombstones_counted: 0, run })
     }
 
@@ -252,8 +284,6 @@ impl<'a> LeapingRows<'a> {
 impl Drop for LeapingRows<'_> {
     /// The runs of one page and the next touch, and so become one.
     fn drop(&mut self) {
-        if let Some(last) = self.walked.last_dead.take() {
-            self.note_walked(Edge::After(last), Edge::At(Vec::new()));
-        }
+        self.note_last_dead();
     }
 }

@@ -1,0 +1,78 @@
+//! From a command that is to be explained, perhaps on a view, to the query that it would send to the groups.
+
+use bson::{RawArrayBuf, RawDocumentBuf, rawdoc};
+use waybill_document::{Code, Collation, Needs, Source, Variables, trusted};
+use waybill_protocol::{Document, Yield};
+
+use super::commands::{Find, values_at};
+use super::results::shared;
+use super::views::stages_of;
+use crate::error::Result;
+use crate::operation::{Operation, perform};
+
+/// What a command does with the matches of its query.
+pub enum Purpose {
+    Find,
+    Count,
+    Distinct(String),
+    /// The query then has only a hint and a collation.
+    Aggregate(Vec<Document>),
+}
+
+pub struct Explained {
+    /// Of a collection.
+    pub namespace: String,
+    pub find: Find,
+    pub needs: Needs,
+    /// As in `Source`, if it runs as a pipeline.
+    pub split: Option<[Vec<RawDocumentBuf>; 2]>,
+}
+
+impl Operation {
+    pub async fn explained(&mut self, namespace: &str, find: Find, purpose: Purpose) -> Result<Explained> {
+        perform!(self, async {
+            let view = match self.route(namespace, false).await {
+                Err(it) if it.code == Code::CommandNotSupportedOnView => Some(self.resolve_met_view(namespace).await?),
+                route => route.map(|_| None)?,
+            };
+            let projected = |find: &Find| find.projection.clone().map_or(Yield::Documents, Yield::Projected);
+            let mut stages = stages_of(&find.query, find.skip, find.limit);
+            let yields = match &purpose {
+                Purpose::Find => {
+                    stages.extend(
+                        find.projection.as_ref().map(|it| shared(rawdoc! { "$project": trusted(it).to_owned() })),
+                    );
+                    Some(projected(&find))
+                }
+                Purpose::Count => {
+                    stages.push(shared(rawdoc! { "$count": "n" }));
+                    Some(Yield::Total)
+                }
+                Purpose::Distinct(path) => Some(values_at(path)?),
+                Purpose::Aggregate(own) => {
+                    stages.clone_from(own);
+                    None
+                }
+            };
+            let (mut namespace, mut collation) =
+                (namespace.to_owned(), Collation::of_filter(trusted(&find.query.filter)));
+            let mut all = RawArrayBuf::new();
+            match (view, yields) {
+                (None, Some(yields)) => {
+                    return Ok(Explained { namespace, find: find.clone(), needs: yields.needs(), split: None });
+                }
+                (None, None) => {}
+                (Some(view), _) => {
+                    all = super::aggregate::bind(&Variables::new(None, self.time())?, &view.stages)?;
+                    (collation, namespace) = (view.collation_for(collation)?, view.source);
+                }
+            }
+            stages.iter().for_each(|stage| all.push(trusted(stage)));
+            let mut source = Source::of(&namespace, &all)?;
+            source.filter = collation.map(|it| it.attach(&source.filter)).unwrap_or(source.filter);
+            let split = Some(std::mem::take(&mut source.split));
+            let (find, saving) = Find::of_source(source, find.query.hint.clone());
+            Ok(Explained { namespace, needs: saving.applied_to(projected(&find)).needs(), find, split })
+        })
+    }
+}

@@ -1,0 +1,158 @@
+//! Finding the row that lies some share of the way through a range, by the store's estimates and without reading up to it.
+//! That splits a long scan into parts for several cores, and picks the documents of a small `$sample`.
+
+use std::collections::BTreeMap;
+
+use waybill_document::{KeyRange, Sample};
+use waybill_protocol::Document;
+use waybill_storage::{Scan, StoreError, Table, split_version};
+
+use crate::base::keys::{DocumentKey, collection_prefix, index_prefix};
+use crate::data::scan::Source;
+use crate::data::search::{Leg, Search};
+use crate::log::overlay::View;
+use crate::log::view_rows::{Values, ViewRows};
+
+const PARTS: u32 = 4;
+/// A shorter scan ends within a few pages anyway.
+const SPLIT_DOCUMENTS_MIN: u64 = 8000;
+/// The store's estimates go by blocks, of up to about this many rows.
+const BLOCK_ROWS: u64 = 256;
+/// Picking one document costs as much as scanning this many.
+pub(super) const ROWS_PER_PICK: u64 = 64;
+const PICKS_MAX: u64 = 256;
+/// They must fit in one page.
+const PICKED_BYTES_MAX: usize = 4 << 20;
+
+struct Quantiles<'a> {
+    view: View<'a>,
+    table: Table,
+    first: Vec<u8>,
+    last: Vec<u8>,
+    bytes: f64,
+}
+
+impl<'a> Quantiles<'a> {
+    /// Nothing if the range has too few rows for the store to tell.
+    fn of(view: View<'a>, table: Table, start: &[u8], end: &[u8]) -> Result<Option<Self>, StoreError> {
+        let outermost = |reverse| {
+            let mut rows = keys(view, Scan { table, start, end, reverse, one_document: false });
+            Ok::<_, StoreError>(rows.advance()?.then(|| rows.key().to_vec()))
+        };
+        let Some((first, last)) = outermost(false)?.zip(outermost(true)?) else { return Ok(None) };
+        let mut quantiles = Self { view, table, first, last, bytes: 0.0 };
+        quantiles.bytes = quantiles.bytes_before(end)?;
+        Ok(Some(quantiles).filter(|it| it.bytes > 0.0))
+    }
+
+    /// A key, which need not be a row's. It bisects the sixteen bytes after those that all the rows share.
+    fn at(&self, share: f64, tolerance: f64) -> Result<Vec<u8>, StoreError> {
+        let shared = self.first.iter().zip(&self.last).take_while(|(a, b)| a == b).count();
+        let number =
+            |key: &[u8]| (0..16).fold(0, |sum: u128, at| sum << 8 | u128::from(*key.get(shared + at).unwrap_or(&0)));
+        let key = |number: u128| [&self.first[..shared], &number.to_be_bytes()].concat();
+        let (mut low, mut high) = (number(&self.first), number(&self.last));
+        for _ in 0..64 {
+            let middle = low.midpoint(high);
+            let excess = self.bytes_before(&key(middle))? / self.bytes - share;
+            if excess.abs() <= tolerance {
+                return Ok(key(middle));
+            }
+            *(if excess < 0.0 { &mut low } else { &mut high }) = middle;
+        }
+        Ok(key(low))
+    }
+
+    fn bytes_before(&self, end: &[u8]) -> Result<f64, StoreError> {
+        let (table, start) = (self.table, &self.first[..]);
+        Ok(self.view.estimate_bytes(Scan { table, start, end: end.max(start), reverse: false, one_document: false })?
+            as f64)
+    }
+}
+
+fn keys<'a>(view: View<'a>, scan: Scan<'_>) -> ViewRows<'a> {
+    view.scan_with(scan, Values::AtHand)
+}
+
+/// The document of the row that comes so many after `start`, or else how many rows were lacking.
+fn document_after(view: View<'_>, start: &[u8], end: &[u8], rows: u64) -> Result<Result<DocumentKey, u64>, StoreError> {
+    let mut scan = keys(view, Scan { table: Table::Documents, start, end, reverse: false, one_document: false });
+    for passed in 0..=rows {
+        if !scan.advance()? {
+            return Ok(Err(rows - passed));
+        }
+    }
+    Ok(split_version(scan.key()).and_then(|(document, ..)| DocumentKey::from_row(document)).ok_or(0))
+}
+
+impl Search {
+    /// Ascending rows beyond `edge`, at which what is left of the scan can be cut into parts of about one size.
+    pub(super) fn cuts(&self, view: View<'_>, edge: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {
+        let [leg @ Leg { plan, index, .. }] = self.legs() else { return Ok(Vec::new()) };
+        let is_simple = plan.once && !plan.reverse && !plan.is_small && !plan.skips_repeats() && !self.is_merged();
+        let Some(range) = plan.ranges.last().filter(|_| is_simple && self.documents_in_all >= SPLIT_DOCUMENTS_MIN)
+        else {
+            return Ok(Vec::new());
+        };
+        let (table, prefix) = self.rows_of(leg);
+        let [end, very_end] = [&range.end, &KeyRange::full().end].map(|key| [&prefix[..], key].concat());
+        let bytes = |start, end| view.estimate_bytes(Scan { table, start, end, reverse: false, one_document: false });
+        let share = bytes(edge.min(&end), &end)? as f64 / bytes(&prefix, &very_end)?.max(1) as f64;
+        let is_long = share * self.documents_in_all as f64 >= SPLIT_DOCUMENTS_MIN as f64;
+        let mut cuts = Vec::new();
+        if is_long && let Some(quantiles) = Quantiles::of(view, table, edge, &end)? {
+            for part in 1..PARTS {
+                let mut cut = quantiles.at(f64::from(part) / f64::from(PARTS), 0.02)?;
+                if index.is_none() {
+                    // It must not fall among one document's versions.
+                    let Ok(document) = document_after(view, &cut, &end, 0)? else { break };
+                    cut = [&prefix, document.encoded_id()].concat();
+                }
+                if *cut > *cuts.last().map_or(edge, Vec::as_slice) {
+                    cuts.push(cut);
+                }
+            }
+        }
+        Ok(cuts)
+    }
+
+    /// The table that a leg scans, and what its rows start with.
+    pub(super) fn rows_of(&self, leg: &Leg) -> (Table, Vec<u8>) {
+        match &leg.index {
+            Some(index) => (Table::Indexes, index_prefix(self.collection.id(), index.id).to_vec()),
+            None => (Table::Documents, collection_prefix(self.collection.id()).to_vec()),
+        }
+    }
+
+    /// Distinct documents from all over the collection, each about as likely as another. Nothing if a scan would do better.
+    pub(super) fn pick(
+        &self,
+        source: Source<'_>,
+        sample: Sample,
+    ) -> Result<Option<BTreeMap<DocumentKey, Document>>, StoreError> {
+        if sample.size > PICKS_MAX || self.documents_in_all < SPLIT_DOCUMENTS_MIN.max(sample.size * ROWS_PER_PICK) {
+            return Ok(None);
+        }
+        let Source { view, documents, time, .. } = source;
+        let start = &collection_prefix(self.collection.id())[..];
+        let end = &[start, &KeyRange::full().end].concat();
+        let Some(quantiles) = Quantiles::of(view, Table::Documents, start, end)? else { return Ok(None) };
+        let (mut picked, tolerance) = (BTreeMap::new(), BLOCK_ROWS as f64 / 2.0 / self.documents_in_all as f64);
+        for draw in (0..2 * sample.size + 8).map(|number| sample.draw(number)) {
+            let near = quantiles.at(draw as f64 / u64::MAX as f64, tolerance)?;
+            let found = match document_after(view, &near, end, draw % BLOCK_ROWS)? {
+                Err(lacking) => document_after(view, start, end, lacking)?,
+                found => found,
+            };
+            let Ok(key) = found else { continue };
+            let body = documents.at(view, &key, time, false)?.body;
+            picked.extend(body.filter(|body| self.collection.shows(body, time)).map(|body| (key, body)));
+            if picked.values().map(Document::len).sum::<usize>() > PICKED_BYTES_MAX {
+                break;
+            } else if picked.len() as u64 >= sample.size {
+                return Ok(Some(picked));
+            }
+        }
+        Ok(None)
+    }
+}
