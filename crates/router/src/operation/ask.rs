@@ -94,7 +94,12 @@ impl Operation {
                     self.call(group, route.entry().install()).await?;
                 }
                 Err(Failure::StaleRouting) => {
-                    if self.worker.is_gone(group) && !route.groups().contains(&group) {
+                    // A removed group may still serve reads, but not one that takes locks. No later route would help.
+                    let takes_locks =
+                        matches!(request, Request::Write(Write { scope: WriteScope::Transaction { .. }, .. }));
+                    let is_gone =
+                        self.worker.is_gone(group) || takes_locks && self.worker.directory().is_removed(group);
+                    if is_gone && !route.groups().contains(&group) {
                         let message = "the group that held the documents of that time has been removed";
                         return Err(Cause::new(Code::SnapshotUnavailable, message).into());
                     }
