@@ -53,6 +53,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Collations travel in the filter, and are current for a call](collations.md) | 2027-01-08 | current |
 | [Loops within loops](loops-within-loops.md) | 2027-01-08 | current |
 | [MongoDB 8 is the reference](mongodb-8-is-the-reference.md) | 2027-01-08 | current |
+| [Plans are measured, and indexes remember what they have held](planner-and-scans.md) | 2027-01-08 | current |
 | [`$rand` in cores that have no randomness](random-numbers-in-queries.md) | 2027-01-08 | current |
 
 ## Replication
