@@ -5,7 +5,8 @@
 Only the main job's queries had ever been timed. [A hundred other kinds](../../benchmarks/README.md#other-kinds-of-work) showed that wherever the planner lacked a plan, a query read its whole
 collection, at several times MongoDB's cost for each document.
 
-The figures here are from a machine that was shared with builds, at a load of 70 on 32 cores. They are good to about a factor of two. [Performance](../../docs/performance.md) has quiet ones.
+The figures here are from a machine that was shared with builds, at a load of 70 on 32 cores. They are good to about a factor of two. MongoDB was timed earlier, at a lighter load.
+Against it, with one group and before scans ran on several cores, the geometric means were 0.99 for all kinds and 1.06 for reads. The targets are 0.5 and 0.7. The old build had 2.5 and 3.0 on a tenth of the data.
 
 ## What each change gained
 
@@ -33,7 +34,7 @@ The next four were added after those, and timed on 100,000 documents both before
 | Picking a sample by estimates | `sample` | 470 | 3.5 |
 | One pass, and a pause that follows the load | `build_four_indexes` | 291 | 172 |
 
-Splitting a scan, judging a row where it lies, and plans that read only an index were not timed by themselves.
+Splitting a scan, judging a row where it lies, and plans that read only an index were not timed by themselves. One router expired 17,000 documents a second from three groups, with their data in memory.
 
 ## The choices
 
