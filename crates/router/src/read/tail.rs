@@ -8,7 +8,7 @@ use bson::rawdoc;
 use waybill_document::{Cap, Code, Filter, PARSED_GROWTH, Projection, trusted};
 use waybill_protocol::{Document, Instant, Query};
 
-use super::commands::{Find, Inherits};
+use super::commands::{Find, Inherits, Saving};
 use super::cursor::{Batch, Batching};
 use super::results::{Found, Results, shared};
 use crate::error::{Cause, Result};
@@ -113,7 +113,7 @@ impl Tail {
         self.is_anchored = self.position.is_none();
         let query = Query { filter: shared(Cap::stored_from(self.position)), sort: None, hint: None };
         let find = Find { query, projection: None, skip: 0, limit: None };
-        operation.found(&self.namespace, find, None, Batching::default().first_size(), Inherits::Yes).await
+        operation.found(&self.namespace, find, Saving::None, Batching::default().first_size(), Inherits::Yes).await
     }
 
     fn show(&mut self, stored: &Document) -> Result<Option<Document>, Cause> {
