@@ -36,6 +36,12 @@ pub(crate) fn translate(entries: &[Bytes], database: &Database, batch: &mut Writ
                     records.retain(|key, _| !(start..end).contains(key));
                 }
                 batch.delete_range_cf(families[table as usize], start, end);
+                // A reverse scan that leaves its own range steps over each unflushed row here, and checks its bound only at a row
+                // that the range's deletion does not cover. This gives it one at once.
+                let top = [start, &[u8::MAX; 16]].concat();
+                if top.as_slice() < end {
+                    batch.delete_cf(families[table as usize], top);
+                }
             }
             Mutation::DeleteVersions { newest } => {
                 let end = &versions_end(document_of(newest))[..];

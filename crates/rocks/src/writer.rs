@@ -85,6 +85,29 @@ mod tests {
         apply(database, &mut WriteBatch::new(), &[entry.into_entry()], through).unwrap();
     }
 
+    #[test]
+    fn a_reverse_scan_does_not_walk_the_deleted_range_beneath_it() {
+        use rust_rocksdb::perf::{PerfContext, PerfMetric, PerfStatsLevel, set_perf_stats};
+        let directory = tempfile::tempdir().unwrap();
+        let budget = Budget { block_cache_bytes: 1 << 20, write_buffer_bytes: 16 << 20 };
+        let database = Database::open(directory.path(), budget).unwrap();
+        let mut entry = Batch::default();
+        for key in (0..500).map(|number| format!("a{number}")) {
+            entry.push(Mutation::Put { table: Table::Indexes, key: key.as_bytes(), value: b"" });
+        }
+        entry.push(Mutation::DeleteRange { table: Table::Indexes, start: b"a", end: b"b" });
+        let through = LogPosition { term: Term(1), index: LogIndex(1) };
+        apply(&database, &mut WriteBatch::new(), &[entry.into_entry()], through).unwrap();
+
+        let (mut options, mut counters) = (rust_rocksdb::ReadOptions::default(), PerfContext::default());
+        options.set_iterate_range(b"b".as_slice()..b"c".as_slice());
+        let mut rows = database.rocks.raw_iterator_cf_opt(database.family(Table::Indexes), options);
+        set_perf_stats(PerfStatsLevel::EnableCount);
+        counters.reset();
+        rows.seek_to_last();
+        assert!(!rows.valid() && counters.metric(PerfMetric::PrevOnMemtableCount) < 10);
+    }
+
     /// If the log is lost too and an operator vouches for the disk, the group reads by the horizon that is left.
     #[test]
     fn a_crash_leaves_every_row_that_the_horizon_which_it_leaves_still_needs() {
