@@ -58,6 +58,7 @@ pub(super) struct Head {
     pub(super) highest: u64,
     /// The block that `highest` is in.
     pub(super) block: Block,
+    /// In memory they are in order. A move brings tens of thousands at once, and looks each up among the last lot.
     pub(super) receipts: Receipts,
     pub(super) earlier_receipt_rows: u32,
     /// `highest` had receipts, and they went when the session fell idle.
@@ -80,6 +81,7 @@ impl Session {
             is_changed: false,
             has_common_row: None,
         };
+        session.head.receipts.sort_by_key(|&(statement, _)| statement);
         let read = (0..session.head.earlier_receipt_rows).try_for_each(|row| {
             let receipts = view.record(&keys::receipts(id, row))?.ok_or_else(|| damaged("a session's receipts"));
             receipts.map(|receipts| session.keep_earlier(receipts))
@@ -155,7 +157,8 @@ impl Session {
         if number != self.head.highest {
             return None;
         }
-        let latest = self.head.receipts.iter().find(|(numbered, _)| *numbered == statement);
+        let place = self.head.receipts.partition_point(|(numbered, _)| *numbered < statement);
+        let latest = self.head.receipts.get(place).filter(|(numbered, _)| *numbered == statement);
         latest.map(|(_, result)| result).or_else(|| self.earlier_receipts.get(&statement))
     }
 
@@ -373,6 +376,7 @@ impl Session {
         if number == self.head.highest {
             (self.head.used_at, self.is_changed) = (self.head.used_at.max(time), true);
             let earlier = std::mem::replace(&mut self.head.receipts, receipts);
+            self.head.receipts.sort_by_key(|&(statement, _)| statement);
             if !earlier.is_empty() {
                 // Rewriting a large batch's receipts with each part of it would take quadratic time.
                 log.put_record(keys::receipts(self.id, self.head.earlier_receipt_rows), &earlier);
