@@ -165,3 +165,80 @@ def test_nothing_is_replaced_by_mistake(pair, migration, tmp_path):
     swapped = ["--from", pair[1].uri, "--to", pair[0].uri, "--state", tmp_path]
     assert "is of a migration from" in waybill("migrate", *swapped, "--drop", succeeds=False)
     assert migration.old.things.find_one() == migration.new.things.find_one() == {"_id": "old"}
+
+
+def test_a_view_may_take_the_name_of_a_collection_that_had_changes(migration):
+    migration.old.view.insert_many({"_id": n} for n in range(12_000))
+    with migration.following():
+        pass
+    migration.old.view.update_many({}, {"$set": {"n": 1}})
+    migration.old.view.rename("things")
+    migration.old.create_collection("view", viewOn="things", pipeline=[])
+    migration.cut_over("--threads", 1)
+    migration.check()
+
+
+def test_a_misspelt_exclusion_replaces_nothing(migration):
+    for name in ("things", "other"):
+        migration.old[name].insert_one({"_id": "old"})
+    migration.new.things.insert_one({"_id": "new"})
+    for mistake in ("things", f"{migration.old.name}.thing*", f"{migration.old.name}.thing"):
+        assert "the source has no" in migration.cut_over("--drop", "--exclude", mistake, succeeds=False)
+    assert migration.new.things.find_one() == {"_id": "new"}
+
+
+def test_a_collection_that_is_excluded_later_is_left_as_it_is(migration):
+    for name in ("things", "other"):
+        migration.old[name].insert_one({"_id": "old"})
+    with migration.following():
+        pass
+    migration.new.things.insert_one({"_id": "new"})
+    migration.cut_over("--exclude", migration.old.things.full_name)
+    assert migration.new.things.count_documents({}) == 2
+
+
+def test_the_index_of_a_shard_key_may_be_replaced(migration):
+    old = migration.old
+    for name in ("longer", "unique"):
+        old.client.admin.command("shardCollection", old[name].full_name, key={"plate": 1})
+        old[name].insert_one({"plate": 1})
+    with migration.following():
+        pass
+    for name in ("longer", "unique"):
+        old[name].create_index(["plate", "site"])
+        old[name].drop_index("plate_1")
+    old.unique.create_index("plate", unique=True)
+    old.unique.drop_index("plate_1_site_1")
+    migration.cut_over()
+    migration.check()
+
+
+def test_definitions_that_were_changed_in_the_target_are_put_right(migration):
+    migration.old.things.create_index("plate", unique=True)
+    migration.old.command("collMod", "things", validator={"plate": {"$gt": 0}})
+    migration.old.create_collection("view", viewOn="things", pipeline=[{"$project": {"secret": 0}}])
+    with migration.following():
+        pass
+    migration.new.things.drop_index("plate_1")
+    migration.new.things.create_index("plate")
+    migration.new.command("collMod", "things", validator={"plate": 5})
+    migration.new.command("collMod", "view", viewOn="things", pipeline=[])
+    migration.cut_over()
+    migration.check()
+
+
+def test_collations_and_special_indexes_are_carried(migration):
+    old = migration.old
+    things = old.create_collection("things", collation={"locale": "en", "strength": 2})
+    old.client.admin.command("shardCollection", things.full_name, key={"site": 1}, collation={"locale": "simple"})
+    things.create_index([("note", "text")], collation={"locale": "simple"})
+    things.create_index([("at", "2dsphere")])
+    things.create_index("$**")
+    things.insert_many({"_id": f"{letter}{n}", "site": letter} for letter in "aBcD" for n in range(700))
+    with migration.following():
+        things.delete_one({"_id": "a1"})
+        things.insert_one({"_id": "A1", "site": "A"})
+        things.update_many({"site": "b"}, {"$set": {"note": "late"}})
+        old.command("collMod", "things", validator={"site": {"$exists": True}})
+    migration.cut_over()
+    migration.check()

@@ -93,9 +93,7 @@ impl<'a> Migration<'a> {
         self.catch_up()?;
         // Whatever held a unique key has given it up by now.
         self.step()?;
-        self.check_unsettled(0)?;
-        let waiting = self.align()?;
-        ensure!(waiting.is_empty(), "cannot build {}", waiting.join("; "));
+        self.align_wholly()?;
         self.catch_up()?;
         self.compare()?;
         self.file.state.is_cut_over = true;
@@ -119,7 +117,7 @@ impl<'a> Migration<'a> {
         let collections: Vec<_> = before.values().filter(|it| !it.is_view()).collect();
         let summaries = comparison::summarise(&collections, self.sides, self.args.counts_only, self.args.threads)?;
         let mut touched = self.catch_up()?;
-        self.align()?;
+        self.align_wholly()?;
         let is_redefined = |name: &&String| before.get(*name) != self.definitions.get(*name);
         touched.extend(before.keys().chain(self.definitions.keys()).filter(is_redefined).cloned());
         ensure!(
@@ -162,8 +160,8 @@ impl<'a> Migration<'a> {
         let touched = ids.keys().chain(&renamed).cloned().collect();
         if !renamed.is_empty() || self.aligned_at.elapsed() >= ALIGN_EVERY {
             self.align()?;
-            ids.retain(|namespace, _| self.definitions.contains_key(namespace));
         }
+        ids.retain(|namespace, _| self.definitions.get(namespace).is_some_and(|it| !it.is_view()));
         self.scan_on(&mut ids)?;
         for (namespace, carried) in self.file.state.collections.iter_mut().filter(|(_, it)| !it.unsettled.is_empty()) {
             ids.entry(namespace.clone()).or_default().extend(carried.unsettled.drain(..).map(|(id, _)| id.0));
@@ -187,6 +185,14 @@ impl<'a> Migration<'a> {
         }
         self.aligned_at = Instant::now();
         Ok(waiting)
+    }
+
+    /// Nothing may be left for later.
+    fn align_wholly(&mut self) -> Result<()> {
+        self.check_unsettled(0)?;
+        let waiting = self.align()?;
+        ensure!(waiting.is_empty(), "cannot build {}", waiting.join("; "));
+        Ok(())
     }
 
     fn uncopied(&self) -> Option<&String> {

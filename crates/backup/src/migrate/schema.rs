@@ -1,5 +1,7 @@
 //! Giving the target the source's collections, options and indexes. It goes by what the source has now, and replays nothing.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, bail, ensure};
 use bson::{RawDocumentBuf, cstr, rawdoc};
 use waybill_document::{Code, field};
@@ -7,7 +9,7 @@ use waybill_document::{Code, field};
 use super::state::{Carried, Exact, StateFile};
 use super::survey::obstacle;
 use crate::client::{Client, code_of};
-use crate::definition::Definition;
+use crate::definition::{Definition, without};
 
 /// Returns the unique indexes that must wait, since the target still has documents that the source has changed.
 pub(super) fn align(
@@ -19,7 +21,11 @@ pub(super) fn align(
     let carried: Vec<_> = file.state.collections.keys().cloned().collect();
     for namespace in carried.iter().filter(|name| wanted.iter().all(|it| it.namespace() != **name)) {
         record(file, namespace, |carried| *carried = Carried::default())?;
-        named(namespace).drop(target)?;
+        if file.selection().excludes(&named(namespace)) {
+            eprintln!("warning: {namespace} is no longer followed. The target keeps what it has of it.");
+        } else {
+            named(namespace).drop(target)?;
+        }
         file.state.collections.remove(namespace);
     }
     let mut waiting = Vec::new();
@@ -41,26 +47,57 @@ fn align_one(file: &mut StateFile, wanted: &Definition, target: &mut Client, rep
     if let Some(obstacle) = obstacle(wanted) {
         bail!("{obstacle}; leave it out with --exclude");
     }
-    let known = file.state.collections.get(&namespace);
-    if known.is_none_or(|known| known.identity != identity) {
-        let is_free = known.is_some() || replaces || wanted.look_up(target)?.is_none();
-        ensure!(is_free, "the target has it already; --drop replaces it");
-        record(file, &namespace, |carried| *carried = Carried::default())?;
-        wanted.drop(target)?;
-        wanted.create(target)?;
-        align_indexes(file, wanted, target)?;
-        wanted.shard(target)?;
-        return record(file, &namespace, |carried| {
-            (carried.identity, carried.options, carried.is_copied) =
-                (identity, Exact(wanted.options.clone()), wanted.is_view());
-        })
-        .map(|()| Vec::new());
+    match file.state.collections.get(&namespace) {
+        Some(known) if known.identity == identity => {
+            if let Some(waiting) = alter(file, wanted, target)? {
+                return Ok(waiting);
+            }
+        }
+        Some(_) => {}
+        None => ensure!(replaces || wanted.look_up(target)?.is_none(), "the target has it already; --drop replaces it"),
     }
-    if known.is_some_and(|known| known.options.0 != wanted.options) {
-        change_options(wanted, &file.state.collections[&namespace].options.0, target)?;
-        record(file, &namespace, |carried| carried.options = Exact(wanted.options.clone()))?;
+    record(file, &namespace, |carried| *carried = Carried::default())?;
+    wanted.drop(target)?;
+    wanted.create(target)?;
+    create_indexes(file, wanted, target)?;
+    wanted.shard(target)?;
+    note_options(file, wanted, target)?;
+    record(file, &namespace, |carried| (carried.identity, carried.is_copied) = (identity, wanted.is_view()))?;
+    Ok(Vec::new())
+}
+
+/// Gives the indexes that must wait, or nothing if it must be made again.
+fn alter(file: &mut StateFile, wanted: &Definition, target: &mut Client) -> Result<Option<Vec<String>>> {
+    let (known, options) = (&file.state.collections[&wanted.namespace()], held(wanted, target)?.options);
+    if known.options.0 != wanted.options || known.listed_options.as_ref().is_some_and(|listed| listed.0 != options) {
+        if wanted.is_view() {
+            return Ok(None);
+        }
+        change_options(wanted, &known.options.0, &options, target)?;
+        note_options(file, wanted, target)?;
     }
-    align_indexes(file, wanted, target)
+    let has_dropped_all = drop_indexes(file, wanted, target)?;
+    let waiting = create_indexes(file, wanted, target)?;
+    if has_dropped_all {
+        return Ok(Some(waiting));
+    }
+    // A new index may serve the shard key by now.
+    drop_indexes(file, wanted, target)?.then(|| create_indexes(file, wanted, target)).transpose()
+}
+
+fn held(wanted: &Definition, target: &mut Client) -> Result<Definition> {
+    wanted.look_up(target)?.context("someone has dropped it from the target")
+}
+
+/// By name. Whether an index is global is left out, since the target may decide that.
+fn held_indexes(wanted: &Definition, target: &mut Client) -> Result<BTreeMap<String, Exact>> {
+    let named = |index: &RawDocumentBuf| Ok((index.get_str("name")?.to_owned(), Exact(without(index, "global"))));
+    held(wanted, target)?.indexes.iter().map(named).collect()
+}
+
+fn note_options(file: &mut StateFile, wanted: &Definition, target: &mut Client) -> Result<()> {
+    let options = (Exact(wanted.options.clone()), Some(Exact(held(wanted, target)?.options)));
+    record(file, &wanted.namespace(), |carried| (carried.options, carried.listed_options) = options)
 }
 
 fn identity(definition: &Definition) -> Result<Exact> {
@@ -71,47 +108,67 @@ fn identity(definition: &Definition) -> Result<Exact> {
     }))
 }
 
-fn change_options(wanted: &Definition, old: &RawDocumentBuf, target: &mut Client) -> Result<()> {
+/// `old` were the source's, and `held` are the target's.
+fn change_options(wanted: &Definition, old: &RawDocumentBuf, held: &RawDocumentBuf, target: &mut Client) -> Result<()> {
     let defaults = rawdoc! {
         "validator": {},
         "validationLevel": "strict",
         "validationAction": "error",
         "changeStreamPreAndPostImages": {"enabled": false},
     };
-    let is_removed = |name: &str| field(old, name).is_some() && field(&wanted.options, name).is_none();
+    let is_removed = |name: &str| field(held, name).is_some() && field(&wanted.options, name).is_none();
+    // `collMod` refuses an option that cannot change, such as a collation.
+    let is_set = |name: &str, value| field(&defaults, name).is_some() || field(old, name) != Some(value);
     let mut command = rawdoc! {"collMod": wanted.name.as_str()};
     let removed = defaults.iter().flatten().filter(|(name, _)| is_removed(name.as_str()));
-    wanted.options.iter().flatten().chain(removed).for_each(|(name, value)| command.append(name, value));
+    let set = wanted.options.iter().flatten().filter(|(name, value)| is_set(name.as_str(), *value));
+    set.chain(removed).for_each(|(name, value)| command.append(name, value));
     target.change(&wanted.database, &command)
 }
 
-fn align_indexes(file: &mut StateFile, wanted: &Definition, target: &mut Client) -> Result<Vec<String>> {
-    let namespace = wanted.namespace();
-    let mut held = wanted.look_up(target)?.context("someone has dropped it from the target")?.indexes;
-    for (name, Exact(index)) in file.state.collections[&namespace].indexes.clone() {
-        if wanted.indexes.contains(&index) {
+/// Those that have changed on either side. False if one must stay, as the only index of the shard key.
+fn drop_indexes(file: &mut StateFile, wanted: &Definition, target: &mut Client) -> Result<bool> {
+    let (namespace, mut has_dropped_all) = (wanted.namespace(), true);
+    for (name, index) in held_indexes(wanted, target)? {
+        let known = &file.state.collections[&namespace];
+        let given = known.indexes.get(&name).map(|given| &given.0);
+        let is_as_wanted = given == wanted.secondary_indexes().find(|it| it.get_str("name").ok() == Some(&name));
+        let is_as_made = known.listed_indexes.get(&name).is_none_or(|listed| *listed == index);
+        if is_as_wanted && is_as_made || field(&index.0, "clustered").is_some() {
             continue;
         }
-        if let Some(place) = held.iter().position(|it| it.get_str("name").ok() == Some(&name)) {
-            let mut command = rawdoc! {"dropIndexes": wanted.name.as_str()};
-            command.append(cstr!("index"), name.as_str());
-            target.change(&wanted.database, &command)?;
-            held.remove(place);
+        let mut command = rawdoc! {"dropIndexes": wanted.name.as_str()};
+        command.append(cstr!("index"), name.as_str());
+        match target.change(&wanted.database, &command) {
+            Err(error) if code_of(&error) == Some(Code::CannotDropShardKeyIndex.0) => has_dropped_all = false,
+            outcome => outcome.and_then(|()| {
+                record(file, &namespace, |it| _ = (it.indexes.remove(&name), it.listed_indexes.remove(&name)))
+            })?,
         }
-        record(file, &namespace, |carried| _ = carried.indexes.remove(&name))?;
     }
-    let mut waiting = Vec::new();
+    Ok(has_dropped_all)
+}
+
+/// Gives those that must wait.
+fn create_indexes(file: &mut StateFile, wanted: &Definition, target: &mut Client) -> Result<Vec<String>> {
+    let (namespace, held, mut waiting) = (wanted.namespace(), held_indexes(wanted, target)?, Vec::new());
     for index in wanted.secondary_indexes() {
         let name = index.get_str("name")?;
-        if held.iter().all(|it| it.get_str("name").ok() != Some(name)) {
-            record(file, &namespace, |carried| _ = carried.indexes.insert(name.into(), Exact(index.clone())))?;
-            match wanted.create_index(target, index) {
-                Err(error) if code_of(&error) == Some(Code::DuplicateKey.0) => {
-                    waiting.push(format!("{namespace}/{name}: {error}"))
-                }
-                outcome => outcome.with_context(|| format!("its index {name} is refused"))?,
-            }
+        if held.contains_key(name) {
+            continue;
         }
+        record(file, &namespace, |carried| {
+            carried.indexes.insert(name.into(), Exact(index.clone()));
+            carried.listed_indexes.remove(name);
+        })?;
+        match wanted.create_index(target, index) {
+            Err(error) if code_of(&error) == Some(Code::DuplicateKey.0) => {
+                waiting.push(format!("{namespace}/{name}: {error}"))
+            }
+            outcome => outcome.with_context(|| format!("its index {name} is refused"))?,
+        }
+        let listed = held_indexes(wanted, target)?.remove_entry(name);
+        record(file, &namespace, |carried| carried.listed_indexes.extend(listed))?;
     }
     Ok(waiting)
 }

@@ -39,6 +39,11 @@ pub(super) struct Carried {
     pub(super) options: Exact,
     /// Those that the target may have been given, by name.
     pub(super) indexes: BTreeMap<String, Exact>,
+    /// The options and those indexes as the target first listed them, which may be in other words than the source's. Any
+    /// later difference is someone else's doing.
+    pub(super) listed_options: Option<Exact>,
+    #[serde(default)]
+    pub(super) listed_indexes: BTreeMap<String, Exact>,
     /// The last `{_id}` that the copy has reached.
     pub(super) copied_to: Option<Exact>,
     pub(super) copied: u64,

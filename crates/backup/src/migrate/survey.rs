@@ -35,6 +35,10 @@ impl Selection {
         Ok(())
     }
 
+    pub(super) fn excludes(&self, definition: &Definition) -> bool {
+        self.exclude.iter().any(|choice| names(choice, definition))
+    }
+
     /// The source's definitions, as the target is to have them.
     pub(super) fn list(&self, source: &mut Client, is_for_waybill: bool) -> Result<Vec<Definition>> {
         let mut definitions = Vec::new();
@@ -44,10 +48,9 @@ impl Selection {
             }
         }
         definitions.retain(|it| {
-            let is_among = |choices: &[String]| choices.iter().any(|choice| names(choice, it));
             !it.name.starts_with("system.")
-                && (self.collection.is_empty() || is_among(&self.collection))
-                && !is_among(&self.exclude)
+                && (self.collection.is_empty() || self.collection.iter().any(|choice| names(choice, it)))
+                && !self.excludes(it)
         });
         let keys = if source.is_sharded { ShardKeys::list(source)? } else { None };
         ensure!(
@@ -77,8 +80,10 @@ fn index_name(namespace: &str, index: &bson::RawDocument) -> String {
 /// Lists whatever cannot be carried, and fails if there is any.
 pub(super) fn check(args: &MigrateArgs, source: &mut Client, target: &mut Client) -> Result<()> {
     let definitions = args.selection.list(source, target.is_waybill()?)?;
-    for choice in &args.selection.collection {
-        let is_there = definitions.iter().any(|it| names(choice, it));
+    let all = Selection::default().list(source, true)?;
+    // A misspelt exclusion would let `--drop` replace what it was meant to spare.
+    for choice in args.selection.collection.iter().chain(args.selection.exclude.iter().filter(|_| args.drop)) {
+        let is_there = all.iter().any(|it| names(choice, it));
         ensure!(is_there, "the source has no {choice}; name a collection as DATABASE.COLLECTION");
     }
     super::stream::Stream::open(source, None)?.close(source);
