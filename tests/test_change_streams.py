@@ -169,6 +169,23 @@ def test_update_lookup_gives_the_present_document(db):
         assert take(stream, 1)[0]["fullDocument"] is None
 
 
+@pytest.mark.waybill_only
+@pytest.mark.parametrize("collation", [{"locale": "simple"}, {"locale": "en", "strength": 2}])
+def test_update_lookup_finds_its_own_document_and_never_a_twin(client, db, collation):
+    collection = db.create_collection("a", collation=collation)
+    client.admin.command("shardCollection", collection.full_name, key={"site": "hashed"}, collation={"locale": "simple"})
+    sites = [{}, *({"site": site} for site in ("oslo", "Oslo", "OSLO", "bergen", "Bergen"))]
+    db.command("insert", "a", documents=[{"_id": "Pallet", "n": n} | site for n, site in enumerate(sites)], allowTwins=True)
+    with collection.watch() as stream:
+        opening = stream.resume_token
+    for n in range(len(sites)):
+        collection.update_one({"n": n}, {"$set": {"seen": n}})
+    collection.delete_many({"n": {"$lt": 2}})
+    with collection.watch(full_document="updateLookup", resume_after=opening) as stream:
+        found = [event["fullDocument"] for event in take(stream, len(sites))]
+    assert found == [None, None, *collection.find(sort={"n": 1})]
+
+
 def test_images_are_kept_only_while_the_option_is_on(db):
     collection = db.create_collection("a", **IMAGES)
     assert collection.options() == IMAGES

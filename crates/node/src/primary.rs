@@ -64,6 +64,7 @@ impl Primary {
         }
         self.shard.set_disk_full(replica.is_out_of_space());
         self.shard.set_room(replica.room_bytes());
+        self.shard.set_spare(replica.spare_bytes());
         self.shard.set_room_for_claim_results(replica.last_room_bytes());
         if self.shard.poll_timeout().is_some_and(|due| due <= now.instant) {
             self.shard.handle_timeout(replica.store(), now)?;

@@ -9,9 +9,7 @@
 use std::time::Duration;
 
 use waybill_protocol::{Instant, LogIndex};
-use waybill_storage::{
-    Batch, LogFiles, LogPosition, MarkFile, Mutation, ReplicaStore, StoreError, Table, membership_in,
-};
+use waybill_storage::{Batch, LogFiles, LogPosition, MarkFile, Mutation, ReplicaStore, StoreError, membership_in};
 
 use crate::Replica;
 
@@ -25,7 +23,7 @@ pub(crate) struct Applier {
     /// The store is left alone until a copy replaces it. It is wiped only as `room` allows: a bug might make every
     /// member's store look damaged in turn.
     pub(crate) damage: Option<String>,
-    /// On a full disk, a collection was dropped by then. Its space comes back only once that has been flushed.
+    /// On a full disk, a collection or some history of changes was dropped by then. Its space comes back only once that has been flushed.
     pub(crate) dropped_at: LogIndex,
     applying: Option<Applying>,
     /// When a backlog was last cleared, and how much the log had been given by then.
@@ -123,7 +121,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 entries[0] = self.group_incarnation_entry();
             }
             let changes_membership = entries.iter().any(|entry| membership_in(entry).is_some());
-            let frees_space = self.is_disk_full() && entries.iter().any(|entry| drops_documents(entry));
+            let frees_space = self.is_disk_full() && entries.iter().any(|entry| deletes_a_range(entry));
             self.applier.applying = Some(Applying { through, changes_membership, frees_space, waited: Duration::ZERO });
             self.store.start_apply(entries, through);
             if index == self.majority_committed() {
@@ -163,7 +161,6 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 }
 
-fn drops_documents(entry: &[u8]) -> bool {
-    Batch::mutations(entry)
-        .any(|mutation| matches!(mutation, Ok(Mutation::DeleteRange { table: Table::Documents, .. })))
+fn deletes_a_range(entry: &[u8]) -> bool {
+    Batch::mutations(entry).any(|mutation| matches!(mutation, Ok(Mutation::DeleteRange { .. })))
 }

@@ -153,6 +153,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.room_beyond(self.config.disk_reserve_bytes / 2)
     }
 
+    /// What it can take before it refuses writes.
+    pub fn spare_bytes(&self) -> u64 {
+        self.room_beyond(self.config.disk_reserve_bytes)
+    }
+
     /// What it can take of small rows, and yet keep enough for reads.
     pub fn last_room_bytes(&self) -> u64 {
         self.room_beyond((self.config.disk_reserve_bytes / 8).min(KEPT_FOR_READS_BYTES_MAX))

@@ -1,4 +1,4 @@
-//! Getting a dropped collection's space back.
+//! Getting back the space of a dropped collection, or of expired changes.
 #![allow(unsafe_code)]
 
 use rust_librocksdb_sys::rocksdb_options_t;

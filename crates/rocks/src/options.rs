@@ -129,8 +129,8 @@ fn family(table: Table, budget: Budget, cache: &Cache, background: &Arc<Backgrou
     }
     if table != Table::Records {
         options.add_compact_on_deletion_collector_factory_count_only(TOMBSTONE_RUN, TOMBSTONE_RUN / 8 * 7);
-        compact_dropped_ranges(&mut options);
     }
+    compact_dropped_ranges(&mut options);
     options.set_block_based_table_factory(&blocks);
     allow_for_long_keys(&mut options);
     options

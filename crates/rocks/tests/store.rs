@@ -264,6 +264,26 @@ fn a_range_that_is_dropped_gives_its_space_back_with_no_further_writes() {
     eventually(|| (blob_bytes(&store) == 0).then_some(()));
 }
 
+/// As the history of changes is: its keys only rise, so no later write leads a compaction to them.
+#[test]
+fn so_does_a_range_of_records() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut store, mut random, mut batch) = (open(directory.path()), SmallRng::seed_from_u64(1), Batch::default());
+    for number in 0..=u8::MAX {
+        let value = Vec::from_iter((0..8192).map(|_| random.random::<u8>()));
+        batch.push(Mutation::Put { table: Table::Records, key: &[b'C', number], value: &value });
+    }
+    apply(&mut store, batch.into_entry(), position(1)).unwrap();
+    persist(&mut store);
+    let file_bytes = |store: &RocksStore| store.property("rocksdb.live-sst-files-size");
+    assert!(file_bytes(&store) > 1 << 20);
+    let mut batch = Batch::default();
+    batch.push(Mutation::DeleteRange { table: Table::Records, start: b"C", end: b"D" });
+    apply(&mut store, batch.into_entry(), position(2)).unwrap();
+    persist(&mut store);
+    eventually(|| (file_bytes(&store) < 100 << 10).then_some(()));
+}
+
 /// As when a range of hashes moves away, or the latest documents are deleted: no old file is half garbage.
 #[test]
 fn deleted_documents_give_their_space_back_with_no_further_writes() {

@@ -24,6 +24,8 @@ pub(crate) struct Merge {
     /// The groups are first listed after the catalog has been read, so that none joins unnoticed in between.
     has_listed: bool,
     must_list: bool,
+    /// The catalog had been read this far when they were last listed.
+    listed_through: Position,
 }
 
 struct Source {
@@ -48,6 +50,7 @@ impl Merge {
     pub(crate) fn new(position: Position) -> Self {
         Self {
             sources: [(GroupId::CATALOG, Source::at(&position))].into(),
+            listed_through: position.clone(),
             position,
             has_listed: false,
             must_list: false,
@@ -99,8 +102,9 @@ impl Merge {
         });
         while let Some((group, read)) = calls.next().await {
             let ChangesRead::Page(page) = read? else { return Err(history_lost()) };
-            let is_of_groups =
-                |(_, row): &(_, Document)| matches!(decode::<(&str, _)>(row), Ok((_, CollectionId::GROUPS)));
+            let is_of_groups = |(at, row): &(Position, Document)| {
+                *at >= self.listed_through && matches!(decode::<(&str, _)>(row), Ok((_, CollectionId::GROUPS)))
+            };
             self.must_list |= group == GroupId::CATALOG
                 && (!self.has_listed || page.rows.iter().any(is_of_groups) && Rule::MergeNewGroups.holds());
             let source = self.sources.get_mut(&group).expect("it was asked");
@@ -117,8 +121,10 @@ impl Merge {
         let groups = worker.load_groups().await?.into_iter().filter(|group| !group.joining || group.losses > 0);
         let listed: BTreeSet<_> = groups.map(|group| group.id).chain([GroupId::CATALOG]).collect();
         let has_changed = !self.has_listed || !listed.iter().eq(self.sources.keys());
-        if has_changed {
-            // The catalog's group may have been given a removed group's rows since it was read.
+        if has_changed || self.must_list {
+            self.listed_through = (&self.listed_through).max(&self.sources[&GroupId::CATALOG].next).clone();
+            // The catalog's group may have been given a removed group's rows since it was read. The list need not differ for
+            // that, since the group may also have joined after the last one.
             self.sources.retain(|group, _| listed.contains(group) && *group != GroupId::CATALOG);
             for group in listed {
                 self.sources.entry(group).or_insert_with(|| Source::at(&self.position));

@@ -103,9 +103,10 @@ impl Changes {
             let filter = rawdoc! { "_id": ID, "revision": next.revision };
             alter(&mut next);
             next.check()?;
-            next.revision += 1;
-            let is_stored = match next.revision {
-                1 => self.insert_in_catalog(Settings, next.to_document()).await?,
+            // Not a count: a catalog whose old disk was vouched for would give numbers again, and the groups would ignore those.
+            let revision = self.tick().0.max(next.revision.cast_unsigned() + 1).cast_signed();
+            let is_stored = match std::mem::replace(&mut next.revision, revision) {
+                0 => self.insert_in_catalog(Settings, next.to_document()).await?,
                 _ => self.replace_in_catalog(Settings, filter, next.to_document()).await?,
             };
             if is_stored {

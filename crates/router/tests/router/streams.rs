@@ -246,3 +246,82 @@ fn three_hundred_streams_cost_the_groups_no_more_than_one() {
     let (one, many) = (requests_with(1), requests_with(300));
     assert!(many <= one + one / 10, "{many} against {one}");
 }
+
+#[test]
+fn a_group_that_comes_and_goes_between_two_listings_is_not_passed_over() {
+    let mut cluster = Cluster::with_balancer(3, Some(Duration::from_millis(200))).split_by_site();
+    let mut batch = cluster.run(2, start("freight", StreamStart::Now)).unwrap();
+    let first = cluster.start(2, async move |client| -> Result<_> {
+        while batch.documents.is_empty() {
+            batch = client.begin().await?.get_more(STOCK, batch.cursor.unwrap(), Some(1)).await?;
+        }
+        Ok(batch.documents)
+    });
+    let write = |cluster: &mut Cluster, id: i32| {
+        cluster.run(1, async move |client| client.write(insert(rawdoc! { "_id": id, "site": 1 })).await).unwrap();
+    };
+    cluster.pass(100);
+    cluster.drop_link(2, GroupId::CATALOG);
+    cluster.add_group(3);
+    let range = RangeChoice::Holding(bytes(rawdoc! { "site": 1 }));
+    cluster.run(0, async move |client| client.begin().await?.move_range(STOCK, range, "g3").await).unwrap();
+    write(&mut cluster, 1);
+    // The router reads the catalog's changes past that write, and is cut off again before it has listed the groups.
+    cluster.lose(|group, request| match request {
+        Request::Changes(_) => Lose::Nothing,
+        _ if group == GroupId::CATALOG => Lose::Request,
+        _ => Lose::Nothing,
+    });
+    cluster.pass(100);
+    cluster.mend_link(2, GroupId::CATALOG);
+    cluster.pass(500);
+    cluster.drop_link(2, GroupId::CATALOG);
+    cluster.heal();
+    cluster.remove_wholly("g3");
+    cluster.mend_link(2, GroupId::CATALOG);
+    write(&mut cluster, 2);
+    assert_eq!(summary(&cluster.finish(first).unwrap()), ["insert stock 1"]);
+}
+
+#[test]
+fn a_consumer_holds_history_though_the_catalog_has_forgotten_later_settings() {
+    let mut cluster = Cluster::with_stock();
+    let old = cluster.store_of(GroupId::CATALOG);
+    cluster.open_stream();
+    for _ in 0..3 {
+        let shorten = |settings: &mut ChangeSettings| settings.retention_seconds = 1;
+        cluster.run(0, async move |client| client.begin().await?.configure_change_streams(shorten).await).unwrap();
+    }
+    cluster.vouch_for(GroupId::CATALOG, old);
+    let held = cluster.run(1, async |client| client.begin().await?.hold_changes("billing", StreamStart::Now).await);
+    cluster.add_one(0);
+    cluster.pass(3000);
+    assert_eq!(summary(&cluster.events_after(2, &held.unwrap()).unwrap()), ["update stock 0"]);
+}
+
+#[test]
+fn history_gives_way_on_a_full_disk_but_for_the_latest_and_what_is_held() {
+    let mut cluster = Cluster::with_stock();
+    let held = cluster.run(1, async |client| client.begin().await?.hold_changes("billing", StreamStart::Now).await);
+    let limit = |settings: &mut ChangeSettings| settings.retention_mib = 64;
+    cluster.run(0, async move |client| client.begin().await?.configure_change_streams(limit).await).unwrap();
+    for id in 10..50 {
+        let document = rawdoc! { "_id": id, "site": 0, "text": "x".repeat(1 << 20) };
+        cluster.run(1, async move |client| client.write(insert(document)).await).unwrap();
+        cluster.pass(100);
+    }
+    let recent = cluster.open_stream();
+    cluster.add_one(0);
+    let kept_mib = |cluster: &mut Cluster| {
+        cluster.pass(500);
+        let (_, history) = cluster.run(0, async |client| client.begin().await?.change_stream_status().await).unwrap();
+        history.unwrap().bytes >> 20
+    };
+    cluster.set_disk_full(G0, true);
+    assert_eq!(kept_mib(&mut cluster), 40);
+    let release = |settings: &mut ChangeSettings| settings.consumers.clear();
+    cluster.run(0, async move |client| client.begin().await?.configure_change_streams(release).await).unwrap();
+    assert_eq!(kept_mib(&mut cluster), 32);
+    cluster.assert_history_lost(&held.unwrap());
+    assert_eq!(summary(&cluster.events_after(2, &recent).unwrap()), ["update stock 0"]);
+}

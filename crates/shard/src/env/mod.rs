@@ -28,6 +28,7 @@ pub(crate) struct Env {
     spent: usize,
     slices: TimeSlices,
     disk_full: bool,
+    spare_bytes: u64,
     /// See `txn::reserve`.
     room_bytes: u64,
     claim_result_room_bytes: u64,
@@ -45,6 +46,7 @@ impl Env {
             spent: 0,
             slices: TimeSlices::new(config.rows_per_turn),
             disk_full: false,
+            spare_bytes: u64::MAX,
             room_bytes: u64::MAX,
             claim_result_room_bytes: 0,
             config,
@@ -83,6 +85,10 @@ impl Env {
         self.disk_full
     }
 
+    pub(crate) fn spare_bytes(&self) -> u64 {
+        if self.disk_full { 0 } else { self.spare_bytes }
+    }
+
     pub(crate) fn room_bytes(&self) -> u64 {
         self.room_bytes
     }
@@ -118,6 +124,10 @@ impl Env {
 
     pub(crate) fn set_disk_full(&mut self, full: bool) {
         self.disk_full = full;
+    }
+
+    pub(crate) fn set_spare(&mut self, spare_bytes: u64) {
+        self.spare_bytes = spare_bytes;
     }
 
     pub(crate) fn set_room(&mut self, room_bytes: u64) {

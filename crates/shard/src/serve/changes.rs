@@ -11,15 +11,13 @@ use waybill_storage::Store;
 use crate::base::halt::{Result, disk_full};
 use crate::base::wait::{Progress, Wait};
 use crate::data::Data;
-use crate::data::changes::Changes;
+use crate::data::changes::{Changes, SPARE_BYTES_MIN};
 use crate::env::Env;
 use crate::log::Log;
 use crate::log::safety::Safety;
 use crate::txn::Transactions;
 
 const LOOK_AGAIN: Duration = Duration::from_millis(5);
-/// A removed group's history must not fill the catalog's disks. The removal waits instead.
-const ROOM_BYTES_MIN: u64 = 256 << 20;
 
 pub(super) fn serve_changes(
     env: &mut Env,
@@ -53,7 +51,8 @@ pub(super) fn serve_changes(
             (Reply::Changes(ChangesRead::Page(page)), safety)
         }
         ChangesRequest::AdoptChanges(request::AdoptChanges { rows, complete_from }) => {
-            if !rows.is_empty() && (env.disk_full() || env.room_bytes() < ROOM_BYTES_MIN) {
+            // A removed group's history must not fill the catalog's disks. The removal waits instead.
+            if !rows.is_empty() && env.spare_bytes() < SPARE_BYTES_MIN {
                 return Err(disk_full());
             }
             data.changes_mut().adopt(env, log, rows, *complete_from);

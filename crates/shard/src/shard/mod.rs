@@ -96,6 +96,11 @@ impl Shard {
         self.env.set_room(room_bytes);
     }
 
+    /// Likewise, before they count as full.
+    pub fn set_spare(&mut self, spare_bytes: u64) {
+        self.env.set_spare(spare_bytes);
+    }
+
     /// Likewise, for claims and the refusals that a status leaves, which may have more.
     pub fn set_room_for_claim_results(&mut self, room_bytes: u64) {
         self.env.set_room_for_claim_results(room_bytes);

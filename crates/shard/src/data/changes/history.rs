@@ -20,6 +20,12 @@ const SEGMENTS: u32 = 64;
 /// An election loses count of at most this much.
 const UNSAVED_BYTES_MAX: u64 = 1 << 20;
 const UNSAVED_TIME_MAX: Duration = Duration::from_secs(60);
+/// A disk that is short of space keeps this much all the same, so that streams which are nearly up to date go on.
+const LATEST_BYTES: u64 = 32 << 20;
+/// History gives way before a disk has only this much to spare: space comes back by compaction, which takes some too.
+pub(crate) const SPARE_BYTES_MIN: u64 = 256 << 20;
+/// How much history each further spare byte allows.
+const BYTES_PER_SPARE_BYTE: u64 = 4;
 
 pub(super) struct History {
     row: HistoryRow,
@@ -131,7 +137,7 @@ impl History {
             self.row.open_bytes = 0;
         }
         let is_unsaved = |(at, bytes)| age - at >= UNSAVED_TIME_MAX || open_bytes >= bytes + UNSAVED_BYTES_MAX;
-        if let Some(through) = self.trim() {
+        if let Some(through) = self.trim(env) {
             let end = Position::end_of(through);
             remove_before(log, &keys::change(&end));
             self.row.complete_from = self.row.complete_from.map(|from| from.max(end.time));
@@ -142,13 +148,16 @@ impl History {
         true
     }
 
-    /// Gives the latest time of the segments that it has let go.
-    fn trim(&mut self) -> Option<Timestamp> {
+    /// Gives the latest time of the segments that it has let go. Any reader can turn recording on, so only what a named consumer
+    /// holds may take the room that writes need.
+    fn trim(&mut self, env: &Env) -> Option<Timestamp> {
+        let affordable = env.spare_bytes().saturating_sub(SPARE_BYTES_MIN).saturating_mul(BYTES_PER_SPARE_BYTE);
         let (HistoryRow { retention, age, .. }, mut bytes, mut through) = (&self.row, self.bytes(), None);
         let (retention, age) = (*retention, *age);
         while let Some(oldest) = self.row.segments.front() {
             let is_held = retention.held_from.is_some_and(|from| from <= oldest.through);
-            if bytes <= retention.bytes_max && (is_held || age - oldest.ended_at < retention.age_max) {
+            let has_room = bytes - oldest.bytes < affordable.max(LATEST_BYTES);
+            if bytes <= retention.bytes_max && (is_held || has_room && age - oldest.ended_at < retention.age_max) {
                 break;
             }
             (bytes, through) = (bytes - oldest.bytes, through.max(Some(oldest.through)));

@@ -17,6 +17,7 @@ use waybill_protocol::{
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
 
 use self::history::History;
+pub(crate) use self::history::SPARE_BYTES_MIN;
 pub(crate) use self::record::Author;
 use self::record::Departed;
 use crate::base::halt::{damaged, decode_row};
