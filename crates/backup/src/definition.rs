@@ -174,7 +174,12 @@ impl Definition {
     /// A hashed key spreads an empty collection over all groups by itself.
     pub(crate) fn shard(&self, client: &mut Client) -> Result<()> {
         let Some(key) = self.shard_key.as_ref().filter(|_| client.is_sharded) else { return Ok(()) };
-        change(client, ADMIN, doc! {"shardCollection": self.namespace(), "key": key})
+        let mut command = doc! {"shardCollection": self.namespace(), "key": key};
+        // MongoDB will not assume it.
+        if field(&self.options, "collation").is_some() {
+            command.insert("collation", doc! {"locale": "simple"});
+        }
+        change(client, ADMIN, command)
     }
 
     /// For a collection that has no index yet. The one that sharding makes may since have been dropped, or replaced.
