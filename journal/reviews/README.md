@@ -53,6 +53,7 @@ Checks and hunts, and the tools that they used.
 | [An independent check of batches, drains and disks](check-of-batches-drains-and-disks.md) | 2027-01-08 | record |
 | [An independent check of four late changes](check-of-four-late-changes.md) | 2027-01-08 | record |
 | [An independent check of the tools and the commands](check-of-the-tools-and-commands.md) | 2027-01-08 | record |
+| [Checking change streams, migration and custom roles](streams-migration-and-roles.md) | 2027-01-08 | record |
 | [Checking the promises after the commit of two rounds](checks-after-two-rounds.md) | 2027-01-08 | record |
 | [Every fixed bug's script, after the restructuring](scripts-after-the-restructuring.md) | 2027-01-08 | record |
 | [The promises at 59a52e3](promises-at-59a52e3.md) | 2027-01-08 | record |
