@@ -69,8 +69,7 @@ impl Draft {
     }
 
     pub(crate) fn take_search(&self, collection: &Arc<CollectionState>, time: Timestamp) -> Option<Search> {
-        let plans_alike = Arc::ptr_eq(collection, &self.collection)
-            && collection.indexes.iter().all(|index| index.is_ready_at(time) == index.is_ready_at(Timestamp::MAX));
+        let plans_alike = Arc::ptr_eq(collection, &self.collection) && Search::is_planned_as_now(collection, time);
         self.search.take().filter(|_| plans_alike)
     }
 

@@ -4,10 +4,10 @@ use bson::rawdoc;
 use waybill_document::{Code, KeyPattern, encode_id};
 use waybill_protocol::*;
 use waybill_protocol::{Records, request};
-use waybill_shard::ShardConfig;
+use waybill_shard::{Activity, ShardConfig};
 
 use crate::prepared::{prepare, write_all};
-use crate::primary::{GROUP, Primary, ROUTER, bytes, update};
+use crate::primary::{GROUP, LINK, Primary, ROUTER, bytes, page, query, update};
 
 #[test]
 fn a_recipients_clock_is_above_the_donors_even_after_an_election() {
@@ -98,6 +98,40 @@ fn a_tally_counts_an_arriving_range_only_once_it_is_owned() {
     primary.install();
     primary.fail_over();
     assert_eq!(tally(&mut primary), 20);
+}
+
+/// A worker plans for the present, when the index's entries can stand in for their documents.
+#[test]
+fn a_drafted_read_counts_no_document_that_was_still_arriving_at_its_time() {
+    let mut primary = sharded(GroupId(9));
+    let built = primary.add_index(rawdoc! { "key": { "site": 1 }, "name": "site" });
+    primary.call(built).unwrap();
+    let migration_attempt = MigrationAttempt { collection: primary.collection.id, of: MoveId(1), number: 0 };
+    primary.call(request::Receive { migration_attempt, keys: KeySpan::default() }).unwrap();
+    let migration_batch = MigrationBatch { documents: (0..20).map(|id| pallet(id, 0)).collect(), ..Default::default() };
+    primary.call(request::Import { migration_attempt, sequence: 0, migration_batch }).unwrap();
+    let before = primary.shard.cluster_time();
+    let handover = Timestamp(before.0 + 1);
+    primary.collection.ownership = Ownership {
+        starts: vec![(Default::default(), GROUP)],
+        moves: vec![PastMove { keys: KeySpan::default(), from: GroupId(9), time: handover }],
+        begun: MovesBegun { last: migration_attempt.of, running: Vec::new() },
+        ..Ownership::default()
+    };
+    primary.collection.version += 1;
+    primary.install();
+
+    for (time, owned) in [(before, 0), (handover, 20)] {
+        let read = primary.read_request(query(rawdoc! { "site": 0 }), ReadTime::At(time), None);
+        let request = Request::Read(Read { yields: Yield::Total, page_documents_max: u32::MAX, ..read });
+        let id = RequestId(time.0);
+        // So that one slice takes them all.
+        primary.pass(200);
+        let drafts = primary.shard.drafter().draft(&primary.store, &Activity::default(), id, &request);
+        let message = RouterMessage::Request { id, request };
+        primary.shard.handle_drafted(&primary.store, primary.now, LINK, message, drafts).unwrap();
+        assert_eq!(page(primary.await_answer(id)).matched, owned);
+    }
 }
 
 fn pallet(id: i32, site: i32) -> Document {
