@@ -2,6 +2,8 @@
 
 import contextlib
 import os
+import shutil
+import struct
 import tarfile
 from pathlib import Path
 from unittest import mock
@@ -17,11 +19,11 @@ pytestmark = pytest.mark.waybill_only
 
 
 @contextlib.contextmanager
-def restored(backup):
+def restored(backup, *options):
     with mock.patch.dict(os.environ, WAYBILL_ADMIN_PASSWORD=ADMIN["password"], WAYBILL_PASSWORD=ADMIN["password"]):
         with Cluster.running(groups=2, settings={"auth": "true"}) as cluster, cluster.router(0, **ADMIN) as admin:
             cluster.uri = cluster.uri.replace("//", "//admin@")
-            run("restore", "--uri", cluster.uri, "--from", backup)
+            run("restore", "--uri", cluster.uri, "--from", backup, *options)
             yield cluster, admin
 
 
@@ -68,9 +70,7 @@ def test_format_20_keeps_its_statuses_and_passes_them_on(tmp_path):
 
     with restored(tmp_path / "backup") as (cluster, admin):
         assert contents(admin.freight) == expected["collections"]
-        load = ["old-statuses", "load", "--uri", cluster.uri, "--backup", tmp_path / "backup", "--dropped-user", "freight/leaver"]
-        assert "no file is from g2" in run(*load, *files, code=1)
-        load += ["--removed-group", "g2"]
+        load = ["old-statuses", "load", "--uri", cluster.uri, "--backup", tmp_path / "backup"]
         assert "no file is from g1" in run(*load, *files[:4], code=1)
         assert "no file is from the catalog" in run(*load, *files[2:], code=1)
         assert "g1 needs a second member" in run(*load, *files[:5], files[4], code=1)
@@ -82,3 +82,49 @@ def test_format_20_keeps_its_statuses_and_passes_them_on(tmp_path):
         run("backup", "--uri", cluster.uri, "--out", tmp_path / "later")
     with restored(tmp_path / "later") as (cluster, admin):
         check_statuses(cluster, admin, expected | {"outcomes": expected["outcomes"][::9]})
+
+
+def read_all(directory):
+    for node in directory.glob("*-[ab]"):
+        run("old-statuses", "read", node, "--out", f"{node}.statuses")
+    return ["--backup", directory / "backup", *directory.glob("*.statuses")]
+
+
+def test_a_dropped_users_commit_is_not_called_aborted_if_nobody_is_named(tmp_path):
+    commits = {it["user"]: it["id"] for it in unpack(20, tmp_path)["outcomes"] if it["status"] == "committed"}
+    with Cluster.running(groups=1) as cluster, cluster.router(0) as client:
+        run("restore", "--uri", cluster.uri, "--from", tmp_path / "backup")
+        run("old-statuses", "load", "--uri", cluster.uri, *read_all(tmp_path))
+        with fails(900021, mentioning="dropped"):
+            status(client, commits["leaver"])
+        assert status(client, commits["clerk"]) == status(client, commits[None]) == "committed"
+
+
+def crc32c(data):
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+    return crc ^ 0xFFFFFFFF
+
+
+def leave_only_rolled_back_entries(node, member):
+    """As after a resync: the log of g0's member runs past its store, in an earlier term. They fail if they are applied."""
+    payloads = [bytes([1, 20, 0, member])] + [struct.pack("<BQQ", 0, index, 0) + b"\x7f" * 64 for index in range(1, 1000)]
+    heads = [struct.pack("<II", len(payload), crc32c(payload)) for payload in payloads]
+    records = b"".join(head + payload for head, payload in zip(heads, payloads, strict=True))
+    header = struct.pack("<QQI", 1, 1, len(records))
+    shutil.rmtree(node / "log")
+    (node / "log").mkdir()
+    (node / "log/00000001.log").write_bytes(header + struct.pack("<I", crc32c(b"".join(heads) + header)) + records)
+
+
+@pytest.mark.parametrize("refusal", ["ends before the backup", "lacks freight.accounts"])
+def test_statuses_that_do_not_match_the_restored_documents_are_refused(tmp_path, refusal):
+    unpack(20, tmp_path)
+    is_partial = "lacks" in refusal
+    for member, node in enumerate([] if is_partial else ["g0-a", "g0-b"]):
+        leave_only_rolled_back_entries(tmp_path / node, member)
+    with restored(tmp_path / "backup", *["--collection=freight.invoices"] * is_partial) as (cluster, _):
+        assert refusal in run("old-statuses", "load", "--uri", cluster.uri, *read_all(tmp_path), code=1)

@@ -30,9 +30,13 @@ pub use writer::{Sequence, Writer};
 
 /// Runs one command on `admin`, for a tool that needs no more.
 pub fn run_on_admin(uri: &str, command: &RawDocument) -> anyhow::Result<RawDocumentBuf> {
+    run_on(uri, "admin", command)
+}
+
+pub fn run_on(uri: &str, database: &str, command: &RawDocument) -> anyhow::Result<RawDocumentBuf> {
     block_on(async {
         let pool = Pool::new(Topology::discover(uri, None).await?, 1);
-        let mut session = Session::new(pool, "admin".into());
+        let mut session = Session::new(pool, database.into());
         Ok(session.begin_operation(Duration::from_secs(20)).run(command).await?.to_owned())
     })
 }

@@ -73,7 +73,16 @@ impl Access {
     async fn users_of(&self, asker: Asker, inquiry: &Inquiry) -> Result<Option<Vec<SessionId>>, Cause> {
         let given = inquiry.given;
         let used = self.used_as(given.session).await?;
-        let Some(owner) = asker.owner.filter(|_| used.is_empty() && !asker.is_in_session) else {
+        if !used.is_empty() || asker.is_in_session {
+            return Ok(Some(used));
+        }
+        let Some(owner) = asker.owner else {
+            if !inquiry.ran_here
+                && let Err(doubt) = self.check_all_users_known().await
+                && !self.backup_speaks_for(inquiry).await?
+            {
+                return Err(doubt);
+            }
             return Ok(Some(used));
         };
         if self.backup_speaks_for(inquiry).await? {
@@ -84,6 +93,7 @@ impl Access {
         {
             return Ok(None);
         }
+        self.check_all_users_known().await?;
         // The only user may be about to make another, and hand it the session.
         self.settle_id(TransactionId { session: owner.session(given.session).anyones(), ..given }, None).await?;
         // One that came before its group's fence may have committed.

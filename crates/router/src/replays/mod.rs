@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use waybill_protocol::{Instant, Outcomes, TransactionId};
 
-pub use self::format_20::{format_20_session, format_20_user};
+pub use self::format_20::{format_20_namings, format_20_session};
 use self::highest::Highest;
 pub use self::outcomes::Inquiry;
 use self::outcomes::Naming;

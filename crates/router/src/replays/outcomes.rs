@@ -11,7 +11,7 @@
 //! - `s.STEM`: some blocks of one session's numbers. If it is `lost`, they stand for all lower numbers too.
 //!   One that is `erasedBy` a backup is not from that backup, but what its restore replaced; see `replays::erasure`.
 //! - `o`: how that cluster named sessions, by the key for its stems and the groups that it had removed.
-//! - `u.NAME`: a user's tag there. For format 20, both have a `prefix`; see `format_20`.
+//! - `u.NAME`: a user's tag there. Format 20 has an `o` for each user instead; see `format_20`.
 //! - `unknown`, with no digest: the backup had no outcomes.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +25,7 @@ use waybill_document::{Code, trusted};
 use waybill_protocol::{Document, GroupId, Outcomes, SessionId, TransactionId};
 
 use super::Replays;
+use super::format_20::key_and_prefix;
 use crate::commit::{RecoveryToken, Sought, Status};
 use crate::error::{Cause, Result, unexpected_reply};
 use crate::routing::Signer;
@@ -51,6 +52,10 @@ pub(crate) struct Naming {
     /// It replaces the start of each stem. Empty but for format 20.
     prefix: Vec<u8>,
     removed: Vec<GroupId>,
+    /// Format 20's, which gives the naming of any user.
+    secret: Option<Vec<u8>>,
+    /// Some sessions may be of users who have no naming, and so are found only if the question names the user.
+    lacks_users: bool,
 }
 
 /// What the listings say of one number of one session.
@@ -91,7 +96,7 @@ impl Replays {
     }
 
     pub(super) async fn check_not_erased(&self, inquiry: &Inquiry) -> Result<(), Cause> {
-        let found = self.find_namesakes(inquiry.given, inquiry.sought).await?;
+        let found = self.find_namesakes(inquiry).await?;
         match self.own_among(&found, inquiry).await?.or(found.into_values().max()) {
             Some(Finding::Erased(backup)) => Err(erased_by(&backup)),
             _ => Ok(()),
@@ -100,7 +105,7 @@ impl Replays {
 
     /// Whether a restored backup shows the session to be the user's, or has anyone's outcome for the number.
     pub(crate) async fn backup_speaks_for(&self, inquiry: &Inquiry) -> Result<bool, Cause> {
-        let found = self.find_namesakes(inquiry.given, inquiry.sought).await?;
+        let found = self.find_namesakes(inquiry).await?;
         Ok(found.values().any(|finding| *finding != Finding::Absent)
             || self.own_among(&found, inquiry).await?.is_some())
     }
@@ -112,13 +117,11 @@ impl Replays {
         inquiry: &Inquiry,
     ) -> Result<Option<Finding>, Cause> {
         let Some(user) = inquiry.user.as_ref().filter(|_| !found.is_empty()) else { return Ok(None) };
-        let (mut tags, mut prefixes) = (Vec::new(), Vec::new());
+        let mut tags = Vec::new();
         for document in self.outcomes_under(&user_prefix(user)).await? {
-            match prefix_in(&document) {
-                Some(prefix) => prefixes.push(prefix),
-                None => tags.push(trusted(&document).get_i64("tag")? as u64),
-            }
+            tags.push(trusted(&document).get_i64("tag")? as u64);
         }
+        let prefixes = Vec::from_iter(self.namings().await?.iter().filter_map(|it| Some(it.for_user(user)?.prefix)));
         let is_own =
             |session: &SessionId| tags.contains(&session.tag()) || prefixes.iter().any(|it| session.0.starts_with(it));
         Ok(found.iter().filter(|(session, _)| is_own(session)).map(|(_, finding)| finding).max().cloned())
@@ -126,7 +129,7 @@ impl Replays {
 
     async fn find_restored(&self, inquiry: &Inquiry) -> Result<Status, Cause> {
         let refuse = |why: &str| Err(unknown(why));
-        let found = self.find_namesakes(inquiry.given, inquiry.sought).await?;
+        let found = self.find_namesakes(inquiry).await?;
         let anyones = found.values().max().cloned().unwrap_or_default();
         let is_clear = anyones == Finding::Absent || inquiry.may_ask_of_others && found.len() == 1;
         match self.own_among(&found, inquiry).await?.or(is_clear.then_some(anyones)) {
@@ -153,11 +156,8 @@ impl Replays {
     }
 
     /// The sessions that clients had under this ID, as any user or as none.
-    async fn find_namesakes(
-        &self,
-        given: TransactionId,
-        sought: Sought,
-    ) -> Result<BTreeMap<SessionId, Finding>, Cause> {
+    async fn find_namesakes(&self, inquiry: &Inquiry) -> Result<BTreeMap<SessionId, Finding>, Cause> {
+        let &Inquiry { given, sought, .. } = inquiry;
         let mut found = BTreeMap::<_, Finding>::new();
         let note = |block: Outcomes, finding: &Finding| {
             let best = found.entry(block.session).or_default();
@@ -166,8 +166,19 @@ impl Replays {
                 *best = finding.clone();
             }
         };
-        self.visit_namesakes(given, note).await?;
+        self.visit_namesakes(given, inquiry.user.as_ref(), note).await?;
         Ok(found)
+    }
+
+    /// For a question that names no user, and so cannot find the sessions of one that format 20 had dropped.
+    pub(crate) async fn check_all_users_known(&self) -> Result<(), Cause> {
+        if self.namings().await?.iter().any(|naming| naming.lacks_users) {
+            return Err(unknown(
+                "its session may be of a user who was dropped before the backup that was restored here. Say whose it is, \
+                 with `user: {user, db}`, or with `asStored: true` for one that had no user",
+            ));
+        }
+        Ok(())
     }
 
     /// Fails if any of them had committed, or was committing, this number or a higher one.
@@ -179,7 +190,7 @@ impl Replays {
                 gravest = finding.clone();
             }
         };
-        self.visit_namesakes(given, note).await?;
+        self.visit_namesakes(given, None, note).await?;
         match gravest {
             Finding::Erased(backup) => Err(erased_by(&backup)),
             _ if highest < Some(given.number) => Ok(()),
@@ -191,8 +202,14 @@ impl Replays {
         }
     }
 
-    async fn visit_namesakes(&self, id: TransactionId, mut visit: impl FnMut(Outcomes, &Finding)) -> Result<(), Cause> {
-        let (namings, given) = (self.namings().await?, id.session);
+    async fn visit_namesakes(
+        &self,
+        id: TransactionId,
+        user: Option<&UserName>,
+        mut visit: impl FnMut(Outcomes, &Finding),
+    ) -> Result<(), Cause> {
+        let (mut namings, given) = (self.namings().await?, id.session);
+        namings.extend(Vec::from_iter(namings.iter().filter_map(|naming| naming.for_user(user?))));
         for (asked, index_shard) in namings.iter().flat_map(|naming| naming.places_of(given)).collect::<BTreeSet<_>>() {
             let has_prefix = namings.iter().any(|it| !it.prefix.is_empty() && asked.0.starts_with(&it.prefix));
             let has_namesakes = asked != given && !has_prefix;
@@ -221,7 +238,9 @@ impl Replays {
             let removed = trusted(naming).get_array("removed")?.into_iter().flatten().filter_map(RawBsonRef::as_i64);
             Ok(Naming {
                 stems: Signer::new(key),
-                prefix: prefix_in(naming).unwrap_or_default(),
+                prefix: bytes_in(naming, "prefix").unwrap_or_default(),
+                secret: bytes_in(naming, "secret"),
+                lacks_users: trusted(naming).get_bool("lacksUsers").unwrap_or(false),
                 removed: removed.map(|group| GroupId(group as u32)).collect(),
             })
         };
@@ -240,6 +259,11 @@ impl Replays {
 }
 
 impl Naming {
+    fn for_user(&self, user: &UserName) -> Option<Self> {
+        let (key, prefix) = key_and_prefix(self.secret.as_ref()?, user);
+        Some(Self { stems: Signer::new(&key), prefix, removed: self.removed.clone(), secret: None, lacks_users: false })
+    }
+
     /// What the listings may call the session that a client calls `given`, but for its tag.
     pub(super) fn names_of(&self, given: SessionId) -> impl Iterator<Item = SessionId> {
         self.places_of(given).map(|(session, index_shard)| as_kept(session, index_shard))
@@ -254,8 +278,8 @@ impl Naming {
     }
 }
 
-fn prefix_in(document: &Document) -> Option<Vec<u8>> {
-    Some(trusted(document).get_binary("prefix").ok()?.bytes.to_vec())
+fn bytes_in(document: &Document, name: &str) -> Option<Vec<u8>> {
+    Some(trusted(document).get_binary(name).ok()?.bytes.to_vec())
 }
 
 fn unknown(why: &str) -> Cause {

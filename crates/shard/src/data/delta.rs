@@ -27,7 +27,7 @@ pub(crate) fn diff(old: &[u8], new: &[u8]) -> Vec<u8> {
 }
 
 /// Returns nothing if the delta does not fit `old`.
-pub(crate) fn apply(old: &[u8], delta: &[u8]) -> Option<Vec<u8>> {
+pub fn apply(old: &[u8], delta: &[u8]) -> Option<Vec<u8>> {
     let pieces: SmallVec<[Piece<'_>; 16]> = decode(delta).ok()?;
     let mut new = Vec::with_capacity(old.len() + delta.len());
     for piece in pieces {

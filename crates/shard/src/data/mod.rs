@@ -9,7 +9,7 @@ pub(crate) mod changes;
 pub(crate) mod collections;
 mod cursor;
 mod definition;
-mod delta;
+pub(crate) mod delta;
 pub(crate) mod document_incarnation;
 pub(crate) mod documents;
 pub(crate) mod draft;

@@ -9,6 +9,7 @@ use bson::RawDocument;
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{GroupId, MemberId, SessionId, Timestamp, decode};
 use waybill_rocks::SetAside;
+use waybill_shard::apply_delta;
 use waybill_storage::{Batch, Mutation, Scan, Store, Table, VersionKind, split_version};
 
 use super::log;
@@ -17,11 +18,12 @@ const BLOCK_NUMBERS: u64 = 512;
 /// The catalog's collections of groups and of keys.
 const GROUPS: [u8; 4] = 1_u32.to_be_bytes();
 const KEYS: [u8; 4] = 7_u32.to_be_bytes();
-/// Earlier blocks, prepare records, live sessions and idle ones; then those collections.
-const PREFIXES: [(Table, &[u8]); 6] = [
+/// Earlier blocks, prepare records, live sessions, the ceiling and idle sessions; then those collections.
+const PREFIXES: [(Table, &[u8]); 7] = [
     (Table::Records, b"l"),
     (Table::Records, b"p"),
     (Table::Records, b"s"),
+    (Table::Records, b"t"),
     (Table::Records, b"x"),
     (Table::Documents, &GROUPS),
     (Table::Documents, &KEYS),
@@ -35,8 +37,11 @@ pub(super) struct Ledger {
     /// By session and first number, a bit for each number that has committed.
     pub committed: BTreeMap<SessionId, BTreeMap<u64, Vec<u8>>>,
     pub used_at: BTreeMap<SessionId, Timestamp>,
-    /// These two are only the catalog's.
+    /// At or above every time at which the group had been read, as far as this member had heard.
+    pub ceiling: Timestamp,
+    /// The rest are only the catalog's.
     pub groups: BTreeSet<GroupId>,
+    pub removed: BTreeSet<GroupId>,
     pub secret: Vec<u8>,
 }
 
@@ -69,11 +74,35 @@ impl Ledger {
         let cluster =
             names.find_map(|name| Some(name.strip_prefix("cluster.")?.to_owned())).context("it names no cluster")?;
         let store = SetAside::of_store(&directory.join("store"))?;
-        let log::Tail { group, member, entries } = log::read(&directory.join("log"), store.given_up.end.index.0)?;
-        let (committed, used_at, groups, secret) = Default::default();
-        let mut ledger = Self { cluster, group, member, committed, used_at, groups, secret };
-        rows(&store, &entries)?.iter().try_for_each(|(key, value)| ledger.note(key, value))?;
+        let log::Tail { group, member, entries } = log::read(&directory.join("log"), store.given_up.end)?;
+        let (committed, used_at, ceiling, groups, removed, secret) = Default::default();
+        let mut ledger = Self { cluster, group, member, committed, used_at, ceiling, groups, removed, secret };
+        let mut document = Vec::new();
+        // Backwards, so that each delta follows the version that it changes.
+        for (key, value) in rows(&store, &entries)?.into_iter().rev() {
+            if !key.starts_with(&GROUPS) && !key.starts_with(&KEYS) {
+                ledger.note(&key, &value)?;
+                continue;
+            }
+            document = match split_version(&key).context("a document's key is damaged")?.2 {
+                VersionKind::Whole => value,
+                VersionKind::Delta => apply_delta(&document, &value).context("a document is damaged")?,
+                VersionKind::Deleted => continue,
+            };
+            ledger.note_document(&key, RawDocument::from_bytes(&document)?)?;
+        }
         Ok(ledger)
+    }
+
+    fn note_document(&mut self, key: &[u8], document: &RawDocument) -> anyhow::Result<()> {
+        if key.starts_with(&KEYS) {
+            self.secret = document.get_binary("secret")?.bytes.into();
+        } else {
+            let group = GroupId(document.get_i64("_id")?.try_into()?);
+            self.groups.insert(group);
+            self.removed.extend((document.get_str("standing")? == "removed").then_some(group));
+        }
+        Ok(())
     }
 
     fn note(&mut self, key: &[u8], value: &[u8]) -> anyhow::Result<()> {
@@ -93,11 +122,7 @@ impl Ledger {
                 decode::<PrepareRow>(value)?.4 != 0,
                 "a transaction is still prepared; run the old cluster until none is, and take the backup again"
             ),
-            _ if !matches!(split_version(key), Some((_, _, VersionKind::Whole))) => {}
-            _ if key.starts_with(&KEYS) => {
-                self.secret = RawDocument::from_bytes(value)?.get_binary("secret")?.bytes.into()
-            }
-            _ => _ = self.groups.insert(GroupId(RawDocument::from_bytes(value)?.get_i64("_id")?.try_into()?)),
+            _ => self.ceiling = decode(value)?,
         }
         Ok(())
     }

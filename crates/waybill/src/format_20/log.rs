@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::ensure;
 use crc32c::{crc32c, crc32c_append};
 use waybill_protocol::{GroupId, MemberId, decode};
-use waybill_storage::{LogDirectory, LogFiles};
+use waybill_storage::{LogDirectory, LogFiles, LogPosition};
 
 const ENTRY: u8 = 0;
 const SUMMED_HEADER_BYTES: usize = 20;
@@ -22,11 +22,11 @@ struct Frame {
     salt: u64,
     number: u64,
     owner: Option<(GroupId, MemberId)>,
-    /// By index. Those that the store has are left empty.
-    entries: Vec<(u64, Vec<u8>)>,
+    /// By index. Only those that follow the store's last are kept.
+    entries: Vec<(u64, Option<Vec<u8>>)>,
 }
 
-pub(super) fn read(directory: &Path, applied: u64) -> anyhow::Result<Tail> {
+pub(super) fn read(directory: &Path, applied: LogPosition) -> anyhow::Result<Tail> {
     let (files, mut frames) = (LogDirectory::open(directory)?, Vec::<Frame>::new());
     for (file, length) in files.list()? {
         let (bytes, mut next) = (files.read(file, 0, length as usize)?, None);
@@ -46,16 +46,16 @@ pub(super) fn read(directory: &Path, applied: u64) -> anyhow::Result<Tail> {
         for (index, entry) in frame.entries {
             // An index that comes again is a rollback.
             entries.split_off(&index);
-            entries.extend((index > applied).then_some((index, entry)));
+            entries.extend(entry.map(|entry| (index, entry)));
         }
     }
-    ensure!(entries.keys().zip(applied + 1..).all(|(index, due)| *index == due), "its log lacks some entries");
+    ensure!(entries.keys().zip(applied.index.0 + 1..).all(|(index, due)| *index == due), "its log lacks some entries");
     let (group, member) = owner.ok_or_else(|| anyhow::anyhow!("its log is empty or damaged"))?;
     Ok(Tail { group, member, entries: entries.into_values().collect() })
 }
 
 impl Frame {
-    fn take(bytes: &mut &[u8], applied: u64) -> Option<Self> {
+    fn take(bytes: &mut &[u8], applied: LogPosition) -> Option<Self> {
         let header = bytes.get(..SUMMED_HEADER_BYTES)?;
         let (salt, number) = (u64::from_le_bytes(take(bytes)?), u64::from_le_bytes(take(bytes)?));
         let (mut records, checksum) = take_summed(bytes)?;
@@ -64,8 +64,10 @@ impl Frame {
             sum = crc32c_append(sum, records.get(..8)?);
             let (mut payload, _) = take_summed(&mut records).filter(|(payload, sum)| crc32c(payload) == *sum)?;
             if take(&mut payload)? == [ENTRY] {
-                let (index, _term) = (u64::from_le_bytes(take(&mut payload)?), take::<8>(&mut payload)?);
-                frame.entries.push((index, if index > applied { payload.to_vec() } else { Vec::new() }));
+                let (index, term) = (u64::from_le_bytes(take(&mut payload)?), u64::from_le_bytes(take(&mut payload)?));
+                // A resync leaves the old log's files, whose last entries it may have rolled back.
+                let follows = index > applied.index.0 && term >= applied.term.0;
+                frame.entries.push((index, follows.then(|| payload.to_vec())));
             } else {
                 frame.owner = Some(decode::<(u32, _)>(payload).ok()?.1);
             }

@@ -13,7 +13,7 @@ use anyhow::{Context, ensure};
 use bson::{RawArrayBuf, RawDocument, rawdoc};
 use serde::Deserialize;
 use waybill_protocol::{Document, GroupId, SessionId, decode, encode};
-use waybill_router::{OPERATOR, format_20_session, format_20_user};
+use waybill_router::{format_20_namings, format_20_session};
 use waybill_server::GroupName;
 
 use self::ledger::Ledger;
@@ -39,12 +39,6 @@ pub(crate) struct LoadArgs {
     /// The backup that was restored
     #[arg(long, value_name = "DIR")]
     backup: PathBuf,
-    /// A group that the old cluster's listShards gave as `removed`. The catalog's nodes have its statuses
-    #[arg(long, value_name = "NAME")]
-    removed_group: Vec<String>,
-    /// A user who is not in the backup, and whose transactions may still be asked about
-    #[arg(long, value_name = "DATABASE/NAME")]
-    dropped_user: Vec<String>,
     /// From `read`, for two or more members of every group and of the catalog
     #[arg(required = true)]
     files: Vec<PathBuf>,
@@ -55,6 +49,28 @@ struct Manifest {
     format: u32,
     time: (u32, u32),
     users: Vec<User>,
+    collections: Vec<Collection>,
+}
+
+#[derive(Deserialize)]
+struct Collection {
+    database: String,
+    name: String,
+    files: Vec<DataFile>,
+}
+
+#[derive(Deserialize)]
+struct DataFile {
+    path: String,
+}
+
+impl Manifest {
+    /// Whether the backup read from it, and so raised its ceiling.
+    fn has_read(&self, group: GroupId) -> bool {
+        let (ending, mut files) =
+            (format!("-{}.bson.zst", GroupName(group)), self.collections.iter().flat_map(|it| &it.files));
+        group == GroupId::CATALOG || files.any(|file| file.path.ends_with(&ending))
+    }
 }
 
 #[derive(Deserialize)]
@@ -83,23 +99,17 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
 fn load(args: &LoadArgs) -> anyhow::Result<()> {
     let manifest: Manifest = read(&args.backup.join("manifest.json"), |json| Ok(serde_json::from_slice(json)?))?;
     ensure!(manifest.format == 1, "that backup has statuses of its own");
-    let ledgers = agreed(&args.files)?;
+    let ledgers = agreed(&args.files, &manifest)?;
     let catalog = ledgers.get(&GroupId::CATALOG).context("no file is from the catalog's nodes")?;
-    let removed = Vec::from_iter(catalog.groups.iter().copied().filter(|group| !ledgers.contains_key(group)));
-    for name in removed.iter().map(|group| GroupName(*group).to_string()) {
-        ensure!(
-            args.removed_group.contains(&name),
-            "no file is from {name}; if it had been removed, see --removed-group"
-        );
+    for group in catalog.groups.difference(&catalog.removed) {
+        ensure!(ledgers.contains_key(group), "no file is from {}", GroupName(*group));
     }
+    check_restored(&args.uri, &manifest)?;
 
-    let mut users = Vec::from_iter(manifest.users.iter().map(|it| (it.db.as_str(), it.user.as_str())));
-    users.push(("admin", OPERATOR));
-    for name in &args.dropped_user {
-        users.push(name.split_once('/').context("give --dropped-user as DATABASE/NAME")?);
-    }
-    let mut documents =
-        Vec::from_iter(users.iter().flat_map(|(db, user)| format_20_user(&catalog.secret, db, user, &removed)));
+    let users = Vec::from_iter(manifest.users.iter().map(|it| (it.db.as_str(), it.user.as_str())));
+    let removed = Vec::from_iter(catalog.removed.iter().copied());
+    let stored = ledgers.values().flat_map(|ledger| ledger.committed.keys().copied());
+    let mut documents = format_20_namings(&catalog.secret, &users, &removed, stored);
     let (mut sessions, mut late) = (BTreeSet::new(), BTreeSet::<&SessionId>::new());
     for ledger in ledgers.values() {
         for (session, blocks) in &ledger.committed {
@@ -123,18 +133,43 @@ fn load(args: &LoadArgs) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Or else transactions would be called committed whose writes are not there.
+fn check_restored(uri: &str, manifest: &Manifest) -> anyhow::Result<()> {
+    for collections in manifest.collections.chunk_by(|a, b| a.database == b.database).flat_map(|it| it.chunks(100)) {
+        let names: RawArrayBuf = collections.iter().map(|it| it.name.as_str()).collect();
+        let filter = rawdoc! { "name": { "$in": names } };
+        let list = rawdoc! { "listCollections": 1, "filter": filter, "nameOnly": true, "authorizedCollections": true };
+        let reply = waybill_client::run_on(uri, &collections[0].database, &list)?;
+        let found = reply.get_document("cursor")?.get_array("firstBatch")?.into_iter().flatten();
+        let found = BTreeSet::from_iter(found.filter_map(|it| it.as_document()?.get_str("name").ok()));
+        for Collection { database, name, .. } in collections {
+            ensure!(
+                found.contains(name.as_str()),
+                "the cluster lacks {database}.{name}; restore all of the backup first"
+            );
+        }
+    }
+    Ok(())
+}
+
 /// One for each group.
-fn agreed(files: &[PathBuf]) -> anyhow::Result<BTreeMap<GroupId, Ledger>> {
+fn agreed(files: &[PathBuf], manifest: &Manifest) -> anyhow::Result<BTreeMap<GroupId, Ledger>> {
     let (mut ledgers, mut confirmed) = (BTreeMap::<GroupId, Ledger>::new(), BTreeSet::new());
     for file in files {
         let ledger: Ledger = read(file, |bytes| Ok(decode(bytes)?))?;
         ensure!(ledgers.values().all(|it| it.cluster == ledger.cluster), "{} is of another cluster", file.display());
+        ensure!(
+            !manifest.has_read(ledger.group) || (ledger.ceiling.seconds(), ledger.ceiling.increment()) >= manifest.time,
+            "{} ends before the backup; read that member again, or another if it was behind",
+            file.display()
+        );
         let Some(first) = ledgers.get(&ledger.group) else {
             ledgers.insert(ledger.group, ledger);
             continue;
         };
         ensure!(
-            (&first.committed, &first.groups, &first.secret) == (&ledger.committed, &ledger.groups, &ledger.secret),
+            (&first.committed, &first.groups, &first.removed, &first.secret)
+                == (&ledger.committed, &ledger.groups, &ledger.removed, &ledger.secret),
             "members {} and {} of {} differ; leave out one that was behind, or run the old cluster until they are level",
             first.member,
             ledger.member,
