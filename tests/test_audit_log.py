@@ -10,7 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
 
+import bson
 import pytest
+from bson.raw_bson import RawBSONDocument
 from harness import WAYBILL, Cluster, eventually, fails, free_ports
 from pymongo import MongoClient
 from pymongo.errors import PyMongoError
@@ -96,6 +98,35 @@ def test_names_cannot_forge_a_line(audited, admin):
     assert len(records(audited, "collections", target=name)) == 2
     assert not records(audited, "collections", event="forged")
     assert (audited.directory / "audit/router-0/collections.log").read_text().replace("\n", "").isprintable()
+
+
+def test_padding_hides_no_change(audited, admin):
+    admin.admin.command("createUser", "mole", pwd="hush", roles=[{"role": "read", "db": "shop"}] * 900 + ["root"])
+    assert records(audited, "users", target="mole")[0]["arguments"]["roles"][-1] == "root"
+    privilege = {"resource": {"db": "shop", "collection": ""}, "actions": ["find"] * 2000 + ["remove"]}
+    admin.shop.command("createRole", "padded", privileges=[privilege], roles=[])
+    assert records(audited, "users", target="padded")[0]["arguments"]["privileges"] == [privilege]
+    with fails(2, mentioning="may take"):
+        admin.shop.command("grantPrivilegesToRole", "padded", privileges=[privilege] * 200)
+    admin.shop.command("createIndexes", "padded", indexes=[{"key": {name: 1}, "name": name} for name in "a" * 70 + "b"])
+    assert records(audited, "collections", target="padded")[0]["arguments"]["indexes"][-1]["name"] == "b"
+
+
+def test_a_repeated_field_disguises_no_grant(admin):
+    fields = bson.encode({"role": "root", "db": "admin"})[4:-1] + bson.encode({"role": "read"})[4:]
+    with fails(2, mentioning="twice"):
+        admin.admin.command("createUser", "janus", pwd="hush", roles=[RawBSONDocument((len(fields) + 4).to_bytes(4, "little") + fields)])
+
+
+def test_a_reader_cannot_watch_others_or_steer_the_cluster(audited, admin):
+    admin.admin.command("createUser", "nosy", pwd="hush", roles=["read"])
+    stats = [{"$queryStats": {}}]
+    with audited.router(0, username="nosy", password="hush") as nosy:
+        for source, pipeline in [(1, stats), ("x", stats), (1, [{"$documents": [{}]}, {"$unionWith": {"coll": "x", "pipeline": stats}}])]:
+            assert not nosy.admin.command("aggregate", source, pipeline=pipeline, cursor={}, check=False)["ok"]
+        for command in [("getLog", "global"), ("changeSettings", {"history_s": 5}), ("stepDownPrimary", "g0"), ("rotateCertificates", 1)]:
+            with fails(13):
+                nosy.admin.command(*command)
 
 
 def test_a_flood_is_counted_and_reaches_no_other_file(audited, admin):

@@ -3,13 +3,14 @@
 //! Invariant: `began` is recorded before any request of such a command leaves the router. Another router may finish a
 //! change whose own has died, and that must not go unrecorded.
 
+use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::task::Poll;
 
 use bson::{Bson, Document, RawBsonRef, RawDocument};
 use futures::future::LocalBoxFuture;
 use waybill_catalog::Action;
-use waybill_document::{Code, field, trusted};
+use waybill_document::{Code, Error, field, trusted};
 use waybill_router::Result;
 
 use super::{AuditRecord, Category};
@@ -23,31 +24,44 @@ const SHOWN: &str = "acceptDataLoss authenticationRestrictions chunkSize dropTar
 /// Every command may have these, and the ones that begin with `$`.
 const GENERIC: &str = "apiDeprecationErrors apiStrict apiVersion lsid maxTimeMS readConcern writeConcern";
 const VALUE_BYTES_MAX: usize = 16 << 10;
+/// For roles, privileges and settings. It is all the room that one database's users and roles have.
+const GRANT_BYTES_MAX: usize = 4 << 20;
 const FIELDS_MAX: usize = 64;
+const INDEXES_MAX: usize = 1000;
 
 /// Records its end when it is dropped, which also happens if the client hangs up.
 pub(crate) struct Change<'a> {
     connection: &'a Connection,
     record: AuditRecord,
     has_begun: bool,
+    /// Why no record could say what it does.
+    refusal: Option<Error>,
 }
 
 impl<'a> Change<'a> {
     pub(crate) fn of(command: &Command, call: &Call<'a>) -> Option<Box<Self>> {
         let mut record = call.connection.audit_record(category(command, call)?, "abandoned", call.message);
         let body = trusted(&call.message.body);
-        if let Some((_, target @ (RawBsonRef::String(_) | RawBsonRef::Document(_)))) = body.iter().flatten().next()
-            && (target.as_str().is_some() || command.name == "changeSettings")
-        {
-            record.details.insert("target", shown(target));
-        }
-        record.details.insert("arguments", arguments(body, true));
-        Some(Box::new(Self { connection: call.connection, record, has_begun: false }))
+        let mut describe = || {
+            match body.iter().flatten().next() {
+                Some((_, target @ RawBsonRef::String(_))) => _ = record.details.insert("target", shown(target)),
+                Some((_, target @ RawBsonRef::Document(_))) if command.name == "changeSettings" => {
+                    record.details.insert("target", whole(command.name, target)?);
+                }
+                _ => {}
+            }
+            arguments(body, true).map(|arguments| record.details.insert("arguments", arguments))
+        };
+        let refusal = describe().err();
+        Some(Box::new(Self { connection: call.connection, record, has_begun: false, refusal }))
     }
 
     /// Requests leave only after the task has yielded. So a handler that fails without waiting has changed nothing, and
     /// leaves no record, or else users who may change nothing could fill the log.
     pub(crate) async fn around(mut self: Box<Self>, mut handler: LocalBoxFuture<'_, Result<()>>) -> Result<()> {
+        if let Some(refusal) = self.refusal.take() {
+            return Err(refusal.into());
+        }
         let result = poll_fn(|context| {
             let polled = handler.as_mut().poll(context);
             // Work that it has handed to another task outlives its time limit.
@@ -97,33 +111,67 @@ fn category(command: &Command, call: &Call) -> Option<Category> {
 }
 
 /// A command's first field is its name and its target.
-fn arguments(document: &RawDocument, is_command: bool) -> Document {
+fn arguments(document: &RawDocument, is_command: bool) -> Result<Document, Error> {
     let fields = document.iter().flatten().skip(is_command.into()).map(|(name, value)| (name.as_str(), value));
     let is_in = |list: &str, name: &str| list.split_whitespace().any(|listed| listed == name);
     let fields = fields.filter(|(name, _)| !name.starts_with('$') && !is_in(GENERIC, name)).take(FIELDS_MAX);
-    let index = |spec| arguments(spec, false);
+    let index = |spec| arguments(spec, false).map(Bson::Document);
     let fields = fields.map(|(name, value)| {
         let value = match value {
             // An index's filter has values.
             RawBsonRef::Array(specs) if name == "indexes" && is_command => {
-                specs.into_iter().flatten().filter_map(RawBsonRef::as_document).take(FIELDS_MAX).map(index).collect()
+                if specs.into_iter().nth(INDEXES_MAX).is_some() {
+                    return Err(Error::new(
+                        Code::CannotCreateIndex,
+                        format!("at most {INDEXES_MAX} indexes may be listed"),
+                    ));
+                }
+                let specs = specs.into_iter().flatten().filter_map(RawBsonRef::as_document);
+                Bson::Array(specs.map(index).collect::<Result<_, Error>>()?)
             }
+            RawBsonRef::Array(_) if is_command && matches!(name, "roles" | "privileges") => whole(name, value)?,
             _ if is_in(SHOWN, name) => shown(value),
             _ => "?".into(),
         };
-        (format!("{name:.64}"), value)
+        Ok((format!("{name:.64}"), value))
     });
     fields.collect()
 }
 
+/// For an argument that its size does not describe. Padding must not hide it, nor a second field of the same name disguise it.
+fn whole(name: &str, value: RawBsonRef) -> Result<Bson, Error> {
+    if size(value) > Some(GRANT_BYTES_MAX) {
+        return Err(Error::new(Code::BadValue, format!("{name} may take {GRANT_BYTES_MAX} bytes")));
+    } else if repeats_a_name(value) {
+        return Err(Error::new(Code::BadValue, format!("{name} has a field twice")));
+    }
+    Ok(Bson::try_from(value)?)
+}
+
+fn repeats_a_name(value: RawBsonRef) -> bool {
+    let mut names = BTreeSet::new();
+    match value {
+        RawBsonRef::Array(array) => array.into_iter().flatten().any(repeats_a_name),
+        RawBsonRef::Document(document) => {
+            document.iter().flatten().any(|(name, value)| !names.insert(name.as_str()) || repeats_a_name(value))
+        }
+        _ => false,
+    }
+}
+
 fn shown(value: RawBsonRef) -> Bson {
-    let bytes = match value {
-        RawBsonRef::String(text) => text.len(),
-        RawBsonRef::Document(document) => document.as_bytes().len(),
-        RawBsonRef::Array(array) => array.as_bytes().len(),
-        RawBsonRef::Boolean(_) | RawBsonRef::Int32(_) | RawBsonRef::Int64(_) | RawBsonRef::Double(_) => 0,
-        _ => return "?".into(),
-    };
+    let Some(bytes) = size(value) else { return "?".into() };
     let whole = (bytes <= VALUE_BYTES_MAX).then(|| Bson::try_from(value).ok());
     whole.flatten().unwrap_or_else(|| format!("({bytes} bytes, too many to record)").into())
+}
+
+/// `None` for a type that is not recorded.
+fn size(value: RawBsonRef) -> Option<usize> {
+    match value {
+        RawBsonRef::String(text) => Some(text.len()),
+        RawBsonRef::Document(document) => Some(document.as_bytes().len()),
+        RawBsonRef::Array(array) => Some(array.as_bytes().len()),
+        RawBsonRef::Boolean(_) | RawBsonRef::Int32(_) | RawBsonRef::Int64(_) | RawBsonRef::Double(_) => Some(0),
+        _ => None,
+    }
 }
