@@ -182,3 +182,15 @@ def test_the_authority_is_changed_without_a_restart(tmp_path):
         assert member["certificate_expiry_unix_s"] == ssl.cert_time_to_seconds(end.strip().partition("=")[2]) > time.time()
         audited = map(json.loads, Path(secure.directory, "audit/router-0/cluster.log").read_text().splitlines())
         assert [it["user"] for it in audited if it["event"] == "rotateCertificates"] == ["admin@admin"] * 8
+
+
+def test_a_change_of_lifetime_reaches_transactions_that_are_open(cluster):
+    with cluster.router(0) as client, client.start_session() as session:
+        client.lifetimes.things.insert_one({})
+        session.start_transaction()
+        client.lifetimes.things.insert_one({}, session=session)
+        try:
+            control(cluster.uri, "settings", "transaction_lifetime_s=40")
+            assert [it for it in client.admin.aggregate([{"$currentOp": {"idleSessions": True}}]) if it.get("type") == "idleSession"]
+        finally:
+            control(cluster.uri, "settings", "--reset=transaction_lifetime_s")

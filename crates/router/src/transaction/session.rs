@@ -68,7 +68,7 @@ pub(crate) enum Stage {
         groups: Groups,
         snapshot: Timestamp,
         age: Timestamp,
-        expires: Instant,
+        began: Instant,
     },
     Committing(Attempt),
     /// Prepared, but some group's vote never came.
@@ -146,8 +146,8 @@ impl Session {
 
 impl Stage {
     fn running(open: &Transaction) -> Self {
-        let Transaction { attempt, snapshot, age, expires, .. } = *open;
-        Self::Running { attempt, groups: open.groups(), snapshot, age, expires }
+        let Transaction { attempt, snapshot, age, began, .. } = *open;
+        Self::Running { attempt, groups: open.groups(), snapshot, age, began }
     }
 
     pub(crate) fn aborted(attempt: Option<Attempt>, reason: &str) -> Self {
@@ -167,8 +167,8 @@ impl Stage {
     /// The snapshot and the deadline of a transaction that is still open.
     fn snapshot(&self) -> Option<(Timestamp, Instant)> {
         match self {
-            Stage::Open(transaction) => Some((transaction.snapshot, transaction.expires)),
-            Stage::Running { snapshot, expires, .. } => Some((*snapshot, *expires)),
+            Stage::Open(transaction) => Some((transaction.snapshot, transaction.began)),
+            Stage::Running { snapshot, began, .. } => Some((*snapshot, *began)),
             _ => None,
         }
     }
@@ -441,12 +441,10 @@ impl Transactions {
 
     /// The open transactions that had begun by `time`, and are running no statement.
     pub fn idle_transactions(&self, time: Instant) -> Vec<OpenTransaction> {
-        let (lifetime, mut idle) = (self.tuning().transaction_lifetime, Vec::new());
+        let mut idle = Vec::new();
         for shard in self.process().sessions.0.shards() {
             idle.extend(shard.values().filter_map(|session| match &session.stage {
-                Stage::Open(open) if open.expires <= time + lifetime => {
-                    Some(OpenTransaction { id: open.id, began: Instant(open.expires.0.saturating_sub(lifetime)) })
-                }
+                Stage::Open(open) if open.began <= time => Some(OpenTransaction { id: open.id, began: open.began }),
                 _ => None,
             }));
         }
@@ -468,7 +466,7 @@ impl Transactions {
         for mut shard in process.sessions.0.shards() {
             shard.retain(|_, session| {
                 match session.stage.snapshot() {
-                    Some((_, expires)) if now >= expires => {
+                    Some((_, began)) if now >= began + lifetime => {
                         self.abort_session(session, &format!("it was open for more than {lifetime:?}"));
                     }
                     Some((snapshot, _)) => oldest = oldest.min(snapshot),

@@ -31,7 +31,7 @@ pub(crate) struct Transaction {
     pub(crate) posted_at: Timestamp,
     pub(crate) age: Timestamp,
     pub(crate) pass: Option<Pass>,
-    pub(super) expires: Instant,
+    pub(super) began: Instant,
     pub(crate) client: Client,
     /// Every group that has been sent a write, entered before it is sent, so that an abort reaches it.
     pub(super) participants: SmallVec<[Participant; 5]>,
@@ -112,7 +112,7 @@ impl Transaction {
             posted_at: Timestamp::ZERO,
             age,
             pass: None,
-            expires: worker.now().instant + worker.tuning().transaction_lifetime,
+            began: worker.now().instant,
             client: Client::default(),
             participants: SmallVec::new(),
             read_set: ReadSet::default(),

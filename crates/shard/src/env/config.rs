@@ -31,6 +31,8 @@ pub struct ShardConfig {
     /// For the ordinary transactions that are prepared, and again for the large ones; see `recovery_cost`.
     pub prepared_rows_max: usize,
     pub transaction_lifetime: Duration,
+    /// A router may not have heard of a change, so an attempt that has ended is remembered for at least this long.
+    pub longest_transaction_lifetime: Duration,
     /// How long a driver may go on retrying a write. Its receipt is kept at least twice as long.
     pub session_timeout: Duration,
     /// How long a feed of sessions outlasts its migrations, since a drain or a balancer soon begins others. Keep it well
@@ -57,6 +59,7 @@ impl ShardConfig {
     pub fn tune(&mut self, other: &Self) {
         (self.history, self.history_max) = (other.history, other.history_max);
         self.move_bytes_per_second = other.move_bytes_per_second;
+        self.longest_transaction_lifetime = self.longest_transaction_lifetime.max(self.transaction_lifetime);
         self.transaction_lifetime = other.transaction_lifetime;
     }
 }
@@ -77,6 +80,7 @@ impl Default for ShardConfig {
             open_bytes_max: 640 << 20,
             prepared_rows_max: 500_000,
             transaction_lifetime: Duration::from_secs(60),
+            longest_transaction_lifetime: Duration::from_secs(60),
             session_timeout: Duration::from_secs(30 * 60),
             feed_lifetime: Duration::from_secs(120),
             lock_wait_max: Duration::from_secs(2),

@@ -69,7 +69,8 @@ impl Transactions {
     pub(crate) fn upkeep(&mut self, env: &Env) {
         let now = env.now().instant;
         self.escrow.stuck = self.prepared.iter_mut().any(|prepared| prepared.doubted && !prepared.shares.is_empty());
-        self.open.forget_ended(|ended| now - ended >= env.config().transaction_lifetime);
+        let lifetime = env.config().transaction_lifetime.max(env.config().longest_transaction_lifetime);
+        self.open.forget_ended(|ended| now - ended >= lifetime);
     }
 
     /// Lets go of the documents that nobody has fought over lately.

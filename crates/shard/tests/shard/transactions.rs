@@ -155,6 +155,20 @@ fn a_late_copy_of_a_write_that_failed_fails_too() {
     assert_eq!(failed_with(result(primary.call(write))), Code::DuplicateKey);
 }
 
+/// Its router may still have a longer lifetime, and would commit what the copy did in place of what the client was told.
+#[test]
+fn a_late_copy_of_a_first_statement_is_refused_after_the_lifetime_is_lowered() {
+    let mut primary = with_stock();
+    let mut transaction = primary.begin();
+    let mut late_copy = transaction;
+    primary.write_in(&mut transaction, set(1, 5));
+    primary.shard.tune(&ShardConfig { transaction_lifetime: Duration::from_secs(1), ..ShardConfig::default() });
+    primary.pass(3000);
+    primary.write(set(1, 6));
+    let id = primary.send_in(&mut late_copy, set(1, 5), true);
+    assert!(primary.await_answer(id).is_err());
+}
+
 #[test]
 fn a_deadlock_costs_the_younger_transaction_only() {
     let mut primary = with_stock();
