@@ -116,3 +116,26 @@ def test_a_router_that_alone_is_cut_off_from_the_catalog_stops_honouring_roles(m
                 lost.freight.command("find", "pallets")
             assert find(well)["ok"] and lost.admin.command("ping")["ok"]
         eventually(lambda: find(lost)["ok"], "it serves again")
+
+
+def test_a_router_that_cannot_read_the_preferred_zone_does_not_fight_for_the_old_one():
+    with free_ports() as port, Cluster(port, groups=1, settings={"cache_mib": 64}) as cluster:
+        if why := cluster.firewall.why_unavailable():
+            pytest.skip(why)
+        cluster.down()
+        cluster.operate("up", "--detach", "--zones")
+        lost, well = cluster.routers()
+
+        def prefer(letter):
+            with MongoClient("127.0.0.1", well.port) as client:
+                eventually(lambda: client.admin.command("preferZone", f"zone-{letter}", check=False)["ok"], "it is accepted")
+            eventually(lambda: cluster.primary("g0").name == f"g0-{letter}", "that zone leads")
+
+        prefer("a")
+        time.sleep(2)
+        with cluster.firewall.cut([lost], cluster.members("catalog")):
+            prefer("b")
+            term = cluster.primary("g0").term
+            time.sleep(25)
+            # It may pull the lead back once, before it doubts what it read.
+            assert cluster.primary("g0").term <= term + 2

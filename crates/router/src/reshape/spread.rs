@@ -23,6 +23,8 @@ use crate::runtime::lock;
 const STEADY_FOR: Duration = Duration::from_millis(500);
 /// A group that is electing still counts where it was, for this long.
 const REMEMBERED_FOR: Duration = Duration::from_secs(3);
+/// It is read every second.
+const PREFERENCE_TRUSTED_FOR: Duration = Duration::from_secs(5);
 /// A new primary's cache is cold, so only one group in so many is moved at a time.
 const GROUPS_PER_CHAIN: usize = 16;
 
@@ -33,8 +35,8 @@ pub(crate) struct Spread(Mutex<View>);
 struct View {
     leads: BTreeMap<GroupId, (Lead, Instant)>,
     changed_at: Instant,
-    /// Absent until it has been read, or a router that had just started would undo the others' work.
-    preferred_zone: Option<Option<u32>>,
+    /// With when it was read. A router that has just started, or cannot reach the catalog, would undo the others' work.
+    preferred_zone: Option<(Option<u32>, Instant)>,
 }
 
 type Leads = BTreeMap<GroupId, Lead>;
@@ -85,11 +87,16 @@ impl Balancer {
             return;
         }
         self.start_chore(Chore::ReadPrimaryZone, async |worker| {
+            let read_at = worker.now().instant;
             let zone = worker.balancer_settings().await?.primary_zone;
-            lock(&worker.process().spread.0).preferred_zone = Some(zone.map(|name| Place::named(&name, "").zone));
+            lock(&worker.process().spread.0).preferred_zone =
+                Some((zone.map(|name| Place::named(&name, "").zone), read_at));
             Ok(())
         });
-        let Some(preferred_zone) = view.preferred_zone.filter(|_| now >= view.changed_at + STEADY_FOR) else { return };
+        view.preferred_zone.take_if(|(_, read_at)| now >= *read_at + PREFERENCE_TRUSTED_FOR);
+        let Some((preferred_zone, _)) = view.preferred_zone.filter(|_| now >= view.changed_at + STEADY_FOR) else {
+            return;
+        };
         let leads: Leads = view.leads.iter().map(|(group, (lead, _))| (*group, lead.clone())).collect();
         drop(view);
         for Move { group, successor, .. } in plan(leads.clone(), preferred_zone) {
