@@ -44,3 +44,17 @@ def test_a_dump_of_buckets_is_refused(uri, db, tmp_path):
     (tmp_path / "readings.bson").write_bytes(bson.encode({"control": {}}))
     assert "buckets" in waybill("import", "--uri", uri, "--from", tmp_path, "--db", db.name, succeeds=False)
     assert db.list_collection_names() == []
+
+
+def test_an_import_gives_it_only_the_indexes_that_it_had(cluster, db, tmp_path):
+    names = ["untouched", "dropped", "renamed"]
+    for name in names:
+        db.create_collection(name, timeseries={"timeField": "at", "metaField": "sensor"})
+    db.dropped.drop_indexes()
+    db.renamed.drop_indexes()
+    db.renamed.create_index([("sensor", 1), ("at", 1)], name="series")
+    defined = [definition(db[name]) for name in names]
+    waybill("export", "--uri", cluster.uri, "--db", db.name, "--out", tmp_path)
+    db.client.drop_database(db)
+    waybill("import", "--uri", cluster.uri, "--from", tmp_path)
+    assert [definition(db[name]) for name in names] == defined

@@ -3,8 +3,8 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use bson::{Document, RawDocument, RawDocumentBuf};
-use waybill_document::KeyPattern;
+use bson::{Document, RawDocument, RawDocumentBuf, rawdoc};
+use waybill_document::{Cap, KeyPattern};
 
 use crate::client::{Batch, Client, InsertMode, code_of};
 use crate::definition::Definition;
@@ -79,6 +79,7 @@ impl Loader<'_> {
                 } else if !self.attempt(&namespace, "the whole collection", created)? {
                     return Ok(None);
                 }
+                drop_unlisted_indexes(client, definition)?;
                 self.shard(client, &namespace, definition)?;
                 definition.look_up(client)?.context(CHANGED)?
             }
@@ -165,11 +166,19 @@ impl Load<'_> {
     pub(super) fn finish(mut self, client: &mut Client, late_key: Option<Document>) -> Result<Loaded> {
         client.join_changes(&self.definition.database)?;
         self.flush(client)?;
-        let Self { loader, namespace, mut definition, target, is_new, loaded, rejected, .. } = self;
+        let Self { loader, namespace, mut definition, target, is_new, loaded, mut rejected, .. } = self;
         // Others may be deleting from a collection that was there before.
         if is_new && loaded > 0 && !target.has_expiry() {
             let count = target.count(client)?;
-            ensure!(count >= loaded, "{CHANGED}: it has {count} of the {loaded} documents that were loaded");
+            if count < loaded {
+                // Updates and `collMod` can leave a capped collection beyond its limits, and it is dumped so.
+                let is_capped = Cap::of_options(&target.options)?.is_some();
+                ensure!(is_capped, "{CHANGED}: it has {count} of the {loaded} documents that were loaded");
+                let problem = format!("its cap holds only the last {count} of its {loaded} documents");
+                ensure!(!loader.mode.ordered, problem);
+                loader.problems.report(&namespace, problem);
+                rejected += loaded - count;
+            }
         }
         if is_new && definition.shard_key.is_none() && late_key.is_some() {
             definition.shard_key = late_key;
@@ -191,6 +200,19 @@ impl Load<'_> {
         }
         Ok(Loaded { uuid: now.uuid, is_whole: rejected == 0 })
     }
+}
+
+/// A new time series collection begins with an index, which the one that was dumped may have lost or replaced.
+fn drop_unlisted_indexes(client: &mut Client, definition: &Definition) -> Result<()> {
+    if definition.options.get_document("timeseries").is_err() || definition.indexes.is_empty() {
+        return Ok(());
+    }
+    let made = definition.look_up(client)?.context(CHANGED)?;
+    for index in made.secondary_indexes().filter(|index| !definition.indexes.contains(index)) {
+        let command = rawdoc! {"dropIndexes": definition.name.as_str(), "index": index.get_str("name")?};
+        client.change(&definition.database, &command)?;
+    }
+    Ok(())
 }
 
 /// As a driver does, so that a repeated insert is the same insert.
