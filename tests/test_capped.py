@@ -111,3 +111,32 @@ def test_a_tail_misses_nothing_through_a_failover_and_a_move_and_copies_keep_the
             waybill(load, "--uri", cluster.uri, "--from", tmp_path / save)
             seen.append(log.insert_one({"_id": save}).inserted_id)
             assert list(log.find()) == [{"_id": id} for id in seen] and definition(log) == defined
+
+
+def test_the_newest_come_first_under_any_collation(db):
+    caseless, newest = {"locale": "en", "strength": 2}, [("$natural", -1)]
+    for name, default, asked in [("default", {"collation": caseless}, None), ("asked", {}, caseless)]:
+        log = db.create_collection(name, capped=True, size=4096, **default)
+        log.insert_many({"_id": id, "level": "Warn"} for id in ORDER)
+        assert ids(log.find({"level": "warn"}, sort=newest, collation=asked, batch_size=2)) == ORDER[::-1]
+        assert log.find_one_and_delete({}, sort=newest, collation=asked)["_id"] == ORDER[-1]
+
+
+def test_out_does_not_lose_its_results_to_a_cap(db):
+    db.create_collection("log", capped=True, size=4096, max=2).insert_one({"_id": 0})
+    db.events.insert_many({"_id": id} for id in ORDER)
+    with fails(17152):
+        db.events.aggregate([{"$out": "log"}])
+    assert ids(db.log.find()) == [0]
+
+
+def test_an_import_reports_what_a_cap_left_out_and_goes_on(cluster, db, tmp_path):
+    db.create_collection("log", capped=True, size=4096).insert_many({"_id": id} for id in ORDER)
+    db.log.create_index("n")
+    db.command("collMod", "log", cappedMax=4)
+    db.others.insert_one({"_id": 1})
+    waybill("export", "--uri", cluster.uri, "--db", db.name, "--out", tmp_path)
+    db.client.drop_database(db)
+    said = waybill("import", "--uri", cluster.uri, "--from", tmp_path, "--jobs", 1, succeeds=False)
+    assert "its cap holds only the last 4 of its 6 documents" in said
+    assert ids(db.log.find()) == ORDER[2:] and "n_1" in db.log.index_information() and ids(db.others.find()) == [1]

@@ -44,6 +44,11 @@ impl Cap {
         IndexSpec::parse(&rawdoc! { "key": Self::order(1), "name": Self::INDEX }).expect("a legal specification")
     }
 
+    /// Its keys are numbers, so it gives their order under any collation. Nothing else can: a match has lost its position before it is sorted.
+    pub(crate) fn is_index(spec: &IndexSpec) -> bool {
+        spec.name() == Self::INDEX && spec.pattern().paths().eq([Self::POSITION])
+    }
+
     /// A sort, by 1 or -1.
     pub fn order(direction: i32) -> RawDocumentBuf {
         let mut order = Writer::new();

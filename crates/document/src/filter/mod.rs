@@ -20,7 +20,7 @@ pub use self::kept::{FilterCache, KeptFilter};
 use self::test::Tally;
 pub(crate) use self::{
     parse::{Parser, is_rate},
-    special::{Special, Specials, may_be_special},
+    special::{Special, Specials, check_written, may_be_special},
     test::{Comparison, Test},
     walk::each_reached,
 };
@@ -58,6 +58,11 @@ impl Filter {
             let mut root = Parser::TOP_LEVEL.all_of(clauses)?;
             Ok(Self { specials: Specials::take(&mut root)?, ..Self::of(root) })
         })
+    }
+
+    /// For a filter as a client sends it, which may have none of the clauses that routers and groups add.
+    pub fn check_written(filter: &RawDocument) -> Result<()> {
+        check_written(filter.into())
     }
 
     /// What to use in its place, on a collection with these indexes, if it has `$text` or `$near`. It was parsed from `source`.
@@ -194,6 +199,17 @@ impl Condition {
 
     pub(crate) fn matches(&self, document: Value) -> Result<bool> {
         self.holds(&Scope::new(document, None))
+    }
+
+    /// Whether a document's values can make it an error, as an expression's operands can, or a string that a pattern takes too long over.
+    pub(crate) fn may_fail(&self) -> bool {
+        match self {
+            Self::And(conditions) | Self::Or(conditions) => conditions.iter().any(Self::may_fail),
+            Self::Not(inner) | Self::Path(_, Test::ItemMatches(inner) | Test::ItemPasses(inner)) => inner.may_fail(),
+            Self::Path(_, Test::In(_, patterns)) => !patterns.is_empty(),
+            Self::Path(_, Test::Regex(_)) | Self::Expression(_) | Self::Schema(_) => true,
+            Self::Path(..) | Self::Special(_) => false,
+        }
     }
 
     /// As `matches`, but the verdict is the same each time, even if it is random.

@@ -96,8 +96,8 @@ impl Specials {
             Arc::make_mut(near).bind(indexes.view().item(0), indexes.view().item(1));
             kept.push(Condition::Special(Special::Near(near.clone())));
         }
-        // Text costs far more to test than anything beside it.
-        kept.sort_by_key(|condition| matches!(condition, Condition::Special(_)));
+        // Text costs far more to test than anything beside it. But it may be a view's, and an error must not tell what that hides.
+        kept.sort_by_cached_key(|condition| (condition.may_fail(), matches!(condition, Condition::Special(_))));
         ensure!(found.text.is_none() || found.near.is_none(), BadValue, "text and geoNear not allowed in same query");
         *root = kept.into_iter().collect();
         Ok(Some(found.into()))
@@ -187,6 +187,19 @@ impl SpecialIndexes {
             }
         }
     }
+}
+
+/// Refuses the clauses that only rewriting may add.
+pub(crate) fn check_written(filter: Value) -> Result<()> {
+    const ADDED: [&str; 5] = [crate::collation::FIELD, "$geoNear", GEO_INDEXES, Cap::SHOWING, Measure::CLAUSE];
+    for (name, operand) in filter.fields().filter(|(name, _)| name.starts_with('$')) {
+        match name {
+            "$and" | "$or" | "$nor" => operand.items().try_for_each(check_written)?,
+            "$text" => ensure!(operand.get(TextSearch::INDEX).is_missing(), BadValue, "extra fields in $text"),
+            _ => ensure!(!ADDED.contains(&name), BadValue, "unknown top level operator: {name}"),
+        }
+    }
+    Ok(())
 }
 
 /// Of a filter, without parsing it. It errs towards yes.

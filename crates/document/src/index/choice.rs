@@ -8,7 +8,7 @@ use super::{
     entries::Skips,
     intervals::{Limit, has_position},
 };
-use crate::{Collation, Sort, filter::Condition};
+use crate::{Cap, Collation, Sort, filter::Condition};
 
 const NARROWED_RIVALS_MAX: usize = 3;
 /// Every page opens each of a merge's scans again.
@@ -73,7 +73,8 @@ impl Wanted<'_> {
         let fields = &spec.pattern().fields[..];
         // Otherwise its keys may be long ones, which lie in no useful order.
         let is_regular = spec.special().is_none() && (!multikey || contents.is_some());
-        let can_sort = is_regular && spec.collation() == Collation::current();
+        let collates_alike = spec.collation() == Collation::current();
+        let can_sort = is_regular && (collates_alike || Cap::is_index(spec));
         spec.keyed(self.filter, |filter| {
             let limits = &mut Limits::new(fields, filter, multikey, contents);
             let Scan { ranges, listed, fixed, bounded } =
@@ -98,7 +99,7 @@ impl Wanted<'_> {
                 once: is_regular && is_short && (fixed..fields.len()).all(|field| limits.reach(field) == 0),
                 ..Plan::default()
             };
-            if index.is_some() && can_sort && is_short && spec.is_plain() {
+            if index.is_some() && can_sort && collates_alike && is_short && spec.is_plain() {
                 if let Some((merged, reverse)) = sort.and_then(|sort| merging(sort, limits, fixed, listed)) {
                     (plan.merged_fields, plan.reverse) = (Some(merged), reverse);
                 }

@@ -12,6 +12,7 @@ use super::{
     chain::{Reads, Stage, Step},
     holes::{Touched, visible},
     join_key::{Candidates, JoinKey, any_of, local_values},
+    measured,
     namespaces::named_by,
     stages,
 };
@@ -90,7 +91,7 @@ impl Lookup {
         ensure!(has_input, FailedToParse, "must specify 'from' field for a $lookup");
         stages::forbid(&specs, &["$out", "$merge"], "$lookup", 51047)?;
         let key = JoinKey::of(fields.as_ref(), &specs).filter(|_| from.is_some());
-        let lookup = Self {
+        let mut lookup = Self {
             context: context.nested()?,
             batch_ceiling: key.as_ref().map_or(1, JoinKey::batch_max),
             key,
@@ -110,7 +111,13 @@ impl Lookup {
         };
         // A bad pipeline is an error even if no document comes.
         let unbound = lookup.definitions.evaluate(None)?.bind_pipeline(lookup.pipeline.view())?;
-        stages::parse(&stages::split(unbound.view())?[usize::from(lookup.from.is_none())..], &lookup.context)?;
+        let specs = &stages::split(unbound.view())?[usize::from(lookup.from.is_none())..];
+        let measured = measured::rewrite(specs)?;
+        let measured = measured.as_ref().map(|it| Vec::from_iter(it.iter().flat_map(|stage| stage.view().fields())));
+        stages::parse(measured.as_deref().unwrap_or(specs), &lookup.context)?;
+        if measured::needs_index(specs) {
+            (lookup.key, lookup.batch_ceiling) = (None, 1);
+        }
         Ok(lookup)
     }
 

@@ -2,8 +2,8 @@
 
 use super::stages::{Spec, split};
 use crate::{
-    Projection, Result,
-    filter::{Condition, Special, may_be_special},
+    Filter, Projection, Result,
+    filter::{Condition, Special, check_written, may_be_special},
     metadata::{Measure, Rewriter, map_fields, names_metadata},
     path,
     projection::Dialect,
@@ -15,10 +15,13 @@ type Stages = Vec<ValueBuf>;
 
 /// Nothing if these stages can be parsed as they are.
 pub(super) fn rewrite(specs: &[Spec]) -> Result<Option<Stages>> {
-    let (filter, outputs) = match specs.first() {
+    if let [("$match", filter), ..] = specs {
+        check_written(*filter)?;
+    }
+    let (filter, outputs) = match specs.first().filter(|first| may_need_index(first)) {
         Some(&("$geoNear", operand)) => geo_near(operand)?,
-        Some(&("$match", filter)) if filter.is_document() && may_be_special(filter.bytes) => (filter.into(), None),
-        _ => return Ok(None),
+        Some(&(_, filter)) => (filter.into(), None),
+        None => return Ok(None),
     };
     let (mut rewriter, mut rest) = (Rewriter::of(crate::trusted(filter.view().bytes))?, specs[1..].to_vec());
     let order = (specs[0].0 == "$geoNear").then(|| rewriter.nearest_first());
@@ -37,6 +40,18 @@ pub(super) fn rewrite(specs: &[Spec]) -> Result<Option<Stages>> {
     let mut stages = carry(&mut rewriter, &rest, readers)?;
     stages.insert(0, ValueBuf::document([("$match", rewriter.measuring(filter.view()).view())]));
     Ok(Some(stages))
+}
+
+/// Of a first stage. It errs towards yes.
+fn may_need_index(&(name, operand): &Spec) -> bool {
+    name == "$geoNear" || name == "$match" && operand.is_document() && may_be_special(operand.bytes)
+}
+
+/// Whether these can be run only on their collection.
+pub(super) fn needs_index(specs: &[Spec]) -> bool {
+    specs.first().filter(|first| may_need_index(first)).is_some_and(|&(name, operand)| {
+        name == "$geoNear" || Filter::parse(crate::trusted(operand.bytes)).is_ok_and(|filter| filter.needs_index())
+    })
 }
 
 /// For the filter of a `$match` that has so many stages before it.
@@ -58,6 +73,7 @@ fn geo_near(operand: Value) -> Result<(ValueBuf, Option<ValueBuf>)> {
         match name {
             "query" => {
                 ensure!(value.is_document(), TypeMismatch, "$geoNear's 'query' must be an object");
+                check_written(value)?;
                 clauses.extend(value.fields());
             }
             "distanceField" | "includeLocs" => {

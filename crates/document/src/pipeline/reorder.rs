@@ -80,12 +80,8 @@ impl<'a> Stages<'a> {
                 continue;
             }
             let (mut clause, mut place) = (ValueBuf::document([(name, operand)]), self.list.len());
-            // An expression may fail on the very documents that an earlier stage drops.
-            let mut may_fail = false;
-            crate::filter::for_each_expression(clause.view(), &mut |_| {
-                may_fail = true;
-                Ok(())
-            })?;
+            // It may fail on the very documents that an earlier stage drops, and so tell what a view hides.
+            let may_fail = Parser::TOP_LEVEL.filter(clause.view())?.may_fail();
             for (earlier, stage) in self.list.iter().enumerate().rev() {
                 if may_fail && !stage.is_one_for_one() {
                     break;
@@ -118,6 +114,12 @@ impl<'a> Stages<'a> {
                 return None;
             }
             fields.push((origin, order));
+        }
+        // Parallel arrays fail a sort, as does a number that is both a position and a name.
+        let may_fail = fields.iter().filter(|(path, _)| path != "_id").count() > 1
+            || fields.iter().any(|(path, _)| path.split('.').any(|name| path::index(name).is_some()));
+        if may_fail && !passed.iter().all(Stage::is_one_for_one) {
+            return None;
         }
         Some((place, ValueBuf::document(fields.iter().map(|(path, order)| (&**path, *order)))))
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bson::RawDocumentBuf;
 use bson::oid::ObjectId;
 use waybill_catalog::{CollectionEntry, Route};
-use waybill_document::{Code, Collation, IndexSpec, Merge, Unmatched, field, storable, trusted};
+use waybill_document::{Cap, Code, Collation, IndexSpec, Merge, Unmatched, field, storable, trusted};
 use waybill_protocol::{Document, Query};
 
 use super::Ddl;
@@ -43,6 +43,9 @@ impl Definition {
         match target {
             Some(CollectionInfo { namespace, shard_key: Some(_), .. }) => {
                 Err(Cause::new(Code(28769), format!("{namespace} is sharded, so $out cannot replace it: use $merge")))
+            }
+            Some(CollectionInfo { namespace, options, .. }) if Cap::of_options(trusted(&options))?.is_some() => {
+                Err(Cause::new(Code(17152), format!("{namespace} is capped, so $out cannot replace it")))
             }
             Some(CollectionInfo { options, mut indexes, .. }) => Ok(Self { options, indexes: indexes.split_off(1) }),
             None => Ok(Self { options: shared(RawDocumentBuf::new()), indexes: Vec::new() }),

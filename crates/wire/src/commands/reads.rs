@@ -2,7 +2,7 @@
 
 use bson::{RawBsonRef, RawDocument, RawDocumentBuf, cstr};
 use waybill_catalog::{Action, LOCAL_DATABASE};
-use waybill_document::{Access, Code, Collation, Error, field, namespaces, trusted};
+use waybill_document::{Access, Code, Collation, Error, Filter, field, namespaces, trusted};
 use waybill_protocol::{Document, Query, Timestamp};
 use waybill_router::{Batching, CursorId, Find, NO_COLLECTION, Operation, Result};
 
@@ -218,6 +218,7 @@ pub(super) fn collation(arguments: &mut Arguments) -> Result<Option<Collation>, 
 
 /// The filter, with the collation that is given beside it.
 pub(super) fn collated(filter: Document, arguments: &mut Arguments) -> Result<Document, Error> {
+    Filter::check_written(trusted(&filter))?;
     Ok(collation(arguments)?.map(|it| it.attach(trusted(&filter)).into_bytes().into()).unwrap_or(filter))
 }
 
