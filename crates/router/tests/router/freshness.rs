@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use bson::{RawDocumentBuf, rawdoc};
-use waybill_protocol::{CommitRequest, GroupId, Request, TransactionId};
+use waybill_protocol::{ClusterRequest, CommitRequest, GroupId, Request, TransactionId};
 use waybill_router::*;
 
+use crate::claims::remove_group;
 use crate::client::*;
 use crate::cluster::Cluster;
 use crate::losses::move_site;
@@ -239,4 +240,25 @@ fn a_slow_reader_finishes_though_every_group_is_busy() {
         write_elsewhere(&mut cluster, vec![insert(rawdoc! { "_id": site, "site": site, "count": 0 })]);
     }
     assert!(read_slowly(&mut cluster, 1, GROUPS as i32) > 1);
+}
+
+#[test]
+fn a_page_is_not_shown_if_its_group_is_removed_before_it_has_answered_the_probe() {
+    let mut cluster = Cluster::with_balancer(GROUPS, Some(Duration::from_secs(1))).split_by_site().stocked();
+    cluster.paused = Some(0);
+    cluster.set_clock_ahead(G0, LEADS[1]);
+    move_site(&mut cluster, 0, "g2");
+    write_elsewhere(&mut cluster, vec![add(0, 1)]);
+    cluster.paused = None;
+    hold_up(&mut cluster, |to, it| to == G0 && matches!(it, Request::Cluster(ClusterRequest::FreshnessProbe(_))));
+    let read = cluster.start(0, async |it| {
+        it.in_transaction(id(1)).write(add(1, 1)).await?;
+        it.in_transaction(id(1)).find(find(rawdoc! { "site": 0 })).await
+    });
+    cluster.pass(20);
+    remove_group(&mut cluster, 0);
+    cluster.lose_primary(G0);
+    cluster.drop_link(0, G0);
+    let read = cluster.finish(read).map(|found| numbers(&found, "count")).map_err(|it| it.advice);
+    assert!(read == Ok(vec![1]) || read == Err(Advice::RerunTransaction), "{read:?}");
 }

@@ -27,6 +27,7 @@ mod global;
 mod group_incarnations;
 mod in_flight;
 mod jitter;
+mod late_answers;
 mod layers;
 mod livelocks;
 mod lookups;
