@@ -25,6 +25,7 @@ A router that finds its own there ends them, and reports what it used. A number 
 
 A claim now goes to three, and to the rest after 10 ms or a decline. The first version always did so, and failed `no_transaction_waits_for_one_silent_group_nor_from_four_groups_on_for_two`: a group that nobody had asked
 anything did not look silent, so the first claim waited for it. Three are now chosen only if each has replied within a second. An idle router asks all five, where the cost does not matter.
+A write's claim goes to all five again, since [a check](../reviews/check-of-the-commit-path.md) found that its retry could otherwise run twice.
 
 ## Tests
 

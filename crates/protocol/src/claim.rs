@@ -128,6 +128,10 @@ impl ClaimRow {
         self.number
     }
 
+    pub fn last_transaction(&self) -> Option<u64> {
+        self.last_transaction
+    }
+
     /// Whether `number` was first used after a time at which none of the session's rows had a higher one than `highest_then`.
     pub fn shows_new(&self, number: u64, highest_then: Option<u64>) -> bool {
         match self.run {

@@ -1,6 +1,6 @@
 //! Taking one claim to its session's claim replicas, wherever they are, until three have ruled.
 //!
-//! Three whose groups have just been replying are asked first, and the rest only if one is slow or declines. An idle router asks all.
+//! A transaction first asks three whose groups have just been replying, and the rest only if one is slow or declines. An idle router asks all.
 
 use std::ops::RangeInclusive;
 use std::pin::pin;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use waybill_catalog::{ClaimPlacement, Groups};
 use waybill_document::Code;
 use waybill_protocol::{
-    Bucket, CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimReplica, ClaimResult, GroupId, RouterMessage, Stall,
+    Attempt, Bucket, CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimReplica, ClaimResult, GroupId, RouterMessage, Stall,
 };
 
 use super::Coordinator;
@@ -98,7 +98,10 @@ impl<'w> Canvass<'w> {
     pub(super) async fn run_briefly(&mut self) -> Option<ClaimResult> {
         let (worker, mut pause) = (self.worker, *PAUSES.start());
         let give_up_at = worker.now().instant + WRITE_PATIENCE;
-        if let Some(claim_result) = self.ask_majority().await {
+        // A write's goes to all five, so that its retry is known for one while any of them is left.
+        if self.claim.attempt != Attempt::ANY_WRITE
+            && let Some(claim_result) = self.ask_majority().await
+        {
             return Some(claim_result);
         }
         loop {

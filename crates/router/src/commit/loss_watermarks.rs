@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use bson::spec::BinarySubtype;
 use bson::{Binary, RawDocumentBuf, cstr, rawdoc};
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use waybill_catalog::SystemCollection;
 use waybill_document::trusted;
@@ -43,6 +44,7 @@ const READ_PAUSE: Duration = Duration::from_millis(10);
 const REPORT_WAIT: Duration = Duration::from_secs(3);
 const REPORT_PAUSE: Duration = Duration::from_millis(100);
 const RESERVATIONS_PER_PAGE: usize = 10_000;
+const REFUSALS_IN_FLIGHT_MAX: usize = 64;
 const LATE_REPORTS: &str = "lateReports";
 
 /// A router's copy, which is read once it hears of each loss.
@@ -155,8 +157,10 @@ impl Coordinator {
         numbers: &[(SessionId, u64)],
         epoch: bson::Timestamp,
     ) -> Result<(), Cause> {
-        let numbers = Binary { subtype: BinarySubtype::Generic, bytes: encode(&numbers) };
-        self.insert_numbered(SystemCollection::LossWatermarks, rawdoc! { "refused": numbers }).await?;
+        for some in numbers.chunks(REFUSALS_IN_FLIGHT_MAX) {
+            let ids = some.iter().map(|&(session, number)| TransactionId { session, number });
+            try_join_all(ids.map(|id| self.raise_refused_number(id))).await?;
+        }
         // The catalog's reply has named any later epoch.
         if epoch < self.epochs().current().stored() {
             self.count_late_report().await?;
@@ -164,8 +168,15 @@ impl Coordinator {
         Ok(())
     }
 
-    pub(super) async fn count_late_report(&self) -> Result<(), Cause> {
+    async fn count_late_report(&self) -> Result<(), Cause> {
         self.increment_counter(LATE_REPORTS).await
+    }
+
+    /// A report only narrows what a loss has found open. Its reservation may be from after the latest loss.
+    pub(super) async fn store_ended_reservations(&self, ended: &[(SessionId, Reservation)]) -> Result<(), Cause> {
+        let page = Binary { subtype: BinarySubtype::Generic, bytes: encode(&ended) };
+        self.insert_numbered(SystemCollection::LossWatermarks, rawdoc! { "ended": page }).await?;
+        self.count_late_report().await
     }
 
     pub(super) async fn store_reservations(&self, reserved: &[(SessionId, Reservation)]) -> Result<(), Cause> {
@@ -236,6 +247,13 @@ impl Coordinator {
         self.is_old(id, &[ReservationState::Open, ReservationState::Anchored]).await
     }
 
+    /// As `may_precede_loss`, but a number that a transaction has claimed was no write's, though a reservation covers it.
+    pub(super) async fn may_have_run_before_loss(&self, id: TransactionId) -> Result<bool, Cause> {
+        Ok(self.may_be_transaction_before_loss(id).await?
+            || self.may_precede_loss(id).await?
+                && !self.has_claim_row(id.session, |row| row.last_transaction() == Some(id.number)).await?)
+    }
+
     /// A reservation that has been left wide is only for writes, so its session's transactions go on.
     pub(super) async fn may_be_transaction_before_loss(&self, id: TransactionId) -> Result<bool, Cause> {
         self.is_old(id, &[ReservationState::Anchored]).await
@@ -284,25 +302,28 @@ impl Coordinator {
         self.consult_loss_watermarks(|old| old.blind.contains(&ClaimReplica::bucket_of(session)[0])).await
     }
 
-    /// Whether its bucket is blind, and no claim replica shows that it is new. The first that does ends the wait.
+    /// Whether its bucket is blind, and no claim replica shows that it is new.
     pub(super) async fn may_precede_loss_of_claim_replicas(&self, id: TransactionId) -> Result<bool, Cause> {
         // Nobody runs anything as `anyones`.
         if !self.is_blind(id.session).await? || id.session == id.session.anyones() {
             return Ok(false);
         }
         let highest_then = self.consult_loss_watermarks(|old| old.claimed.get(&id.session).copied()).await?;
+        self.has_claim_row(id.session, |row| row.shows_new(id.number, highest_then)).await.map(|is_new| !is_new)
+    }
+
+    /// The first that is found ends the wait.
+    async fn has_claim_row(&self, session: SessionId, is_sought: impl Fn(&ClaimRow) -> bool) -> Result<bool, Cause> {
         let groups: Vec<_> = self.directory().groups().into_iter().chain([GroupId::CATALOG]).collect();
-        let (mut calls, mut missing) = (self.call_each(&groups, |_| request::FetchClaims(id.session)), None);
+        let (mut calls, mut missing) = (self.call_each(&groups, |_| request::FetchClaims(session)), None);
         while let Some((_, answer)) = calls.next().await {
             match answer {
-                Ok(rows) if rows.iter().any(|row| row.shows_new(id.number, highest_then)) => {
-                    return Ok(false);
-                }
+                Ok(rows) if rows.iter().any(&is_sought) => return Ok(true),
                 Ok(_) => {}
                 Err(cause) => missing = Some(cause),
             }
         }
-        missing.map_or(Ok(true), Err)
+        missing.map_or(Ok(false), Err)
     }
 
     /// Every retryable write needs them, and the first might come while the catalog is silent.
@@ -341,10 +362,10 @@ impl Coordinator {
         };
         let late_reports = self.read_counter(LATE_REPORTS).await?;
         let mut old = Highest { successors_listed_by, late_reports, ..Highest::default() };
-        old.reserved.merge(self.process().reports.ended_reservations());
+        let mut ended = self.process().reports.ended_reservations();
         let note = async |document: Document| {
-            if let Ok(refused) = trusted(&document).get_binary("refused") {
-                raise(&mut old.refused, decode(refused.bytes).map_err(|_| unexpected_reply())?);
+            if let Ok(page) = trusted(&document).get_binary("ended") {
+                ended.extend(reservations_in(page.bytes)?);
                 return Ok(());
             } else if let Ok(page) = trusted(&document).get_binary("reserved") {
                 old.reserved.merge(reservations_in(page.bytes)?);
@@ -356,8 +377,10 @@ impl Coordinator {
             old.blind.extend(page.blind);
             Ok(())
         };
-        let heeded = rawdoc! { "$or": [only_old(), { "refused": { "$exists": true } }] };
+        let heeded = rawdoc! { "$or": [only_old(), { "ended": { "$exists": true } }] };
         self.walk_catalog(SystemCollection::LossWatermarks, heeded, note).await?;
+        old.reserved.narrow(ended);
+        old.refused = self.read_refused_numbers().await?;
         for (session, open) in old.reserved.unreported_by(self.router_id()) {
             if open.state == ReservationState::Anchored {
                 old.own_anchored.push((session, open));

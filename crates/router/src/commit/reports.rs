@@ -110,8 +110,7 @@ impl Coordinator {
     pub(super) async fn send_reports(&self) -> Result<(), Cause> {
         let reports = &self.process().reports;
         for ended in reports.ended_reservations().chunks(SESSIONS_PER_REPORT) {
-            self.store_reservations(ended).await?;
-            self.count_late_report().await?;
+            self.store_ended_reservations(ended).await?;
             let names: BTreeSet<_> = ended.iter().map(|(_, reservation)| reservation.name).collect();
             lock(&reports.ended).retain(|(_, reservation)| !names.contains(&reservation.name));
         }

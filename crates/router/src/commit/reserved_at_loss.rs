@@ -12,6 +12,15 @@ impl ReservedAtLoss {
         news.into_iter().for_each(|(session, reservation)| self.0.entry(session).or_default().merge(reservation));
     }
 
+    /// As `merge`, but it adds none.
+    pub(super) fn narrow(&mut self, ended: Vec<(SessionId, Reservation)>) {
+        for (session, ended) in ended {
+            if let Some(all) = self.0.get_mut(&session).filter(|all| all.iter().any(|it| it.name == ended.name)) {
+                all.merge(ended);
+            }
+        }
+    }
+
     pub(super) fn covers(&self, id: TransactionId, state: ReservationState) -> bool {
         self.0.get(&id.session).is_some_and(|all| all.iter().any(|it| it.state == state && id.number < it.end))
     }

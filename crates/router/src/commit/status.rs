@@ -5,7 +5,7 @@
 //! before it is given those IDs. Until then it has nothing to vote on, or if it replaces a lost one, routers check for it.
 //! Such a *fence* lasts as long as the promise, which is for good. So it is one bit, as in the groups' own ledgers.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use bson::spec::BinarySubtype;
 use bson::{Binary, RawBsonRef, RawDocumentBuf, rawdoc};
 use waybill_catalog::SystemCollection;
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Decision, Document, GroupId, TransactionId, Vote, decode, encode, request};
+use waybill_protocol::{Decision, Document, GroupId, SessionId, TransactionId, Vote, decode, encode, request};
 
 use super::Coordinator;
 use super::token::RecoveryToken;
@@ -178,7 +178,7 @@ impl Coordinator {
     /// For an ID that no group has committed. A claim replica that has lost its rows takes any later claim for the ID's first use, so an
     /// outcome that is unknown for want of claim replicas is marked, and stays so.
     async fn check_outcome_known(&self, id: TransactionId, groups: &[GroupId]) -> Result<(), Cause> {
-        if self.may_precede_loss(id).await? || Box::pin(self.was_reported_late(id)).await? {
+        if Box::pin(self.may_have_run_before_loss(id)).await? || Box::pin(self.was_reported_late(id)).await? {
             return if self.is_known_aborted(id, groups).await? { Ok(()) } else { Err(lost_outcome()) };
         } else if !self.is_blind(id.session).await? || self.was_called_aborted(id).await? {
             return Ok(());
@@ -220,6 +220,24 @@ impl Coordinator {
         self.upsert_in_catalog(SystemCollection::Fences, filter, change).await
     }
 
+    /// Only a session's highest matters, so that is kept beside its first fences; see `loss_watermarks`.
+    pub(super) async fn raise_refused_number(&self, id: TransactionId) -> Result<(), Cause> {
+        let (filter, number) =
+            (fence_of(TransactionId { number: 0, ..id }).0, id.number.try_into().unwrap_or(i64::MAX));
+        let change = rawdoc! { "$bit": { "numbers": { "or": 0_i64 } }, "$max": { "refused": number } };
+        self.upsert_in_catalog(SystemCollection::Fences, filter, change).await
+    }
+
+    pub(super) async fn read_refused_numbers(&self) -> Result<BTreeMap<SessionId, u64>, Cause> {
+        let mut refused = BTreeMap::new();
+        let note = async |fences: Document| {
+            refused.insert(first_id_in(&fences)?.session, trusted(&fences).get_i64("refused")?.cast_unsigned());
+            Ok(())
+        };
+        self.walk_catalog(SystemCollection::Fences, rawdoc! { "refused": { "$exists": true } }, note).await?;
+        Ok(refused)
+    }
+
     /// On behalf of a group that may not have the fences yet.
     pub(crate) async fn check_fence(&self, id: TransactionId) -> Result<(), Cause> {
         if self.is_fenced(id).await? { Err(Cause::new(Code::TransactionTooOld, FENCED)) } else { Ok(()) }
@@ -245,8 +263,7 @@ impl Coordinator {
     pub(crate) async fn pass_on_fences(&self, group: GroupId) -> Result<(), Cause> {
         let mut polls = VecDeque::new();
         let pass_on = async |fences: Document| {
-            let (first, numbers) = (trusted(&fences).get_binary("_id")?, trusted(&fences).get_i64("numbers")?);
-            let first: TransactionId = decode(first.bytes).map_err(|_| unexpected_reply())?;
+            let (first, numbers) = (first_id_in(&fences)?, trusted(&fences).get_i64("numbers")?);
             for place in (0..FENCES_PER_DOCUMENT).filter(|place| numbers >> place & 1 == 1) {
                 let id = TransactionId { number: first.number | place, ..first };
                 polls.push_back(self.call(group, request::Poll { id, attempt: None }, None));
@@ -269,6 +286,10 @@ impl Coordinator {
 pub(crate) fn lost_outcome() -> Cause {
     let message = "the transaction's outcome is unknown: it may have committed in a group that has been lost";
     Cause::new(Code::OutcomeUnknown, message)
+}
+
+fn first_id_in(fences: &Document) -> Result<TransactionId, Cause> {
+    decode(trusted(fences).get_binary("_id")?.bytes).map_err(|_| unexpected_reply())
 }
 
 /// The filter that finds its document, and its bit there.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_document::Code;
-use waybill_protocol::{CommitRequest, Request, TransactionId};
+use waybill_protocol::{CommitRequest, GroupId, Request, TransactionId};
 use waybill_router::{Advice, Config, Result, Status};
 
 use crate::claims::{NEVER, TOO_LATE, failure, lose_claims, remove_group, statement};
@@ -187,7 +187,41 @@ fn a_write_and_a_moves_commit_take_as_many_requests_with_300_groups_as_with_5() 
             cluster.run(0, async move |it| move_stock(it, numbered(number), reads_first).await).unwrap();
             count(&mut cluster)
         });
-        // Each of a move's two groups gets a write, a prepare, a pre-commit and a decision. A claim takes three requests.
-        assert_eq!((writes, moves), ([4, 4, 1, 1], [11, 14]), "with {groups} groups");
+        // Each of a move's two groups gets a write, a prepare, a pre-commit and a decision. Its claims take three requests, and a write's five.
+        assert_eq!((writes, moves), ([6, 6, 1, 1], [11, 14]), "with {groups} groups");
     }
+}
+
+#[test]
+fn an_anchor_that_changed_nothing_still_answers_for_the_commit() {
+    for only_locks in [false, true] {
+        let mut cluster =
+            Cluster::configured(3, |config| Config { lock_reads_after: 0, ..config }).split_by_site().stocked();
+        if only_locks {
+            let locking = find(rawdoc! { "site": 0, "_id": 0 });
+            cluster.run(0, async |it| it.in_transaction(id(1)).find(locking).await).unwrap();
+        } else {
+            let miss = update(rawdoc! { "site": 0, "_id": 9 }, rawdoc! { "$inc": { "count": 1 } }, false, false);
+            cluster.write_in(0, id(1), vec![miss]).unwrap();
+        }
+        cluster.write_in(0, id(1), vec![add(1, 1)]).unwrap();
+        cluster.commit(0, id(1), None).unwrap();
+        cluster.pass(3000);
+        cluster.elect(G0);
+        assert_eq!(failure(cluster.write_in(1, id(1), vec![add(2, 1)])), TOO_LATE);
+        assert_eq!(cluster.counts(), [0, 1, 0]);
+    }
+}
+
+#[test]
+fn a_session_that_keeps_straying_takes_no_more_of_the_catalog() {
+    let mut cluster = Cluster::with_stock();
+    let mut stray = |numbers: std::ops::Range<u64>| {
+        for number in numbers {
+            assert_eq!(failure(statement(&mut cluster, 1, TransactionId { number, ..id(1) }, false)), NEVER);
+            cluster.pass(300);
+        }
+        cluster.documents(GroupId::CATALOG)
+    };
+    assert_eq!(stray(1..3), stray(3..23));
 }

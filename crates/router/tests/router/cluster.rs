@@ -303,6 +303,16 @@ impl Cluster {
         std::iter::from_fn(|| rows.advance().unwrap().then_some(())).count()
     }
 
+    /// However many versions each has.
+    pub(crate) fn documents(&self, id: GroupId) -> usize {
+        let scan = Scan { table: Table::Documents, start: &[], end: &[0xFF; 64], reverse: false, one_document: false };
+        let (mut rows, mut keys) = (self.groups[&id].store.scan(scan), std::collections::BTreeSet::new());
+        while rows.advance().unwrap() {
+            keys.extend(waybill_storage::split_version(rows.key()).map(|(document, ..)| document.to_vec()));
+        }
+        keys.len()
+    }
+
     pub(crate) fn statuses(&self) -> impl Iterator<Item = ShardStatus> {
         self.groups.values().filter_map(|group| Some(group.shard.as_ref()?.status()))
     }

@@ -377,12 +377,12 @@ fn a_commit_outlives_a_loss_while_another_of_its_groups_drains() {
 #[test]
 #[should_panic(expected = "it committed after it had been called aborted")]
 fn nor_does_an_id_that_only_lost_claim_replicas_had_heard_of_begin_again() {
-    commit_after_its_refusal_is_lost(|cluster| cluster.restart_router(2));
+    commit_after_its_refusal_is_lost(true);
 }
 
 #[test]
 pub(crate) fn nor_does_one_that_a_router_which_is_left_has_refused() {
-    commit_after_its_refusal_is_lost(|_| {});
+    commit_after_its_refusal_is_lost(false);
 }
 
 /// The only group is lost after router 2 has called `id(2)` aborted, while the catalog elects. That router is still paused.
@@ -416,14 +416,20 @@ fn nor_does_one_whose_router_reports_it_only_after_the_loss() {
     }
 }
 
-/// Router 2 refuses a later statement, and only G0's claim replicas hear of it.
-fn commit_after_its_refusal_is_lost(before_the_loss: fn(&mut Cluster)) {
+/// Router 2 refuses a later statement, and only G0's claim replicas hear of it. If it `restarts`, its report is lost with it.
+fn commit_after_its_refusal_is_lost(restarts: bool) {
     let mut cluster = Cluster::new(1);
     cluster.run(0, async |it| it.write(insert(rawdoc! {})).await).unwrap();
-    hold_up(&mut cluster, |to, it| to == GroupId::CATALOG && matches!(it, Request::Commit(CommitRequest::Claim(_))));
+    let is_claim = |it: &Request| matches!(it, Request::Commit(CommitRequest::Claim(_)));
+    hold_up(&mut cluster, move |to, it| {
+        to == GroupId::CATALOG && (is_claim(it) || restarts && matches!(it, Request::Write(_)))
+    });
     let second = async |it: Client| it.in_mode(id(2).session, NEXT).write(insert(rawdoc! {})).await;
     assert_eq!(cluster.run(2, second).unwrap_err().advice, Advice::RerunTransaction);
-    before_the_loss(&mut cluster);
+    if restarts {
+        cluster.restart_router(2);
+        hold_up(&mut cluster, move |to, it| to == GroupId::CATALOG && is_claim(it));
+    }
     cluster.form_again(G0);
     accept_loss_of(&mut cluster, G0);
     cluster.heal();

@@ -3,7 +3,7 @@
 use bson::rawdoc;
 use waybill_document::Code;
 use waybill_protocol::{CommitRequest, GroupId, Request, TransactionId};
-use waybill_router::{Config, Inquiry, Sought, Status};
+use waybill_router::{Advice, Config, Inquiry, Sought, Status};
 
 use crate::client::*;
 use crate::cluster::Cluster;
@@ -174,4 +174,75 @@ fn a_claim_replica_that_missed_the_end_of_a_reservation_does_not_keep_it_wide() 
         cluster.heal();
         assert_eq!([53, 54].map(|number| send(&mut cluster, 2, numbered(number), 2)), [UNKNOWN, Ok(())]);
     }
+}
+
+/// Some of the sessions' buckets have three claim replicas in the lost groups.
+#[test]
+fn a_write_never_runs_again_while_any_of_its_claim_replicas_is_left() {
+    for others in [[0, 1], [0, 3], [0, 4], [1, 3], [1, 4], [3, 4]] {
+        let mut cluster = Cluster::new(5).split_by_site().stocked();
+        let last = |session| TransactionId { number: 1 + u64::from(session % 4), ..id(session) };
+        for last in (1..=60).map(last) {
+            (1..=last.number).for_each(|number| send(&mut cluster, 0, TransactionId { number, ..last }, 2).unwrap());
+        }
+        let lost = [G2, GroupId(others[0]), GroupId(others[1])];
+        lost.into_iter().for_each(|group| cluster.form_again(group));
+        lost.into_iter().for_each(|group| accept_loss_of(&mut cluster, group));
+        let run_again = (1..=60).filter(|&session| send(&mut cluster, 2, last(session), 2) != UNKNOWN);
+        assert_eq!(Vec::from_iter(run_again), [0; 0], "{lost:?}");
+    }
+}
+
+#[test]
+fn a_dead_routers_reservation_does_not_hide_the_abort_of_anothers_transaction() {
+    for is_after_loss in [false, true] {
+        let mut cluster = with_fifty_writes_to_g2();
+        cluster.kill_router(0);
+        is_after_loss.then(|| lose(&mut cluster, G2));
+        let write = insert(rawdoc! { "site": if is_after_loss { 2 } else { 0 } });
+        let token = cluster.write_in(2, numbered(51), vec![write]).unwrap();
+        if is_after_loss {
+            cluster.elect(G2);
+            let repeated = cluster.commit(1, numbered(51), Some(token));
+            assert_eq!(repeated.map_err(|it| it.advice), Err(Advice::RerunTransaction));
+        } else {
+            cluster.worker(2).kill_transaction(numbered(51));
+            lose(&mut cluster, G2);
+        }
+        assert_eq!(status_or_code(&mut cluster, 1, numbered(51)), Ok(Status::Aborted), "{is_after_loss}");
+        assert_eq!(status_or_code(&mut cluster, 1, numbered(50)), Err(Code::OutcomeUnknown));
+    }
+}
+
+#[test]
+fn a_reservation_from_after_a_loss_makes_nothing_old_though_its_end_is_reported() {
+    let mut cluster = Cluster::with_stock();
+    lose(&mut cluster, G2);
+    cluster.pass(5000);
+    (1..=5).for_each(|number| send(&mut cluster, 0, numbered(number), 0).unwrap());
+    hold_up(&mut cluster, |to, _| to != GroupId::CATALOG);
+    cluster.start(0, async |it| it.retryable(numbered(6)).write(add(0, 1)).await);
+    cluster.pass(5);
+    cluster.worker(0).stop_reserving();
+    cluster.pass(1000);
+    cluster.kill_router(0);
+    cluster.heal();
+    cluster.pass(2000);
+    assert_eq!(send(&mut cluster, 2, numbered(6), 0), Ok(()));
+    assert_eq!(cluster.counts(), [6, 0]);
+}
+
+/// As its namesake in `reruns`, whose write claims by default only because it is its session's first.
+#[test]
+fn with_the_setting_a_later_write_waits_for_claim_replicas_whose_links_have_only_just_gone_down() {
+    let mut cluster =
+        Cluster::configured(3, |config| Config { claims_always: true, ..config }).split_by_site().stocked();
+    (1..=2).for_each(|number| send(&mut cluster, 1, numbered(number), 2).unwrap());
+    cluster.write_in(0, numbered(3), vec![add(0, 1)]).unwrap();
+    cluster.commit(0, numbered(3), None).unwrap();
+    [G0, G1, G2].into_iter().for_each(|group| cluster.drop_link(1, group));
+    let write = cluster.start(1, async |it| it.retryable(numbered(3)).write(add(1, 1)).await);
+    cluster.pass(100);
+    [G0, G1, G2].into_iter().for_each(|group| cluster.mend_link(1, group));
+    assert_eq!(cluster.finish(write).unwrap_err().cause.code, Code::TransactionTooOld);
 }
