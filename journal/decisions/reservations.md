@@ -32,3 +32,8 @@ A write's claim goes to all five again, since [a check](../reviews/check-of-the-
 No existing test changed. `crates/router/tests/router/reservations.rs` has a router that is alive, paused, dead, restarted, stopped or idle at the loss; a second loss; a forgetful catalog; and a reused number with and without the setting.
 The simulator loses no group for good, so those stories catch the three new rules when they are switched off. The model `reservations` holds in 63,571 states, and breaks without any of its five rules.
 It did not show a need to reserve afresh in a new epoch, since the catalog has the old reservation by then. The router does so all the same, for a catalog that forgets.
+
+## A dead router's sessions
+
+An independent check found that "up to 1,024 writes" was worse than it reads. A driver takes the same pooled session for each write, and keeps it after any error, so one pymongo client had 1,015 failures in a row.
+A driver does discard a session whose connection closes. So a router now closes it once, for a write that only an unreported reservation makes old, and that client has one failure.

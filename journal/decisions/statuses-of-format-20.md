@@ -18,7 +18,7 @@
 - A log does not say how much of it is majority-committed. Any two members include one that has every committed entry, so two that agree are enough, and one is refused.
 - With logins, format 20 hashed a session's ID under a key of its user's, and put the user's tag first. Today one key serves all, and the tag is last. The hash cannot be undone, so a restored naming may now have a `prefix`, and there is one for each user.
   That costs a lookup for each of them. A dropped user's naming is made when a question names them, from the old secret.
-  At first the operator had to name them, which [gave wrong answers](../reviews/check-of-operations.md).
+  At first the operator had to name them, which gave wrong answers (`journal/reviews/check-of-operations.md`).
 - A number has no time. A session that was used after the backup's time is loaded as possible, not certain.
 
 **Checked** on clusters that the real builds made: 560 transactions, with and without logins, of a dropped user, and through a group that was then removed, keep their statuses, and again after a further backup and restore.

@@ -1,8 +1,7 @@
-"""After a router has been killed and a group lost, a client's next thousand writes fail, even in a group that is well.
+"""After a router has been killed and a group lost, a client's next write fails, even in a group that is well.
 
-The router had reserved the session's next 1,024 numbers, and nobody is left who knows which it used. A driver takes the
-same session from its pool each time, and does not discard one for `OutcomeUnknown`. The black-box check reports this as
-`survive/unknown-without-a-loss`.
+The router had reserved the session's next 1,024 numbers, and nobody is left who knows which it used. The router
+closes the connection once, so that the driver discards the session and the writes after that one succeed.
 
 Cause: crates/router/src/commit/loss_watermarks.rs, `is_old`.
 """
@@ -44,6 +43,7 @@ def finding():
             except pymongo.errors.OperationFailure as error:
                 assert "before a group was lost" in str(error), error
                 failed += 1
+        assert failed <= 1, "the driver kept the session"
         return failed > 0, f"{failed} new writes in a row had an unknown outcome"
 
 

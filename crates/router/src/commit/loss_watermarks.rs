@@ -50,6 +50,8 @@ const LATE_REPORTS: &str = "lateReports";
 /// A router's copy, which is read once it hears of each loss.
 #[derive(Default)]
 pub(crate) struct LossWatermarks {
+    /// See `should_hang_up_on`. Each has a reservation in the copy, which bounds them.
+    hung_up_on: Mutex<BTreeSet<SessionId>>,
     copy: Mutex<Highest>,
     /// Held by the one task that is reading it.
     reading: futures::lock::Mutex<()>,
@@ -80,6 +82,13 @@ struct Page {
     /// The numbers in the rows that were left of those claim replicas. Also those that had been begun or refused, but
     /// not let commit, in any bucket that has lost a claim replica.
     claimed: Vec<(SessionId, u64)>,
+}
+
+impl Highest {
+    fn is_used(&self, id: TransactionId) -> bool {
+        self.by_session.get(&id.session).is_some_and(|&it| id.number <= it)
+            || self.reserved.covers(id, ReservationState::Ended)
+    }
 }
 
 impl Coordinator {
@@ -262,9 +271,7 @@ impl Coordinator {
     /// It is also if a reservation in one of these states covers it, and is not reported in time.
     async fn is_old(&self, id: TransactionId, unreported: &[ReservationState]) -> Result<bool, Cause> {
         let look_up = |old: &Highest| {
-            let is_used = old.by_session.get(&id.session).is_some_and(|&it| id.number <= it)
-                || old.reserved.covers(id, ReservationState::Ended);
-            (is_used, unreported.iter().any(|&state| old.reserved.covers(id, state)).then_some(old.reports_due))
+            (old.is_used(id), unreported.iter().any(|&state| old.reserved.covers(id, state)).then_some(old.reports_due))
         };
         loop {
             match self.consult_loss_watermarks(look_up).await? {
@@ -273,6 +280,16 @@ impl Coordinator {
             }
             self.sleep(REPORT_PAUSE).await;
         }
+    }
+
+    /// True once for a session whose write is old only by a dead router's reservation, as its next thousand would be. A driver
+    /// takes a pooled session again after any error, but discards one whose connection has closed.
+    pub(crate) fn should_hang_up_on(&self, id: TransactionId) -> bool {
+        let known = &self.process().loss_watermarks;
+        let old = lock(&known.copy);
+        !old.is_used(id)
+            && old.reserved.covers(id, ReservationState::Open)
+            && lock(&known.hung_up_on).insert(id.session)
     }
 
     /// What claim replicas that are gone may have said of it. If they refused it, its client was told that it will never commit.

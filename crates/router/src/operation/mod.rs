@@ -452,6 +452,9 @@ impl Operation {
         let advice = match self.scope {
             Scope::Aborted => return in_transaction(cause),
             Scope::Retryable(_) if is_outage(cause.code) || cause.code == Code::OutOfDiskSpace => Advice::RepeatWrite,
+            Scope::Retryable(id) if cause.code == Code::OutcomeUnknown && self.worker.should_hang_up_on(id) => {
+                Advice::HangUp
+            }
             _ if self.read_only && cause.code == Code::IngressRequestRateLimitExceeded => Advice::BackOff,
             _ => Advice::None,
         };
