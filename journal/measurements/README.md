@@ -4,6 +4,12 @@
 
 Runs of earlier builds. [The manual](../../docs/performance.md) has the current figures.
 
+## Performance
+
+| Page | Date | Status |
+|---|---|---|
+| [The new commit path, workers and the direct log, against the last release](after-reservations-anchors-and-workers.md) | 2027-01-08 | record |
+
 ## Sharding
 
 | Page | Date | Status |
