@@ -264,3 +264,26 @@ def test_an_index_is_made_unique_once_its_duplicates_are_gone(db):
     assert {name: it.get("unique") for name, it in db.users.index_information().items()} == {"_id_": None, "login_1": True}
     with fails(11000, mentioning="index: login_1 dup"):
         db.users.insert_one({"login": "bo"})
+
+
+@pytest.mark.waybill_only
+@pytest.mark.parametrize("unique", ["login_1.conversion", "login_1"])
+def test_what_a_dead_router_left_of_a_conversion_is_known_by_its_key(db, unique):
+    db.users.insert_one({"_id": 1, "login": "ada"})
+    for name in ["login_1", "login_1.conversion"]:
+        db.users.create_index("login", name=name, unique=name == unique)
+    assert db.users.find_one(hint=[("login", 1)])
+    db.command("collMod", "users", index={"keyPattern": {"login": 1}, "unique": True})
+    assert {name: it.get("unique") for name, it in db.users.index_information().items()} == {"_id_": None, "login_1": True}
+
+
+@pytest.mark.waybill_only
+def test_an_index_refuses_new_duplicates_only_if_one_group_would_see_them(db, sharded):
+    with fails(67, mentioning="shard key"):
+        sharded.create_index("login", prepareUnique=True)
+    sharded.create_index("login")
+    with fails(72, mentioning="shard key"):
+        db.command("collMod", sharded.name, index={"name": "login_1", "prepareUnique": True})
+    db.users.create_index("login", prepareUnique=True)
+    with fails(72, mentioning="shard key"):
+        db.client.admin.command("shardCollection", db.users.full_name, key={"_id": 1})

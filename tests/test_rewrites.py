@@ -58,3 +58,8 @@ def test_a_client_cannot_send_the_clauses_that_rewriting_adds(claims):
         for send in [claims.find_one, claims.count_documents, claims.delete_many]:
             with fails(2):
                 send(clause)
+
+
+def test_copies_of_one_array_are_parallel(db, claims):
+    with fails(2):
+        claims.aggregate([{"$set": {"copy": "$a"}}, {"$sort": {"a": 1, "copy.x": 1}}])

@@ -167,6 +167,14 @@ impl CollectionEntry {
         next
     }
 
+    /// A group sees only its own documents, so only an index that begins with the shard key can.
+    pub(crate) fn check_may_refuse_duplicates(&self, spec: &IndexSpec) -> Result<()> {
+        match self.layout.pattern()?.filter(|key| !may_be_sharded_by(spec, key)) {
+            Some(key) => Err(Error::new(Code::InvalidOptions, unique_needs_prefix(spec, &key))),
+            None => Ok(()),
+        }
+    }
+
     /// The two indexes have each other's names.
     pub fn with_names_swapped(&self, pair: [&IndexEntry; 2]) -> Result<Self> {
         let mut next = self.with_new_rules();
@@ -352,7 +360,7 @@ fn support(spec: &IndexSpec, key: &KeyPattern) -> Support {
 }
 
 fn may_be_sharded_by(spec: &IndexSpec, key: &KeyPattern) -> bool {
-    !spec.is_unique() || begins_with(spec, key) && spec.is_plain()
+    !spec.refuses_duplicates() || spec.is_collated_id() || begins_with(spec, key) && spec.is_plain()
 }
 
 fn unique_needs_prefix(spec: &IndexSpec, key: &KeyPattern) -> String {

@@ -106,6 +106,9 @@ impl CollectionEntry {
         };
         let changed = shared(&overlaid(trusted(&index.spec), trusted(changes)));
         let spec = IndexSpec::stored(&changed, &FilterCache::default())?;
+        if field(trusted(changes), "prepareUnique").is_some() {
+            self.check_may_refuse_duplicates(&spec)?;
+        }
         let before = std::mem::replace(&mut index.spec, shared(&spec.to_document()));
         if self.loses_key_index(&next)? {
             let message = "Can't hide the only compatible index for this collection's shard key";

@@ -192,7 +192,10 @@ impl Hint {
             index => index.map(Self::Index),
         };
         let find_only = |pattern: KeyPattern| {
-            let mut names = candidates.iter().filter(|c| *c.spec.pattern() == pattern).map(|c| c.spec.name());
+            let keyed = || candidates.iter().map(|c| c.spec).filter(|spec| *spec.pattern() == pattern);
+            let is_spare =
+                |spec: &IndexSpec| keyed().any(|other| other.name() != spec.name() && spec.is_spare_of(other));
+            let mut names = keyed().filter(|spec| !is_spare(spec)).map(IndexSpec::name);
             if let (Some(a), Some(b)) = (names.next(), names.next()) {
                 bail!(IndexNotFound, "Hint matched multiple indexes, must hint by index name. Matched: {a} and {b}");
             }

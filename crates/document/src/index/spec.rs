@@ -275,8 +275,14 @@ impl IndexSpec {
         Self { name: name.to_owned(), ..self.clone() }
     }
 
-    pub fn made_unique(self) -> Self {
-        Self { unique: true, ..self }
+    /// The unique copy that `collMod` builds beside it.
+    pub fn spare(&self) -> Self {
+        Self { unique: true, ..self.renamed(&format!("{}.conversion", self.name)) }
+    }
+
+    /// Before the two have changed names, or after.
+    pub fn is_spare_of(&self, other: &Self) -> bool {
+        Self { unique: true, ..self.clone() } == other.spare()
     }
 
     /// As it would be made in a collection with this default.

@@ -113,6 +113,12 @@ impl<'a> Stages<'a> {
             if path == "_id" && origin != path || fields.iter().any(|(other, _)| *other == origin) {
                 return None;
             }
+            // Copies of one array are parallel, and a sort by both is an error.
+            let share_root = |a: &str, b: &str| path::split(a).0 == path::split(b).0;
+            let mut earlier = sort.fields().zip(&fields);
+            if earlier.any(|((written, _), (other, _))| share_root(other, &origin) && !share_root(written, path)) {
+                return None;
+            }
             fields.push((origin, order));
         }
         // Parallel arrays fail a sort, as does a number that is both a position and a name.

@@ -10,8 +10,6 @@ use crate::error::{Cause, Result};
 use crate::operation::Operation;
 use crate::read::shared;
 
-const SPARE_SUFFIX: &str = ".conversion";
-
 impl Operation {
     /// Whether it was not unique already.
     pub async fn make_index_unique(&mut self, namespace: &str, choice: IndexChoice) -> Result<bool> {
@@ -23,25 +21,25 @@ impl Operation {
 
 impl Ddl {
     /// Gives the name of the index that is left to drop.
-    async fn swap_in_unique(&self, namespace: &str, mut choice: IndexChoice) -> Result<Option<String>, Cause> {
+    async fn swap_in_unique(&self, namespace: &str, choice: IndexChoice) -> Result<Option<String>, Cause> {
         let name_of = |index: &IndexEntry| trusted(&index.spec).get_str("name").unwrap_or_default().to_owned();
         loop {
             let route = self.load_existing(namespace).await?;
-            let (entry, ids) = (route.entry(), route.entry().find_indexes(&choice)?);
+            let entry = route.entry();
+            let specs: Vec<_> = entry.indexes.iter().filter_map(|it| Some((it.id, it.parsed().ok()?))).collect();
+            let spares = specs.iter().filter(|(_, spec)| specs.iter().any(|(_, other)| spec.is_spare_of(other)));
+            let ids = entry.without_indexes(&Vec::from_iter(spares.map(|(id, _)| *id))).find_indexes(&choice)?;
             let index = entry.indexes.iter().find(|index| ids.contains(&index.id));
             let index = index.ok_or_else(|| Cause::new(Code::BadValue, "the _id index takes no options"))?;
-            let (spec, spare_name) = (index.parsed()?, name_of(index) + SPARE_SUFFIX);
-            // The copy will have the same key.
-            choice = IndexChoice::Names(vec![name_of(index)]);
-            let wanted = spec.renamed(&spare_name).made_unique();
-            let is_spare = |it: &&IndexEntry| it.parsed().is_ok_and(|it| it.made_unique() == wanted);
+            let spec = index.parsed()?;
+            let is_spare = |it: &&IndexEntry| it.parsed().is_ok_and(|it| it.is_spare_of(&spec));
             match entry.indexes.iter().find(is_spare) {
                 spare if spec.is_unique() => return Ok(spare.map(name_of)),
                 Some(spare) if !spare.building && spare.parsed()?.is_unique() => {
                     self.store_entry(&entry.with_names_swapped([index, spare])?).await?;
                 }
                 _ => {
-                    let wanted = shared(IndexSpec::to_make_again(&wanted.to_document(), trusted(&entry.options)));
+                    let wanted = shared(IndexSpec::to_make_again(&spec.spare().to_document(), trusted(&entry.options)));
                     self.create_indexes(namespace, &[wanted]).await.map_err(|cause| match cause.code {
                         Code::DuplicateKey => {
                             Cause::new(Code(359), format!("Cannot convert the index to unique: {}", cause.message))
