@@ -31,9 +31,10 @@ The fourth fix made the expected failure `nor_does_an_id_that_only_lost_claim_re
 
 ## What held
 
-- `late_answers.rs` runs 18 statements after five changes, first or later, with reads that lock or not. The change is dated 50 minutes above the snapshot, by its own group or by an undecided commit.
+- `late_answers.rs` runs 21 statements after five changes, first or later, with reads that lock or not, and with a global index and a location hint. The change is dated 50 minutes above the snapshot, by its own group or by an undecided commit.
   Each gives the answer and leaves the data that it does with right clocks, or is run again. It fails without any one of `CheckReadsAreCurrent`, `CheckMissesAreCurrent` and `CheckLockedAreAll`.
-- An anchor that changed nothing still answers for its commit.
+- An anchor that changed nothing still answers for its commit. A lost anchor's commit is not run again after an earlier loss, or a move of its claim replicas.
+- A router that slept through a loss neither commits a refused transaction nor runs a reserved write again.
 - A wrong guess: that a page would be shown unchecked if its group was removed before answering the probe. The story passed as the code stood.
 
 ## Left
@@ -41,4 +42,4 @@ The fourth fix made the expected failure `nor_does_an_id_that_only_lost_claim_re
 - A claim replica knows only its session's latest transaction, so under a dead router's reservation the earlier aborted ones are still unknown.
 - A transaction's claim still goes to three. If just those are lost, nothing is left of it, where the other two used nearly always to have it. That widens [two known issues](../../docs/known-issues.md#one-id-one-fate).
 - A session's ended reservations stay in its claim replicas for good, up to 128 in each. A session that writes through more than 128 routers gets one that nobody can narrow.
-- The test cluster has no backups. A backup's confirmation, deposed primaries, global indexes, location hints and workers' pages were only read.
+- The test cluster has no backups. A backup's confirmation, deposed primaries, replaced machines, views, twins and workers' pages were only read.

@@ -225,3 +225,43 @@ fn a_session_that_keeps_straying_takes_no_more_of_the_catalog() {
     };
     assert_eq!(stray(1..3), stray(3..23));
 }
+
+#[test]
+fn a_lost_anchors_commit_is_not_run_again_after_another_loss_or_a_move_of_its_claim_replicas() {
+    let befores: [fn(&mut Cluster); 2] = [
+        |cluster| (3..6).for_each(|group| cluster.add_group(group)),
+        |cluster| {
+            cluster.form_again(G1);
+            accept_loss_of(cluster, G1);
+        },
+    ];
+    for before in befores {
+        let mut cluster = Cluster::with_stock();
+        for session in 1..=20 {
+            cluster.write_in(0, id(session), vec![add(2, 1)]).unwrap();
+            cluster.commit(0, id(session), None).unwrap();
+        }
+        before(&mut cluster);
+        cluster.form_again(G2);
+        accept_loss_of(&mut cluster, G2);
+        for session in 1..=20 {
+            assert_eq!(failure(cluster.write_in(2, id(session), vec![add(0, 1)])), TOO_LATE);
+            assert_eq!(status_or_code(&mut cluster, 2, id(session)), Err(Code::OutcomeUnknown));
+        }
+    }
+}
+
+#[test]
+fn a_router_that_slept_through_a_loss_commits_nothing_that_a_rival_has_refused() {
+    for (site, is_refused_first) in (0..3).flat_map(|site| [(site, false), (site, true)]) {
+        let mut cluster = Cluster::with_stock();
+        cluster.write_in(0, id(1), vec![add(site, 1)]).unwrap();
+        cluster.paused = Some(0);
+        is_refused_first.then(|| assert_eq!(failure(statement(&mut cluster, 2, id(1), false)), NEVER));
+        cluster.form_again(G2);
+        accept_loss_of(&mut cluster, G2);
+        statement(&mut cluster, 1, id(1), false).unwrap_err();
+        cluster.paused = None;
+        assert!(cluster.commit(0, id(1), None).is_err() && cluster.counts() == [0, 0]);
+    }
+}

@@ -72,6 +72,9 @@ fn statements() -> Vec<Statement> {
         Statement::Find(query(in_stock()), None),
         Statement::Find(query(rawdoc! { "site": 0, "count": 3 }), Some(1)),
         Statement::Find(query(rawdoc! { "_id": 7 }), None),
+        Statement::Find(query(rawdoc! { "_id": 5 }), Some(1)),
+        Statement::Find(query(rawdoc! { "count": 3 }), None),
+        Statement::Find(query(rawdoc! { "count": 2 }), None),
         Statement::Find(fullest, Some(1)),
         Statement::Count,
         Statement::Distinct,
@@ -107,9 +110,15 @@ fn outcome(setting: Setting, change: WriteOp, statement: Statement, lead: Durati
     let mut cluster = Cluster::configured(9, |config| Config { lock_reads_after, ..config }).split_by_site().stocked();
     if setting.is_indexed {
         let spec = bytes(rawdoc! { "key": { "site": 1, "count": 1 }, "name": "count", "unique": true });
-        cluster.run(0, async |it| it.begin().await?.create_indexes(STOCK, vec![spec]).await).unwrap();
+        let global = bytes(rawdoc! { "key": { "count": 1 }, "name": "global", "global": true });
+        for spec in [spec, global] {
+            cluster.run(0, async |it| it.begin().await?.create_indexes(STOCK, vec![spec]).await).unwrap();
+        }
+        cluster.pass(200);
     }
     cluster.run(0, async |it| it.write(parcel(5, 2)).await).unwrap();
+    // It leaves a location hint.
+    cluster.run(0, async |it| it.find(Find { limit: Some(1), ..find(rawdoc! { "_id": 5 }) }).await).unwrap();
     cluster.pass(10);
     cluster.paused = Some(0);
     if setting.is_undecided {

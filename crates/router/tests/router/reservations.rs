@@ -246,3 +246,23 @@ fn with_the_setting_a_later_write_waits_for_claim_replicas_whose_links_have_only
     [G0, G1, G2].into_iter().for_each(|group| cluster.mend_link(1, group));
     assert_eq!(cluster.finish(write).unwrap_err().cause.code, Code::TransactionTooOld);
 }
+
+#[test]
+fn a_router_that_slept_through_a_loss_does_not_run_a_reserved_write_again() {
+    for is_sent_before in [false, true] {
+        let mut cluster = with_fifty_writes_to_g2();
+        let write = async move |it: Client| {
+            it.retryable(numbered(51)).write(insert(rawdoc! { "_id": 9, "site": 2, "count": 9 })).await
+        };
+        cluster.run(0, write).unwrap();
+        cluster.form_again(G2);
+        let retry = cluster.start(0, write);
+        cluster.pass(is_sent_before.into());
+        cluster.paused = Some(0);
+        accept_loss_of(&mut cluster, G2);
+        crate::losses::move_site(&mut cluster, 2, "g0");
+        cluster.paused = None;
+        assert_eq!(cluster.finish(retry).map(drop).map_err(|it| it.cause.code), UNKNOWN);
+        assert_eq!(cluster.counts(), [0, 0]);
+    }
+}
