@@ -100,6 +100,20 @@ def test_a_dropped_users_commit_is_not_called_aborted_if_nobody_is_named(tmp_pat
         assert status(client, commits["clerk"]) == status(client, commits[None]) == "committed"
 
 
+def test_a_dropped_user_who_is_made_again_cannot_repeat_a_commit(tmp_path):
+    commit = next(it["id"] for it in unpack(20, tmp_path)["outcomes"] if (it["user"], it["status"]) == ("leaver", "committed"))
+    with restored(tmp_path / "backup") as (cluster, admin):
+        admin.admin.command("createUser", "mover", pwd=ADMIN["password"], roles=["restore"])
+        run("old-statuses", "load", "--uri", cluster.uri.replace("admin@", "mover@"), *read_all(tmp_path))
+        admin.freight.command("createUser", "leaver", pwd=login("leaver")["password"], roles=["readWrite"])
+        with cluster.router(0, **login("leaver")) as leaver, leaver.start_session() as session:
+            session.session_id["id"] = commit["sessionId"]["id"]
+            insert = {"insert": "again", "documents": [{}], "txnNumber": commit["transactionNumber"]}
+            reply = leaver.freight.command(insert, session=session, check=False)
+            assert "before a backup was restored" in str(reply)
+            assert leaver.admin.command({"transactionStatus": 1, **commit}, session=session)["status"] == "committed"
+
+
 def crc32c(data):
     crc = 0xFFFFFFFF
     for byte in data:

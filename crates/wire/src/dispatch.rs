@@ -271,6 +271,7 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
             call.options.check(call.name, command.kind, context.mode)?;
             operation.tenant = Some(call.connection.tenant());
             operation.cost = Some(call.connection.cost.clone());
+            operation.note_user(|| call.connection.user_name());
             operation.note_client(call.connection.address);
             if call.connection.has_quota() {
                 operation.hold_to_quota();

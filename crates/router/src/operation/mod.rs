@@ -24,7 +24,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use waybill_catalog::Route;
+use waybill_catalog::{Route, UserName};
 use waybill_document::{Code, Collation, Resources, UpdateContext};
 use waybill_protocol::{SessionId, Timestamp, TransactionId};
 
@@ -75,6 +75,7 @@ pub struct Operation {
     pub(crate) session: Option<SessionId>,
     /// Of its transaction or retryable write, as its client gave it.
     given_id: Option<TransactionId>,
+    user: Option<Box<UserName>>,
     pub(crate) scope: Scope,
     first_claim: Option<FirstClaim>,
     pub(crate) limit: TimeLimit,
@@ -246,6 +247,7 @@ impl Operations {
             worker,
             session: None,
             given_id: None,
+            user: None,
             first_claim: None,
             scope,
             limit,

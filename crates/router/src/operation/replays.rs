@@ -1,13 +1,21 @@
 //! Refusing a command whose number was used before a restore; see `replays`.
 
+use waybill_catalog::UserName;
 use waybill_protocol::StatementResult;
 
 use super::Operation;
 use crate::error::Cause;
 
 impl Operation {
+    /// Only a cluster into which a backup has been restored needs the name.
+    pub fn note_user(&mut self, name: impl FnOnce() -> Option<UserName>) {
+        if self.given_id.is_some() && self.worker.restored_batches() > 0 {
+            self.user = name().map(Box::new);
+        }
+    }
+
     pub(super) fn may_be_replay(&self) -> bool {
-        self.given_id.is_some_and(|given| self.worker.may_be_restored(given))
+        self.given_id.is_some_and(|given| self.worker.may_be_restored_for(given, self.user.as_deref()))
     }
 
     /// For receipts that were found by a name which may have no collection now, and so has not made this router read the count.
@@ -22,7 +30,7 @@ impl Operation {
     /// Call it after reading the entry of the collection that is to be written.
     pub(crate) async fn refuse_replay(&self) -> Result<(), Cause> {
         match self.given_id.filter(|_| self.may_be_replay()) {
-            Some(given) => Box::pin(self.worker.check_unreached(given)).await,
+            Some(given) => Box::pin(self.worker.check_unreached(given, self.user.as_deref())).await,
             None => Ok(()),
         }
     }

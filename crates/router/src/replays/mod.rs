@@ -15,6 +15,7 @@ mod outcomes;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use waybill_catalog::UserName;
 use waybill_protocol::{Instant, Outcomes, TransactionId};
 
 pub use self::format_20::{format_20_namings, format_20_session};
@@ -69,6 +70,11 @@ struct Summary {
 impl Replays {
     /// For an ID as its client gave it. If not, it is in no backup that this router knows to have been restored.
     pub fn may_be_restored(&self, given: TransactionId) -> bool {
+        self.may_be_restored_for(given, None)
+    }
+
+    /// Also of a user whom format 20 had dropped, and who has been made again.
+    pub fn may_be_restored_for(&self, given: TransactionId, user: Option<&UserName>) -> bool {
         let restored = self.process();
         let batches = self.restored_batches();
         if batches == 0 {
@@ -76,7 +82,8 @@ impl Replays {
         }
         let summary = lock(&restored.summary).clone();
         let Some(highest) = summary.highest.as_ref().filter(|_| summary.batches >= batches) else { return true };
-        let mut names = summary.namings.iter().flat_map(|naming| naming.names_of(given.session));
+        let own = Naming::all_for(user, &summary.namings);
+        let mut names = summary.namings.iter().chain(&own).flat_map(|naming| naming.names_of(given.session));
         names.any(|name| highest.of(name.with_tag(0)).map_or(true, |highest| Some(given.number) <= highest))
     }
 

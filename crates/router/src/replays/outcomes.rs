@@ -121,7 +121,8 @@ impl Replays {
         for document in self.outcomes_under(&user_prefix(user)).await? {
             tags.push(trusted(&document).get_i64("tag")? as u64);
         }
-        let prefixes = Vec::from_iter(self.namings().await?.iter().filter_map(|it| Some(it.for_user(user)?.prefix)));
+        let prefixes =
+            Vec::from_iter(Naming::all_for(Some(user), &self.namings().await?).into_iter().map(|it| it.prefix));
         let is_own =
             |session: &SessionId| tags.contains(&session.tag()) || prefixes.iter().any(|it| session.0.starts_with(it));
         Ok(found.iter().filter(|(session, _)| is_own(session)).map(|(_, finding)| finding).max().cloned())
@@ -182,7 +183,7 @@ impl Replays {
     }
 
     /// Fails if any of them had committed, or was committing, this number or a higher one.
-    pub(crate) async fn check_unreached(&self, given: TransactionId) -> Result<(), Cause> {
+    pub(crate) async fn check_unreached(&self, given: TransactionId, user: Option<&UserName>) -> Result<(), Cause> {
         let (mut highest, mut gravest) = (None, Finding::Absent);
         let note = |block: Outcomes, finding: &Finding| {
             highest = highest.max(block.highest());
@@ -190,7 +191,7 @@ impl Replays {
                 gravest = finding.clone();
             }
         };
-        self.visit_namesakes(given, None, note).await?;
+        self.visit_namesakes(given, user, note).await?;
         match gravest {
             Finding::Erased(backup) => Err(erased_by(&backup)),
             _ if highest < Some(given.number) => Ok(()),
@@ -209,7 +210,7 @@ impl Replays {
         mut visit: impl FnMut(Outcomes, &Finding),
     ) -> Result<(), Cause> {
         let (mut namings, given) = (self.namings().await?, id.session);
-        namings.extend(Vec::from_iter(namings.iter().filter_map(|naming| naming.for_user(user?))));
+        namings.extend(Naming::all_for(user, &namings));
         for (asked, index_shard) in namings.iter().flat_map(|naming| naming.places_of(given)).collect::<BTreeSet<_>>() {
             let has_prefix = namings.iter().any(|it| !it.prefix.is_empty() && asked.0.starts_with(&it.prefix));
             let has_namesakes = asked != given && !has_prefix;
@@ -259,9 +260,14 @@ impl Replays {
 }
 
 impl Naming {
-    fn for_user(&self, user: &UserName) -> Option<Self> {
-        let (key, prefix) = key_and_prefix(self.secret.as_ref()?, user);
-        Some(Self { stems: Signer::new(&key), prefix, removed: self.removed.clone(), secret: None, lacks_users: false })
+    /// The user's own in each cluster of format 20.
+    pub(super) fn all_for(user: Option<&UserName>, namings: &[Self]) -> Vec<Self> {
+        let clusters = BTreeSet::from_iter(namings.iter().filter_map(|it| Some((it.secret.as_ref()?, &it.removed))));
+        let own = clusters.into_iter().filter_map(|(secret, removed)| {
+            let (key, prefix) = key_and_prefix(secret, user?);
+            Some(Self { stems: Signer::new(&key), prefix, removed: removed.clone(), secret: None, lacks_users: false })
+        });
+        own.collect()
     }
 
     /// What the listings may call the session that a client calls `given`, but for its tag.

@@ -44,7 +44,7 @@ pub(super) async fn abort_transaction(call: &mut Call<'_>) -> Result<()> {
 async fn was_restored(call: &Call<'_>, id: TransactionId, if_pending: Advice) -> Result<bool> {
     let inquiry = inquiry_about(call, id);
     // What ran here may have been a replay.
-    if inquiry.ran_here && !call.worker().may_be_restored(inquiry.given) {
+    if inquiry.ran_here && !call.worker().may_be_restored_for(inquiry.given, inquiry.user.as_ref()) {
         return Ok(false);
     }
     is_committed(call.worker().restored_status(&inquiry).await?, if_pending)
