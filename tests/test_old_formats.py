@@ -1,6 +1,7 @@
 """Clusters of formats 2 and 20 are migrated as docs/upgrading.md says. record_old_format.py says what is in them."""
 
 import contextlib
+import json
 import os
 import shutil
 import struct
@@ -112,6 +113,30 @@ def test_a_dropped_user_who_is_made_again_cannot_repeat_a_commit(tmp_path):
             reply = leaver.freight.command(insert, session=session, check=False)
             assert "before a backup was restored" in str(reply)
             assert leaver.admin.command({"transactionStatus": 1, **commit}, session=session)["status"] == "committed"
+
+
+def test_the_statuses_of_another_backup_stay_unknown(tmp_path):
+    unpack(20, tmp_path)
+    unpack(2, tmp_path / "other")
+    with restored(tmp_path / "other/backup") as (cluster, admin):
+        admin.drop_database("freight")
+        run("restore", "--uri", cluster.uri, "--from", tmp_path / "backup")
+        run("old-statuses", "load", "--uri", cluster.uri, *read_all(tmp_path))
+        stranger = {"sessionId": {"id": bson.Binary(bytes(16), 4)}, "transactionNumber": bson.Int64(1), "asStored": True}
+        with fails(900021, mentioning="has no outcomes"):
+            status(admin, stranger)
+        admin.admin.command("forgetUnknownOutcomes")
+        assert status(admin, stranger) == "aborted"
+
+
+@pytest.mark.xfail(strict=True, reason="an old backup does not name its cluster")
+def test_the_statuses_of_another_cluster_are_refused(tmp_path):
+    unpack(20, tmp_path)
+    unpack(2, tmp_path / "other")
+    with restored(tmp_path / "other/backup") as (cluster, _):
+        manifest = tmp_path / "other/backup/manifest.json"
+        manifest.write_text(json.dumps(json.loads(manifest.read_text()) | {"time": [1, 0], "users": []}))
+        run("old-statuses", "load", "--uri", cluster.uri, "--backup", manifest.parent, *read_all(tmp_path)[2:], code=1)
 
 
 def crc32c(data):

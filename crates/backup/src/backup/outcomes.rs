@@ -29,7 +29,8 @@ pub(super) fn restore_outcomes(
             "warning: this backup has no outcomes of transactions, so transactionStatus will refuse to call one aborted \
              that may be in it, until you run forgetUnknownOutcomes"
         );
-        return client.change(ADMIN, &rawdoc! {"restoreOutcomes": [], "unknown": true});
+        let time = bson::Timestamp { time: manifest.time.0, increment: manifest.time.1 };
+        return client.change(ADMIN, &rawdoc! {"restoreOutcomes": [], "unknown": true, "backupTime": time});
     };
     let are_in_doubt = is_partial && !is_of_this_cluster(client, manifest)?;
     let mut send = |batch: Batch| {

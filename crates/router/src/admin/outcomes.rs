@@ -76,13 +76,20 @@ impl Operation {
     }
 
     /// Whether data has been restored here without its outcomes, and someone may still ask about them.
-    pub async fn set_outcomes_unknown(&mut self, are_unknown: bool) -> Result<()> {
+    /// With no `backup` named, `false` is said of them all.
+    pub async fn set_outcomes_unknown(&mut self, are_unknown: bool, backup: Option<Timestamp>) -> Result<()> {
         self.read_only = false;
-        let marker = rawdoc! { "_id": UNKNOWN };
+        let marker = rawdoc! { "_id": backup.map_or(UNKNOWN.to_owned(), |time| format!("{UNKNOWN}.{}", time.0)) };
         perform!(self, async {
             match are_unknown {
                 true => self.worker.insert_in_catalog(OUTCOMES, marker).await.map(drop),
-                false => self.worker.delete_from_catalog(OUTCOMES, marker).await.map(drop),
+                false if backup.is_some() => self.worker.delete_from_catalog(OUTCOMES, marker).await.map(drop),
+                false => {
+                    for marker in self.worker.unknown_markers().await? {
+                        self.worker.delete_from_catalog(OUTCOMES, trusted(&marker).to_owned()).await?;
+                    }
+                    Ok(())
+                }
             }
         })
     }

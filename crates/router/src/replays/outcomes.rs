@@ -12,7 +12,7 @@
 //!   One that is `erasedBy` a backup is not from that backup, but what its restore replaced; see `replays::erasure`.
 //! - `o`: how that cluster named sessions, by the key for its stems and the groups that it had removed.
 //! - `u.NAME`: a user's tag there. Format 20 has an `o` for each user instead; see `format_20`.
-//! - `unknown`, with no digest: the backup had no outcomes.
+//! - `unknown.TIME`, with no digest, or just `unknown`: the backup of that time had no outcomes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
@@ -146,7 +146,7 @@ impl Replays {
             ),
             None => refuse("in the backup that was restored here, its session may be another user's"),
             Some(Finding::Absent) if inquiry.ran_here => Ok(Status::Aborted),
-            Some(Finding::Absent) => match self.read_catalog(OUTCOMES, rawdoc! { "_id": UNKNOWN }).await?[..] {
+            Some(Finding::Absent) => match self.unknown_markers().await?[..] {
                 [] => Ok(Status::Aborted),
                 _ => refuse(
                     "it may be in a backup that was restored here, and has no outcomes. Once nobody will ask about \
@@ -154,6 +154,10 @@ impl Replays {
                 ),
             },
         }
+    }
+
+    pub(crate) async fn unknown_markers(&self) -> Result<Vec<Document>, Cause> {
+        self.read_catalog(OUTCOMES, rawdoc! { "_id": { "$gte": UNKNOWN, "$lt": format!("{UNKNOWN}/") } }).await
     }
 
     /// The sessions that clients had under this ID, as any user or as none.

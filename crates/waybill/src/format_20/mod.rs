@@ -122,7 +122,8 @@ fn load(args: &LoadArgs) -> anyhow::Result<()> {
         }
     }
     send(&args.uri, &documents)?;
-    waybill_client::run_on_admin(&args.uri, &rawdoc! { "forgetUnknownOutcomes": 1 })?;
+    let time = bson::Timestamp { time: manifest.time.0, increment: manifest.time.1 };
+    waybill_client::run_on_admin(&args.uri, &rawdoc! { "forgetUnknownOutcomes": 1, "backupTime": time })?;
     println!("Loaded the statuses of {} sessions", sessions.len());
     if !late.is_empty() {
         eprintln!(

@@ -93,12 +93,13 @@ pub(super) async fn list_outcomes(call: &mut Call<'_>, operation: &mut Operation
     Ok(())
 }
 
-/// `{restoreOutcomes: [...]}` keeps what `listOutcomes` gave. `unknown` says that a backup had nothing of the kind.
+/// `{restoreOutcomes: [...]}` keeps what `listOutcomes` gave. `unknown` says that the backup of `backupTime` had nothing of the kind.
 pub(super) async fn restore_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let (documents, are_unknown) = (call.subject()?, call.arguments.flag("unknown")?);
+    let backup = call.arguments.optional("backupTime")?;
     call.finish_arguments()?;
     operation.restore_outcomes(documents).await?;
-    if are_unknown { operation.set_outcomes_unknown(true).await } else { Ok(()) }
+    if are_unknown { operation.set_outcomes_unknown(true, backup).await } else { Ok(()) }
 }
 
 /// `{markErasedOutcomes: "backup"}` makes unknown whatever has committed, but for the restored outcomes that name that `backup`.
@@ -118,10 +119,11 @@ pub(super) async fn mark_erased_outcomes(call: &mut Call<'_>, operation: &mut Op
 }
 
 /// `{forgetUnknownOutcomes: 1}` lets statuses be `aborted` again after the restore of a backup of format 1. Send it
-/// once nobody will ask about earlier transactions.
+/// once nobody will ask about earlier transactions. `backupTime` limits it to one backup.
 pub(super) async fn forget_unknown_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let backup = call.arguments.optional("backupTime")?;
     call.finish_arguments()?;
-    operation.set_outcomes_unknown(false).await
+    operation.set_outcomes_unknown(false, backup).await
 }
 
 /// `{restoreBalancer: 1, stopped, chunkSize}` applies a backup's settings of the balancer.
