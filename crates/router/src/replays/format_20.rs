@@ -4,7 +4,7 @@
 //! Nothing recorded the names of dropped users, so each naming has the secret from which any user's key is made.
 
 use bson::{RawArrayBuf, rawdoc};
-use waybill_catalog::UserName;
+use waybill_catalog::{OPERATOR, UserName};
 use waybill_protocol::{Document, GroupId, SessionId};
 
 use super::outcomes::{binary, named, session_prefix};
@@ -24,7 +24,7 @@ pub fn format_20_namings(
     removed: &[GroupId],
     mut sessions: impl Iterator<Item = SessionId>,
 ) -> Vec<Document> {
-    let names = users.iter().chain(&[("admin", crate::OPERATOR)]).map(|&(db, user)| UserName::new(user, db));
+    let names = users.iter().chain(&[("admin", OPERATOR)]).map(|&(db, user)| UserName::new(user, db));
     let keys = Vec::from_iter(names.map(|name| key_and_prefix(secret, &name)));
     let is_explained = |session: SessionId| {
         // Without logins, a session was stored as its driver's UUID, of version 4.
