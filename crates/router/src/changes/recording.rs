@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
+use waybill_catalog::GroupEntry;
 use waybill_protocol::{ChangeHistory, ChangeRetention, ChangesRead, GroupId, Position, Rule, Timestamp, request};
 
 use super::Changes;
@@ -21,8 +22,11 @@ impl Changes {
         let retention = self.load_change_settings().await?.retention();
         let mut all = self.call(GroupId::CATALOG, self.record(retention, false), None).await?;
         let groups = self.load_groups().await?;
+        // A request to a group that is being lost is sent again to its successor, which must not take itself for the original.
+        // Only a group that is joining needs to be told that it is.
+        let is_new = |group: &GroupEntry| group.joining && group.losses == 0;
         let calls: Vec<_> =
-            groups.iter().map(|group| self.call(group.id, self.record(retention, group.losses == 0), None)).collect();
+            groups.iter().map(|group| self.call(group.id, self.record(retention, is_new(group)), None)).collect();
         for (group, call) in groups.iter().zip(calls) {
             match call.await {
                 Ok(own) => all = all.and(own),

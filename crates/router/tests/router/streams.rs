@@ -184,6 +184,18 @@ fn groups_come_and_go_while_a_watcher_is_away() {
 }
 
 #[test]
+fn a_stream_that_is_opening_while_a_loss_is_accepted_does_not_hide_the_loss() {
+    let mut cluster = Cluster::with_stock();
+    let opening = cluster.open_stream();
+    cluster.add_one(1);
+    cluster.form_again(G1);
+    let meanwhile = cluster.start(0, start("freight", StreamStart::Now));
+    cluster.run(0, async |client| client.begin().await?.add_group_again("g1", vec!["g1".into()]).await).unwrap();
+    _ = cluster.finish(meanwhile);
+    cluster.assert_history_lost(&opening);
+}
+
+#[test]
 fn a_lost_groups_history_is_an_error_for_open_and_resumed_streams() {
     let mut cluster = Cluster::with_stock();
     let (opening, open) = (cluster.open_stream(), cluster.run(2, start("freight", StreamStart::Now)).unwrap());
