@@ -70,4 +70,4 @@ The new timing made two of the simulator's seeds fail.
 
 - **80000007** met an older bug. If one of several documents that changed their shard keys could not arrive, as on a full disk, the router took its route for stale, and gave `InternalError` in place of that error. It is fixed in `write/rekey.rs`.
 - **250000026** was the test's own fault. Every lease had expired in time. But with pages of two documents, the audit's one `getMore` took longer than its client's second, at every try. The audit now reads the same cursor in batches of 100.
-  Its limits, its assertions and the leases' workload are as they were. That change awaits an independent check.
+  Its limits, its assertions and the leases' workload are as they were. [An independent check](../reviews/check-of-workers-and-the-direct-log.md) found the fault in the workers, and undid that change.

@@ -159,6 +159,10 @@ impl Scheduler {
     }
 
     /// Returns the request that was parked for it, with the page.
+    pub(crate) fn offer_worker(&mut self, env: &Env, task: &mut Task, may_miss: bool) {
+        self.waiting.workers.offer(env, task, may_miss)
+    }
+
     pub(crate) fn end_scan(&mut self, env: &Env, txns: &mut Transactions, scanned: Scanned) -> Option<Task> {
         (scanned.term == env.term()).then(|| self.waiting.workers.end(&scanned))?;
         let mut task = self.waiting.take(txns, scanned.ticket)?;

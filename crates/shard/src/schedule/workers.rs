@@ -9,7 +9,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use waybill_protocol::{Expiry, Instant, Page, Read, Request, Term, Timestamp};
+use waybill_protocol::{Expiry, Instant, Page, Read, ReadTime, Request, Term, Timestamp};
 
 use crate::base::halt::Result;
 use crate::base::keys::DocumentKey;
@@ -105,6 +105,8 @@ pub(crate) struct Workers {
     running: [usize; 2],
     /// Long reads, by arrival.
     queue: BTreeSet<(Instant, Ticket)>,
+    /// The scan that last waited for the disk, until its next page comes. All of a scan's pages have one time.
+    cold_scan: Option<ReadTime>,
 }
 
 impl ScanJob {
@@ -129,8 +131,14 @@ impl Workers {
     }
 
     /// A first page is worth the crossing only if the thread is busy, which its draft shows.
-    pub(crate) fn offer(&self, env: &Env, task: &mut Task, may_miss: bool) {
-        let Some(is_long) = eligible(env, task).map(|read| read.resume.is_some()) else { return };
+    pub(crate) fn offer(&mut self, env: &Env, task: &mut Task, may_miss: bool) {
+        let Some((is_long, time)) = eligible(env, task).map(|read| (read.resume.is_some(), read.time)) else { return };
+        // A page from the disk is only one slice long, and would cross twice for each miss. That is worth it only to spare
+        // live requests.
+        let is_cold = is_long && (task.parks.has_missed() || self.cold_scan.take_if(|cold| *cold == time).is_some());
+        if is_cold && !env.is_busy() {
+            return;
+        }
         if self.has_room(is_long) && (is_long || task.drafts.is_unsearched()) {
             let rows_max = match is_long {
                 // After each miss, a page is read again from its start.
@@ -144,6 +152,9 @@ impl Workers {
 
     /// For every request that is parked.
     pub(super) fn note_parked(&mut self, env: &mut Env, task: &mut Task, wait: &Wait, ticket: Ticket) {
+        if let (Request::Read(Read { resume: Some(_), time, .. }), Wait::Disk(_)) = (&task.request, wait) {
+            self.cold_scan = Some(*time);
+        }
         match (std::mem::take(&mut task.scanning), wait) {
             (Scanning::Accepted(work), Wait::Worker) => {
                 let job = ScanJob { ticket, requester: Requester { id: task.id, term: env.term() }, work };

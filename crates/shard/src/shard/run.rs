@@ -27,7 +27,7 @@ pub(super) fn run(shard: &mut Shard, store: &dyn Store, mut task: Task) -> Resul
     shard.log.take_seen();
     task::show_activity(&shard.env, &shard.data, task.id, &task.request);
     let cached = Cached::for_request(store, &task.request, &mut task.parks);
-    shard.scheduler.waiting().workers.offer(&shard.env, &mut task, cached.is_some());
+    shard.scheduler.offer_worker(&shard.env, &mut task, cached.is_some());
     let in_memory = cached.as_ref().map_or(store, |cached| cached);
     let spent_before = shard.env.spent();
     let outcome = dispatch::serve_metered(

@@ -52,10 +52,7 @@ impl Client {
         }
         loop {
             self.driver.back_off().await;
-            // Where pages are tiny, one batch for all the rest would outlast the client's patience every time.
-            let Some(leases) = self.read_whole_with(doc! {"find": LEASES}, doc! {"batchSize": 100}).await? else {
-                continue;
-            };
+            let Some(leases) = self.read_whole(doc! {"find": LEASES}).await? else { continue };
             for (&id, &was_there) in &renewals {
                 let is_there = leases.iter().any(|lease| *lease == doc! {"_id": id, "until": RENEWED});
                 ensure!(is_there || !was_there, Promise::Durable, "lease {id} was renewed, and has expired");

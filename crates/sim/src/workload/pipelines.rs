@@ -75,16 +75,7 @@ impl Client {
     }
 
     /// Absent if the cursor failed before its end.
-    pub(super) async fn read_whole(&mut self, command: Document) -> Result<Option<Vec<Document>>, Violation> {
-        self.read_whole_with(command, Document::new()).await
-    }
-
-    /// Each `getMore` has these options.
-    pub(super) async fn read_whole_with(
-        &mut self,
-        mut command: Document,
-        options: Document,
-    ) -> Result<Option<Vec<Document>>, Violation> {
+    pub(super) async fn read_whole(&mut self, mut command: Document) -> Result<Option<Vec<Document>>, Violation> {
         let (collection, mut documents) = (command.values().next().cloned(), Vec::new());
         loop {
             let reply = self.driver.call(DATABASE, command).await?;
@@ -95,7 +86,6 @@ impl Client {
                 return Ok(Some(documents));
             }
             command = doc! {"getMore": id, "collection": &collection};
-            command.extend(options.clone());
         }
     }
 }
