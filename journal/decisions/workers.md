@@ -99,7 +99,7 @@ divide every row of the table but the first. Plans kept by shape were not built.
 
 ## A seed that failed
 
-`joins_out_expiry_and_backups_keep_the_promises` failed for lack of progress on seed 250000026, just after the overlay's keys were moved, and that has not been
-mended. Expiry found nothing overdue, and no page showed an overdue lease. But the closing `find`, two documents to a page, began again every 1.6 s and never ended.
+`joins_out_expiry_and_backups_keep_the_promises` failed for lack of progress on seed 250000026, just after the overlay's keys were moved.
+Expiry found nothing overdue, and no page showed an overdue lease. But the closing `find`, two documents to a page, began again every 1.6 s and never ended.
 That seed has a 10 ms network and misses three reads in ten, and the simulator gives each of a job's two steps up to the network's delay. So each small page
-probably paid for several trips to a worker. The likely remedy is to keep a later page on the deciding thread when it wants few documents and finds them at once.
+probably paid for several trips to a worker. [A check](../reviews/check-of-workers-and-the-direct-log.md#seeds-of-the-simulator) bore that out: a quiet primary now keeps a cold scan's pages.
