@@ -21,11 +21,12 @@ C is `9771daf6` with the change to cold scans below, and D is `747b3fe9` with it
 | 81107 | B | Lost groups alone | 13 | 86,782 | 367 | 10,670 | holds |
 | 81108 | B | Stray clients; one clock a day out | 9 | 482,006 | 77,504 | 110,333 | holds |
 | 81109 | C | As 81100, with moves for backups, reboots and a 32 MiB cache | 27 | 487,464 | 125,969 | 195,260 | holds |
-| 81110 | C | As 81103 | 9 | not noted | 679 | 18,846 | **fails** likewise, 3,617 times |
+| 81110 | C | As 81103 | 9 | 114,908 | 679 | 18,897 | **fails** likewise, 3,617 times |
 | 81103 again | C | With the new check | 10 | 100,163 | 313 | 14,726 | **inconclusive**: an idle last quarter, while one probe retried a lost commit. No violation |
 | 81111 | D | As 81103, with the new check | 9 | 66,579 | 410 | 11,368 | holds |
+| 81112 | D | Change streams, moves and builds; kills, pauses, cuts, old disks | 15 | 677,187 | 119,671 | 198,518 | holds |
 
-The workloads `restore` and those of change streams were not run.
+The workload `restore` was not run.
 
 **The failures.** Every violation was a new retryable write, or its retry, from a client of a router that had been killed. That router's reservations stay wide.
 The guarantees allow this, but the check had not been told. It was also worse than they read: a driver reuses its pooled session, so one pymongo client failed
