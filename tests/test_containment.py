@@ -328,7 +328,7 @@ def test_expiry_and_moves_report_a_document_that_they_cannot_finish(cluster, db,
     db.plain.create_index("at", expireAfterSeconds=1)
     assert all(faulty.full_name in line for line in logged(cluster, "expiry cannot finish"))
     eventually(lambda: db.plain.count_documents({}) == 0, "the other collection has expired")
-    assert faulty.count_documents({}) == 1
+    assert faulty.count_documents({}) == faulty.count_documents({"at": long_ago}, hint="at_1") == 1
     switch.unlink()
     db.command("collMod", "faulty", index={"name": "at_1", "expireAfterSeconds": 2})
     eventually(lambda: faulty.count_documents({}) == 0, "expiry has gone on")

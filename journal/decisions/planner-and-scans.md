@@ -63,3 +63,8 @@ misses often starts again from there, reading everything.
 - A kept page was expected to equal a new search at the same time. Plans depend on what an index holds now, so ties may differ.
 - Seed 600000043 failed once timings shifted. It was no fault of a plan: a locking read met a group that had just been removed, and looked for a later route than the latest.
 - Seed 80000035 then failed once with the same internal error, in a transaction's `updateMany` that changed shard keys. Later changes shifted its timings before it was traced. It looks like the fault in `write/rekey.rs` that ddbd0389 fixed, where a failed delivery was taken for a stale route, and [a check](../reviews/check-of-workers-and-the-direct-log.md#seeds-of-the-simulator) confirmed that.
+
+- Seed 80000035 then failed once with the same internal error, in a transaction's `updateMany` that changed shard keys. Later changes shifted its timings before it was traced. It looks like the fault in `write/rekey.rs` that ddbd0389 fixed, where a failed delivery was taken for a stale route, but that was not confirmed.
+
+**A ghost, found by an older fault test.** A deletion took any failure to list a document's keys to mean that it had none, which was harmless while every entry was checked against its document.
+After a contained panic it would now have left a live entry, which a plan that reads only the index believes. Such a write now fails.

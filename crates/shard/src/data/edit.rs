@@ -97,7 +97,11 @@ impl Edit {
             let new = keys_of(&after).transpose()?;
             new.iter().try_for_each(|keys| entry_bytes.add(keys))?;
             // An old version that cannot be indexed has no entries: it will fail the index's build.
-            let old = keys_of(&before.body).and_then(Result::ok);
+            let old = match keys_of(&before.body) {
+                // A bug shows no such thing. Entries that were left behind would answer for it in plans that read only the index.
+                Some(Err(error)) if error.code == Code::InternalError => return Err(error.into()),
+                old => old.and_then(Result::ok),
+            };
             if let Some(new) = new.as_ref().filter(|new| !index.allows_for(new)) {
                 note_novel_keys(index, new);
             }
