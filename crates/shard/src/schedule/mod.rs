@@ -158,11 +158,11 @@ impl Scheduler {
         self.waiting.workers.poll()
     }
 
-    /// Returns the request that was parked for it, with the page.
     pub(crate) fn offer_worker(&mut self, env: &Env, task: &mut Task, may_miss: bool) {
         self.waiting.workers.offer(env, task, may_miss)
     }
 
+    /// Returns the request that was parked for it, with the page.
     pub(crate) fn end_scan(&mut self, env: &Env, txns: &mut Transactions, scanned: Scanned) -> Option<Task> {
         (scanned.term == env.term()).then(|| self.waiting.workers.end(&scanned))?;
         let mut task = self.waiting.take(txns, scanned.ticket)?;
