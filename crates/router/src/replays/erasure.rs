@@ -13,7 +13,7 @@ use waybill_protocol::{Document, GroupId, Outcomes, request};
 use super::Replays;
 use super::outcomes::{Inquiry, OUTCOMES, as_kept, block_to_document, blocks_in, named, session_prefix};
 use crate::commit::Status;
-use crate::error::{Cause, Result, unexpected_reply};
+use crate::error::{Cause, Result};
 
 /// Any one of them knows the count. With three, an election that nobody has noticed yet costs no time.
 const GROUPS_ASKED: usize = 3;
@@ -75,14 +75,14 @@ impl Replays {
             groups.sort_by_cached_key(|&group| (directory.is_removed(group) || self.is_silent(group), self.random()));
             groups.truncate(GROUPS_ASKED);
             let first_count = async {
-                let (mut calls, mut failure) = (self.call_each(&groups, |_| request::Restores(0)), unexpected_reply());
+                let mut calls = self.call_each(&groups, |_| request::Restores(0));
                 while let Some((_, answer)) = calls.next().await {
-                    match answer {
-                        Ok(count) => return Ok(count),
-                        Err(cause) => failure = cause,
+                    if answer.is_ok() {
+                        return answer;
                     }
                 }
-                Err(failure)
+                // They may all have been removed.
+                self.count_of_restores(GroupId::CATALOG, 0).await
             };
             // Once the silent ones are known, a slow answer from the best is still worth waiting for.
             if let Some(count) = self.unless_silent(&groups[..1], first_count).await {

@@ -3,7 +3,7 @@
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Document, GroupId, TransactionId};
-use waybill_router::{Inquiry, Sought, Status, WriteOp};
+use waybill_router::{Inquiry, RemovalState, Sought, Status, WriteOp};
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose};
@@ -52,6 +52,24 @@ fn a_router_that_is_cut_off_from_the_catalog_confirms_no_erased_commit() {
     assert_eq!(confirm(&mut cluster, 0, id(1)), Ok(Status::Pending));
     cluster.mend_link(0, GroupId::CATALOG);
     assert_eq!(confirm(&mut cluster, 0, id(1)), Err(Code::OutcomeUnknown));
+}
+
+#[test]
+fn nor_does_a_group_that_was_removed_before_the_restore() {
+    let mut cluster = Cluster::with_stock();
+    let outcomes = outcomes_of(&mut cluster);
+    commit(&mut cluster, id(1));
+    assert_eq!(confirm(&mut cluster, 2, id(1)), Ok(Status::Committed));
+    let others = [GroupId::CATALOG, G0, G1];
+    others.into_iter().for_each(|group| cluster.drop_link(2, group));
+    let remove = async |client: Client| client.begin().await?.remove_group("g2").await;
+    while cluster.run(0, remove).unwrap().state != RemovalState::Completed {
+        cluster.pass(200);
+    }
+    restore(&mut cluster, "monday", &outcomes);
+    assert_ne!(confirm(&mut cluster, 2, id(1)), Ok(Status::Committed));
+    others.into_iter().for_each(|group| cluster.mend_link(2, group));
+    assert_eq!(confirm(&mut cluster, 2, id(1)), Err(Code::OutcomeUnknown));
 }
 
 /// Router 0 has the replaced collection's route, and has read nothing from the catalog since.

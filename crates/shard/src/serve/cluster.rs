@@ -15,6 +15,7 @@ use crate::txn::{Transactions, Waiters, one_round};
 pub(super) fn serve_cluster(
     env: &Env,
     log: &mut Log,
+    data: &Data,
     ledger: &mut Ledger,
     txns: &mut Transactions,
     waiters: &mut impl Waiters,
@@ -24,6 +25,10 @@ pub(super) fn serve_cluster(
 ) -> Result<(Reply, Safety)> {
     Ok(match request {
         ClusterRequest::Restores(request::Restores(at_least)) => {
+            // A group that has left is told of no later restore, though a router that has not heard so may still ask it.
+            if *at_least == 0 {
+                data.check_not_closed()?;
+            }
             let count = restores::raise(store, log, *at_least)?;
             (Reply::Restores(count), Safety::Fresh)
         }

@@ -132,7 +132,7 @@ fn serve(
         Request::Changes(request) => changes::serve_changes(env, log, data, txns, cached, request, progress)?,
         Request::Global(request) => cluster::serve_global(env, log, data, store, request)?,
         Request::Cluster(request) => {
-            cluster::serve_cluster(env, log, ledger, txns, scheduler, migrations, store, request)?
+            cluster::serve_cluster(env, log, data, ledger, txns, scheduler, migrations, store, request)?
         }
         Request::Transfer(transfer) => {
             transfer::transfer(env, log, data, ledger, txns, scheduler, migrations, jobs, store, transfer, progress)?
