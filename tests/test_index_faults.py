@@ -11,7 +11,8 @@ from harness import Cluster, eventually, ids, locate, shard
 from pymongo import MongoClient
 from pymongo.errors import AutoReconnect, DuplicateKeyError
 
-DOCUMENTS = 60_000
+# Enough that one pass over them outlasts the three kills.
+DOCUMENTS = 240_000
 SITES = 40
 
 
