@@ -1,5 +1,7 @@
 //! What is said of commits that a restore in place has erased.
 
+use std::time::Duration;
+
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Document, GroupId, TransactionId};
@@ -56,7 +58,7 @@ fn a_router_that_is_cut_off_from_the_catalog_confirms_no_erased_commit() {
 
 #[test]
 fn nor_does_a_group_that_was_removed_before_the_restore() {
-    let mut cluster = Cluster::with_stock();
+    let mut cluster = Cluster::with_balancer(3, Some(Duration::from_millis(200))).split_by_site().stocked();
     let outcomes = outcomes_of(&mut cluster);
     commit(&mut cluster, id(1));
     assert_eq!(confirm(&mut cluster, 2, id(1)), Ok(Status::Committed));
