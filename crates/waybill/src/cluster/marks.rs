@@ -44,7 +44,8 @@ pub(super) fn tidy(layout: &Layout) {
     }
     for (name, mut files) in clusters {
         if is_deleted(&name) && files.iter().all(|file| is_idle(file)) {
-            files.sort_by_key(|file| file.is_symlink());
+            // Another launcher may be removing them too, so each is looked at once.
+            files.sort_by_cached_key(|file| file.is_symlink());
             files.iter().for_each(|file| _ = fs::remove_file(file).or_else(|_| fs::remove_dir(file)));
         }
     }
