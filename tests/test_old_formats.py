@@ -6,6 +6,7 @@ import os
 import shutil
 import struct
 import tarfile
+from hashlib import sha256
 from pathlib import Path
 from unittest import mock
 
@@ -129,14 +130,43 @@ def test_the_statuses_of_another_backup_stay_unknown(tmp_path):
         assert status(admin, stranger) == "aborted"
 
 
-@pytest.mark.xfail(strict=True, reason="an old backup does not name its cluster")
+def rewrite_manifest(backup, change):
+    manifest, sums = backup / "manifest.json", backup / "SHA256SUMS"
+    old = manifest.read_bytes()
+    manifest.write_text(json.dumps(json.loads(old) | change(json.loads(old))))
+    sums.write_text(sums.read_text().replace(sha256(old).hexdigest(), sha256(manifest.read_bytes()).hexdigest()))
+
+
 def test_the_statuses_of_another_cluster_are_refused(tmp_path):
     unpack(20, tmp_path)
     unpack(2, tmp_path / "other")
-    with restored(tmp_path / "other/backup") as (cluster, _):
-        manifest = tmp_path / "other/backup/manifest.json"
-        manifest.write_text(json.dumps(json.loads(manifest.read_text()) | {"time": [1, 0], "users": []}))
-        run("old-statuses", "load", "--uri", cluster.uri, "--backup", manifest.parent, *read_all(tmp_path)[2:], code=1)
+    with restored(backup := tmp_path / "other/backup") as (cluster, _):
+        rewrite_manifest(backup, lambda _: {"time": [1, 0], "users": []})
+        assert "another cluster" in run("old-statuses", "load", "--uri", cluster.uri, "--backup", backup, *read_all(tmp_path)[2:], code=1)
+
+
+def test_each_kind_of_evidence_tells_another_cluster(tmp_path):
+    def other_balances(manifest):
+        accounts, *rest = manifest["collections"]
+        return {"collections": [accounts | {"files": accounts["files"][:1] * 2}, *rest]}
+
+    def more_accounts(manifest):
+        accounts, *rest = manifest["collections"]
+        return {"collections": [accounts | {"files": accounts["files"] * 2}, *rest]}
+
+    differences = {
+        "a user that it lacks": lambda manifest: {"users": manifest["users"][:1]},
+        "the documents of freight.accounts differ": other_balances,
+        "4 documents of freight.accounts, and it has 8": more_accounts,
+        "no document and no user": lambda _: {"time": [1, 0]},
+    }
+    expected, files = unpack(20, tmp_path), read_all(tmp_path)[2:]
+    with restored(tmp_path / "backup") as (cluster, _):
+        for number, (refusal, change) in enumerate(differences.items()):
+            rewrite_manifest(other := shutil.copytree(tmp_path / "backup", tmp_path / f"other{number}"), change)
+            assert refusal in run("old-statuses", "load", "--uri", cluster.uri, "--backup", other, *files, code=1)
+        with fails(900021, mentioning="has no outcomes"), cluster.router(0, **login("clerk")) as clerk:
+            status(clerk, question(expected["outcomes"][-1]))
 
 
 def crc32c(data):

@@ -21,6 +21,19 @@
   At first the operator had to name them, which gave wrong answers (`journal/reviews/check-of-operations.md`).
 - A number has no time. A session that was used after the backup's time is loaded as possible, not certain.
 
+**Another cluster's files** were at first accepted, and the backup's commits then read as `aborted`. A backup of that format names no cluster, so the files now carry evidence (`format_20/evidence.rs`).
+
+| Evidence | Verdict |
+|---|---|
+| Collections' names and definitions | Not used alone: staging and production have the same. |
+| The signing key | It is not in the backup. |
+| Users' salts | Used: one that has not changed since the backup must be in it. But a cluster may have no users, and a restored copy has the same. |
+| A count and a sum of hashes for each collection | Used, and exact, unless the collection was written after the backup or has orphans. Then the store must have at least as many, if none expire. |
+| The 64 latest and 64 oldest documents of each collection in each group | Used, for those cases: each that is older than the backup must be in it. |
+
+No evidence at all is a refusal too. The price is that `read` scans the whole store and `load` the whole backup, and that a deletion after the backup looks like another cluster.
+What remains is a twin with the same documents and users, or one that differs only outside the samples of a collection that was written after the backup.
+
 **Checked** on clusters that the real builds made: 560 transactions, with and without logins, of a dropped user, and through a group that was then removed, keep their statuses, and again after a further backup and restore.
 Format 2's backup restores whole. Its statuses are not carried.
 

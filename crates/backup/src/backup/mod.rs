@@ -24,3 +24,4 @@ mod verify;
 
 pub use restore::RestoreArgs;
 pub use take::BackupArgs;
+pub use verify::read_documents;

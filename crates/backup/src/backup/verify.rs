@@ -25,6 +25,21 @@ pub(super) fn verify_contents(directory: &Path, sums: &Sums, manifest: &Manifest
     progress.show_during("Verifying checksums", || share(&files, jobs, |_| Ok(()), verify)).map(drop)
 }
 
+/// Visits every document of the backup in this directory, with its namespace.
+pub fn read_documents(directory: &Path, mut visit: impl FnMut(&str, RawDocumentBuf)) -> Result<()> {
+    let sums = Sums::read(directory)?;
+    for collection in Manifest::read(directory, &sums)?.collections {
+        let namespace = collection.namespace();
+        for file in &collection.files {
+            read_file(directory, &sums, file, |document| {
+                visit(&namespace, document);
+                Ok(())
+            })?;
+        }
+    }
+    Ok(())
+}
+
 /// Visits the selected documents. An error may come after some have been passed on.
 pub(super) fn read_file(
     directory: &Path,

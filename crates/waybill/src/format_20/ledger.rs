@@ -12,15 +12,17 @@ use waybill_rocks::SetAside;
 use waybill_shard::apply_delta;
 use waybill_storage::{Batch, Mutation, Scan, Store, Table, VersionKind, split_version};
 
-use super::log;
+use super::evidence::Evidence;
+use super::{documents, log};
 
 const BLOCK_NUMBERS: u64 = 512;
 /// The catalog's collections of groups and of keys.
 const GROUPS: [u8; 4] = 1_u32.to_be_bytes();
 const KEYS: [u8; 4] = 7_u32.to_be_bytes();
-/// Earlier blocks, prepare records, live sessions, the ceiling and idle sessions; then those collections.
-const PREFIXES: [(Table, &[u8]); 7] = [
+/// Earlier blocks, orphans, prepare records, live sessions, the ceiling and idle sessions; then those collections.
+const PREFIXES: [(Table, &[u8]); 8] = [
     (Table::Records, b"l"),
+    (Table::Records, b"o"),
     (Table::Records, b"p"),
     (Table::Records, b"s"),
     (Table::Records, b"t"),
@@ -39,6 +41,7 @@ pub(super) struct Ledger {
     pub used_at: BTreeMap<SessionId, Timestamp>,
     /// At or above every time at which the group had been read, as far as this member had heard.
     pub ceiling: Timestamp,
+    pub evidence: Evidence,
     /// The rest are only the catalog's.
     pub groups: BTreeSet<GroupId>,
     pub removed: BTreeSet<GroupId>,
@@ -75,8 +78,12 @@ impl Ledger {
             names.find_map(|name| Some(name.strip_prefix("cluster.")?.to_owned())).context("it names no cluster")?;
         let store = SetAside::of_store(&directory.join("store"))?;
         let log::Tail { group, member, entries } = log::read(&directory.join("log"), store.given_up.end)?;
-        let (committed, used_at, ceiling, groups, removed, secret) = Default::default();
-        let mut ledger = Self { cluster, group, member, committed, used_at, ceiling, groups, removed, secret };
+        let (committed, used_at, ceiling, evidence, groups, removed, secret) = Default::default();
+        let mut ledger =
+            Self { cluster, group, member, committed, used_at, ceiling, evidence, groups, removed, secret };
+        documents::walk(&store, &entries, |collection, time, body| {
+            ledger.evidence.note_document(collection, time, body)
+        })?;
         let mut document = Vec::new();
         // Backwards, so that each delta follows the version that it changes.
         for (key, value) in rows(&store, &entries)?.into_iter().rev() {
@@ -117,6 +124,10 @@ impl Ledger {
                 self.note_block(session()?, highest / BLOCK_NUMBERS, block);
                 let latest = self.used_at.entry(session()?).or_default();
                 *latest = used_at.max(*latest);
+            }
+            b'o' => {
+                let collection = key.last_chunk().context("a collection's key is damaged")?;
+                self.evidence.note_orphans(u32::from_be_bytes(*collection), value);
             }
             b'p' => ensure!(
                 decode::<PrepareRow>(value)?.4 != 0,

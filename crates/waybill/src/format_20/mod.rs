@@ -3,6 +3,8 @@
 //! Invariant: the restored cluster calls nothing aborted until it has the commits of every group, and nothing committed that may
 //! be later than the backup. Any two members include one that has each majority-committed entry, so two that agree are enough.
 
+mod documents;
+mod evidence;
 mod ledger;
 mod log;
 
@@ -12,7 +14,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use bson::{RawArrayBuf, RawDocument, rawdoc};
 use serde::Deserialize;
-use waybill_protocol::{Document, GroupId, SessionId, decode, encode};
+use waybill_protocol::{Document, GroupId, SessionId, Timestamp, decode, encode};
 use waybill_router::{format_20_namings, format_20_session};
 use waybill_server::GroupName;
 
@@ -56,7 +58,18 @@ struct Manifest {
 struct Collection {
     database: String,
     name: String,
+    indexes: Vec<serde_json::Value>,
     files: Vec<DataFile>,
+}
+
+impl Collection {
+    fn namespace(&self) -> String {
+        format!("{}.{}", self.database, self.name)
+    }
+
+    fn expires(&self) -> bool {
+        self.indexes.iter().any(|index| index.get("expireAfterSeconds").is_some())
+    }
 }
 
 #[derive(Deserialize)]
@@ -65,6 +78,10 @@ struct DataFile {
 }
 
 impl Manifest {
+    fn includes(&self, time: Timestamp) -> bool {
+        (time.seconds(), time.increment()) <= self.time
+    }
+
     /// Whether the backup read from it, and so raised its ceiling.
     fn has_read(&self, group: GroupId) -> bool {
         let (ending, mut files) =
@@ -77,6 +94,13 @@ impl Manifest {
 struct User {
     user: String,
     db: String,
+    credentials: serde_json::Value,
+}
+
+impl User {
+    fn salt(&self) -> Option<&str> {
+        self.credentials["SCRAM-SHA-256"]["salt"].as_str()
+    }
 }
 
 pub(crate) fn run(command: Command) -> anyhow::Result<()> {
@@ -105,6 +129,10 @@ fn load(args: &LoadArgs) -> anyhow::Result<()> {
         ensure!(ledgers.contains_key(group), "no file is from {}", GroupName(*group));
     }
     check_restored(&args.uri, &manifest)?;
+    let groups = Vec::from_iter(ledgers.values().map(|ledger| &ledger.evidence));
+    evidence::check(&catalog.evidence, &groups, &manifest, &args.backup).context(
+        "these files do not match the backup; they are of another cluster, or it was changed afterwards and needs a new backup",
+    )?;
 
     let users = Vec::from_iter(manifest.users.iter().map(|it| (it.db.as_str(), it.user.as_str())));
     let removed = Vec::from_iter(catalog.removed.iter().copied());
@@ -114,8 +142,7 @@ fn load(args: &LoadArgs) -> anyhow::Result<()> {
     for ledger in ledgers.values() {
         for (session, blocks) in &ledger.committed {
             // A number has no time of its own.
-            let is_certain =
-                ledger.used_at.get(session).is_some_and(|it| (it.seconds(), it.increment()) <= manifest.time);
+            let is_certain = ledger.used_at.get(session).is_some_and(|it| manifest.includes(*it));
             documents.extend(blocks.iter().map(|(first, bits)| format_20_session(*session, *first, bits, is_certain)));
             sessions.insert(session);
             late.extend((!is_certain).then_some(session));
