@@ -1,6 +1,6 @@
 //! Taking one claim to its session's claim replicas, wherever they are, until three have ruled.
 //!
-//! A transaction first asks three whose groups have just been replying, and the rest only if one is slow or declines. An idle router asks all.
+//! All five are asked, so that the number is known to have been used while any of them is left.
 
 use std::ops::RangeInclusive;
 use std::pin::pin;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use waybill_catalog::{ClaimPlacement, Groups};
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, Bucket, CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimReplica, ClaimResult, GroupId, RouterMessage, Stall,
+    Bucket, CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimReplica, ClaimResult, GroupId, RouterMessage, Stall,
 };
 
 use super::Coordinator;
@@ -60,9 +60,6 @@ impl<'w> Canvass<'w> {
                 worker.tell(group, RouterMessage::Stalled { attempt, stall });
             }
         };
-        if let Some(claim_result) = self.ask_majority().await {
-            return Ok(claim_result);
-        }
         self.ask(&worker.process().claim_placement.get(), false);
         let (mut pause, mut was_stranded) = (*PAUSES.start(), false);
         loop {
@@ -98,12 +95,6 @@ impl<'w> Canvass<'w> {
     pub(super) async fn run_briefly(&mut self) -> Option<ClaimResult> {
         let (worker, mut pause) = (self.worker, *PAUSES.start());
         let give_up_at = worker.now().instant + WRITE_PATIENCE;
-        // A write's goes to all five, so that its retry is known for one while any of them is left.
-        if self.claim.attempt != Attempt::ANY_WRITE
-            && let Some(claim_result) = self.ask_majority().await
-        {
-            return Some(claim_result);
-        }
         loop {
             let (claim_placement, now) = (worker.process().claim_placement.get(), worker.now().instant);
             let is_down = |group| worker.troubled_for(group) >= WRITE_PATIENCE;
@@ -121,22 +112,6 @@ impl<'w> Canvass<'w> {
             }
             pause = (pause * 2).min(*PAUSES.end());
         }
-    }
-
-    /// Asks just enough groups, if there are that many that seem well. The session spreads the load, and the catalog is spared.
-    async fn ask_majority(&mut self) -> Option<ClaimResult> {
-        let (worker, mut order) = (self.worker, self.bucket);
-        let claim_placement = worker.process().claim_placement.get();
-        order.rotate_left(usize::from(self.claim.id.session.0[0]) % CLAIM_REPLICAS_PER_BUCKET);
-        let sole_place = |claim_replica| {
-            let mut places = claim_placement.places_of(claim_replica);
-            places.next().filter(|&group| places.next().is_none() && !worker.is_silent(group))
-        };
-        let mut places: Groups = order.into_iter().filter_map(sole_place).collect();
-        places.sort_by_key(|&group| group == GroupId::CATALOG);
-        let chosen = places.get(..MAJORITY).filter(|it| it.iter().all(|&group| worker.has_replied_lately(group)))?;
-        chosen.iter().for_each(|&group| self.ask_group(group));
-        worker.until(worker.now().instant + *PAUSES.start(), pin!(self.listen(&claim_placement))).await.flatten()
     }
 
     fn ask_group(&mut self, group: GroupId) {

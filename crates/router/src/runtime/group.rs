@@ -19,7 +19,6 @@ const SILENCE_MAX: Duration = Duration::from_millis(15);
 /// After this long with no word from the primary, its backups are told, again and again.
 const COMPLAIN_AFTER: Duration = Duration::from_millis(250);
 const COMPLAIN_EVERY: Duration = Duration::from_millis(50);
-const LATELY: Duration = Duration::from_secs(1);
 
 /// What a node has said of itself.
 #[derive(Clone, Copy)]
@@ -54,7 +53,6 @@ pub(super) struct Group {
     pub(super) troubled_since: Option<Instant>,
     /// When it was first sent a request after its primary's latest word.
     asked_at: Option<Instant>,
-    replied_at: Option<Instant>,
     pinged_at: Option<Instant>,
     round_trip: Duration,
     /// They ride with the next message to the primary, and so cost no packet of their own.
@@ -80,7 +78,6 @@ impl Group {
             complaint_due: None,
             troubled_since: Some(now),
             asked_at: None,
-            replied_at: None,
             pinged_at: None,
             round_trip: Duration::ZERO,
             location_hints: Vec::new(),
@@ -232,15 +229,6 @@ impl Group {
     pub(super) fn handle_request(&mut self, now: Instant) -> Instant {
         self.expect_word(now);
         *self.asked_at.get_or_insert(now) + self.patience()
-    }
-
-    pub(super) fn note_reply(&mut self, now: Instant) {
-        self.replied_at = Some(now);
-    }
-
-    /// A group that has been asked nothing is not silent, but nor is it known to be well.
-    pub(super) fn has_replied_lately(&self, now: Instant) -> bool {
-        self.replied_at.is_some_and(|then| now < then + LATELY)
     }
 
     /// A suspicion, which comes much sooner than `troubled_since` and is more often wrong.

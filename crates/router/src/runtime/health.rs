@@ -25,10 +25,6 @@ impl Runtime {
         self.local().links.borrow().is_silent(self.now().instant, group)
     }
 
-    pub(crate) fn has_replied_lately(&self, group: GroupId) -> bool {
-        self.local().links.borrow().has_replied_lately(self.now().instant, group)
-    }
-
     pub(crate) fn is_troubled(&self, group: GroupId) -> bool {
         self.local().links.borrow().is_troubled(group)
     }

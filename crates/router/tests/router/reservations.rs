@@ -194,6 +194,26 @@ fn a_write_never_runs_again_while_any_of_its_claim_replicas_is_left() {
 }
 
 #[test]
+fn a_commit_is_not_called_aborted_while_any_of_its_claim_replicas_is_left() {
+    for others in [[0, 1], [0, 3], [0, 4], [1, 3], [1, 4], [3, 4]] {
+        let mut cluster = Cluster::new(5).split_by_site().stocked();
+        let write = || vec![insert(rawdoc! { "site": 2 })];
+        for id in (1..=60).map(id) {
+            cluster.write_in(0, id, write()).unwrap();
+            cluster.commit(0, id, None).unwrap();
+        }
+        let lost = [G2, GroupId(others[0]), GroupId(others[1])];
+        lost.into_iter().for_each(|group| cluster.form_again(group));
+        lost.into_iter().for_each(|group| accept_loss_of(&mut cluster, group));
+        let called_aborted = (1..=60).filter(|&session| {
+            let _ = cluster.write_in(2, id(session), write());
+            status_or_code(&mut cluster, 1, id(session)) == Ok(Status::Aborted)
+        });
+        assert_eq!(Vec::from_iter(called_aborted), [0; 0], "{lost:?}");
+    }
+}
+
+#[test]
 fn a_dead_routers_reservation_does_not_hide_the_abort_of_anothers_transaction() {
     for is_after_loss in [false, true] {
         let mut cluster = with_fifty_writes_to_g2();

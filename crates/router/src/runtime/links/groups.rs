@@ -169,10 +169,6 @@ impl Links {
         introductions.map(|introduction| introduction.map(|it| it.identity)).collect()
     }
 
-    pub(crate) fn has_replied_lately(&self, now: Instant, group: GroupId) -> bool {
-        self.groups.get(&group).is_some_and(|group| group.has_replied_lately(now))
-    }
-
     pub(crate) fn is_usurped(&self, group: GroupId) -> bool {
         self.groups.get(&group).is_some_and(Group::is_usurped)
     }

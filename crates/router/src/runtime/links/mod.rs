@@ -263,7 +263,6 @@ impl Links {
     ) {
         if let Some(group) = self.groups.get_mut(&from.group) {
             group.handle_reply(from.member);
-            group.note_reply(now);
         }
         let Some(flight) = self.flights.get_mut(id).filter(|flight| flight.group == from.group) else { return };
         flight.effort.add(effort);
