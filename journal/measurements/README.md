@@ -30,6 +30,7 @@ Runs of earlier builds. [The manual](../../docs/performance.md) has the current 
 | [Five groups against MongoDB 6, and what the fixes cost](earlier-builds.md) | 2027-01-05 | record |
 | [Sixty groups, and the road to 300](scale.md) | 2027-01-05 | record |
 | [What the advice on sizing rested on](sizing.md) | 2027-01-05 | record |
+| [A short trial at full size](trial-at-full-size.md) | 2027-01-08 | record |
 | [What two rounds and the other fixes since f7cc7526 cost](cost-of-two-rounds.md) | 2027-01-08 | record |
 
 ## Storage
