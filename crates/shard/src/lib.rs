@@ -8,11 +8,13 @@
 //! run again from the start.
 //!
 //! Its state is eight parts with private fields, a folder each, and each knows only those before it: `env`, `log`,
-//! `data`, `ledger`, `txn`, `schedule`, `migration` and `jobs`. Beneath them is `base`, which has no state. Above them,
-//! `serve` has the handlers and `shard` the inputs and outputs. `tests/shard/layers.rs` keeps it so.
+//! `data`, `ledger`, `txn`, `schedule`, `migration` and `jobs`. Beneath them are `base`, which has no state, and
+//! `admission`, which `env` holds. Above them, `serve` has the handlers and `shard` the inputs and outputs.
+//! `tests/shard/layers.rs` keeps it so.
 
 #![allow(clippy::too_many_arguments, reason = "a function names each part that it reads or changes")]
 
+mod admission;
 mod base;
 mod data;
 mod env;

@@ -5,7 +5,9 @@
 //! worth in all, further reads and writes join a backlog until the node has seen to its sockets and its log.
 
 use waybill_document::WorkMeter;
+use waybill_protocol::CollectionId;
 
+use crate::admission::{Background, StoreLag};
 use crate::base::halt::Result;
 use crate::env::Env;
 
@@ -30,7 +32,7 @@ pub(crate) fn rows_in(bytes: usize) -> usize {
 
 impl Env {
     pub(crate) fn has_used_slice(&self, spent_before: usize) -> bool {
-        self.spent - spent_before >= self.slices.rows(self.now.instant) as usize
+        self.spent - spent_before >= self.admission.slices().rows(self.now.instant) as usize
     }
 
     /// Runs `work`, and sees that all it asks of the query engine is charged, even if it fails.
@@ -74,30 +76,40 @@ impl Env {
 
     /// How many rows a slice that starts now may examine.
     pub(crate) fn slice_rows(&self) -> u32 {
-        self.slices.rows(self.now.instant)
+        self.admission.slices().rows(self.now.instant)
     }
 
     /// For a request that needed only one slice.
     pub(crate) fn note_live(&mut self) {
-        self.slices.note_live(self.now.instant);
+        self.admission.slices_mut().note_live(self.now.instant);
     }
 
     /// How many of those there have been since it was last asked.
     pub(crate) fn take_live_requests(&mut self) -> u32 {
-        self.slices.take_live_requests()
+        self.admission.slices_mut().take_live_requests()
     }
 
     /// For a slice that left work undone.
     pub(crate) fn note_long(&mut self, rows: usize) {
-        self.slices.note_long(self.now.instant, rows);
+        self.admission.slices_mut().note_long(self.now.instant, rows);
     }
 
     /// Asked before each slice, of work that has examined `rows_so_far`.
     pub(crate) fn check_rested(&self, rows_so_far: usize) -> Result<()> {
-        self.slices.check_rested(self.now.instant, rows_so_far)
+        self.admission.slices().check_rested(self.now.instant, rows_so_far)
+    }
+
+    /// If it does, the caller takes one step.
+    pub(crate) fn admits_step(&mut self, work: Background, lag: StoreLag) -> bool {
+        !self.disk_full && self.admission.admits_step(work, lag, self.now.instant)
+    }
+
+    /// For one slice of a write outside a transaction.
+    pub(crate) fn note_logged(&mut self, collection: CollectionId, bytes: usize) {
+        self.admission.note_logged(collection, bytes, self.now.instant);
     }
 
     pub(crate) fn is_busy(&self) -> bool {
-        self.slices.rows(self.now.instant) < self.config.rows_per_turn
+        self.admission.slices().rows(self.now.instant) < self.config.rows_per_turn
     }
 }

@@ -6,13 +6,12 @@
 pub(crate) mod activity;
 pub(crate) mod budget;
 pub(crate) mod config;
-mod slices;
 pub(crate) mod status;
 
 use waybill_protocol::{Effort, GroupId, Now, PeerClocks, Term, Timestamp};
 
+use crate::admission::Admission;
 use crate::env::config::ShardConfig;
-use crate::env::slices::TimeSlices;
 use crate::env::status::ShardCounters;
 
 pub(crate) struct Env {
@@ -26,7 +25,7 @@ pub(crate) struct Env {
     effort: Effort,
     /// Rows worked through since the last break.
     spent: usize,
-    slices: TimeSlices,
+    admission: Admission,
     disk_full: bool,
     spare_bytes: u64,
     /// See `txn::reserve`.
@@ -44,7 +43,7 @@ impl Env {
             counters: ShardCounters::default(),
             effort: Effort::default(),
             spent: 0,
-            slices: TimeSlices::new(config.rows_per_turn),
+            admission: Admission::new(config.overlay_bytes_max, config.rows_per_turn),
             disk_full: false,
             spare_bytes: u64::MAX,
             room_bytes: u64::MAX,
@@ -55,6 +54,10 @@ impl Env {
 
     pub(crate) fn config(&self) -> &ShardConfig {
         &self.config
+    }
+
+    pub(crate) fn admission(&self) -> &Admission {
+        &self.admission
     }
 
     pub(crate) fn group(&self) -> GroupId {

@@ -19,6 +19,7 @@ use waybill_document::{Code, EntryBytes, Error, IndexKeys, WorkMeter, trusted};
 use waybill_protocol::{CollectionId, Document, IndexId, Instant, Timestamp};
 use waybill_storage::{IndexEntry, Store, StoreError, Table};
 
+use crate::admission::Background;
 use crate::base::halt::{Halt, Result, undecodable_row};
 use crate::base::keys::{DocumentKey, EntryKey, collection_prefix, prefix_end};
 use crate::base::wait::LockKey;
@@ -85,8 +86,7 @@ impl Jobs {
         scheduler: &mut Scheduler,
         store: &dyn Store,
     ) -> Result<(), StoreError> {
-        let mark_bytes = env.config().overlay_bytes_max / 16;
-        if env.disk_full() || !self.builds_defer.may_step(log, mark_bytes, env.now().instant) {
+        if !env.admits_step(Background::IndexBuild, log.store_lag()) {
             return Ok(());
         }
         // There may be thousands of builds. Those that get no step now go first next time.

@@ -18,14 +18,12 @@ use crate::jobs::index_build::{Takeovers, pause_after};
 use crate::jobs::upkeep::UPKEEP_PERIOD;
 use crate::ledger::Ledger;
 use crate::log::Log;
-use crate::log::deference::Deference;
 use crate::migration::Migrations;
 use crate::schedule::Scheduler;
 use crate::txn::Transactions;
 
 pub(crate) struct Jobs {
     builds: Rota<(CollectionId, IndexId)>,
-    builds_defer: Deference,
     takeovers: Takeovers,
     builds_due: Instant,
     upkeep_due: Instant,
@@ -38,7 +36,6 @@ impl Jobs {
     pub(crate) fn resume(data: &Data, now: Instant) -> Self {
         Self {
             builds: data.collections().unbuilt_indexes().collect(),
-            builds_defer: Deference::default(),
             takeovers: Takeovers::of(data.collections(), now),
             builds_due: now,
             upkeep_due: now,

@@ -6,8 +6,6 @@
 
 mod acknowledged;
 pub(crate) mod dead_runs;
-pub(crate) mod deference;
-mod headroom;
 pub(crate) mod marks;
 pub(crate) mod outbox;
 pub(crate) mod overlay;
@@ -22,14 +20,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::Serialize;
-use waybill_protocol::{CollectionId, Instant, Now, Rule, Timestamp};
+use waybill_protocol::{Instant, Now, Rule, Timestamp};
 use waybill_storage::{Mutation, Store, StoreError, Table};
 
+use crate::admission::StoreLag;
 use crate::base::halt::Result;
 use crate::base::wait::Round;
 use crate::env::Env;
 use crate::log::acknowledged::Acknowledged;
-use crate::log::headroom::Headroom;
 use crate::log::marks::Marks;
 use crate::log::outbox::{Addressed, Outbox};
 use crate::log::overlay::{EntryNumber, Overlay, Secrecy, View};
@@ -45,7 +43,6 @@ pub(crate) struct Log {
     outbox: Outbox,
     timeline: Timeline,
     acknowledged: Acknowledged,
-    headroom: Headroom,
     marks: Marks,
     /// The latest time that has been read at in this term.
     read_through: Timestamp,
@@ -63,7 +60,6 @@ impl Log {
             outbox: Outbox::default(),
             acknowledged: Acknowledged::starting_at(timeline.clock()),
             timeline,
-            headroom: Headroom::new(env.config().overlay_bytes_max),
             marks: Marks::load(store)?,
             read_through: Timestamp::ZERO,
             linger_until: None,
@@ -73,10 +69,6 @@ impl Log {
 
     pub(crate) fn acknowledged(&self) -> &Acknowledged {
         &self.acknowledged
-    }
-
-    pub(crate) fn headroom(&self) -> &Headroom {
-        &self.headroom
     }
 
     pub(crate) fn marks(&self) -> &Marks {
@@ -302,7 +294,7 @@ impl Log {
         self.acknowledged.note_decision(commit_time)
     }
 
-    pub(crate) fn note_logged(&mut self, collection: CollectionId, bytes: usize, now: Instant) {
-        self.headroom.note_logged(collection, bytes, now)
+    pub(crate) fn store_lag(&self) -> StoreLag {
+        StoreLag { bytes: self.pending_bytes(), staged_entry: self.latest().0, applied_entry: self.applied().0 }
     }
 }

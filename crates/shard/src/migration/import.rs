@@ -13,6 +13,7 @@ use waybill_document::{Code, WorkMeter};
 use waybill_protocol::{Document, KeySpan, MigrationAttempt, MigrationBatch, Tally, Transferred};
 use waybill_storage::Store;
 
+use crate::admission::Background;
 use crate::base::halt::{Result, fail};
 use crate::base::keys::DocumentKey;
 use crate::base::wait::{LockKey, Progress, Wait};
@@ -89,11 +90,9 @@ impl Migrations {
         let inbound = held.orphan_ranges.inbound.iter().find(is_due).ok_or_else(cut_short)?;
         let size = |data: &Data| data.sizes().of_spare(migration_attempt.collection, &inbound.keys);
         if sequence == inbound.migration_batches {
-            let mark_bytes = env.config().overlay_bytes_max / 4;
             if env.disk_full() {
                 return Err(fail(Code::OutOfDiskSpace, "the recipient's disks are nearly full"));
-            } else if !self.imports_defer.may_step(log, mark_bytes, env.now().instant)
-                || !held.compile(false, &WorkMeter::start())
+            } else if !env.admits_step(Background::Import, log.store_lag()) || !held.compile(false, &WorkMeter::start())
             {
                 return Err(Wait::Until(env.now().instant + RETRY_PAUSE).into());
             }

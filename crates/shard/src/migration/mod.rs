@@ -37,7 +37,6 @@ use crate::data::collections::CollectionState;
 use crate::data::walk::{Limits, Stretch, Walk};
 use crate::env::Env;
 use crate::log::Log;
-use crate::log::deference::Deference;
 use crate::migration::enrolment::Enrolment;
 use crate::migration::meter::Meter;
 use crate::migration::outbound::{Outbound, Outbounds};
@@ -55,8 +54,6 @@ const DISK_PAUSE: Duration = Duration::from_millis(1);
 pub(crate) struct Migrations {
     outbound: Outbounds,
     sweep_due: Instant,
-    sweeps_defer: Deference,
-    imports_defer: Deference,
     primary_since: Instant,
     sent: Meter,
     received: Meter,
@@ -69,8 +66,6 @@ impl Migrations {
         Ok(Self {
             outbound: Outbound::load_all(store, now)?,
             sweep_due: now,
-            sweeps_defer: Deference::default(),
-            imports_defer: Deference::default(),
             primary_since: now,
             sent: Meter::default(),
             received: Meter::default(),

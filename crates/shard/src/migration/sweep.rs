@@ -12,6 +12,7 @@ use waybill_document::WorkMeter;
 use waybill_protocol::{Failure, Timestamp};
 use waybill_storage::{Store, StoreError};
 
+use crate::admission::Background;
 use crate::base::halt::{Halt, Result};
 use crate::base::wait::LockKey;
 use crate::data::Data;
@@ -45,8 +46,7 @@ impl Migrations {
             return Ok(());
         }
         self.sweep_due = env.now().instant + if env.is_busy() { BUSY_PAUSE } else { PAUSE };
-        let mark_bytes = env.config().overlay_bytes_max / 16;
-        if env.disk_full() || !self.sweeps_defer.may_step(log, mark_bytes, env.now().instant) {
+        if !env.admits_step(Background::Sweep, log.store_lag()) {
             self.sweep_due = env.now().instant + BUSY_PAUSE;
             return Ok(());
         }

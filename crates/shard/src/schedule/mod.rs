@@ -11,7 +11,6 @@ mod expiry;
 mod load;
 pub(crate) mod prefetch;
 mod routers;
-mod shedding;
 pub(crate) mod task;
 pub(crate) mod waiting;
 mod windows;

@@ -49,7 +49,8 @@ pub(super) fn serve_commit(
             (Reply::Vote(vote), if unreplicated { Safety::Now } else { Safety::Logged })
         }
         CommitRequest::Claim(claim)
-            if !claim.insists && scheduler.is_short_of_room(env, log) || !txns.has_room_to_rule(env, log) =>
+            if !claim.insists && (env.disk_full() || !env.admission().admits_claim(scheduler.pressure(log)))
+                || !txns.has_room_to_rule(env, log) =>
         {
             (Reply::Done, Safety::Now)
         }

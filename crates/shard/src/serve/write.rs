@@ -67,7 +67,7 @@ pub(super) fn write_alone(
     }
     ledger.put_back_changed(log, session);
     let logged = log.pending_bytes().saturating_sub(bytes_before);
-    log.note_logged(write.collection.id, logged, env.now().instant);
+    env.note_logged(write.collection.id, logged);
     ran.map(|unposted| Written {
         unposted,
         results: std::mem::take(&mut progress.results),
@@ -129,7 +129,7 @@ fn run_alone(
             return Err(Wait::Until(env.now().instant).into());
         }
         // A few bytes of statements can rewrite gigabytes, so a batch is held to the pace of replication too.
-        if log.pending_bytes() >= log.headroom().bytes_max(collection.id(), env.now().instant) {
+        if log.pending_bytes() >= env.admission().overlay_bytes_for(collection.id(), env.now().instant) {
             return Err(Wait::Until(env.now().instant + REPLICATION_PAUSE).into());
         }
         let receipt = session.receipt(id.number, statement.number).filter(|_| Rule::ReplayReceipts.holds());

@@ -136,7 +136,8 @@ impl Shard {
             RouterMessage::Request { id, request } => {
                 let mut task = self.scheduler.new_task(&self.env, &self.log, &self.data, link, id, request);
                 task.drafts = drafts;
-                if let Some(failure) = self.scheduler.reason_to_shed(&self.env, &self.log, &task.request) {
+                let pressure = self.scheduler.pressure(&self.log);
+                if let Some(failure) = self.env.admission().reason_to_shed(&task.request, pressure, now.instant) {
                     self.env.counters_mut().overloaded += 1;
                     self.scheduler.finish(
                         &mut self.env,

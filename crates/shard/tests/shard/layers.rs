@@ -10,6 +10,7 @@ fn each_part_knows_only_those_before_it_and_has_its_methods_at_home() {
         source: &Path::new(env!("CARGO_MANIFEST_DIR")).join("src"),
         order: &[
             "base",
+            "admission",
             "env",
             "log",
             "data",

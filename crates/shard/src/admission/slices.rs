@@ -1,7 +1,7 @@
 //! Sharing the node's one thread between live requests and the long work that no worker can do: batches of
 //! statements, index builds, and the scans of a transaction that has written here.
 //!
-//! A migration makes many trips to its groups, and each would wait out whatever slice it found under way. So beside
+//! A transaction makes many trips to its groups, and each would wait out whatever slice it found under way. So beside
 //! live requests, long work takes short slices, and rests in proportion to their number. With none about, it runs flat out.
 
 use std::time::Duration;

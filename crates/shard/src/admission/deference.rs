@@ -7,22 +7,21 @@ use std::time::Duration;
 
 use waybill_protocol::Instant;
 
-use crate::log::Log;
-use crate::log::overlay::EntryNumber;
+use crate::admission::StoreLag;
 
 const REST: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
-pub(crate) struct Deference {
+pub(super) struct Deference {
     /// Since when it has given way, and the latest entry then, which its last step is no later than.
-    resting: Option<(Instant, EntryNumber)>,
+    resting: Option<(Instant, u64)>,
 }
 
 impl Deference {
     /// If it may, the caller takes one step.
-    pub(crate) fn may_step(&mut self, log: &Log, mark_bytes: usize, now: Instant) -> bool {
-        let (since, entry) = *self.resting.get_or_insert((now, log.latest()));
-        let may_step = log.pending_bytes() <= mark_bytes || now - since >= REST && log.applied() >= entry;
+    pub(super) fn may_step(&mut self, lag: StoreLag, mark_bytes: usize, now: Instant) -> bool {
+        let (since, entry) = *self.resting.get_or_insert((now, lag.staged_entry));
+        let may_step = lag.bytes <= mark_bytes || now - since >= REST && lag.applied_entry >= entry;
         self.resting.take_if(|_| may_step);
         may_step
     }

@@ -14,26 +14,20 @@ const LARGE_BYTES: usize = 256 << 10;
 /// Longer than a full overlay takes to empty.
 const MEMORY: Duration = Duration::from_secs(3);
 
-pub(crate) struct Headroom {
-    overlay_bytes_max: usize,
+#[derive(Default)]
+pub(super) struct Headroom {
     last_large: FxHashMap<CollectionId, Instant>,
 }
 
 impl Headroom {
-    pub(crate) fn new(overlay_bytes_max: usize) -> Self {
-        Self { overlay_bytes_max, last_large: FxHashMap::default() }
-    }
-
-    pub(crate) fn note_logged(&mut self, collection: CollectionId, bytes: usize, now: Instant) {
+    pub(super) fn note_logged(&mut self, collection: CollectionId, bytes: usize, now: Instant) {
         if bytes >= LARGE_BYTES {
             self.last_large.retain(|_, last| now - *last < MEMORY);
             self.last_large.insert(collection, now);
         }
     }
 
-    /// The collection's writes stop while the overlay holds this much.
-    pub(crate) fn bytes_max(&self, collection: CollectionId, now: Instant) -> usize {
-        let is_heavy = self.last_large.get(&collection).is_some_and(|&last| now - last < MEMORY);
-        if is_heavy { self.overlay_bytes_max / 2 } else { self.overlay_bytes_max }
+    pub(super) fn is_heavy(&self, collection: CollectionId, now: Instant) -> bool {
+        self.last_large.get(&collection).is_some_and(|&last| now - last < MEMORY)
     }
 }

@@ -1,0 +1,133 @@
+//! Admission control: which work a primary takes on, which waits, and which it turns away.
+//!
+//! Invariant: neither memory nor waiting grows without bound, and all that ends a transaction is let in, since it frees
+//! memory. No answer rests on anything here.
+//!
+//! The less urgent some work is, the sooner it gives way:
+//!
+//! | Work | When the thread is behind | Its part of the overlay | Beyond that |
+//! |---|---|---|---|
+//! | Votes and decisions | Go first | No limit | |
+//! | Transactions' statements | Have a head start; only the first is shed | All | Shed |
+//! | Other reads and writes | Queue, and are shed once the queue is late | All | Shed |
+//! | Those to a collection with large writes | The same | Half | Shed |
+//! | Imports of ranges | Take short slices | A quarter | One step at a time |
+//! | Index builds and sweeps | Take short slices, and rest | A sixteenth | One step at a time |
+
+mod deference;
+pub(crate) mod demand;
+mod headroom;
+mod slices;
+
+use std::time::Duration;
+
+use waybill_protocol::{CollectionId, Failure, Instant, Request};
+
+use crate::admission::deference::Deference;
+use crate::admission::demand::Demand;
+use crate::admission::headroom::Headroom;
+use crate::admission::slices::TimeSlices;
+
+const REQUESTS_MAX: usize = 100_000;
+/// How far the thread or the disk may be behind. A burst stays well within this, and is only queued.
+const LATENESS_MAX: Duration = Duration::from_secs(1);
+
+pub(crate) struct Admission {
+    overlay_bytes_max: usize,
+    headroom: Headroom,
+    /// One for each kind of `Background` work, so that none starves another.
+    deferences: [Deference; 3],
+    slices: TimeSlices,
+}
+
+/// Work that no client is waiting for.
+#[derive(Clone, Copy)]
+pub(crate) enum Background {
+    Import,
+    IndexBuild,
+    Sweep,
+}
+
+/// How far behind a primary is.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Pressure {
+    /// Those that are parked, or have their replies held.
+    pub(crate) requests: usize,
+    pub(crate) overlay_bytes: usize,
+    /// Since when work has been due for the thread or the disk.
+    pub(crate) behind_since: Option<Instant>,
+}
+
+/// How far the store is behind what has been staged.
+#[derive(Clone, Copy)]
+pub(crate) struct StoreLag {
+    pub(crate) bytes: usize,
+    pub(crate) staged_entry: u64,
+    pub(crate) applied_entry: u64,
+}
+
+impl Admission {
+    pub(crate) fn new(overlay_bytes_max: usize, slice_rows_max: u32) -> Self {
+        let (headroom, deferences) = Default::default();
+        Self { overlay_bytes_max, headroom, deferences, slices: TimeSlices::new(slice_rows_max) }
+    }
+
+    pub(crate) fn reason_to_shed(&self, request: &Request, pressure: Pressure, now: Instant) -> Option<Failure> {
+        let Demand { is_new, is_write, writes_alone_to } = Demand::of(request)?;
+        let bytes_max = writes_alone_to.map_or(self.overlay_bytes_max, |it| self.overlay_bytes_for(it, now));
+        if pressure.requests >= REQUESTS_MAX || is_write && pressure.overlay_bytes >= bytes_max {
+            return Some(Failure::Overloaded);
+        }
+        // Work that has begun here is let in, or what it has cost so far would be wasted.
+        let is_late = pressure.behind_since.is_some_and(|since| since + LATENESS_MAX <= now);
+        (is_new && is_late).then_some(Failure::Congested)
+    }
+
+    /// Routers do not wait for a group whose claim replicas they can do without, so nothing else would hold their
+    /// claims back.
+    pub(crate) fn admits_claim(&self, pressure: Pressure) -> bool {
+        pressure.requests < REQUESTS_MAX && pressure.overlay_bytes < self.overlay_bytes_max
+    }
+
+    /// If it does, the caller takes one step.
+    pub(crate) fn admits_step(&mut self, work: Background, lag: StoreLag, now: Instant) -> bool {
+        let parts = match work {
+            Background::Import => 4,
+            Background::IndexBuild | Background::Sweep => 16,
+        };
+        self.deferences[work as usize].may_step(lag, self.overlay_bytes_max / parts, now)
+    }
+
+    /// Outside transactions, the collection's writes stop while the overlay holds this much.
+    pub(crate) fn overlay_bytes_for(&self, collection: CollectionId, now: Instant) -> usize {
+        if self.headroom.is_heavy(collection, now) { self.overlay_bytes_max / 2 } else { self.overlay_bytes_max }
+    }
+
+    /// For one slice of a write outside a transaction.
+    pub(crate) fn note_logged(&mut self, collection: CollectionId, bytes: usize, now: Instant) {
+        self.headroom.note_logged(collection, bytes, now);
+    }
+
+    pub(crate) fn slices(&self) -> &TimeSlices {
+        &self.slices
+    }
+
+    pub(crate) fn slices_mut(&mut self) -> &mut TimeSlices {
+        &mut self.slices
+    }
+}
+
+#[test]
+fn as_the_overlay_fills_the_least_urgent_work_gives_way_first() {
+    let (now, heavy, light) = (Instant::default(), CollectionId(1), CollectionId(2));
+    let admitted_at = |bytes| {
+        let mut admission = Admission::new(1600, 1000);
+        admission.note_logged(heavy, 1 << 20, now);
+        let lag = StoreLag { bytes, staged_entry: 2, applied_entry: 1 };
+        let steps = [Background::IndexBuild, Background::Import].map(|work| admission.admits_step(work, lag, now));
+        [steps, [heavy, light].map(|collection| bytes < admission.overlay_bytes_for(collection, now))].concat()
+    };
+    for (refused, bytes) in [100, 101, 401, 800, 1600].into_iter().enumerate() {
+        assert_eq!(admitted_at(bytes), Vec::from_iter((0..4).map(|place| place >= refused)), "at {bytes}");
+    }
+}
