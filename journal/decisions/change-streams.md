@@ -56,6 +56,10 @@ It takes a range move and a change of shard key back into the donor before the s
 
 An aborted transaction's provisional collection is dropped like any other, which would have invalidated its watchers. Its entry now says that it was never used.
 
+**A request that was sent again could hide a loss.** `RecordChanges` carried the router's clock, and whether the group had never been lost. One that was stuck from a group's joining until its loss told the successor
+that its history began at zero. One that was stuck until an old disk was vouched for gave a clock beneath the lost writes. Both were staged, and each was a silent gap for every stream.
+Refusing to send the request on to a successor would have mended only the first. Now a primary answers with a nonce, and believes only what the catalog has said since. That costs two round trips, once.
+
 Add `WATCHED_SEEDS` to any of the simulator's seeds, and clients follow its stream under faults. Each of the six new rules is caught within 24 seeds of being switched off.
 
 ## For an archiver

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, CollectionId, Document, GroupId, Timestamp, TransactionId};
+use crate::{Attempt, CollectionId, Document, GroupId, Term, Timestamp, TransactionId};
 
 /// The collection option that has whole documents recorded on both sides of a change.
 pub const IMAGES_OPTION: &str = "changeStreamPreAndPostImages";
@@ -115,6 +115,17 @@ pub enum ChangesRead {
     /// The group does not have them all. If it is recording, it has all from this time.
     Gone(Option<Timestamp>),
 }
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Recording {
+    Begun(ChangeHistory),
+    /// The group has yet to be told where its history starts.
+    Unbegun(HistoryNonce),
+}
+
+/// A primary's term, and a tick of its clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryNonce(pub Term, pub Timestamp);
 
 /// How much a recording group has.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -34,7 +34,8 @@ mod write;
 
 pub use abort::AbortReason;
 pub use changes::{
-    ChangeHistory, ChangeKind, ChangePage, ChangeRecord, ChangeRetention, ChangesRead, IMAGES_OPTION, Position,
+    ChangeHistory, ChangeKind, ChangePage, ChangeRecord, ChangeRetention, ChangesRead, HistoryNonce, IMAGES_OPTION,
+    Position, Recording,
 };
 pub use checked::{COUNT_MAX, Documents, countable, well_formed};
 pub use claim::{Bucket, CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimReplica, ClaimResult, ClaimRow, ClaimRows};

@@ -212,6 +212,7 @@ pub enum Reply {
     Date(Timestamp),
     Vetoed(bool),
     Claims(Vec<crate::ClaimRow>),
+    Recording(crate::Recording),
 }
 
 /// Why a request was not served. It speaks of this copy of the request only: an earlier copy may have taken effect.

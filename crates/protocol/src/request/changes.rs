@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::pairs;
-use crate::{ChangeHistory, ChangeRetention, ChangesRead, Document, Position, Reply, Request, Timestamp};
+use crate::{
+    ChangeHistory, ChangeRetention, ChangesRead, Document, HistoryNonce, Position, Recording, Reply, Request, Timestamp,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ChangesRequest {
@@ -17,7 +19,7 @@ pub enum ChangesRequest {
 
 pairs! {
     ChangesRequest in Request::Changes;
-    RecordChanges -> ChangeHistory { Reply::ChangeHistory(Some(it)) => it }
+    RecordChanges -> Recording { Reply::Recording(it) => it }
     DescribeChanges -> Option<ChangeHistory> { Reply::ChangeHistory(it) => it }
     ReadChanges -> ChangesRead { Reply::Changes(it) => it }
     AdoptChanges -> () { Reply::Done => () }
@@ -28,6 +30,14 @@ pairs! {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct RecordChanges {
     pub retention: ChangeRetention,
+    pub start: Option<HistoryStart>,
+}
+
+/// What the catalog has said since the primary gave its nonce. Anything earlier may be from before the group lost its disks,
+/// since a request is sent again for as long as it takes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HistoryStart {
+    pub nonce: HistoryNonce,
     /// The router's clock. A history that begins now begins above it, and so above every token that has been given out.
     pub floor: Timestamp,
     /// The group has taken no lost one's place. If it has never held a collection either, it has missed nothing.

@@ -6,8 +6,10 @@
 use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
-use waybill_catalog::GroupEntry;
-use waybill_protocol::{ChangeHistory, ChangeRetention, ChangesRead, GroupId, Position, Rule, Timestamp, request};
+use futures::stream::{FuturesUnordered, StreamExt};
+use waybill_protocol::{
+    ChangeHistory, ChangeRetention, ChangesRead, GroupId, Position, Recording, Rule, Timestamp, request,
+};
 
 use super::Changes;
 use crate::error::{Cause, unexpected_reply};
@@ -20,25 +22,31 @@ impl Changes {
     /// write that had been acknowledged.
     pub(crate) async fn record_everywhere(&self) -> Result<ChangeHistory, Cause> {
         let retention = self.load_change_settings().await?.retention();
-        let mut all = self.call(GroupId::CATALOG, self.record(retention, false), None).await?;
+        let mut all = self.record_in(GroupId::CATALOG, retention).await?;
         let groups = self.load_groups().await?;
-        // A request to a group that is being lost is sent again to its successor, which must not take itself for the original.
-        // Only a group that is joining needs to be told that it is.
-        let is_new = |group: &GroupEntry| group.joining && group.losses == 0;
-        let calls: Vec<_> =
-            groups.iter().map(|group| self.call(group.id, self.record(retention, is_new(group)), None)).collect();
-        for (group, call) in groups.iter().zip(calls) {
-            match call.await {
+        let mut histories: FuturesUnordered<_> =
+            groups.iter().map(async |group| (group.id, self.record_in(group.id, retention).await)).collect();
+        while let Some((group, history)) = histories.next().await {
+            match history {
                 Ok(own) => all = all.and(own),
-                Err(_) if self.directory().is_removed(group.id) => {}
+                Err(_) if self.directory().is_removed(group) => {}
                 Err(cause) => return Err(cause),
             }
         }
         Ok(all)
     }
 
-    fn record(&self, retention: ChangeRetention, is_original: bool) -> request::RecordChanges {
-        request::RecordChanges { retention, floor: self.floor(), is_original }
+    async fn record_in(&self, group: GroupId, retention: ChangeRetention) -> Result<ChangeHistory, Cause> {
+        let mut start = None;
+        loop {
+            match self.call(group, request::RecordChanges { retention, start }, None).await? {
+                Recording::Begun(history) => return Ok(history),
+                Recording::Unbegun(nonce) => {
+                    let is_original = self.load_groups().await?.iter().any(|it| it.id == group && it.losses == 0);
+                    start = Some(request::HistoryStart { nonce, floor: self.floor(), is_original });
+                }
+            }
+        }
     }
 
     pub(crate) async fn is_recording(&self) -> Result<bool, Cause> {
@@ -53,10 +61,10 @@ impl Changes {
     }
 
     /// For a group that is listed as joining.
-    pub(crate) async fn pass_on_recording(&self, group: GroupId, is_original: bool) -> Result<(), Cause> {
+    pub(crate) async fn pass_on_recording(&self, group: GroupId) -> Result<(), Cause> {
         if self.is_recording().await? {
             let retention = self.load_change_settings().await?.retention();
-            self.call(group, self.record(retention, is_original), None).await?;
+            self.record_in(group, retention).await?;
         }
         Ok(())
     }

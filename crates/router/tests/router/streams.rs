@@ -196,6 +196,62 @@ fn a_stream_that_is_opening_while_a_loss_is_accepted_does_not_hide_the_loss() {
 }
 
 #[test]
+fn nor_does_one_that_has_been_opening_since_the_group_joined() {
+    const G3: GroupId = GroupId(3);
+    let mut cluster = Cluster::with_stock();
+    let opening = cluster.open_stream();
+    cluster.start_group(G3);
+    cluster.lose(|group, request| match request {
+        Request::Changes(_) if group == G3 => Lose::Request,
+        _ => Lose::Nothing,
+    });
+    let joining = cluster.start(0, async |client| client.begin().await?.add_group("g3", vec!["g3".into()]).await);
+    cluster.pass(100);
+    let meanwhile = cluster.start(2, start("freight", StreamStart::Now));
+    cluster.pass(100);
+    cluster.paused = Some(2);
+    cluster.heal();
+    cluster.finish(joining).unwrap();
+    let range = RangeChoice::Holding(bytes(rawdoc! { "site": 1 }));
+    cluster.run(0, async move |client| client.begin().await?.move_range(STOCK, range, "g3").await).unwrap();
+    cluster.add_one(1);
+
+    // The paused router's request is the first of its kind that the successor gets.
+    cluster.form_again(G3);
+    cluster.lose(|group, request| match request {
+        Request::Changes(ChangesRequest::DescribeChanges(_)) if group == GroupId::CATALOG => Lose::Request,
+        _ => Lose::Nothing,
+    });
+    let again = cluster.start(0, async |client| client.begin().await?.add_group_again("g3", vec!["g3".into()]).await);
+    cluster.pass(500);
+    cluster.paused = None;
+    cluster.run(2, async |client| client.begin().await?.list_groups().await).unwrap();
+    cluster.finish(meanwhile).unwrap();
+    cluster.heal();
+    cluster.finish(again).unwrap();
+    cluster.assert_history_lost(&opening);
+}
+
+#[test]
+fn nor_does_one_whose_time_is_older_than_what_a_vouched_disk_lacks() {
+    let mut cluster = Cluster::with_stock();
+    cluster.open_stream();
+    let old = cluster.store_of(G1);
+    cluster.drop_link(2, G1);
+    let meanwhile = cluster.start(2, start("freight", StreamStart::Now));
+    cluster.pass(100);
+    cluster.set_clock_ahead(GroupId::CATALOG, Duration::from_secs(600));
+    let opening = cluster.open_stream();
+    cluster.add_one(1);
+    cluster.awake = Some(2);
+    cluster.vouch_for(G1, old);
+    cluster.mend_link(2, G1);
+    cluster.finish(meanwhile).unwrap();
+    cluster.awake = None;
+    cluster.assert_history_lost(&opening);
+}
+
+#[test]
 fn a_lost_groups_history_is_an_error_for_open_and_resumed_streams() {
     let mut cluster = Cluster::with_stock();
     let (opening, open) = (cluster.open_stream(), cluster.run(2, start("freight", StreamStart::Now)).unwrap());

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use waybill_protocol::{ChangeHistory, ChangesRead, ChangesRequest, Position, Reply, Rule, Timestamp, request};
+use waybill_protocol::{ChangesRead, ChangesRequest, Position, Recording, Reply, Rule, Timestamp, request};
 use waybill_storage::Store;
 
 use crate::base::halt::{Result, disk_full};
@@ -30,7 +30,7 @@ pub(super) fn serve_changes(
 ) -> Result<(Reply, Safety)> {
     Ok(match request {
         ChangesRequest::RecordChanges(record) => {
-            (Reply::ChangeHistory(Some(turn_on(env, log, data, txns, record, progress)?)), Safety::Fresh)
+            (Reply::Recording(turn_on(env, log, data, txns, record, progress)?), Safety::Fresh)
         }
         ChangesRequest::DescribeChanges(_) => (Reply::ChangeHistory(data.changes().extent()), Safety::Fresh),
         ChangesRequest::ReadChanges(read) => {
@@ -69,17 +69,21 @@ fn turn_on(
     txns: &Transactions,
     request: &request::RecordChanges,
     progress: &mut Progress,
-) -> Result<ChangeHistory> {
+) -> Result<Recording> {
     data.changes_mut().turn_on(env, log, request);
     if data.changes().extent().is_none() {
+        let nonce = data.changes_mut().nonce(env, log);
+        let Some(start) = request.start.filter(|start| start.nonce == nonce) else {
+            return Ok(Recording::Unbegun(nonce));
+        };
         // One that was prepared earlier may be half written, or be for a collection whose name is gone.
         let arrived = *progress.arrival_time.get_or_insert(log.clock());
         if txns.prepared().oldest_prepared().is_some_and(|time| time <= arrived) {
             return Err(Wait::Until(env.now().instant + LOOK_AGAIN).into());
         }
-        log.observe(request.floor);
-        let from = if request.is_original && data.is_unused(env) { Timestamp::ZERO } else { log.tick(env) };
+        log.observe(start.floor);
+        let from = if start.is_original && data.is_unused(env) { Timestamp::ZERO } else { log.tick(env) };
         data.changes_mut().complete(env, log, from);
     }
-    Ok(data.changes().extent().expect("it has just been completed"))
+    Ok(Recording::Begun(data.changes().extent().expect("it has just been completed")))
 }

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use waybill_protocol::{
-    ChangeHistory, ChangePage, CollectionId, Document, GroupId, Position, Timestamp, decode, request,
+    ChangeHistory, ChangePage, CollectionId, Document, GroupId, HistoryNonce, Position, Timestamp, decode, request,
 };
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
 
@@ -32,6 +32,8 @@ use crate::log::overlay::{Secrecy, View};
 pub(crate) struct Changes {
     /// Absent while recording is off.
     history: Option<History>,
+    /// For a history that has yet to begin.
+    nonce: Option<HistoryNonce>,
     /// Collections that were dropped or suspended while a prepared transaction had still to write to them.
     departed: BTreeMap<CollectionId, Departed>,
 }
@@ -39,7 +41,7 @@ pub(crate) struct Changes {
 impl Changes {
     pub(super) fn load(env: &Env, store: &dyn Store) -> Result<Self, StoreError> {
         let departed = store.get(Table::Records, keys::DEPARTED)?.as_deref().map(decode_row).transpose()?;
-        Ok(Self { history: History::load(env, store)?, departed: departed.unwrap_or_default() })
+        Ok(Self { history: History::load(env, store)?, nonce: None, departed: departed.unwrap_or_default() })
     }
 
     pub(crate) fn is_recording(&self) -> bool {
@@ -56,8 +58,13 @@ impl Changes {
         self.history.get_or_insert_with(|| History::new(env, request.retention)).retain(env, log, request.retention);
     }
 
+    pub(crate) fn nonce(&mut self, env: &Env, log: &mut Log) -> HistoryNonce {
+        *self.nonce.get_or_insert_with(|| HistoryNonce(env.term(), log.tick(env)))
+    }
+
     /// Vouches that no change from `time` on has been missed.
     pub(crate) fn complete(&mut self, env: &Env, log: &mut Log, time: Timestamp) {
+        self.nonce = None;
         self.history.iter_mut().for_each(|history| history.begin_at(env, log, time));
     }
 
