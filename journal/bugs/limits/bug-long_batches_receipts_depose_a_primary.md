@@ -17,7 +17,7 @@ at a row on disk. It is counted now, though that has no test and was not shown t
 
 **Cost.** Such requests wait in the backlog, as costly queries do. No format changes.
 
-**What is left.** The reading itself is as costly as it was, so more than about ten such batches at once in one group go very slowly.
+**Since then** a repeat [reads only its own row of receipts](../../decisions/receipts-on-demand.md).
 
 ## Independent check
 

@@ -5,12 +5,13 @@ use waybill_storage::{Store, StoreError};
 
 use crate::base::keys;
 use crate::ledger::Ledger;
-use crate::ledger::sessions::{Fate, Receipts, Session, stored_head};
+use crate::ledger::receipts::Receipts;
+use crate::ledger::sessions::{Fate, Session, stored_head};
 use crate::log::Log;
 use crate::log::overlay::View;
 
 const LARGE_SESSION_BYTES: usize = 256 << 10;
-/// Enough for several of the longest batches.
+/// Enough for hundreds of the longest batches.
 pub(super) const LARGE_SESSIONS_BYTES_MAX: usize = 64 << 20;
 
 impl Ledger {
@@ -23,7 +24,7 @@ impl Ledger {
         Ok(session)
     }
 
-    /// Since the last call. The smallest request can have a session's 100,000 receipts read.
+    /// Since the last call. On a new primary, the smallest request can have a session's 100,000 receipts read.
     pub(crate) fn take_cost(&mut self) -> usize {
         std::mem::take(&mut self.uncounted_rows)
     }
@@ -37,10 +38,11 @@ impl Ledger {
         self.put_back(session);
     }
 
-    pub(crate) fn put_back(&mut self, session: Session) {
+    pub(crate) fn put_back(&mut self, mut session: Session) {
         assert!(!session.is_changed, "no move would send this change to a session: use put_back_changed");
-        let bytes = session.bytes();
-        let cache = if bytes > LARGE_SESSION_BYTES { &mut self.large } else { &mut self.cache };
+        self.uncounted_rows += session.earlier_receipts.release();
+        let is_large = session.receipt_bytes(session.head.highest).total() > LARGE_SESSION_BYTES;
+        let (cache, bytes) = (if is_large { &mut self.large } else { &mut self.cache }, session.memory_bytes());
         cache.insert(session.id, session, bytes);
     }
 

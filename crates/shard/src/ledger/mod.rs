@@ -14,7 +14,8 @@ pub(crate) mod live_sessions;
 pub(crate) mod namesakes;
 pub(crate) mod outcomes;
 pub(crate) mod passed_on;
-mod receipts;
+mod receipt_rows;
+pub(crate) mod receipts;
 pub(crate) mod sessions;
 
 use waybill_protocol::{
@@ -35,12 +36,11 @@ use crate::log::overlay::View;
 
 pub(crate) struct Ledger {
     cache: Cache<SessionId, Session>,
-    /// Those with a long batch's receipts. In a small cache they would push out all the others and then themselves,
-    /// and be read again at each of the batch's slices.
+    /// Those whose receipts are costly to read again. Among the others, a crowd of ordinary sessions would push them out.
     large: Cache<SessionId, Session>,
     /// Counts changes to any session's `anyones`, so that the others need not look for that row at every write.
     common_changes: u64,
-    /// The cost of reading sessions that were not cached. Only long batches' receipts and large documents come to any.
+    /// The cost of reading sessions and their receipts. Only long batches' receipts and large documents come to any.
     uncounted_rows: usize,
     passed_on: PassedOn,
     retirement: Retirement,

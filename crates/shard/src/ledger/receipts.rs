@@ -6,10 +6,15 @@
 use waybill_document::{Code, DOCUMENT_BYTES_MAX, Error};
 use waybill_protocol::StatementResult;
 
+use crate::env::budget::{KEYS_PER_ROW, rows_in};
+
 /// A router's reply has room for no more than this either. Later errors keep only their codes.
 const ERROR_BYTES_MAX: usize = 1 << 20;
 /// What is kept of the message of an error that is too large by itself.
 const MESSAGE_BYTES_KEPT: usize = 4 << 10;
+
+/// Each with its statement's number.
+pub(crate) type Receipts = Vec<(u32, StatementResult)>;
 
 /// The bytes of a write's receipts.
 #[derive(Clone, Copy, Default)]
@@ -23,6 +28,11 @@ pub(crate) struct ReceiptBytes {
 impl ReceiptBytes {
     pub(crate) fn of(result: &StatementResult) -> Self {
         Self::default().and([result])
+    }
+
+    /// In rows.
+    pub(super) fn cost_of_reading(receipts: &Receipts) -> usize {
+        receipts.len() / KEYS_PER_ROW + rows_in(Self::default().and(results(receipts)).total())
     }
 
     pub(crate) fn and<'a>(mut self, results: impl IntoIterator<Item = &'a StatementResult>) -> Self {
@@ -76,6 +86,19 @@ impl ReceiptBytes {
             error
         }
     }
+}
+
+/// They must be in order.
+pub(super) fn first_from(receipts: &Receipts, statement: u32) -> Option<&(u32, StatementResult)> {
+    receipts.get(receipts.partition_point(|(numbered, _)| *numbered < statement))
+}
+
+pub(super) fn any_applied(receipts: &Receipts) -> bool {
+    results(receipts).any(|result| !result.is_error() && *result != StatementResult::TentativeMiss)
+}
+
+pub(super) fn results(receipts: &Receipts) -> impl Iterator<Item = &StatementResult> {
+    receipts.iter().map(|(_, result)| result)
 }
 
 fn error_bytes(error: &Error) -> usize {

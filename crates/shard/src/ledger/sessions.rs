@@ -9,7 +9,6 @@
 //! refused to `SessionId::anyones`, which is how a session is fenced before anyone knows whose it will be.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -18,16 +17,14 @@ use waybill_storage::{Scan, Store, StoreError, Table};
 
 use crate::base::halt::{damaged, decode_row};
 use crate::base::keys;
-use crate::env::budget::{KEYS_PER_ROW, rows_in};
 use crate::ledger::block::{BLOCK_NUMBERS, Block};
-use crate::ledger::receipts::ReceiptBytes;
+use crate::ledger::receipt_rows::ReceiptRows;
+use crate::ledger::receipts::{ReceiptBytes, Receipts, any_applied, first_from, results};
 use crate::log::Log;
 use crate::log::overlay::View;
 
 /// How many of a session's refusals since its last commit are passed on to another group.
 const REFUSALS_PASSED_MAX: usize = 512;
-
-pub(crate) type Receipts = Vec<(u32, StatementResult)>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fate {
@@ -44,8 +41,7 @@ pub(crate) struct Session {
     pub(super) id: SessionId,
     pub(super) head: Head,
     /// The receipts of `head.highest` that no longer share its row.
-    pub(super) earlier_receipts: BTreeMap<u32, StatementResult>,
-    pub(super) earlier_bytes: ReceiptBytes,
+    pub(super) earlier_receipts: ReceiptRows,
     /// Its number or its receipts have changed since it was taken out.
     pub(super) is_changed: bool,
     /// Whether its `anyones` has a row, and the count of `Ledger::common_changes` at which that was so.
@@ -73,21 +69,11 @@ pub(super) struct Head {
 impl Session {
     /// Adds to `cost` also if it fails, as it does at a row that must come from the disk.
     pub(super) fn load(view: View<'_>, id: SessionId, cost: &mut usize) -> Result<Self, StoreError> {
-        let mut session = Self {
-            id,
-            head: stored_head(view, id)?.unwrap_or_default(),
-            earlier_receipts: BTreeMap::new(),
-            earlier_bytes: ReceiptBytes::default(),
-            is_changed: false,
-            has_common_row: None,
-        };
-        session.head.receipts.sort_by_key(|&(statement, _)| statement);
-        let read = (0..session.head.earlier_receipt_rows).try_for_each(|row| {
-            let receipts = view.record(&keys::receipts(id, row))?.ok_or_else(|| damaged("a session's receipts"));
-            receipts.map(|receipts| session.keep_earlier(receipts))
-        });
-        *cost += session.earlier_receipts.len() / KEYS_PER_ROW + rows_in(session.bytes());
-        read.map(|()| session)
+        let mut head = stored_head(view, id)?.unwrap_or_default();
+        head.receipts.sort_by_key(|&(statement, _)| statement);
+        *cost += ReceiptBytes::cost_of_reading(&head.receipts);
+        let earlier_receipts = ReceiptRows::load(view, id, head.earlier_receipt_rows, cost)?;
+        Ok(Self { id, head, earlier_receipts, is_changed: false, has_common_row: None })
     }
 
     pub(crate) fn fate(&self, view: View<'_>, number: u64) -> Result<Fate, StoreError> {
@@ -125,8 +111,7 @@ impl Session {
     }
 
     fn has_applied(&self, number: u64) -> bool {
-        let mut receipts = results(&self.head.receipts).chain(self.earlier_receipts.values());
-        number == self.head.highest && receipts.any(is_applied)
+        number == self.head.highest && (any_applied(&self.head.receipts) || self.earlier_receipts.any_applied())
     }
 
     /// Whether this number's receipts have been replaced by a later one's, or have expired.
@@ -140,37 +125,69 @@ impl Session {
         number == self.head.highest && self.head.block.committed.contains(number) && !has_receipts
     }
 
-    pub(crate) fn bytes(&self) -> usize {
-        size_of::<Session>() + self.receipt_bytes(self.head.highest).total()
+    pub(super) fn memory_bytes(&self) -> usize {
+        let latest = ReceiptBytes::default().and(results(&self.head.receipts));
+        size_of::<Session>() + latest.total() + self.earlier_receipts.memory_bytes()
+    }
+
+    /// Of reading its receipts, since the last call. The ledger counts what is left when it is put back.
+    pub(crate) fn take_cost(&self) -> usize {
+        self.earlier_receipts.take_cost()
     }
 
     /// What the write with this number has stored so far.
     pub(crate) fn receipt_bytes(&self, number: u64) -> ReceiptBytes {
         if number == self.head.highest {
-            self.earlier_bytes.and(results(&self.head.receipts))
+            self.earlier_receipts.bytes().and(results(&self.head.receipts))
         } else {
             ReceiptBytes::default()
         }
     }
 
-    pub(crate) fn receipt(&self, number: u64, statement: u32) -> Option<&StatementResult> {
-        if number != self.head.highest {
-            return None;
-        }
-        let place = self.head.receipts.partition_point(|(numbered, _)| *numbered < statement);
-        let latest = self.head.receipts.get(place).filter(|(numbered, _)| *numbered == statement);
-        latest.map(|(_, result)| result).or_else(|| self.earlier_receipts.get(&statement))
+    pub(crate) fn receipt(
+        &self,
+        view: View<'_>,
+        number: u64,
+        statement: u32,
+    ) -> Result<Option<StatementResult>, StoreError> {
+        Ok(self.first_receipt(view, number, statement, statement)?.map(|(_, result)| result))
     }
 
     /// In order. It goes through the receipts that there are, since the range may be of any width.
-    pub(crate) fn receipts_among(&self, number: u64, statements: Range<u32>) -> Receipts {
-        if statements.is_empty() {
-            return Receipts::new();
+    pub(crate) fn receipts_among(
+        &self,
+        view: View<'_>,
+        number: u64,
+        mut statements: Range<u32>,
+    ) -> Result<Receipts, StoreError> {
+        let mut receipts = Receipts::new();
+        while !statements.is_empty()
+            && let Some(receipt) = self.first_receipt(view, number, statements.start, statements.end - 1)?
+        {
+            statements.start = receipt.0 + 1;
+            receipts.push(receipt);
         }
-        let latest = self.head.receipts.iter().map(|&(it, _)| it).filter(|it| statements.contains(it));
-        let earlier = self.earlier_receipts.range(statements.clone()).map(|(&it, _)| it);
-        let held = BTreeSet::from_iter(latest.chain(earlier));
-        held.into_iter().filter_map(|it| Some((it, self.receipt(number, it)?.clone()))).collect()
+        Ok(receipts)
+    }
+
+    /// Among the statements from `first` through `last`. A later receipt for the same statement replaces an earlier one.
+    fn first_receipt(
+        &self,
+        view: View<'_>,
+        number: u64,
+        first: u32,
+        last: u32,
+    ) -> Result<Option<(u32, StatementResult)>, StoreError> {
+        if number != self.head.highest {
+            return Ok(None);
+        }
+        let latest = first_from(&self.head.receipts, first).filter(|&&(statement, _)| statement <= last);
+        let earlier = match latest {
+            Some(&(statement, _)) if statement == first => None,
+            Some(&(statement, _)) => self.earlier_receipts.first_among(view, self.id, first, statement - 1)?,
+            None => self.earlier_receipts.first_among(view, self.id, first, last)?,
+        };
+        Ok(earlier.or_else(|| latest.cloned()))
     }
 
     /// A retryable write whose statements have all failed, or been missed tentatively, keeps their receipts, and has no
@@ -245,14 +262,6 @@ impl Session {
     ) -> Result<(LiveSession, Option<SessionCursor>), StoreError> {
         let Head { highest, used_at, names, receipts_expired: has_expired, .. } = self.head;
         let first = if (from.session, from.number) == (self.id, highest) { from.statement } else { 0 };
-        // A later receipt for the same statement replaces an earlier one.
-        let latest: BTreeMap<_, _> =
-            self.head.receipts.iter().map(|(statement, result)| (*statement, result)).collect();
-        let next = |from: u32| {
-            let latest = latest.range(from..).next().map(|(&statement, &result)| (statement, result));
-            let earlier = self.earlier_receipts.range(from..).next().map(|(&statement, result)| (statement, result));
-            latest.into_iter().chain(earlier).min_by_key(|(statement, _)| *statement)
-        };
         let mut summary = LiveSession {
             id: self.id,
             highest,
@@ -264,12 +273,16 @@ impl Session {
             has_expired,
             refused: self.refusals(view)?,
         };
-        for (statement, result) in std::iter::successors(next(first), |(last, _)| next(last.checked_add(1)?)) {
+        let mut next = Some(first);
+        while let Some(first) = next
+            && let Some((statement, result)) = self.first_receipt(view, highest, first, u32::MAX)?
+        {
             if *room == 0 {
                 return Ok((summary, Some(SessionCursor { session: self.id, number: highest, statement, ..from })));
             }
-            *room = room.saturating_sub(ReceiptBytes::of(result).total());
-            summary.receipts.push((statement, result.clone()));
+            *room = room.saturating_sub(ReceiptBytes::of(&result).total());
+            summary.receipts.push((statement, result));
+            next = statement.checked_add(1);
         }
         *room = room.saturating_sub(size_of_val(&summary.refused[..]));
         Ok((summary, None))
@@ -287,10 +300,12 @@ impl Session {
 
     fn adopt_highest(&mut self, store: &dyn Store, log: &mut Log, other: &LiveSession) -> Result<bool, StoreError> {
         let number = other.highest;
-        let is_news = |(statement, result): &&(u32, StatementResult)| {
-            self.receipt(number, *statement).is_none_or(|own| result.outranks(own))
-        };
-        let news: Receipts = other.receipts.iter().filter(is_news).cloned().collect();
+        let mut news = Receipts::new();
+        for (statement, result) in &other.receipts {
+            if self.receipt(log.view(store), number, *statement)?.is_none_or(|own| result.outranks(&own)) {
+                news.push((*statement, result.clone()));
+            }
+        }
         let committed =
             (other.is_spent || any_applied(&news)) && self.fate(log.view(store), number)? == Fate::Undecided;
         if self.has_passed(number) || number == self.head.highest && news.is_empty() && !committed && !other.has_expired
@@ -380,8 +395,8 @@ impl Session {
             if !earlier.is_empty() {
                 // Rewriting a large batch's receipts with each part of it would take quadratic time.
                 log.put_record(keys::receipts(self.id, self.head.earlier_receipt_rows), &earlier);
+                self.earlier_receipts.note(self.head.earlier_receipt_rows, &earlier);
                 self.head.earlier_receipt_rows += 1;
-                self.keep_earlier(earlier);
             }
         }
         Ok(())
@@ -404,7 +419,7 @@ impl Session {
         for row in 0..std::mem::take(&mut self.head.earlier_receipt_rows) {
             log.delete_record(keys::receipts(self.id, row));
         }
-        (self.earlier_receipts, self.earlier_bytes) = Default::default();
+        self.earlier_receipts = ReceiptRows::default();
         self.head.receipts.clear();
     }
 
@@ -432,11 +447,6 @@ impl Session {
 
     fn stored_block(&self, view: View<'_>, number: u64) -> Result<Block, StoreError> {
         Ok(view.record(&keys::ledger(self.id, number / BLOCK_NUMBERS))?.unwrap_or_default())
-    }
-
-    fn keep_earlier(&mut self, receipts: Receipts) {
-        self.earlier_bytes = self.earlier_bytes.and(results(&receipts));
-        self.earlier_receipts.extend(receipts);
     }
 }
 
@@ -474,16 +484,4 @@ impl Head {
             false => self.highest.checked_sub(1).filter(|_| !self.block.committed.contains(self.highest)),
         }
     }
-}
-
-fn any_applied(receipts: &Receipts) -> bool {
-    results(receipts).any(is_applied)
-}
-
-fn is_applied(result: &StatementResult) -> bool {
-    !result.is_error() && *result != StatementResult::TentativeMiss
-}
-
-fn results(receipts: &Receipts) -> impl Iterator<Item = &StatementResult> {
-    receipts.iter().map(|(_, result)| result)
 }

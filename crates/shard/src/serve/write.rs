@@ -17,7 +17,8 @@ use crate::data::global::unposted;
 use crate::data::observer::Observer;
 use crate::env::Env;
 use crate::ledger::Ledger;
-use crate::ledger::sessions::{Receipts, Session};
+use crate::ledger::receipts::Receipts;
+use crate::ledger::sessions::Session;
 use crate::log::Log;
 use crate::log::overlay::Secrecy;
 use crate::migration::Migrations;
@@ -132,16 +133,19 @@ fn run_alone(
         if log.pending_bytes() >= env.admission().overlay_bytes_for(collection.id(), env.now().instant) {
             return Err(Wait::Until(env.now().instant + REPLICATION_PAUSE).into());
         }
-        let receipt = session.receipt(id.number, statement.number).filter(|_| Rule::ReplayReceipts.holds());
+        let receipt =
+            session.receipt(log.view(store), id.number, statement.number)?.filter(|_| Rule::ReplayReceipts.holds());
+        env.charge(session.take_cost());
         let is_real = collection.id() != CollectionId::NOTHING;
         // This copy's client will be told "no match", so the number must be committed first.
         let confirms =
-            receipt == Some(&StatementResult::TentativeMiss) && (is_real || matches!(statement.change, Change::Miss));
+            receipt == Some(StatementResult::TentativeMiss) && (is_real || matches!(statement.change, Change::Miss));
         let change = if confirms { &Change::Miss } else { &statement.change };
         if let Some(result) = receipt.filter(|_| !confirms) {
             env.counters_mut().replayed_statements += 1;
-            progress.results.push(result.clone());
-            if write.ordered && result.is_error() {
+            let stops = write.ordered && result.is_error();
+            progress.results.push(result);
+            if stops {
                 break;
             }
             continue;

@@ -56,9 +56,9 @@ impl Transactions {
         let view = log.view(store);
         let session = ledger.take(view, id.session)?;
         let refusal = (session.bars(view, id.number)? || session.is_spent(id.number)).then(|| too_old(id));
-        let receipts = session.receipts_among(id.number, statements);
+        let receipts = session.receipts_among(view, id.number, statements);
         ledger.put_back(session);
-        Ok(Reply::Receipts { receipts, refusal })
+        Ok(Reply::Receipts { receipts: receipts?, refusal })
     }
 }
 
@@ -83,9 +83,9 @@ pub(crate) fn look_up_receipt(
     let view = log.view(store);
     let session = ledger.take(view, id.session)?;
     let refusal = session.bars(view, id.number)?.then(|| barred(log, data, &session, id, collection));
-    let receipt = session.receipt(id.number, statement).cloned();
+    let receipt = session.receipt(view, id.number, statement);
     ledger.put_back(session);
-    Ok(refusal.map_or(Ok(receipt), Err))
+    Ok(refusal.map_or(Ok(receipt?), Err))
 }
 
 pub(crate) fn too_old(id: TransactionId) -> Error {

@@ -269,6 +269,49 @@ fn repeats_whose_sessions_have_many_receipts_to_read_are_served_one_at_a_time() 
     assert_eq!(primary.shard.status().counters.replayed_statements, LONG_BATCHES as u64);
 }
 
+/// Together they are more than the ledger may cache.
+#[test]
+fn a_repeat_reads_only_its_own_receipt_however_many_long_batches_there_have_been() {
+    let mut primary = Primary::new(ShardConfig::default());
+    let ids: Vec<_> = (0..12).map(|_| primary.fresh_id()).collect();
+    for id in &ids {
+        let rows = (0..1000).map(|row| with_receipts(id, row * 100..(row + 1) * 100, StatementResult::NO_MATCH));
+        primary.call(request::AdoptSessions(rows.collect())).unwrap();
+    }
+    primary.pass(1);
+    let repeats: Vec<_> = ids.iter().map(|&id| primary.send(misses(&primary, id, 1))).collect();
+    assert_eq!(primary.shard.status().counters.replayed_statements, 12, "all fit in one turn");
+    repeats.into_iter().for_each(|repeat| assert_eq!(result(primary.await_answer(repeat)), StatementResult::NO_MATCH));
+}
+
+#[test]
+fn the_latest_receipt_holds_in_whatever_order_the_statements_came() {
+    let mut primary = Primary::new(ShardConfig::default());
+    let (id, mut expected) = (primary.fresh_id(), std::collections::BTreeMap::new());
+    for result in [StatementResult::TentativeMiss, StatementResult::Missed, StatementResult::NO_MATCH] {
+        for row in 0..12 {
+            let first = (expected.len() as u32 * 31 + row * 17) % 97;
+            let statements = (first..first + 20).step_by(2 + row as usize);
+            expected.extend(statements.clone().map(|statement| (statement, result.clone())));
+            primary.call(request::AdoptSessions(vec![with_receipts(&id, statements, result.clone())])).unwrap();
+        }
+    }
+    for _ in 0..2 {
+        for (first, end) in (0..120).flat_map(|first| [(first, first + 1), (first, first + 25)]) {
+            let Ok(Reply::Receipts { receipts, .. }) = primary.call(request::ListReceipts { id, first, end }) else {
+                panic!()
+            };
+            assert_eq!(receipts, Vec::from_iter(expected.range(first..end).map(|(&it, result)| (it, result.clone()))));
+        }
+        primary.fail_over();
+    }
+}
+
+fn with_receipts(id: &TransactionId, statements: impl Iterator<Item = u32>, result: StatementResult) -> LiveSession {
+    let receipts = statements.map(|statement| (statement, result.clone())).collect();
+    LiveSession { highest: id.number, receipts, is_spent: false, ..later(id) }
+}
+
 fn later(id: &TransactionId) -> LiveSession {
     LiveSession {
         id: id.session,
