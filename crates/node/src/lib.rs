@@ -10,6 +10,7 @@
 //!
 //! Call `flush` once after `open`, too.
 
+mod backup_reads;
 mod departure;
 mod fastest_router;
 mod pace;
@@ -22,20 +23,21 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{
-    GroupId, Identity, Instant, Lead, LinkId, MemberId, Membership, NodeMessage, Now, Reply, RouterMessage, Term,
-    Timestamp, WallClock, encode,
+    BackupPage, GroupId, Identity, Instant, Lead, LinkId, MemberId, Membership, NodeMessage, Now, Reply, RouterMessage,
+    Term, Timestamp, WallClock, encode,
 };
 pub use waybill_replica::{
     Counters, Event, Fatal, PeerMessage, ProcessorUse, Progress, ReplicaConfig, ReplicaStatus, ResyncProgress, State,
 };
 use waybill_replica::{Relayed, Replica, RouterLinks};
 pub use waybill_shard::{
-    Activity, Drafter, Drafts, HotDocument, Job, Prefetch, PrefetchId, Requester, ScanJob, Scanned, ShardConfig,
-    ShardStatus,
+    Activity, BackupScan, BackupScanned, Drafter, Drafts, HotDocument, Job, Prefetch, PrefetchId, Requester, ScanJob,
+    Scanned, ShardConfig, ShardStatus,
 };
 use waybill_shard::{Successor, count_prepared};
 use waybill_storage::{LogError, LogFiles, LogJob, MarkFile, ReplicaStore, StoreError};
 
+use crate::backup_reads::BackupReads;
 use crate::departure::Reason;
 use crate::fastest_router::FastestRouter;
 use crate::primary::Primary;
@@ -44,6 +46,8 @@ use crate::tunnels::Tunnels;
 
 /// Two of a router's pings.
 const CATALOG_NEWS_LIFETIME: Duration = Duration::from_millis(500);
+/// A backup's page waits for the disk, and must still come before its router gives up.
+const SLICES_PER_BACKUP_PAGE: u32 = 2;
 
 pub struct Node<S, F: LogFiles, M> {
     group: GroupId,
@@ -57,6 +61,7 @@ pub struct Node<S, F: LogFiles, M> {
     links: BTreeSet<LinkId>,
     tunnels: Tunnels,
     relays: Relays,
+    backup_reads: BackupReads,
     /// What the links were last told, and those that are owed the news or an answer.
     announced: (Term, Option<MemberId>),
     announced_membership: u32,
@@ -95,6 +100,8 @@ pub enum Effect {
     Prefetch(Prefetch),
     /// Run it away from the node's thread, beside any others, then call `handle_scanned`.
     Scan(ScanJob),
+    /// Likewise, then call `handle_backup_scanned`. It may wait long for the disk.
+    BackupScan(BackupScan),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -125,6 +132,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
             links: BTreeSet::new(),
             tunnels: Tunnels::default(),
             relays: Relays::default(),
+            backup_reads: BackupReads::default(),
             announced: Default::default(),
             announced_membership: 0,
             wall_clock: WallClock::default(),
@@ -160,6 +168,14 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
             RouterMessage::AskConfiguration { id } => {
                 let configuration = self.replica.configuration_as_backup();
                 return self.postscripts.push_back((link, NodeMessage::Configuration { id, configuration }));
+            }
+            RouterMessage::BackupRead { id, .. } if !self.shard_config.has_workers => {
+                return self.backup_reads.answer(link, id, BackupPage::Unavailable);
+            }
+            RouterMessage::BackupRead { id, read } => {
+                let requester = Requester { id, term: self.replica.term() };
+                let rows_max = self.shard_config.rows_per_turn.saturating_mul(SLICES_PER_BACKUP_PAGE);
+                return self.backup_reads.add(now.instant, BackupScan { link, requester, request: read, rows_max });
             }
             RouterMessage::Unanswered { term } => return self.replica.handle_complaint(now.instant, term),
             RouterMessage::Ping { wall, reaches_catalog, .. } => {
@@ -247,7 +263,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
                 }
             }
         }
-        !news.is_empty()
+        self.backup_reads.set_unsent(to_routers()) || !news.is_empty()
     }
 
     /// The result of `LogJob::run` for the outstanding `Effect::WriteLog`.
@@ -264,6 +280,19 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     pub fn handle_scanned(&mut self, now: Now, scanned: Scanned) {
         self.drop_deposed_primary();
         self.with_primary(|primary, replica| primary.shard.handle_scanned(replica.store(), now, scanned));
+    }
+
+    pub fn handle_backup_scanned(&mut self, BackupScanned { link, id, page }: BackupScanned) {
+        let replica = &mut self.replica;
+        let page = match page {
+            _ if !self.backup_reads.finish(link, id, |entry| replica.readable_at(entry)) => BackupPage::Refused,
+            Ok(page) => page,
+            Err(error) => {
+                replica.handle_store_error(error);
+                BackupPage::Unavailable
+            }
+        };
+        self.backup_reads.answer(link, id, page);
     }
 
     /// Report the free space on the data directory's disk about once a second. Until then it counts as ample.
@@ -316,7 +345,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         self.replica.set_router_links(RouterLinks { direct: direct as u32, relayed: relayed as u32 });
         self.replica.set_clocks(now);
         self.date = self.replica.peer_clocks().median(now);
+        self.replica.hurry_apply(self.backup_reads.awaited());
         self.replica.advance(now.instant);
+        self.backup_reads.review(now.instant, |entry| self.replica.readable_at(entry));
         self.drop_deposed_primary();
         if let Err(error) = self.start_shard(now) {
             self.abandon_shard(error);
@@ -346,6 +377,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         if let Some(job) = self.primary.as_mut().and_then(|primary| primary.shard.poll_scan()) {
             return Some(Effect::Scan(job));
         }
+        if let Some(job) = self.backup_reads.poll_job(|entry| self.replica.readable_at(entry)) {
+            return Some(Effect::BackupScan(job));
+        }
         loop {
             if let Some(message) = self.replica.poll_message() {
                 return Some(Effect::ToPeer(message));
@@ -360,8 +394,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     }
 
     fn poll_for_router(&mut self) -> Option<(LinkId, NodeMessage)> {
-        if let Some(postscript) = self.postscripts.pop_front() {
-            return Some(postscript);
+        if let Some(message) = self.postscripts.pop_front().or_else(|| self.backup_reads.poll_message()) {
+            return Some(message);
         }
         let (term, primary) = self.announced;
         match self.to_tell.pop_first() {
@@ -381,6 +415,14 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
                     written.configuration =
                         self.replica.configuration().filter(|_| written.term == self.replica.term());
                 }
+                if let NodeMessage::Reply { result: Ok(Reply::Page(page)), .. } = &mut message
+                    && let Some(admission) = &mut page.admission
+                    && let Some(entry) = self.replica.committed_entry()
+                    && self.primary.as_ref().is_some_and(|primary| primary.term == entry.term)
+                {
+                    admission.entry = Some(entry);
+                    self.replica.announce_commit();
+                }
                 Some((link, message))
             }
         }
@@ -393,6 +435,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
             .iter()
             .filter_map(Primary::poll_timeout)
             .chain(starting)
+            .chain(self.backup_reads.poll_timeout())
             .fold(self.replica.poll_timeout(), Instant::min)
     }
 

@@ -68,7 +68,10 @@ pub use message::{
 pub use one_round::{FirstWrite, HeldAttempts, OneRoundRecords};
 pub use ownership::{Handovers, KeySpan, MovesBegun, Ownership, PastMove};
 pub use place::{Lead, Place};
-pub use read::{Expiry, LocationHint, LocationHintKey, Page, Pin, Query, Read, ReadTime, Yield};
+pub use read::{
+    Admission, BackupPage, BackupRead, CommittedEntry, Expiry, LocationHint, LocationHintKey, Page, Pin, Query, Read,
+    ReadTime, Yield,
+};
 pub use request::{
     Ask, ChangesRequest, ClusterRequest, CommitRequest, DefinitionRequest, GlobalRequest, LedgerRequest, Records,
     RecordsRequest, Request, Transfer,

@@ -65,6 +65,8 @@ pub enum RouterMessage {
     StepDown { term: Term },
     /// For a backup, which answers with `Configuration`.
     AskConfiguration { id: RequestId },
+    /// Sent once, to a backup, which answers with `BackupPage`.
+    BackupRead { id: RequestId, read: Box<crate::BackupRead> },
 }
 
 /// Asks that a collection's writers wait, if they began after one write that keeps losing its document to them.
@@ -151,6 +153,10 @@ pub enum NodeMessage {
     CatalogServes,
     /// From a backup that relays for this router: whether large requests should wait. Good for `RELAY_NEWS_LIFETIME`.
     RelayIsFull(bool),
+    BackupPage {
+        id: RequestId,
+        page: crate::BackupPage,
+    },
 }
 
 /// Which group a node is a member of. Its name and its address do not say: both can be used again.

@@ -5,7 +5,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waybill_document::{Filter, FirstOfEach, Measured, Needs, Partial, Projection, Sort, trusted};
 
-use crate::{CollectionRef, Document, GroupId, IndexId, Participation, Timestamp};
+use crate::{
+    CollectionRef, Document, Effort, GroupId, GroupIncarnation, IndexId, LogIndex, NameHash, Participation, Term,
+    Timestamp,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Query {
@@ -83,6 +86,8 @@ pub struct Read {
     pub page_documents_max: u32,
     /// Whether the reader heeds `Page::later_parts`.
     pub may_split: bool,
+    /// Whether it would take later pages from a backup, given a `Page::admission`.
+    pub may_use_backups: bool,
     /// From the previous page, whose time must then be given as `ReadTime::At`.
     pub resume: Option<Bytes>,
 }
@@ -203,6 +208,8 @@ pub struct Page {
     /// A first page may split the rest of a long scan, so that several cores can read it. These resume the parts that come after
     /// `resume`'s, in order.
     pub later_parts: Vec<Bytes>,
+    /// For the pages that `resume` and `later_parts` lead to, once the read has proved to be long.
+    pub admission: Option<Box<Admission>>,
     /// On a read `At` a time: the one document that the whole answer depends on, if there is such a one.
     pub pin: Option<Pin>,
     /// Transactions that read the pinned document have lately gone on to write it, and lost a race. One that has not
@@ -215,6 +222,40 @@ pub struct Page {
     pub index: Option<crate::IndexId>,
     /// For `explain`.
     pub examined: u32,
+}
+
+/// A primary's word that all which a query can find at `time` is in the log by one majority-committed entry. Any member
+/// that has applied that entry can read the query's pages.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Admission {
+    pub time: Timestamp,
+    pub name: NameHash,
+    /// A shard does not know where its entries lie, so its node fills this in.
+    pub entry: Option<CommittedEntry>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CommittedEntry {
+    pub group_incarnation: GroupIncarnation,
+    pub term: Term,
+    pub index: LogIndex,
+}
+
+/// A later page of a read, for a backup.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BackupRead {
+    pub read: Read,
+    pub admission: Admission,
+}
+
+/// A backup gives no errors: only the primary's are sure to be current.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum BackupPage {
+    Read(Box<Page>, Effort),
+    /// This read needs the primary.
+    Refused,
+    /// This member is behind, busy or unwell, and would do no better with another read.
+    Unavailable,
 }
 
 /// A group's own name for a document, which need not exist.

@@ -38,6 +38,12 @@ pub enum Rule {
     HideOverlay,
     /// A fresh read is answered only by a primary that has confirmed that it still leads.
     ConfirmLeadership,
+    /// A read is passed to backups only once all that was staged before it is majority-committed.
+    ReplicateAdmission,
+    /// A backup reads a page only once it has applied the entry that the read was admitted at.
+    AwaitAdmission,
+    /// A backup gives a page only if its time and its indexes were still readable after it was read.
+    RecheckBackupPage,
     /// A group whose trimmed page may have left out part of the answer is asked again.
     RefillTrimmedPages,
     /// A list of shard keys is divided among their present owners only for a time since the last move.
@@ -229,7 +235,7 @@ impl Rule {
         Rule::RecordAnchored,
     ];
 
-    /// All the others.
+    /// All the others, but for `ReplicateAdmission` and `RecheckBackupPage`, which the shard's tests switch off.
     pub const ALL: &[Rule] = &[
         Rule::ReplicatePrepare,
         Rule::CheckHolder,
@@ -240,6 +246,7 @@ impl Rule {
         Rule::ReadRaisesClock,
         Rule::CommitRaisesClock,
         Rule::WaitForPrepared,
+        Rule::AwaitAdmission,
         Rule::HideOverlay,
         Rule::ConfirmLeadership,
         Rule::RefillTrimmedPages,

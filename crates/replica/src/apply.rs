@@ -25,6 +25,10 @@ pub(crate) struct Applier {
     pub(crate) damage: Option<String>,
     /// On a full disk, a collection or some history of changes was dropped by then. Its space comes back only once that has been flushed.
     pub(crate) dropped_at: LogIndex,
+    /// A read is waiting for this entry.
+    pub(crate) hurried: LogIndex,
+    /// Counts the attempts to wipe the store or install a copy.
+    pub(crate) replacements: u64,
     applying: Option<Applying>,
     /// When a backlog was last cleared, and how much the log had been given by then.
     cleared: (Instant, u64),
@@ -63,7 +67,7 @@ impl Applier {
 const SLICE_BYTES: usize = 1 << 20;
 /// Entries gather for this long. Rows that replace each other are then written once.
 const GATHER: Duration = Duration::from_millis(25);
-/// Nothing reads a backup's store, so a busy one waits longer, unless a slice fills first. Most of a small write's cost
+/// Little reads a backup's store, so a busy one waits longer, unless a slice fills first. Most of a small write's cost
 /// is bringing the memtables back into the processor's cache.
 const BACKUP_GATHER: Duration = Duration::from_millis(200);
 /// This many entries within `GATHER` make it busy. A quiet one stays level with its primary.
@@ -82,7 +86,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let has_room = self.log().appended_bytes() - appended_then < SLICE_BYTES as u64;
         let gathered_at =
             cleared_at + if self.leading.is_none() && is_busy && has_room { BACKUP_GATHER } else { GATHER };
-        let due = if may_gather { gathered_at.max(earliest) } else { earliest };
+        let due =
+            if may_gather && self.applied() >= self.applier.hurried { gathered_at.max(earliest) } else { earliest };
         (can_apply || self.applier.is_busy()).then_some(due)
     }
 

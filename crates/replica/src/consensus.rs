@@ -71,6 +71,16 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.absorb();
     }
 
+    /// Backups otherwise hear of a commit only with the next entry or heartbeat.
+    pub fn announce_commit(&mut self) {
+        self.hurry_next_entry();
+        if self.is_primary() {
+            self.raft.store().read_bytes.set(0);
+            self.raft.bcast_append();
+            self.absorb();
+        }
+    }
+
     /// One message with the highest term that decodes would otherwise leave the group unable ever to elect again.
     pub(crate) fn is_believable(&self, term: Term) -> bool {
         term.0.saturating_sub(self.raft.term.max(ERA_BY_CLOCK_MAX)) <= TERM_LEAP_MAX

@@ -129,6 +129,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let log = self.log();
         let is_whole = log.base().index.0 == 0 && log.end().index.0 > 0 && log.damaged_through().is_none();
         if self.applier.damage.is_some() && self.majority_committed().0 == 0 && is_whole {
+            self.applier.replacements += 1;
             let wiped = self.store.wipe();
             self.applier.damage.take_if(|_| wiped.is_ok());
             self.check(wiped);
@@ -309,6 +310,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             return;
         }
         self.drop_donation();
+        self.applier.replacements += 1;
         let replaced = if offer.is_empty() { self.store.wipe() } else { self.store.install(&offer.files) };
         let mut installed = replaced.and_then(|()| self.store.applied());
         if self.primary() != Some(donor) {

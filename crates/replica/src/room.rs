@@ -95,6 +95,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         // Whatever comes of it, nothing is read or applied until a copy is installed.
         self.applier.damage.get_or_insert_with(|| "it was being discarded to make room for a copy".to_owned());
         self.applier.applied = LogPosition::default();
+        self.applier.replacements += 1;
         let wiped = self.store.wipe();
         self.room.has_discarded = self.check(wiped).is_some();
     }

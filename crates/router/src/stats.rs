@@ -27,6 +27,9 @@ pub struct Stats {
     pub reads_not_narrowed: u64,
     /// Pages that a group had read too early for the others, and read again.
     pub pages_read_again: u64,
+    /// Pages that a backup served, and those that the primary had to in its place.
+    pub backup_pages: u64,
+    pub backup_fallbacks: u64,
     pub change_events_sent: u64,
     /// How far behind the present the changes are that its streams have been given.
     pub change_lag: std::time::Duration,

@@ -42,6 +42,7 @@ pub use log::overlay::EntryNumber;
 pub use salvage::{Salvage, SalvagedWrite};
 pub use schedule::prefetch::{Prefetch, PrefetchId};
 pub use schedule::workers::{ScanJob, Scanned};
+pub use serve::backup_read::{BackupScan, BackupScanned};
 pub use serve::drafter::Drafter;
 pub use serve::hot::HotDocument;
 pub use shard::Shard;

@@ -16,6 +16,7 @@
 //! cargo run -p waybill-sim --release -- --seeds 100000000..100100000    # one ID through several routers
 //! cargo run -p waybill-sim --release -- --seeds 10000000000..10000100000  # each request ends; see `patience`
 //! cargo run -p waybill-sim --release -- --seeds 1000000000000..1000000100000  # change streams; see `watchers`
+//! cargo run -p waybill-sim --release -- --seeds 10000000000000..10000000100000  # reads on backups
 //! cargo run -p waybill-sim --release -- --seed 42 --trace
 //! cargo run -p waybill-sim --release -- --busy-item 189,378             # latencies; see `busy_item`
 //! ```
@@ -65,5 +66,5 @@ pub use run::{
 pub use scenes::SCENE_SEEDS;
 pub use script::Script;
 pub use testbed::{Channel, Forger, Testbed};
-pub use twin::{DATED_SEEDS, WATCHED_SEEDS};
+pub use twin::{DATED_SEEDS, SECONDARY_SEEDS, WATCHED_SEEDS};
 pub use violation::{Promise, Violation};

@@ -5,7 +5,7 @@
 use waybill_protocol::Rule;
 use waybill_sim::{
     COUNTER_SEEDS, CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, HEIR_SEEDS, MANIFEST_SEEDS, MEMBERSHIP_SEEDS, PIPELINE_SEEDS,
-    Promise, RESHAPE_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS, Script, WATCHED_SEEDS, run,
+    Promise, RESHAPE_SEEDS, SECONDARY_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS, Script, WATCHED_SEEDS, run,
 };
 
 /// A rule that seeds catch only once in many hundreds needs a script, or chance would fail this test.
@@ -87,6 +87,9 @@ fn catch(rule: Rule) -> Option<String> {
             return catch_by_seed(rule, STRAY_SEEDS.start);
         }
         Rule::CopyLeavingIndexShard => return catch_by_seed(rule, HEIR_SEEDS.start),
+        Rule::AwaitAdmission => {
+            return catch_by_seed(rule, SECONDARY_SEEDS);
+        }
         Rule::RetestExpiry => return catch_by_seed(rule, PIPELINE_SEEDS.start),
         Rule::ResolveRaisesClock | Rule::ResolveBelowPrepared | Rule::ReplicateChanges | Rule::ResolveAtOpening => {
             return catch_by_seed(rule, WATCHED_SEEDS);

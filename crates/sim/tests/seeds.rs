@@ -5,8 +5,8 @@ use std::num::NonZero;
 use waybill_sim::{
     BACKUP_SEEDS, Batch, CALM_SEEDS, COUNTER_SEEDS, CROWDED_SEEDS, DATED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS,
     HASTY_COUNTER_SEEDS, HEIR_SEEDS, MANIFEST_SEEDS, MEMBERSHIP_SEEDS, MOVING_COUNTER_SEEDS, PATIENT_SEEDS,
-    PIPELINE_SEEDS, Path, RESHAPE_SEEDS, SCENE_SEEDS, SILENT_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS, TYING_COUNTER_SEEDS,
-    WATCHED_SEEDS, YARD_SEEDS, run, run_batch,
+    PIPELINE_SEEDS, Path, RESHAPE_SEEDS, SCENE_SEEDS, SECONDARY_SEEDS, SILENT_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS,
+    TYING_COUNTER_SEEDS, WATCHED_SEEDS, YARD_SEEDS, run, run_batch,
 };
 
 fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
@@ -60,6 +60,8 @@ const YARD_PATHS: [Path; 3] = [Path::Renamed, Path::RenameUnanswered, Path::Buil
 
 const STRAY_PATHS: [Path; 3] = [Path::StrayCommitted, Path::SecondRunRefused, Path::ClaimReplicasMovedInPages];
 
+const SECONDARY_PATHS: [Path; 3] = [Path::BackupPage, Path::BackupRefused, Path::BackupUnavailable];
+
 fn assert_reached(batch: &Batch, paths: impl Iterator<Item = Path>) {
     let missed: Vec<_> = paths.filter(|&path| batch.coverage.times(path) == 0).collect();
     assert!(missed.is_empty(), "no seed reached {missed:?}");
@@ -70,7 +72,9 @@ fn a_batch_keeps_every_promise_and_takes_every_rare_path() {
     let counters = (COUNTER_SEEDS..COUNTER_SEEDS + 500).chain(TYING_COUNTER_SEEDS.take(80));
     let batch = passing((0..400).chain(counters).chain(HASTY_COUNTER_SEEDS.take(45)));
     let is_elsewhere = |path: &Path| {
-        [&RESHAPING_PATHS[..], &GLOBAL_INDEX_PATHS, &PIPELINE_PATHS, &YARD_PATHS, &STRAY_PATHS].concat().contains(path)
+        [&RESHAPING_PATHS[..], &GLOBAL_INDEX_PATHS, &PIPELINE_PATHS, &YARD_PATHS, &STRAY_PATHS, &SECONDARY_PATHS]
+            .concat()
+            .contains(path)
     };
     assert_reached(&batch, Path::ALL.iter().copied().filter(|path| !is_elsewhere(path)));
 }
@@ -150,6 +154,14 @@ fn a_copy_that_is_kept_up_from_a_change_stream_equals_the_database() {
     let reshaping = [RESHAPE_SEEDS, STRAY_SEEDS, YARD_SEEDS, STOCKTAKE_SEEDS, PIPELINE_SEEDS].map(|seeds| seeds.start);
     let firsts = [0, COUNTER_SEEDS, TYING_COUNTER_SEEDS.start].into_iter().chain(reshaping);
     passing(firsts.flat_map(|first| (WATCHED_SEEDS + first..).take(8)));
+}
+
+#[test]
+fn reads_on_backups_keep_the_promises() {
+    let others = [RESHAPE_SEEDS, MEMBERSHIP_SEEDS, GREY_SEEDS, YARD_SEEDS, GLOBAL_INDEX_SEEDS, PIPELINE_SEEDS];
+    let firsts = [0, COUNTER_SEEDS].into_iter().chain(others.map(|seeds| seeds.start));
+    let batch = passing(firsts.flat_map(|first| (SECONDARY_SEEDS + first..).take(8)));
+    assert_reached(&batch, SECONDARY_PATHS.into_iter());
 }
 
 #[test]

@@ -269,6 +269,7 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
             }
             let mut operation = worker.begin_beside_claim(context).await?;
             call.options.check(call.name, command.kind, context.mode)?;
+            operation.may_use_backups = call.options.may_use_backups(command.kind);
             operation.tenant = Some(call.connection.tenant());
             operation.cost = Some(call.connection.cost.clone());
             operation.note_user(|| call.connection.user_name());

@@ -1,6 +1,6 @@
 //! The fields that any command may carry: its session, transaction, concerns and time limit.
 //!
-//! No concern weakens a promise: every write waits for a majority, and every read is of committed data, from primaries.
+//! No concern weakens a promise: every write waits for a majority, and every read is of committed data, admitted by primaries.
 //! So concerns are only checked, and one that asks for more than that is refused.
 
 use std::time::Duration;
@@ -34,6 +34,7 @@ pub(crate) struct Options<'a> {
     starts_transaction: bool,
     read_concern: Option<ReadConcern<'a>>,
     write_concern: Option<WriteConcern<'a>>,
+    prefers_backups: bool,
     /// With its signature, which is looked at only if the time is news.
     cluster_time: Option<(Timestamp, &'a RawDocument)>,
     recovery_token: Option<&'a RawDocument>,
@@ -98,10 +99,18 @@ impl<'a> Options<'a> {
             "apiVersion" => self.api.has_version = true,
             "apiStrict" => self.api.is_strict = Some(command.convert(name, value)?),
             "apiDeprecationErrors" => self.api.refuses_deprecated = Some(command.convert(name, value)?),
-            "$readPreference" | "comment" => {}
+            "$readPreference" => {
+                let mode = value.as_document().and_then(|preference| field(preference, "mode")?.as_str());
+                self.prefers_backups = matches!(mode, Some("secondary" | "secondaryPreferred" | "nearest"));
+            }
+            "comment" => {}
             _ => return Ok(false),
         }
         Ok(true)
+    }
+
+    pub(crate) fn may_use_backups(&self, kind: Kind) -> bool {
+        self.prefers_backups && kind == Kind::Read && !self.in_transaction
     }
 
     /// Makes the session that the client named its user's own.

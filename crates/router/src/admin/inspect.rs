@@ -191,6 +191,7 @@ impl Operation {
             yields: Yield::Plan(needs.clone().into()),
             limit,
             may_split: false,
+            may_use_backups: false,
             trimmed_limit: None,
             page_documents_max: if to_the_end { u32::MAX } else { 1 },
             resume: None,

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use waybill_catalog::{CollectionEntry, Route};
 use waybill_document::Code;
 use waybill_protocol::{
-    Ask, DefinitionRequest, Entries, Failure, GlobalRequest, GroupId, Lookup, Page, Post, Read, ReadTime, Reply,
-    Request, Timestamp, Write, WriteScope, Written, replaced_meanwhile,
+    Ask, BackupRead, DefinitionRequest, Entries, Failure, GlobalRequest, GroupId, Lookup, Page, Post, Read, ReadTime,
+    Reply, Request, Timestamp, Write, WriteScope, Written, replaced_meanwhile,
 };
 
 use super::Operation;
@@ -26,6 +26,21 @@ impl Operation {
             page.unchanged_since = page.time.min(listed_by);
         }
         Ok(page)
+    }
+
+    /// `None` if the primary must be asked. That has checked the read's time, in the same incarnation of the group.
+    pub(crate) async fn ask_backup_to_read(
+        &self,
+        route: &Arc<Route>,
+        group: GroupId,
+        request: BackupRead,
+    ) -> Result<Option<Page>, Cause> {
+        let Some((page, effort)) = self.worker.read_on_backup(group, request).await? else { return Ok(None) };
+        if let Some(cost) = &self.cost {
+            cost.note_request(group);
+            cost.note_work(route, effort, page.matched);
+        }
+        Ok(Some(page))
     }
 
     /// The request comes back too, in case some of its statements must be sent again.

@@ -49,20 +49,26 @@ impl CostMeter {
     }
 
     pub(super) fn note_answer(&self, route: &Arc<Route>, answer: &Answer) {
+        let matched = match &answer.result {
+            Ok(Reply::Page(page)) => page.matched,
+            Ok(Reply::Written(written)) => written.results.len() as u64,
+            _ => 0,
+        };
+        self.note_work(route, answer.effort, matched);
+        let was_misrouted = matches!(answer.result, Err(Failure::StaleRouting));
+        let retries = &mut self.0.borrow_mut().cost.retries;
+        *retries = retries.saturating_add(answer.resends + u32::from(was_misrouted));
+    }
+
+    pub(super) fn note_work(&self, route: &Arc<Route>, effort: Effort, matched: u64) {
         let Reading { cost, groups } = &mut *self.0.borrow_mut();
-        let path = answer.effort.access_path;
+        let path = effort.access_path;
         if (path > cost.effort.access_path || cost.route.is_none())
             && (path > Some(AccessPath::OneId) || groups.len() > 1)
         {
             cost.route = Some(route.clone());
         }
-        cost.effort.add(answer.effort);
-        cost.documents_matched = cost.documents_matched.saturating_add(match &answer.result {
-            Ok(Reply::Page(page)) => page.matched,
-            Ok(Reply::Written(written)) => written.results.len() as u64,
-            _ => 0,
-        });
-        let was_misrouted = matches!(answer.result, Err(Failure::StaleRouting));
-        cost.retries = cost.retries.saturating_add(answer.resends + u32::from(was_misrouted));
+        cost.effort.add(effort);
+        cost.documents_matched = cost.documents_matched.saturating_add(matched);
     }
 }

@@ -98,6 +98,8 @@ pub struct Operation {
     pub write_options: WriteOptions,
     /// `allowDiskUse`.
     pub may_spill: bool,
+    /// Its read preference allows them, and it is in no transaction.
+    pub may_use_backups: bool,
     /// An `aggregate`'s. Any other command's is attached to its filter.
     pub collation: Option<Collation>,
     /// The default of the first collection that it has read, since this was cleared.
@@ -262,6 +264,7 @@ impl Operations {
             needs_same_definition: false,
             write_options: WriteOptions::default(),
             may_spill: true,
+            may_use_backups: false,
             collation: None,
             met_collation: None,
             tenant: None,
@@ -391,6 +394,7 @@ impl Operation {
     pub(crate) fn part(&self) -> Self {
         let mut part = self.worker.operation(Scope::Plain);
         (part.may_spill, part.tenant, part.epoch) = (self.may_spill, self.tenant, self.epoch);
+        part.may_use_backups = self.may_use_backups;
         part.cost.clone_from(&self.cost);
         part.borrower = self.borrower().cloned().map(OnceCell::from).unwrap_or_default();
         part

@@ -84,6 +84,7 @@ impl Operation {
                 yields: Yield::Count,
                 limit,
                 may_split: false,
+                may_use_backups: false,
                 trimmed_limit: None,
                 page_documents_max: u32::MAX,
                 resume,

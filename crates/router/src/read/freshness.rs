@@ -191,6 +191,7 @@ impl Operation {
             yields: Yield::Count,
             limit: Some(1),
             may_split: false,
+            may_use_backups: false,
             trimmed_limit: None,
             page_documents_max: 1,
             resume: None,

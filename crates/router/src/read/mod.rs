@@ -78,6 +78,8 @@ pub(crate) struct Shared {
     narrowed: Counter,
     not_narrowed: Counter,
     read_again: Counter,
+    backup_pages: Counter,
+    backup_fallbacks: Counter,
 }
 
 #[derive(Default)]
@@ -97,6 +99,8 @@ impl Shared {
         stats.reads_narrowed = self.narrowed.get();
         stats.reads_not_narrowed = self.not_narrowed.get();
         stats.pages_read_again = self.read_again.get();
+        stats.backup_pages = self.backup_pages.get();
+        stats.backup_fallbacks = self.backup_fallbacks.get();
     }
 }
 

@@ -15,7 +15,9 @@ use futures::future::try_join_all;
 use smallvec::{SmallVec, smallvec};
 use waybill_catalog::{Groups, Route};
 use waybill_document::{Code, Filter, Resources, Sort, Sorter, trusted};
-use waybill_protocol::{Document, GroupId, LocationHintKey, Page, Query, Read, ReadTime, Rule, Timestamp, Yield};
+use waybill_protocol::{
+    Admission, BackupRead, Document, GroupId, LocationHintKey, Page, Query, Read, ReadTime, Rule, Timestamp, Yield,
+};
 
 use self::stranded::Asks;
 use super::buffer::Buffer;
@@ -45,6 +47,8 @@ pub(crate) struct Scan {
     /// The global index that chose those groups, if one did.
     pub(crate) narrowed_by: Option<String>,
     time_pin: Option<Pin>,
+    /// As the command that opened it said: a `getMore` has no read preference.
+    may_use_backups: bool,
 }
 
 #[derive(Clone)]
@@ -68,6 +72,8 @@ pub(super) struct Stream {
     /// The sort key of the first of them, once it has been needed.
     head: Option<Vec<u8>>,
     resume: Option<Bytes>,
+    /// While it has one, its pages come from a backup.
+    admission: Option<Box<Admission>>,
     limit: Option<u64>,
     /// As in `Read`, for the first page.
     trimmed_limit: Option<u32>,
@@ -208,7 +214,7 @@ impl Scan {
                 wanted = limit;
             }
         }
-        let mut scan = Self::new(route.clone(), plan, &candidates.groups)?;
+        let mut scan = Self::new(operation, route.clone(), plan, &candidates.groups)?;
         scan.narrowed_by = Some(narrowing.index_name.clone());
         operation.probe_early(route, true, &candidates.groups);
         let pages = async {
@@ -235,10 +241,21 @@ impl Scan {
         }
     }
 
-    fn new(route: Arc<Route>, plan: ScanPlan, groups: &[GroupId]) -> Result<Self, Cause> {
+    fn new(operation: &Operation, route: Arc<Route>, plan: ScanPlan, groups: &[GroupId]) -> Result<Self, Cause> {
         let sort = plan.query.parsed_sort()?;
         let streams = groups.iter().map(|&group| Stream::new(group, plan.limit)).collect();
-        Ok(Self { route, plan, sort, sorted: None, time: Timestamp::ZERO, streams, narrowed_by: None, time_pin: None })
+        let may_use_backups = operation.may_use_backups && operation.transaction().is_none() && !plan.yields.is_ids();
+        Ok(Self {
+            route,
+            plan,
+            sort,
+            sorted: None,
+            time: Timestamp::ZERO,
+            streams,
+            narrowed_by: None,
+            time_pin: None,
+            may_use_backups,
+        })
     }
 
     async fn open_in(
@@ -247,7 +264,7 @@ impl Scan {
         plan: ScanPlan,
         targets: &[GroupId],
     ) -> Result<Self, Fault> {
-        let mut scan = Self::new(route, plan, targets)?;
+        let mut scan = Self::new(operation, route, plan, targets)?;
         let time = first_time(operation);
         if targets.len() > 1 {
             scan.share_out(time, operation.worker.config().trim_margin);
@@ -530,7 +547,7 @@ impl Scan {
         }
     }
 
-    fn ask(&self, operation: &Operation, place: usize, time: ReadTime) -> impl Future<Output = Result<Page, Fault>> {
+    async fn ask(&self, operation: &Operation, place: usize, time: ReadTime) -> Result<Page, Fault> {
         let stream = &self.streams[place];
         let page_documents_max = match (&self.plan.yields, &stream.resume) {
             (Yield::Total, _) if self.plan.first_page < u32::MAX => {
@@ -557,9 +574,29 @@ impl Scan {
             trimmed_limit: stream.trimmed_limit,
             page_documents_max,
             may_split: true,
+            may_use_backups: self.may_use_backups,
             resume: stream.resume.clone(),
         };
-        operation.ask_read(&self.route, stream.group, read)
+        if let Some(admission) = &stream.admission
+            && let Some(page) = Box::pin(self.ask_backup(operation, stream.group, &read, **admission)).await?
+        {
+            return Ok(page);
+        }
+        operation.ask_read(&self.route, stream.group, read).await
+    }
+
+    async fn ask_backup(
+        &self,
+        operation: &Operation,
+        group: GroupId,
+        read: &Read,
+        admission: Admission,
+    ) -> Result<Option<Page>, Cause> {
+        let page =
+            operation.ask_backup_to_read(&self.route, group, BackupRead { read: read.clone(), admission }).await?;
+        let counters = operation.worker.process();
+        if page.is_some() { &counters.backup_pages } else { &counters.backup_fallbacks }.increment();
+        Ok(page.map(|page| Page { admission: Some(admission.into()), ..page }))
     }
 
     /// For when some group has no index to order its pages: reads them all, keeping only as many as the limit needs.
@@ -598,6 +635,7 @@ impl Stream {
             page_bytes,
             head: None,
             resume: None,
+            admission: None,
             limit,
             trimmed_limit: None,
             filter: None,
@@ -619,8 +657,8 @@ impl Stream {
     }
 
     fn later_part(&self, resume: Bytes) -> Self {
-        let (filter, ordered) = (self.filter.clone(), self.ordered);
-        Self { resume: Some(resume), filter, ordered, is_waiting: true, ..Self::new(self.group, self.limit) }
+        let (filter, ordered, admission) = (self.filter.clone(), self.ordered, self.admission.clone());
+        Self { resume: Some(resume), admission, filter, ordered, is_waiting: true, ..Self::new(self.group, self.limit) }
     }
 
     fn was_trimmed(&self, page: &Page) -> bool {
@@ -634,6 +672,7 @@ impl Stream {
             self.limit = self.limit.map(|limit| limit.saturating_sub(page.matched));
         }
         self.resume = page.resume.filter(|_| self.limit != Some(0));
+        self.admission = page.admission;
         if self.documents.is_empty() {
             self.documents = page.documents.into();
         } else {

@@ -53,6 +53,7 @@ pub(crate) fn whole(collection: CollectionRef, time: ReadTime) -> Read {
         yields: Yield::Documents,
         limit: None,
         may_split: false,
+        may_use_backups: false,
         trimmed_limit: None,
         page_documents_max: u32::MAX,
         resume: None,

@@ -99,6 +99,11 @@ impl Group {
         self.up.get(place_of(member)).is_some_and(|&up| up)
     }
 
+    /// The members that it has links to, but for any that it takes for the primary.
+    pub(super) fn backups(&self) -> impl DoubleEndedIterator<Item = MemberId> {
+        self.members().filter(|&it| Some(it) != self.primary && self.is_up(it))
+    }
+
     pub(super) fn backup_to_ask(&self) -> Option<MemberId> {
         let primary = self.primary?;
         self.members().filter(|&it| it != primary && self.is_up(it)).min_by_key(|&it| self.passed_over == Some(it))
@@ -256,7 +261,7 @@ impl Group {
         self.finished.drain(..).map(|attempt| RouterMessage::Forget { attempt }).chain(located)
     }
 
-    fn members(&self) -> impl Iterator<Item = MemberId> + use<> {
+    fn members(&self) -> impl DoubleEndedIterator<Item = MemberId> + use<> {
         (1..=self.up.len() as u64).map(MemberId)
     }
 

@@ -149,6 +149,7 @@ impl EventLoop {
                 Mail::Prefetched(id) => self.core.handle_prefetched(now, id),
                 Mail::Drafted(serial, arrivals) => self.intake.handle_decoded(serial, arrivals),
                 Mail::Scanned(scanned) => self.core.handle_scanned(now, scanned),
+                Mail::BackupScanned(scanned) => self.core.handle_backup_scanned(scanned),
                 Mail::Visit(visit) => visit(&mut self.core, now),
                 Mail::Stop => {
                     tracing::info!("asked to stop");
@@ -229,6 +230,7 @@ impl EventLoop {
                     self.core.store_mut().prefetch(misses, move || mailbox.post(Mail::Prefetched(id)));
                 }
                 Effect::Scan(job) => self.workers.scan(&self.core, job),
+                Effect::BackupScan(job) => self.workers.scan_as_backup(&self.core, job),
                 Effect::ToRouter { link, message } => match &message {
                     NodeMessage::Relayed { message: bytes, .. } if bytes.len() >= LARGE_MESSAGE_BYTES => {
                         links.relay(link, &message);

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use waybill_node::{ProcessorUse, ScanJob};
+use waybill_node::{BackupScan, ProcessorUse, ScanJob};
 
 use super::intake::Batch;
 use super::pool::Pool;
@@ -19,12 +19,20 @@ pub(super) struct Workers {
     /// For what a client is waiting on, in pieces of under a millisecond.
     short: Pool,
     long: Pool,
+    /// A backup's pages wait for the disk, and its own thread never waits for them.
+    reports: Pool,
     mailbox: Mailbox<Mail>,
 }
 
 impl Workers {
     pub(super) fn new(threads: usize, mailbox: Mailbox<Mail>) -> Self {
-        Self { threads, short: Pool::new("worker", threads), long: Pool::new("scan", threads), mailbox }
+        Self {
+            threads,
+            short: Pool::new("worker", threads),
+            long: Pool::new("scan", threads),
+            reports: Pool::new("report", threads),
+            mailbox,
+        }
     }
 
     pub(super) fn exist(&self) -> bool {
@@ -50,8 +58,15 @@ impl Workers {
         });
     }
 
+    pub(super) fn scan_as_backup(&self, core: &Core, job: BackupScan) {
+        let (store, mailbox) = (core.store().shared(), self.mailbox.clone());
+        self.reports
+            .run(move |activity| mailbox.post(Mail::BackupScanned(store.read(|store| job.run(store, activity)))));
+    }
+
     pub(super) fn handle_processor_use(&self, latest: &ProcessorUse) {
-        self.long.set_running_max(if latest.queued > QUEUED_SHARE_MAX { 1 } else { self.threads });
+        let running_max = if latest.queued > QUEUED_SHARE_MAX { 1 } else { self.threads };
+        [&self.long, &self.reports].into_iter().for_each(|pool| pool.set_running_max(running_max));
     }
 
     /// Work that never ends must stop the node's own thread too, so that the group elects a primary that has workers.

@@ -76,6 +76,12 @@ impl Admin {
                 page.counter("reads_narrowed", "Reads that a global index sent to few groups", stats.reads_narrowed);
                 page.counter("reads_not_narrowed", "Reads that tried one, then asked all", stats.reads_not_narrowed);
                 page.counter("pages_read_again", "Pages read too early for other groups'", stats.pages_read_again);
+                page.counter("backup_pages", "Pages of long reads that a backup served", stats.backup_pages);
+                page.counter(
+                    "backup_fallbacks",
+                    "Pages meant for a backup that went to the primary",
+                    stats.backup_fallbacks,
+                );
                 page.gauge("change_streams", "Change streams that are open", stats.change_streams);
                 page.counter("change_events", "Events sent to change streams", stats.change_events_sent);
                 page.gauge(

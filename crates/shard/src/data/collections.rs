@@ -124,6 +124,25 @@ impl CollectionState {
         })
     }
 
+    /// From the row of its definition, and the others that belong to that.
+    pub(crate) fn load(store: &dyn Store, row: &[u8], filters: &FilterCache) -> Result<Self, StoreError> {
+        let definition: Collection = decode_row(row)?;
+        let state_of = |index: &waybill_protocol::Index| {
+            let row = store.get(Table::Records, &keys::index_state(definition.id, index.id))?;
+            decode_row(&row.ok_or_else(|| damaged(format_args!("the state of index {:?}", index.id)))?)
+        };
+        let states = definition.indexes.iter().map(state_of).collect::<Result<_, _>>()?;
+        let mut state = Self::new(definition, states, filters).map_err(damaged)?;
+        for index in &mut state.indexes {
+            let row = store.get(Table::Records, &keys::index_contents(state.definition.id, index.id))?;
+            index.contents = row.as_deref().map(decode_row).transpose()?.map(Arc::new);
+        }
+        if let Some(orphan_ranges) = store.get(Table::Records, &keys::orphan_ranges(state.id()))? {
+            state.orphan_ranges = decode_row(&orphan_ranges)?;
+        }
+        Ok(state)
+    }
+
     pub(crate) fn id(&self) -> CollectionId {
         self.definition.id
     }
@@ -211,20 +230,7 @@ impl Definitions {
                 break;
             }
             bytes += rows.value().len();
-            let definition: Collection = decode_row(rows.value())?;
-            let state_of = |index: &waybill_protocol::Index| {
-                let row = store.get(Table::Records, &keys::index_state(definition.id, index.id))?;
-                decode_row(&row.ok_or_else(|| damaged(format_args!("the state of index {:?}", index.id)))?)
-            };
-            let states = definition.indexes.iter().map(state_of).collect::<Result<_, _>>()?;
-            let mut state = CollectionState::new(definition, states, &self.filters).map_err(damaged)?;
-            for index in &mut state.indexes {
-                let row = store.get(Table::Records, &keys::index_contents(state.definition.id, index.id))?;
-                index.contents = row.as_deref().map(decode_row).transpose()?.map(Arc::new);
-            }
-            if let Some(orphan_ranges) = store.get(Table::Records, &keys::orphan_ranges(state.id()))? {
-                state.orphan_ranges = decode_row(&orphan_ranges)?;
-            }
+            let state = CollectionState::load(store, rows.value(), &self.filters)?;
             self.by_id.insert(state.id(), Arc::new(state));
         }
         Ok(())

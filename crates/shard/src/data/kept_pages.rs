@@ -94,6 +94,7 @@ impl PageKey {
             query,
             time: _,
             may_split: _,
+            may_use_backups: _,
             transaction,
             yields,
             limit,

@@ -12,7 +12,7 @@ pub(crate) mod overlay;
 pub(crate) mod safety;
 pub(crate) mod size_changes;
 pub(crate) mod staged;
-mod timeline;
+pub(crate) mod timeline;
 pub(crate) mod view_rows;
 
 use std::sync::Arc;

@@ -36,10 +36,7 @@ impl Timeline {
     pub(crate) fn load(store: &dyn Store, lead: Duration, now: Now) -> Result<Self, StoreError> {
         let ceiling = store.get(Table::Records, keys::CEILING)?.as_deref().map(decode_row).transpose()?;
         let ceiling = ceiling.unwrap_or(Timestamp::ZERO);
-        let horizon = match store.get(Table::Records, HORIZON_KEY)? {
-            Some(value) => Timestamp(u64::from_be_bytes(value.try_into().map_err(|_| damaged("the horizon"))?)),
-            None => Timestamp::ZERO,
-        };
+        let horizon = stored_horizon(store)?;
         let mut clock = Clock::default();
         if Rule::Ceiling.holds() {
             clock.observe(ceiling);
@@ -149,4 +146,11 @@ impl Timeline {
             overlay.append(Mutation::Put { table: Table::Records, key: HORIZON_KEY, value: &horizon.0.to_be_bytes() });
         }
     }
+}
+
+pub(crate) fn stored_horizon(store: &dyn Store) -> Result<Timestamp, StoreError> {
+    Ok(match store.get(Table::Records, HORIZON_KEY)? {
+        Some(value) => Timestamp(u64::from_be_bytes(value.try_into().map_err(|_| damaged("the horizon"))?)),
+        None => Timestamp::ZERO,
+    })
 }

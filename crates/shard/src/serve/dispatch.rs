@@ -1,7 +1,7 @@
 //! Which handler serves each request.
 
 use waybill_document::Code;
-use waybill_protocol::{Reply, Request, WriteScope};
+use waybill_protocol::{Reply, Request, Rule, WriteScope};
 use waybill_storage::Store;
 
 use crate::base::halt::{Halt, Result, fail};
@@ -72,7 +72,14 @@ fn serve(
             let reading = Reading { read, progress, draft: drafts.get(0), scanning: &mut task.scanning };
             let page = read::read(env, log, data, txns, cached, reading).map_err(Halt::contained)?;
             env.counters_mut().pages += 1;
-            (Reply::Page(page), if read.time.is_fresh() { Safety::FreshlySeen } else { Safety::Seen })
+            // Later pages may need rows that this one has not seen, and a backup has no overlay.
+            let safety = match (read.time.is_fresh(), page.admission.is_some() && Rule::ReplicateAdmission.holds()) {
+                (true, true) => Safety::Fresh,
+                (true, false) => Safety::FreshlySeen,
+                (false, true) => Safety::Logged,
+                (false, false) => Safety::Seen,
+            };
+            (Reply::Page(page), safety)
         }
         Request::Write(write) => match write.scope {
             WriteScope::Alone { id, floor } => {

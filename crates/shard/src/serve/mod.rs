@@ -4,6 +4,7 @@
 //! One that takes `Waiters` or `Observer` only reports to the scheduler or the migrations. It returns its reply with a
 //! `Safety`.
 
+pub(crate) mod backup_read;
 mod capped;
 mod changes;
 mod cluster;

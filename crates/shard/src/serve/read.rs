@@ -6,7 +6,8 @@ use std::ops::ControlFlow;
 use bson::RawDocumentBuf;
 use waybill_document::{Code, Partial, PatternMeter, Projection, field, trusted};
 use waybill_protocol::{
-    Document, DocumentIncarnation, MESSAGE_BYTES_MAX, Page, Pin, Read, ReadTime, Timestamp, Yield, decode, encode,
+    Admission, Document, DocumentIncarnation, MESSAGE_BYTES_MAX, Page, Pin, Read, ReadTime, Timestamp, Yield, decode,
+    encode,
 };
 use waybill_storage::Store;
 
@@ -160,6 +161,11 @@ fn conclude(
         data.note_use(&search);
     }
     if page.resume.is_some() {
+        // A full first batch says nothing of how much is to come.
+        let is_long = read.resume.is_some() || page.matched < read.page_documents_max.into();
+        if read.may_use_backups && is_long {
+            page.admission = Some(Admission { time, name: search.collection.name, entry: None }.into());
+        }
         return Ok(page);
     }
     if clear_through > time {
@@ -293,6 +299,7 @@ pub(super) fn page(
         ordered,
         resume: None,
         later_parts: Vec::new(),
+        admission: None,
         pin: None,
         contended: false,
         may_have_twins: search.may_have_twins,

@@ -165,6 +165,7 @@ impl Shard {
             RouterMessage::Inspect { .. }
             | RouterMessage::Unanswered { .. }
             | RouterMessage::AskConfiguration { .. }
+            | RouterMessage::BackupRead { .. }
             | RouterMessage::Relay { .. }
             | RouterMessage::RelayBacklog { .. } => {}
             RouterMessage::GaveUp(migration_attempt) => self.migrations.note_given_up(migration_attempt),

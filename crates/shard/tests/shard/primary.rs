@@ -303,6 +303,7 @@ impl Primary {
             yields: Yield::Documents,
             limit: None,
             may_split: false,
+            may_use_backups: false,
             trimmed_limit: None,
             page_documents_max: 3,
             resume: None,

@@ -95,6 +95,23 @@ fn a_page_that_is_planned_for_twins_waits_for_the_note_of_them() {
 }
 
 #[test]
+fn an_admission_waits_for_the_writes_that_only_later_pages_will_see() {
+    for switched_off in [Some(Rule::ReplicateAdmission), None] {
+        Rule::switch_off(switched_off);
+        let mut primary = with_pallets(1100);
+        let read = primary.read_request(query(rawdoc! {}), ReadTime::Fresh { floor: Timestamp::ZERO }, None);
+        let read = Read { page_documents_max: u32::MAX, may_use_backups: true, ..read };
+        stage(&mut primary, delete(rawdoc! { "_id": 1099 }));
+        let id = primary.send(read);
+        primary.shard.handle_timeout(&primary.store, primary.now).unwrap();
+        primary.shard.take_confirmation().into_iter().for_each(|round| primary.shard.handle_confirmed(round));
+        let early = primary.answer(id);
+        assert_eq!(early.is_some(), switched_off.is_some());
+        assert!(page(early.unwrap_or_else(|| primary.await_answer(id))).admission.is_some());
+    }
+}
+
+#[test]
 fn a_tally_waits_for_the_writes_that_it_counts() {
     let mut primary = with_pallets(1);
     stage(&mut primary, Change::Insert(bytes(rawdoc! { "_id": 1, "site": 0 })));

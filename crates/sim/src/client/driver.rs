@@ -46,6 +46,8 @@ pub(crate) struct LockPredictor {
     pub strays: bool,
     /// See `DATED_SEEDS`.
     pub stores_dates: bool,
+    /// See `SECONDARY_SEEDS`.
+    pub prefers_backups: bool,
     pub routers: usize,
     /// Otherwise each operation knows nothing of the earlier ones, like the first in a new process.
     pub causal: bool,
@@ -120,6 +122,9 @@ impl Driver {
     pub(crate) async fn call(&mut self, database: &str, mut command: Document) -> Result<Reply, Violation> {
         if self.lock_predictor.stores_dates {
             crate::twin::add_dates(&mut command);
+        }
+        if self.lock_predictor.prefers_backups && !command.contains_key("getMore") {
+            command.insert("$readPreference", doc! {"mode": "secondaryPreferred"});
         }
         command.insert("$db", database);
         command.insert("lsid", lsid(self.session.session));

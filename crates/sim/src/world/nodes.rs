@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use waybill_node::{
-    Drafts, Effect, Fatal, Node, NodeStatus, PeerMessage, Prefetch, PrefetchId, ReplicaStatus, Scanned, State,
+    BackupScanned, Drafts, Effect, Fatal, Node, NodeStatus, PeerMessage, Prefetch, PrefetchId, ReplicaStatus, Scanned,
+    State,
 };
 use waybill_protocol::{GroupId, LinkId, LogIndex, MemberId, Request, RouterMessage, encode};
 use waybill_storage::{LogError, LogJob};
@@ -48,6 +49,7 @@ pub(super) enum Input {
     LogDone(Result<(), LogError>),
     Prefetched(PrefetchId),
     Scanned(Scanned),
+    BackupScanned(BackupScanned),
     FreeSpace(u64),
     Retire,
 }
@@ -215,6 +217,7 @@ impl World {
             match input {
                 Input::Router(link, message, drafts) => core.handle_drafted(now, link, message, drafts),
                 Input::Scanned(scanned) => core.handle_scanned(now, scanned),
+                Input::BackupScanned(scanned) => core.handle_backup_scanned(scanned),
                 Input::LinkClosed(link) => core.handle_link_closed(now, link),
                 Input::Peer(message) => core.handle_peer_message(now, message),
                 Input::PeerLost(member) => core.handle_peer_lost(now, member),
@@ -277,6 +280,7 @@ impl World {
                 self.agenda.after(duration, Event::LogJobDone { node, run: host.machine.run });
             }
             Effect::Scan(job) => self.begin_scan(node, job),
+            Effect::BackupScan(job) => self.begin_backup_scan(node, job),
             Effect::Prefetch(Prefetch { id, misses }) => {
                 let host = &self.nodes[node];
                 assert!(!misses.is_empty(), "{} parked a request with nothing to fetch", host.name());

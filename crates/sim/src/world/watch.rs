@@ -7,9 +7,9 @@ use bytes::Bytes;
 use waybill_document::{Code, field, trusted};
 use waybill_node::ShardStatus;
 use waybill_protocol::{
-    Backlog, CommitRequest, DefinitionRequest, Failure, GlobalIndex, GlobalRequest, GroupId, LogIndex, MemberId,
-    NodeMessage, Records, RecordsRequest, Reply, Request, RouterMessage, Stall, StatementResult, Term, Transfer,
-    Transferred, Vote, request,
+    Backlog, BackupPage, CommitRequest, DefinitionRequest, Failure, GlobalIndex, GlobalRequest, GroupId, LogIndex,
+    MemberId, NodeMessage, Records, RecordsRequest, Reply, Request, RouterMessage, Stall, StatementResult, Term,
+    Transfer, Transferred, Vote, request,
 };
 use waybill_storage::{LogPosition, MemoryStore, ReplicaStore};
 
@@ -143,6 +143,11 @@ impl World {
         let (stage, path) = match message {
             NodeMessage::Report { .. } | NodeMessage::CatalogServes | NodeMessage::RelayIsFull(_) => (None, None),
             NodeMessage::Configuration { .. } => (None, None),
+            NodeMessage::BackupPage { page, .. } => match page {
+                BackupPage::Read(..) => (None, Some(Path::BackupPage)),
+                BackupPage::Refused => (None, Some(Path::BackupRefused)),
+                BackupPage::Unavailable => (None, Some(Path::BackupUnavailable)),
+            },
             NodeMessage::InDoubt(_) => (None, Some(Path::InDoubt)),
             NodeMessage::Suspect { .. } | NodeMessage::Busy | NodeMessage::Relayed { .. } => (None, None),
             NodeMessage::Membership(_) | NodeMessage::Lead(_) | NodeMessage::Date(_) | NodeMessage::Wounded { .. } => {

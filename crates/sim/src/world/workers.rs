@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use waybill_node::{Activity, Drafts, ScanJob, Scanned};
+use waybill_node::{Activity, BackupScan, Drafts, ScanJob};
 use waybill_protocol::{LinkId, RouterMessage, decode};
 
 use super::nodes::{Input, NodeProcess};
@@ -21,7 +21,8 @@ pub(super) struct Workers {
 
 enum Step {
     Run(ScanJob),
-    Return(Scanned),
+    RunAsBackup(BackupScan),
+    Return(Box<Input>),
 }
 
 impl World {
@@ -48,6 +49,10 @@ impl World {
         self.add_step(node, Step::Run(job));
     }
 
+    pub(super) fn begin_backup_scan(&mut self, node: usize, job: BackupScan) {
+        self.add_step(node, Step::RunAsBackup(job));
+    }
+
     pub(super) fn step_worker(&mut self, node: usize, run: u32) {
         let host = &mut self.nodes[node];
         let Some(NodeProcess { core, workers, .. }) = &mut host.process else { return };
@@ -57,9 +62,13 @@ impl World {
         match workers.steps.swap_remove(self.dice.within(0..workers.steps.len())) {
             Step::Run(job) => {
                 let scanned = job.run(core.store(), &Activity::default());
-                self.add_step(node, Step::Return(scanned));
+                self.add_step(node, Step::Return(Input::Scanned(scanned).into()));
             }
-            Step::Return(scanned) => self.tell_node(node, Input::Scanned(scanned)),
+            Step::RunAsBackup(job) => {
+                let scanned = job.run(Some(core.store()), &Activity::default());
+                self.add_step(node, Step::Return(Input::BackupScanned(scanned).into()));
+            }
+            Step::Return(input) => self.tell_node(node, *input),
         }
     }
 

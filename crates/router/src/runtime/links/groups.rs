@@ -135,6 +135,7 @@ impl Links {
     }
 
     pub(crate) fn handle_link(&mut self, now: Instant, node: NodeId, up: bool) {
+        self.backup_reads.close_link(node);
         if let Some(group) = self.groups.get_mut(&node.group) {
             group.handle_link(now, node.member, up);
             self.outbox.push(Outgoing::Ping(node));

@@ -6,6 +6,7 @@
 //!
 //! The exception is a request that its primary has named as a suspect, which never goes to a later primary.
 
+mod backup_reads;
 mod flight;
 mod flights;
 mod groups;
@@ -26,6 +27,7 @@ use waybill_protocol::{
     Write, WriteScope, check_size, encoded_size, replaced_meanwhile,
 };
 
+use self::backup_reads::BackupReads;
 use self::flight::{Flight, STALLED_AFTER, Waiter};
 use self::flights::Flights;
 pub use self::outbox::Effect;
@@ -77,6 +79,7 @@ pub(crate) struct Links {
     groups: FxHashMap<GroupId, Group>,
     removed: BTreeSet<GroupId>,
     flights: Flights,
+    backup_reads: BackupReads,
     last_id: RequestId,
     sweep_due: Option<Instant>,
     /// No sweep runs before this.
@@ -99,6 +102,7 @@ impl Links {
             groups: FxHashMap::default(),
             removed: BTreeSet::new(),
             flights: Flights::default(),
+            backup_reads: BackupReads::default(),
             last_id: RequestId(random >> (u64::BITS - FIRST_ID_BITS)),
             sweep_due: None,
             rested_at: Instant::default(),
@@ -236,6 +240,7 @@ impl Links {
     }
 
     pub(crate) fn handle_suspect(&mut self, from: NodeId, id: RequestId, term: Term) {
+        self.backup_reads.suspect(from, id);
         self.flights.suspect(from.group, id, term);
         self.fail_suspects(from.group);
     }

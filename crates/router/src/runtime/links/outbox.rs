@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use waybill_protocol::{GroupId, Instant, LARGE_MESSAGE_BYTES, MemberId, RequestId, RouterMessage, Timestamp, encode};
+use waybill_protocol::{
+    BackupPage, GroupId, Instant, LARGE_MESSAGE_BYTES, MemberId, RequestId, RouterMessage, Timestamp, encode,
+    encoded_size,
+};
 
 use super::{Links, NodeId};
 use crate::runtime::group::Group;
@@ -98,6 +101,12 @@ impl Links {
             let must_wait = |bytes| !has_room(to, bytes) || bytes >= LARGE_MESSAGE_BYTES && group.detour.is_full(now);
             if let Some((id, _)) = request.filter(|&(_, bytes)| must_wait(bytes)) {
                 self.held_back.insert(id);
+                continue;
+            }
+            if let RouterMessage::BackupRead { id, read } = message
+                && !has_room(to, encoded_size(read))
+            {
+                self.backup_reads.answer(to, *id, BackupPage::Unavailable);
                 continue;
             }
             let mut send = |message: &RouterMessage| match via {

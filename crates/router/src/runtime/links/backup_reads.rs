@@ -1,0 +1,130 @@
+//! Pages that have been asked of backups. Each is sent once, and its asker turns to the primary if no page comes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use rustc_hash::FxHashMap;
+use waybill_catalog::GroupEntry;
+use waybill_document::Code;
+use waybill_protocol::{BackupPage, BackupRead, Effort, GroupId, Instant, Page, RequestId, RouterMessage};
+
+use super::outbox::Outgoing;
+use super::{Links, NodeId};
+use crate::error::Cause;
+use crate::runtime::Runtime;
+
+const PATIENCE: Duration = Duration::from_secs(2);
+/// For a page that its backup has named as a suspect, and that so has nowhere else to go.
+const PATIENCE_WITH_SUSPECT: Duration = Duration::from_secs(10);
+/// How long a backup is left alone after it has said that it is unavailable, and after it has said nothing.
+const REST: Duration = Duration::from_secs(1);
+const REST_AFTER_SILENCE: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct BackupReads {
+    asked: BTreeMap<(NodeId, RequestId), Asked>,
+    resting_until: FxHashMap<NodeId, Instant>,
+}
+
+struct Asked {
+    asker: Option<oneshot::Sender<BackupPage>>,
+    is_suspect: bool,
+}
+
+/// Forgets the request when it is dropped.
+struct Asking<'w>(&'w Runtime, (NodeId, RequestId));
+
+impl Runtime {
+    /// `None` if the primary must be asked. A read that seems to have stopped a backup fails, or it would stop the primary too.
+    pub(crate) async fn read_on_backup(
+        &self,
+        group: GroupId,
+        read: BackupRead,
+    ) -> Result<Option<(Page, Effort)>, Cause> {
+        let (links, began) = (&self.local().links, self.now().instant);
+        let (asker, answer) = oneshot::channel();
+        let Some(key) = links.borrow_mut().send_to_backup(began, group, read, asker) else { return Ok(None) };
+        let (asking, mut answer) = (Asking(self, key), std::pin::pin!(answer));
+        let mut page = self.until(began + PATIENCE, answer.as_mut()).await;
+        if page.is_none() && asking.is_suspect() {
+            page = self.until(began + PATIENCE_WITH_SUSPECT, answer).await;
+        }
+        match page.and_then(Result::ok) {
+            Some(BackupPage::Read(page, effort)) => return Ok(Some((*page, effort))),
+            Some(BackupPage::Refused) => {}
+            Some(BackupPage::Unavailable) => asking.rest_backup(REST),
+            None => {
+                asking.rest_backup(REST_AFTER_SILENCE);
+                if asking.is_suspect() {
+                    let name = GroupEntry::name_of(group);
+                    let message = format!(
+                        "this read seems to have stopped a backup of group {name}, and was not given to its primary"
+                    );
+                    return Err(Cause::new(Code::RequestStoppedPrimary, message));
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Asking<'_> {
+    fn is_suspect(&self) -> bool {
+        self.0.local().links.borrow().backup_reads.asked[&self.1].is_suspect
+    }
+
+    fn rest_backup(&self, span: Duration) {
+        let Self(worker, (backup, _)) = *self;
+        worker.local().links.borrow_mut().backup_reads.resting_until.insert(backup, worker.now().instant + span);
+    }
+}
+
+impl Drop for Asking<'_> {
+    fn drop(&mut self) {
+        self.0.local().links.borrow_mut().backup_reads.asked.remove(&self.1);
+    }
+}
+
+impl Links {
+    /// Takes the backup whose last trouble is oldest, and then the last by number, since transactions ask the first to confirm
+    /// their primary.
+    fn send_to_backup(
+        &mut self,
+        now: Instant,
+        group: GroupId,
+        read: BackupRead,
+        asker: oneshot::Sender<BackupPage>,
+    ) -> Option<(NodeId, RequestId)> {
+        let resting_until = |backup: &NodeId| self.backup_reads.resting_until.get(backup).copied();
+        let backups = self.groups.get(&group)?.backups().rev().map(|member| NodeId { group, member });
+        let backup = backups.filter(|it| resting_until(it) <= Some(now)).min_by_key(resting_until)?;
+        // A suspect is named by its number alone, so these share the numbering of requests.
+        self.last_id.0 += 1;
+        let id = self.last_id;
+        self.outbox.push(Outgoing::ToMember(backup, RouterMessage::BackupRead { id, read: read.into() }));
+        self.backup_reads.asked.insert((backup, id), Asked { asker: Some(asker), is_suspect: false });
+        Some((backup, id))
+    }
+
+    pub(crate) fn handle_backup_page(&mut self, from: NodeId, id: RequestId, page: BackupPage) {
+        self.backup_reads.answer(from, id, page);
+    }
+}
+
+impl BackupReads {
+    pub(super) fn answer(&mut self, from: NodeId, id: RequestId, page: BackupPage) {
+        if let Some(asker) = self.asked.get_mut(&(from, id)).and_then(|asked| asked.asker.take()) {
+            _ = asker.send(page);
+        }
+    }
+
+    pub(super) fn suspect(&mut self, from: NodeId, id: RequestId) {
+        self.asked.entry((from, id)).and_modify(|asked| asked.is_suspect = true);
+    }
+
+    /// No answer will come to what was sent on it.
+    pub(super) fn close_link(&mut self, node: NodeId) {
+        self.asked.iter_mut().filter(|((to, _), _)| *to == node).for_each(|(_, asked)| asked.asker = None);
+    }
+}
