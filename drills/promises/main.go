@@ -431,7 +431,7 @@ func (r *Run) recover(ctx context.Context) (Status, error) {
 	return status, err
 }
 
-var counterLine = regexp.MustCompile(`(?m)^waybill_(kept_pages_served|reads_narrowed|snapshots_advanced)_total\S* (\S+)$`)
+var counterLine = regexp.MustCompile(`(?m)^waybill_(backup_pages|kept_pages_served|reads_narrowed|snapshots_advanced)_total\S* (\S+)$`)
 
 func (r *Run) noteCounters(status Status) {
 	sums, web := map[string]float64{}, http.Client{Timeout: time.Second}
