@@ -176,8 +176,6 @@ fn a_write_and_a_moves_commit_take_as_many_requests_with_300_groups_as_with_5() 
             cluster.pass(10);
             cluster.requests.drain(..).filter(|(_, it)| matches!(it, Request::Commit(_) | Request::Write(_))).count()
         };
-        // An idle router would ask all five claim replicas.
-        cluster.status(0, id(2));
         count(&mut cluster);
         let writes = [1, 2, 3, 4].map(|number| {
             cluster.run(0, async move |it| it.retryable(numbered(number)).write(add(2, 1)).await).unwrap();
@@ -187,7 +185,7 @@ fn a_write_and_a_moves_commit_take_as_many_requests_with_300_groups_as_with_5() 
             cluster.run(0, async move |it| move_stock(it, numbered(number), reads_first).await).unwrap();
             count(&mut cluster)
         });
-        // Each of a move's two groups gets a write, a prepare, a pre-commit and a decision. Its claims take three requests, and a write's five.
+        // Each of a move's two groups gets a write, a prepare, a pre-commit and a decision. Each claim takes five requests.
         assert_eq!((writes, moves), ([6, 6, 1, 1], [13, 18]), "with {groups} groups");
     }
 }
