@@ -4,6 +4,7 @@
     fleet="fleet.py --hosts host[0-83] --routers 24 --groups 60 --index $I --waybill ./waybill --logs logs"
     $fleet up --new --data /var/lib/waybill    # on a router's machine, returns once every group has been added
     $fleet status
+    $fleet round-trips                         # from this machine to the nodes; run it under load too
     $fleet load --name peak -- --rate 70000 --seconds 600 --docs 5000000    # `waybill bench`; leaves logs/peak.json
     $fleet load --name go --stock ./stock-driver -- --rate 70000 --wide     # the Go job
     $fleet finish                              # ends a load early, with its audit
@@ -25,9 +26,11 @@ import dataclasses
 import json
 import os
 import pathlib
+import random
 import re
 import signal
 import socket
+import statistics
 import struct
 import subprocess
 import sys
@@ -38,6 +41,7 @@ import urllib.request
 SAMPLE_EVERY_S = 2
 NAP_S, STALL_S = 0.02, 0.06
 PATIENCE_S = 180
+ROUND_TRIPS, ROUND_TRIP_GAP_S = 500, 0.003
 
 
 @dataclasses.dataclass
@@ -266,6 +270,19 @@ def status(args):
     print(json.dumps(summary))
 
 
+def round_trips(args: argparse.Namespace) -> None:
+    """Times the opening of connections to the nodes, which takes one round trip."""
+    members = [member for members in groups_of(args).values() for member in members]
+    places, times_ms = [(socket.gethostbyname(member.host), member.port + 1) for member in members], []
+    for place in random.choices(places, k=ROUND_TRIPS):
+        began = time.perf_counter()
+        with socket.create_connection(place, timeout=5):
+            times_ms.append((time.perf_counter() - began) * 1000)
+        time.sleep(ROUND_TRIP_GAP_S)
+    percentiles = statistics.quantiles(times_ms, n=100)
+    print(json.dumps({f"p{share}_ms": round(percentiles[share - 1], 2) for share in (50, 90, 99)}))
+
+
 def watch_for_stalls(processor, stalls):
     """Notes when a thread that only sleeps wakes late, as it does if a virtual machine's host holds that processor."""
     os.sched_setaffinity(0, {processor})
@@ -318,8 +335,8 @@ def main():
     parser.add_argument("--waybill", type=pathlib.Path, default="target/release/waybill")
     parser.add_argument("--logs", type=pathlib.Path, default="logs", help="also for reports and process numbers")
     steps = parser.add_subparsers(required=True)
-    functions = (up, status, uri, load, finish, grow, drain, kill, cut, mend, down, sample)
-    parsers = {step: steps.add_parser(step.__name__, help=step.__doc__) for step in functions}
+    functions = (up, status, round_trips, uri, load, finish, grow, drain, kill, cut, mend, down, sample)
+    parsers = {step: steps.add_parser(step.__name__.replace("_", "-"), help=step.__doc__) for step in functions}
     for step, step_parser in parsers.items():
         step_parser.set_defaults(step=step)
     parsers[up].add_argument("--data", type=pathlib.Path, required=True)

@@ -29,6 +29,7 @@ def test_each_machine_starts_its_part_and_the_generators_share_a_job(tmp_path, m
     try:
         on_each("up", "--new", "--own-address", "--data", tmp_path / "data", "--set=cache_mib=16")
         on_each("load", "--name=peak", "--", "--rate=200", "--seconds=2", "--docs=500")
+        on_each("round-trips")
         on_each("grow")
         on_each("drain", "g0")
     finally:
