@@ -62,4 +62,4 @@ In one run of the wide schema on sixty groups, on a shared machine, none of 197 
 ## Tests
 
 The model `freshness` breaks without any one of its eight rules. The simulator's scripts `late_read`, `late_miss`, `late_locking_read` and `deposed_primary_in_a_transaction` each catch one rule of the code.
-The router's stories are in `freshness.rs`. No test stages a replaced machine that answers beside a deposed primary, so the digest's membership and disk generations rest on reasoning.
+The router's stories are in `freshness.rs`. The scripts `replaced_backup` and `backup_under_a_reused_name` have an old machine answer beside a deposed primary, and get a stale document if the digest has only the term. `restarting_backup` has one on an old disk.

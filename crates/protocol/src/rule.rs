@@ -54,6 +54,8 @@ pub enum Rule {
     FreshAboveDecided,
     /// A transaction shows no result of a write until its primary is known to have led since the transaction began.
     ConfirmLocks,
+    /// A backup shows that only if it knows the same members and disks as the primary does.
+    ConfirmByPresentBackup,
     /// What a transaction reads is checked up to its group's answer to a freshness probe.
     CheckReadsAreCurrent,
     /// So is the search of a write that matched nothing.
@@ -254,6 +256,7 @@ impl Rule {
         Rule::FreshAboveCommitted,
         Rule::FreshAboveDecided,
         Rule::ConfirmLocks,
+        Rule::ConfirmByPresentBackup,
         Rule::CheckReadsAreCurrent,
         Rule::CheckMissesAreCurrent,
         Rule::CheckLockedAreAll,

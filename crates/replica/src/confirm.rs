@@ -9,7 +9,7 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
-use waybill_protocol::{Configuration, Instant, MemberId, Term};
+use waybill_protocol::{Configuration, Instant, MemberId, Rule, Term};
 use waybill_storage::{LogFiles, MarkFile, ReplicaStore};
 
 use crate::Replica;
@@ -43,10 +43,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// For a router that makes the check itself, in the round trip of its request; see `Configuration`.
     pub fn configuration(&self) -> Option<Configuration> {
         let mut digest = DefaultHasher::new();
-        (self.group_incarnation()?.0, self.term().0, self.membership().version()).hash(&mut digest);
-        for member in (1..=self.group_size() as u64).map(MemberId) {
-            let disk = self.disk_generation_of(member);
-            (disk.number, disk.draw).hash(&mut digest);
+        (self.group_incarnation()?.0, self.term().0).hash(&mut digest);
+        if Rule::ConfirmByPresentBackup.holds() {
+            self.membership().version().hash(&mut digest);
+            for member in (1..=self.group_size() as u64).map(MemberId) {
+                let disk = self.disk_generation_of(member);
+                (disk.number, disk.draw).hash(&mut digest);
+            }
         }
         (self.gate.is_open() && self.peers_needed() == 1).then(|| Configuration(digest.finish()))
     }

@@ -43,6 +43,10 @@ fn catch(rule: Rule) -> Option<String> {
         Rule::ConfirmLocks => {
             return catch_by_answer("deposed_primary_in_a_transaction", |pallet| pallet == "was oslo");
         }
+        Rule::ConfirmByPresentBackup => {
+            let catch = |script| catch_by_answer(script, |pallet| pallet == "was oslo");
+            return catch("replaced_backup").and(catch("backup_under_a_reused_name"));
+        }
         Rule::CheckReadsAreCurrent => return catch_by_answer("late_read", |invoice| invoice == "absent"),
         Rule::CheckMissesAreCurrent => {
             return catch_by_answer("late_miss", |invoice| invoice == "ok" || invoice.ends_with("absent"));

@@ -393,6 +393,24 @@ fn a_join_sees_a_commit_whose_time_was_foretold_to_an_earlier_primary() {
     }
 }
 
+#[test]
+fn a_join_sees_a_commit_in_the_group_that_has_neither_its_clock_nor_its_decision() {
+    for (lead_ms, elects) in [(50, false), (50, true), (3_600_000, false), (3_600_000, true)] {
+        let mut cluster = Cluster::with_stock();
+        cluster.paused = Some(0);
+        cluster.write_in(1, id(1), vec![add(1, 7), add(2, 7)]).unwrap();
+        crate::precommitted::hold_up(&mut cluster, |_, it| matches!(it, Request::Commit(CommitRequest::Decide(_))));
+        cluster.set_clock_ahead(G2, Duration::from_millis(lead_ms));
+        cluster.commit(1, id(1), None).unwrap();
+        elects.then(|| cluster.elect(G1));
+        cluster.paused = None;
+        let join = start_join(&mut cluster, 1, false);
+        cluster.pass(30);
+        cluster.heal();
+        assert_eq!(cluster.finish(join), [7]);
+    }
+}
+
 /// The group goes on answering everything else.
 fn lose_probes_to(cluster: &mut Cluster, slow: GroupId) {
     cluster.lose(move |group, request| match request {

@@ -10,6 +10,7 @@
 //! | `cut NAME from NAME`, `mend` | Cuts a process off from another, its `peers`, the `routers` or the `catalog`, both ways; mends every cut. |
 //! | `time-out-links` | Closes the routers' links that are cut, as kernels do after some seconds. |
 //! | `back-up NAME`, `restore NAME`, `erase NAME` | Copies a member's data directory, puts it back, or empties it. |
+//! | `replace NAME`, `reuse-name NAME` | Gives a member an empty machine, at a new address or the same. The first is then `NAME-old`. Both are down. |
 //! | `fail-sync NAME` | Fails a member's next sync, and leaves what it wrote readable. The member stops and restarts. |
 //! | `clock NAME behind=SPAN`, `clock NAME ahead=SPAN` | Sets a wall clock wrong. |
 //! | `hold POINT`, `lift POINT` | Parks commits or moves on every router at one of its `HoldPoint`s. |
@@ -123,12 +124,20 @@ impl Story {
             "cut" => {
                 let (one, _from) = (self.process(next(arguments)?)?, next(arguments)?);
                 let others = match (one, next(arguments)?) {
-                    (Process::Node(node), "peers") => World::members(node).map(Process::Node).collect(),
+                    (Process::Node(node), "peers") => {
+                        World::members(self.world.slot_of(node)).map(Process::Node).collect()
+                    }
                     (_, "routers") => (0..self.world.routers.len()).map(Process::Router).collect(),
-                    (_, "catalog") => World::members(self.world.nodes.len() - 1).map(Process::Node).collect(),
+                    (_, "catalog") => World::members(self.world.slots().end - 1).map(Process::Node).collect(),
                     (_, name) => vec![self.process(name)?],
                 };
                 self.world.network.cut(between(&[one], &others, true), false);
+            }
+            "replace" | "reuse-name" => {
+                let name = next(arguments)?;
+                let slot = self.member(name)?;
+                let renew = if command == "replace" { World::replace } else { World::reuse_name };
+                self.names.insert(format!("{name}-old"), renew(&mut self.world, slot, Death::Killed));
             }
             "time-out-links" => self.world.time_out_links(),
             "mend" => self.world.network.cuts().into_iter().for_each(|cut| self.world.mend(cut)),

@@ -55,14 +55,15 @@ impl World {
         else {
             return;
         };
-        let host = self.claimants(node).into_iter().find(|&host| self.nodes[host].address == *address.0);
+        let mut hosts = self.claimants(node);
+        hosts.retain(|&host| self.nodes[host].address == *address.0);
         if wish > 0 {
             self.close_earlier_links(dialer);
         }
         let answers = |&host: &usize| {
             self.nodes[host].is_running() && self.network.connects(Process::Router(router), Process::Node(host))
         };
-        let Some(host) = host.filter(answers) else { return self.agenda.after(REDIAL, Event::Dial(dialer)) };
+        let Some(host) = hosts.into_iter().find(answers) else { return self.agenda.after(REDIAL, Event::Dial(dialer)) };
         let link = LinkId(self.links.len() as u64);
         self.links.push(Link { dialer, host, open_at_router: true, open_at_node: true });
         self.tell_router(router, routers::Input::LinkUp { worker, node, link });

@@ -63,4 +63,12 @@ impl World {
         self.note(format_args!("{} is to replace {}", self.nodes[slot].name(), self.nodes[old].name()));
         old
     }
+
+    /// As `replace`, but the new machine has the old one's address, and the membership does not change.
+    pub(crate) fn reuse_name(&mut self, slot: usize, death: Death) -> usize {
+        let old = self.replace(slot, death);
+        (self.nodes[slot].address, self.nodes[slot].replaces) =
+            (self.nodes[old].address.clone(), self.nodes[old].replaces.clone());
+        old
+    }
 }
