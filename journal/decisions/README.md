@@ -184,3 +184,4 @@ The problem, the options that were tried, and why one was chosen.
 | [Taking freshness from the groups that a transaction touches](freshness-from-touched-groups.md) | 2027-01-08 | current |
 | [The order of a batch](order-of-a-batch.md) | 2027-01-08 | current |
 | [The shard is eight parts, and its handlers borrow them](shard-parts.md) | 2027-01-08 | current |
+| [What a status costs a large cluster](cheap-statuses.md) | 2027-01-08 | current |

@@ -8,6 +8,7 @@ mod anchored_at_loss;
 mod canvass;
 mod claim;
 mod claim_replicas;
+mod commit_search;
 mod epochs;
 mod freshness_probe;
 mod hold;

@@ -71,7 +71,7 @@ impl Coordinator {
     /// A token finds a commit with fewer groups. But it speaks of one attempt, and "aborted" speaks of the ID.
     pub(crate) async fn settle_id(&self, id: TransactionId, token: Option<RecoveryToken>) -> Result<bool, Cause> {
         let inquire = |token| self.inquire(id, token, Sought::TransactionOrWrite);
-        Ok(token.is_some() && inquire(token).await? || inquire(None).await?)
+        Ok(token.is_some() && inquire(token).await? || Box::pin(self.finds_commit(id)).await || inquire(None).await?)
     }
 
     /// Whether it committed. If not, it never will.

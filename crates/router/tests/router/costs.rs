@@ -2,7 +2,7 @@
 
 use bson::rawdoc;
 use waybill_protocol::{ClusterRequest, CommitRequest, Request, TransactionId};
-use waybill_router::Mode;
+use waybill_router::{Mode, Status};
 
 use crate::client::*;
 use crate::cluster::Cluster;
@@ -69,5 +69,24 @@ fn an_operation_sends_as_much_with_three_hundred_groups_as_with_five() {
                 "{groups} groups, {session}: {cost:?}"
             );
         }
+    }
+}
+
+#[test]
+fn a_commits_status_stores_nothing_and_that_of_a_sessions_latest_asks_few_groups() {
+    let mut cluster = with_groups(60);
+    let [older, written, latest] = [1, 2, 3].map(|number| TransactionId { number, ..id(1) });
+    move_pallet(&mut cluster, older);
+    write(&mut cluster, written);
+    move_pallet(&mut cluster, latest);
+    cluster.pass_until(Cluster::is_quiet);
+    for (id, requests_max) in [(latest, 6), (older, 65), (written, 65)] {
+        cluster.requests.clear();
+        assert_eq!(cluster.status(1, id), Status::Committed);
+        assert!(cluster.requests.len() <= requests_max, "{:?}", cluster.requests);
+        // Any group that had not committed it would store a refusal.
+        let mut polled =
+            cluster.requests.iter().filter(|(_, it)| matches!(it, Request::Commit(CommitRequest::Poll(_))));
+        assert!(polled.all(|&(group, _)| group == G0));
     }
 }
