@@ -164,11 +164,15 @@ def main():
                     os.kill(process["pid"], signal_)
         finally:
             cluster.run("down")
-        (FIXTURE / "expected.bson").write_bytes(bson.encode(expected))
-        with tarfile.open(FIXTURE / "cluster.tar.xz", "w:xz") as archive:
-            for path in [cluster.directory / "cluster.toml", *cluster.directory.glob("*-[abc]")]:
-                archive.add(path, path.name, filter=without_diagnostics)
+        save(cluster, expected, FIXTURE)
     os._exit(0)
+
+
+def save(cluster, expected, fixture):
+    (fixture / "expected.bson").write_bytes(bson.encode(expected))
+    with tarfile.open(fixture / "cluster.tar.xz", "w:xz") as archive:
+        for path in [cluster.directory / "cluster.toml", *cluster.directory.glob("*-[abc]")]:
+            archive.add(path, path.name, filter=without_diagnostics)
 
 
 def without_diagnostics(member):

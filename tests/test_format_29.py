@@ -13,18 +13,19 @@ import pytest
 from harness import Cluster, eventually, fails, status
 from pymongo.errors import DuplicateKeyError, OperationFailure
 from record_format_29 import ADMIN, CLERK, FIXTURE, PORT, RETRIED, UPPER, contents
+from record_format_29_after_a_loss import AFTER_A_LOSS, PORT_AFTER_A_LOSS
 
 pytestmark = pytest.mark.waybill_only
 EXPECTED = bson.decode((FIXTURE / "expected.bson").read_bytes())
 
 
 @contextlib.contextmanager
-def sole_use_of_the_port():
+def sole_use_of(port):
     with socket.socket(socket.AF_UNIX) as reservation:
 
         def reserve():
             with contextlib.suppress(OSError):
-                reservation.bind(f"\0waybill-test-{PORT}")
+                reservation.bind(f"\0waybill-test-{port}")
                 return True
 
         eventually(reserve, "the recorded cluster's port is free", seconds=180)
@@ -36,24 +37,33 @@ def remove_marks(cluster):
         mark.unlink()
 
 
-@pytest.fixture(scope="module", params=["first start", "killed during its first start"])
-def cluster(request, tmp_path_factory):
-    cluster = Cluster(tmp_path_factory.mktemp("format-29"), PORT)
-    with tarfile.open(FIXTURE / "cluster.tar.xz") as archive:
+@contextlib.contextmanager
+def opened(fixture, port, directory):
+    cluster = Cluster(directory, port)
+    with tarfile.open(fixture / "cluster.tar.xz") as archive:
         archive.extractall(cluster.directory, filter="data")
-    with sole_use_of_the_port(), mock.patch.dict(os.environ, WAYBILL_ADMIN_PASSWORD=ADMIN["password"]):
+    with sole_use_of(port):
         remove_marks(cluster)
         try:
             cluster.run("up", "--detach")
-            if request.param != "first start":
-                for process in cluster.processes():
-                    os.kill(process["pid"], signal.SIGKILL)
-                cluster.run("down")
-                cluster.run("up", "--detach")
             yield cluster
         finally:
             cluster.run("down")
             remove_marks(cluster)
+
+
+@pytest.fixture(scope="module", params=["first start", "killed during its first start"])
+def cluster(request, tmp_path_factory):
+    with (
+        mock.patch.dict(os.environ, WAYBILL_ADMIN_PASSWORD=ADMIN["password"]),
+        opened(FIXTURE, PORT, tmp_path_factory.mktemp("format-29")) as cluster,
+    ):
+        if request.param != "first start":
+            for process in cluster.processes():
+                os.kill(process["pid"], signal.SIGKILL)
+            cluster.run("down")
+            cluster.run("up", "--detach")
+        yield cluster
 
 
 @pytest.fixture(scope="module")
@@ -121,3 +131,24 @@ def test_the_moves_that_were_under_way_end_and_lose_nothing(client):
 def test_the_stores_are_marked_so_that_the_old_release_refuses_them(cluster):
     for store in cluster.directory.glob("*/store"):
         assert {path.name for path in store.glob("format.*")} > {"format.29"}
+
+
+def test_a_half_written_commit_moving_claim_replicas_and_an_earlier_loss_are_taken_over(tmp_path):
+    expected = bson.decode((AFTER_A_LOSS / "expected.bson").read_bytes())
+    with opened(AFTER_A_LOSS, PORT_AFTER_A_LOSS, tmp_path) as cluster, cluster.router(0) as client:
+        accounts, (across, only_in_lost, *sharers) = client.freight.accounts, expected["writers"]
+        assert [accounts.find_one(key)["cents"] for key in expected["keys"]] == [1, 3, 1, 1, 1]
+        assert [status(client, it) for it in (across, *sharers)] == ["committed"] * 3
+        with pytest.raises(OperationFailure, match="OutcomeUnknown"):
+            status(client, only_in_lost)
+
+        client.admin.command("addShard", client.admin.command("listShards")["shards"][3]["host"])
+        for used in expected["readers"]:
+            with client.start_session() as session:
+                session.start_transaction()
+                session._materialize()
+                session._server_session.session_id = used["sessionId"]
+                session._server_session._transaction_id = used["transactionNumber"]
+                session._server_session.mark_dirty()
+                with fails(117, mentioning="has been run before"):
+                    accounts.find_one(expected["keys"][0], session=session)
