@@ -16,6 +16,7 @@ use waybill_protocol::{
 };
 use waybill_storage::{Scan, Store, StoreError, Table};
 
+use crate::base::cache::Cache;
 use crate::base::halt::{Result, damaged, decode_row};
 use crate::base::keys::{self};
 use crate::env::Env;
@@ -28,6 +29,8 @@ pub(crate) struct ClaimReplicas {
     moved: BTreeMap<ClaimReplica, OrphanRanges>,
     /// Every claim replica begins in the catalog's group.
     is_first_home: bool,
+    /// A claim's reply waits for all that is staged, so these need not say which entry wrote them.
+    recent_rows: Cache<(ClaimReplica, SessionId), ClaimRow>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -38,14 +41,18 @@ struct OrphanRanges {
 }
 
 impl ClaimReplicas {
-    pub(crate) fn load(store: &dyn Store, group: GroupId) -> Result<Self, StoreError> {
+    pub(crate) fn load(env: &Env, store: &dyn Store) -> Result<Self, StoreError> {
         let moved = store.get(Table::Records, keys::CLAIM_REPLICAS)?.as_deref().map(decode_row).transpose()?;
-        Ok(Self { moved: moved.unwrap_or_default(), is_first_home: group == GroupId::CATALOG })
+        Ok(Self {
+            moved: moved.unwrap_or_default(),
+            is_first_home: env.group() == GroupId::CATALOG,
+            recent_rows: Cache::new(env.config().cache_bytes / 32),
+        })
     }
 
     /// It changes nothing before its last read, so `store` may miss.
     pub(crate) fn rule(
-        &self,
+        &mut self,
         store: &dyn Store,
         log: &mut Log,
         claim: &Claim,
@@ -56,11 +63,13 @@ impl ClaimReplicas {
             ClaimReplica::bucket_of(claim.id.session).into_iter().zip(&mut claim_results)
         {
             if self.orphan_ranges(claim_replica).is_open {
-                let key = keys::claim(claim_replica, claim.id.session);
-                let before: Option<ClaimRow> = log.view(store).record(&key)?;
+                let before = match self.recent_rows.peek(&(claim_replica, claim.id.session)) {
+                    Some(&row) => Some(row),
+                    None => log.view(store).record(&keys::claim(claim_replica, claim.id.session))?,
+                };
                 let (verdict, after) = claim.rule(before);
                 *claim_result = Some(verdict);
-                changes.extend((before != Some(after)).then_some((key, after)));
+                changes.extend((before != Some(after)).then_some((claim_replica, after)));
                 if let Some(reservation) = claim.reservation {
                     let key = keys::reservations(claim_replica, claim.id.session);
                     let mut all: Reservations = log.view(store).record(&key)?.unwrap_or_default();
@@ -73,7 +82,10 @@ impl ClaimReplicas {
         if !changes.is_empty() || !reserved.is_empty() {
             log.count_operation();
         }
-        changes.into_iter().for_each(|(key, row)| log.put_record(key, &row));
+        for (claim_replica, row) in changes {
+            log.put_record(keys::claim(claim_replica, claim.id.session), &row);
+            self.recent_rows.insert((claim_replica, claim.id.session), row, 0);
+        }
         reserved.into_iter().for_each(|(key, all)| log.put_record(key, &all));
         Ok(claim_results)
     }
@@ -88,9 +100,10 @@ impl ClaimReplicas {
         self.change(log, claim_replicas, OrphanRanges { version, is_open: true });
     }
 
-    pub(crate) fn import(&self, log: &mut Log, version: u64, rows: &ClaimRows) {
+    pub(crate) fn import(&mut self, log: &mut Log, version: u64, rows: &ClaimRows) {
         for (claim_replica, session, row, reservations) in rows.iter().filter(|_| Rule::CarryClaims.holds()) {
             if version > self.orphan_ranges(*claim_replica).version {
+                self.recent_rows.take(&(*claim_replica, *session));
                 log.put_record(keys::claim(*claim_replica, *session), row);
                 if !reservations.is_empty() && Rule::CarryReservations.holds() {
                     log.put_record(keys::reservations(*claim_replica, *session), reservations);

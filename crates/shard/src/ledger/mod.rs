@@ -57,7 +57,7 @@ impl Ledger {
             uncounted_rows: 0,
             passed_on: PassedOn::load(store)?,
             retirement: Retirement::default(),
-            claim_replicas: ClaimReplicas::load(store, env.group())?,
+            claim_replicas: ClaimReplicas::load(env, store)?,
             epoch: Epoch::load(store)?,
         })
     }
@@ -97,7 +97,7 @@ impl Ledger {
 
     /// It changes nothing before its last read, so `store` may miss.
     pub(crate) fn rule_on_claim(
-        &self,
+        &mut self,
         store: &dyn Store,
         log: &mut Log,
         claim: &Claim,
@@ -113,7 +113,7 @@ impl Ledger {
         self.claim_replicas.open(log, version, claim_replicas)
     }
 
-    pub(crate) fn import_claims(&self, log: &mut Log, version: u64, rows: &ClaimRows) {
+    pub(crate) fn import_claims(&mut self, log: &mut Log, version: u64, rows: &ClaimRows) {
         self.claim_replicas.import(log, version, rows)
     }
 }
