@@ -9,6 +9,7 @@ mod definition;
 mod directories;
 mod exchange;
 mod json;
+mod key_zones;
 mod local_path;
 mod migrate;
 mod problems;

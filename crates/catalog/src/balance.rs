@@ -10,7 +10,7 @@ use waybill_document::{Result, trusted};
 use waybill_protocol::{Document, GroupId, KeySpan, Sample};
 
 use crate::layout::{bound, place_of};
-use crate::{CollectionEntry, Layout, RangeChoice};
+use crate::{CollectionEntry, Layout, RangeChoice, ZonePart};
 
 /// A group may be this many hundredths above or below the mean.
 const TOLERANCE_PERCENT: u64 = 6;
@@ -97,10 +97,16 @@ impl CollectionEntry {
     }
 
     pub fn runs_of(&self, group: GroupId) -> Result<Vec<Run>> {
+        self.runs_within(group, None)
+    }
+
+    pub fn runs_within(&self, group: GroupId, part: Option<&ZonePart>) -> Result<Vec<Run>> {
         let (ranges, starts) = (&self.layout.ranges, self.layout.encoded_starts()?);
         let is_moving = |place: usize| self.moves.running.iter().any(|running| running.keys.contains(&starts[place]));
-        let places: Vec<_> =
-            (0..ranges.len()).filter(|&place| ranges[place].group == group && !is_moving(place)).collect();
+        let is_within = |place: usize| part.is_none_or(|part| part.contains(&starts[place]));
+        let places: Vec<_> = (0..ranges.len())
+            .filter(|&place| ranges[place].group == group && is_within(place) && !is_moving(place))
+            .collect();
         let run = |places: &[usize]| {
             let (first, last) = (places[0], places[places.len() - 1]);
             let keys = KeySpan { start: starts[first].clone(), end: starts.get(last + 1).cloned() };

@@ -10,9 +10,9 @@ use waybill_protocol::{
     Timestamp,
 };
 
-use crate::fields::{array_of, group_id, list, malformed, number, owned, shared};
+use crate::fields::{array_of, group_id, list, list_if_any, malformed, number, owned, shared};
 use crate::packing::{packed, unpacked};
-use crate::{Arrival, Departure, Generation, IndexEntry, Layout, Moves, SystemCollection, ViewHolders};
+use crate::{Arrival, Departure, Generation, IndexEntry, Layout, Moves, SystemCollection, ViewHolders, ZoneRange};
 
 /// An entry is one document. These leave it room for its moves, or its collection could never leave a group.
 /// Each has its own limit, so that the order in which a restore makes them does not matter.
@@ -46,6 +46,9 @@ pub struct CollectionEntry {
     /// The key that `shardCollection` is checking the documents against. Writes must suit it already.
     pub coming_shard_key: Option<ComingKey>,
     pub moves: Moves,
+    pub zone_ranges: Vec<ZoneRange>,
+    /// The balancer neither moves nor splits its ranges.
+    pub is_balancing_off: bool,
     pub indexes: Vec<IndexEntry>,
     /// Of its global indexes.
     pub generations: Vec<Generation>,
@@ -120,6 +123,8 @@ impl CollectionEntry {
             layout: Layout::unsharded(group),
             coming_shard_key: None,
             moves: Moves::default(),
+            zone_ranges: Vec::new(),
+            is_balancing_off: false,
             indexes: Vec::new(),
             generations: Vec::new(),
             last_index: IndexId::PRIMARY,
@@ -272,6 +277,8 @@ impl CollectionEntry {
         let (indexes, moves) = (Vec::new(), Moves::default());
         let next = Self {
             coming_shard_key: None,
+            zone_ranges: Vec::new(),
+            is_balancing_off: false,
             generations: Vec::new(),
             is_temporary: false,
             is_unused: false,
@@ -299,7 +306,7 @@ impl CollectionEntry {
         }
         let donor = self.layout.ranges[0].group;
         let index = self.index_for_shard_key(&pattern, unique)?;
-        let layout = Layout::sharded(&pattern, donor, groups)?;
+        let layout = Layout::sharded(&pattern, donor, groups)?.split_at_zones(&self.zone_ranges_by(&pattern)?)?;
         Ok(Some(Self { stage: Stage::Relocating(Relocation { donor, layout, index }), ..self.evened_over(groups) }))
     }
 
@@ -314,6 +321,7 @@ impl CollectionEntry {
         let (home, key) = (self.layout.ranges[0].group, Layout::parse_shard_key(key)?);
         let mut next = if Layout::begins_with_hash(&key) { self.evened_over(&[]) } else { self.evened_over(groups) };
         (next.layout, next.version) = (Layout::sharded(&key, home, &vec![home; groups.len()])?, self.version + 1);
+        next.layout = next.layout.split_at_zones(&self.zone_ranges_by(&key)?)?;
         next.coming_shard_key = None;
         // A move of the whole collection would be left with no range.
         next.moves.running.clear();
@@ -327,7 +335,9 @@ impl CollectionEntry {
 
     pub fn check_size(&self) -> Result<()> {
         let indexes = self.indexes.iter().map(|index| index.spec.len()).sum();
-        let ranges = self.layout.ranges.iter().map(|range| RANGE_OVERHEAD_BYTES + range.min.len()).sum();
+        let zone_ranges = self.zone_ranges.iter().map(|range| range.min.len() + range.max.len() + range.zone.len());
+        let bounds = self.layout.ranges.iter().map(|range| range.min.len()).chain(zone_ranges);
+        let ranges = bounds.map(|bytes| RANGE_OVERHEAD_BYTES + bytes).sum();
         for (what, bytes, limit) in [
             ("options", self.options.len(), OPTIONS_BYTES_MAX),
             ("indexes", indexes, INDEXES_BYTES_MAX),
@@ -402,6 +412,12 @@ impl CollectionEntry {
         if self.modifications > 0 {
             document.append(cstr!("modifications"), i64::from(self.modifications));
         }
+        if !self.zone_ranges.is_empty() {
+            document.append(cstr!("zoneRanges"), array_of(self.zone_ranges.iter().map(ZoneRange::to_document)));
+        }
+        if self.is_balancing_off {
+            document.append(cstr!("noBalance"), true);
+        }
         if self.is_unused {
             document.append(cstr!("unused"), true);
         }
@@ -466,6 +482,8 @@ impl CollectionEntry {
             layout: Layout::from_document(document.get_document("layout")?)?,
             coming_shard_key: document.get_document("comingShardKey").ok().map(coming).transpose()?,
             moves: Moves::from_document(document.get_document("moves")?)?,
+            zone_ranges: list_if_any(document, "zoneRanges", ZoneRange::from_value)?,
+            is_balancing_off: field(document, "noBalance").is_some(),
             indexes: list(document, "indexes", IndexEntry::from_value)?,
             generations: list(document, "generations", Generation::from_value)?,
             last_index: IndexId(number(document, "lastIndex")?),

@@ -20,6 +20,15 @@ pub(crate) fn list<'a, T>(
     document.get_array(name)?.into_iter().map(|item| parse(item?).ok_or_else(|| malformed(name))).collect()
 }
 
+/// For a field that is left out when it is empty.
+pub(crate) fn list_if_any<'a, T>(
+    document: &'a RawDocument,
+    name: &str,
+    parse: impl Fn(RawBsonRef<'a>) -> Option<T>,
+) -> Result<Vec<T>> {
+    field(document, name).map_or(Ok(Vec::new()), |_| list(document, name, parse))
+}
+
 pub(crate) fn group_id(value: RawBsonRef) -> Option<GroupId> {
     value.as_i64()?.try_into().ok().map(GroupId)
 }

@@ -69,8 +69,10 @@ impl CollectionEntry {
         for index in self.indexes.iter().filter(|index| !index.building) {
             // Half as many groups will do to stay global, so that removing one and adding one changes nothing.
             let groups_min = circumstances.groups_min >> u32::from(self.generations_of(index.id).next().is_some());
-            let is_wanted =
-                index_shards.len() >= 2 && index.should_be_global(&shard_key, index_shards.len() >= groups_min)?;
+            // Its entries would take a key zone's values to other groups.
+            let is_wanted = !self.is_zoned()
+                && index_shards.len() >= 2
+                && index.should_be_global(&shard_key, index_shards.len() >= groups_min)?;
             // One that is ready serves until its successor is.
             next.retire(|it| {
                 it.definition.index == index.id && !(is_wanted && (suits(it) || it.phase != Phase::Filling))
@@ -148,6 +150,7 @@ impl CollectionEntry {
         let withdrawal = self.indexes.iter().find(|it| it.id == index).and_then(|it| it.withdrawal.as_ref());
         match (self.generations_of(index).next(), withdrawal) {
             (Some(oldest), _) => oldest.phase.name().to_owned(),
+            (None, _) if self.is_zoned() => "no".to_owned(),
             (None, Some(withdrawal)) => format!("withdrawn: {}", withdrawal.reason),
             (None, None) => "no".to_owned(),
         }

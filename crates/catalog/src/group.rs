@@ -1,10 +1,12 @@
 //! The catalog's record of a replica group.
 
+use std::collections::BTreeSet;
+
 use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, rawdoc};
 use waybill_document::{Code, Error, Result};
 use waybill_protocol::{CollectionId, GroupId, GroupIncarnation};
 
-use crate::fields::{list, malformed, number};
+use crate::fields::{list, list_if_any, malformed, number};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GroupEntry {
@@ -23,6 +25,10 @@ pub struct GroupEntry {
     /// It is still being told of the transactions that were fenced before it came, and must not hold data yet.
     pub joining: bool,
     pub standing: Standing,
+    /// The key zones whose ranges it may hold. They say nothing of where its members run.
+    pub key_zones: BTreeSet<String>,
+    /// With those that it has left, whose values may still be in its receipts and its change history.
+    pub key_zones_ever: BTreeSet<String>,
 }
 
 /// How far a group is on its way out. Only `Draining` can be undone.
@@ -88,12 +94,16 @@ impl GroupEntry {
             "roster_version": i64::from(self.membership_version),
             "joining": self.joining,
             "standing": self.standing.name(),
+            "key_zones": self.key_zones.iter().map(String::as_str).collect::<RawArrayBuf>(),
+            "key_zones_ever": self.key_zones_ever.iter().map(String::as_str).collect::<RawArrayBuf>(),
         }
     }
 
     pub fn from_document(document: &RawDocument) -> Result<Self> {
         let standing = document.get_str("standing")?;
         let standing = Standing::ALL.into_iter().find(|known| known.name() == standing);
+        let names =
+            |field| list_if_any(document, field, |name| name.as_str().map(str::to_owned)).map(BTreeSet::from_iter);
         Ok(Self {
             id: GroupId(number(document, "_id")?),
             group_incarnation: GroupIncarnation(document.get_i64("founding")?.cast_unsigned()),
@@ -103,6 +113,8 @@ impl GroupEntry {
             membership_version: number(document, "roster_version")?,
             joining: document.get_bool("joining")?,
             standing: standing.ok_or_else(|| malformed("standing"))?,
+            key_zones: names("key_zones")?,
+            key_zones_ever: names("key_zones_ever")?,
         })
     }
 }

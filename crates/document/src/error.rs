@@ -169,6 +169,7 @@ named_codes! {
     DocumentValidationFailure = 121,
     /// The request passed a limit on memory, or on the work that one document may take.
     ExceededMemoryLimit = 146,
+    ZoneStillInUse = 163,
     ViewDepthLimitExceeded = 165,
     CommandNotSupportedOnView = 166,
     OptionNotSupportedOnView = 167,
@@ -176,6 +177,8 @@ named_codes! {
     CannotIndexParallelArrays = 171,
     /// Also when moves or other writes leave a cursor or an `updateMany` no exact way to go on.
     QueryPlanKilled = 175,
+    ZoneNotFound = 177,
+    RangeOverlapConflict = 178,
     InvalidIndexSpecificationOption = 197,
     /// A time that no router had signed did not come within 2 s. Pass `$clusterTime` along with it.
     ClusterTimeFailsRateLimiter = 205,

@@ -156,6 +156,12 @@ pub enum Rule {
     DrainPrepared,
     /// A range's receipts move with it.
     CarryReceipts,
+    /// No move takes a key zone's keys to a group outside it.
+    KeepInZone,
+    /// A receipt that leaves a key zone's groups has no values.
+    WithholdValues,
+    /// A removed group's changes to a key zone's documents are not copied to the catalog.
+    WithholdChanges,
     /// A group shows only the documents that it owned at the time read.
     HideOrphans,
     /// A transaction cannot write, at its snapshot, to a range that has moved since.
@@ -236,6 +242,9 @@ impl Rule {
         Rule::AnchorMustVote,
         Rule::RecordAnchored,
     ];
+
+    /// These matter only in a cluster that has key zones.
+    pub const FOR_KEY_ZONES: &[Rule] = &[Rule::KeepInZone, Rule::WithholdValues, Rule::WithholdChanges];
 
     /// All the others, but for `ReplicateAdmission` and `RecheckBackupPage`, which the shard's tests switch off.
     pub const ALL: &[Rule] = &[

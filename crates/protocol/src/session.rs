@@ -25,6 +25,16 @@ pub struct LiveSession {
     pub refused: Vec<u64>,
 }
 
+impl LiveSession {
+    pub fn has_values(&self) -> bool {
+        self.receipts.iter().any(|(_, result)| result.has_values())
+    }
+
+    pub fn withhold_values(&mut self) {
+        self.receipts.iter_mut().for_each(|(_, result)| result.withhold_values());
+    }
+}
+
 /// Stands for a collection's `database.collection`, by which a late copy of a write would be routed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NameHash(u64);

@@ -39,6 +39,8 @@ mod disk;
 mod fast_clock;
 mod faults;
 mod history;
+#[cfg(test)]
+mod key_zones;
 mod model;
 mod network;
 mod patience;

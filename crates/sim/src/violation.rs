@@ -24,6 +24,8 @@ pub enum Promise {
     UniqueIndex,
     /// A change stream shows each committed change once, in order, and nothing else.
     ChangeStream,
+    /// A key zone's documents, and their values, are stored only in its groups.
+    StaysInZone,
     ReplicasAgree,
     OnePrimaryPerTerm,
     /// Once faults end, work commits within ten seconds and every member catches up.

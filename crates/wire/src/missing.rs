@@ -21,10 +21,8 @@ const LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 /// MongoDB's commands that an application or its setup may rely on. Any other unknown name is a slip, or a shell's probe.
 const COMMANDS: &[&str] = &[
-    "addShardToZone",
     "authenticate",
     "compact",
-    "configureCollectionBalancing",
     "convertToCapped",
     "createSearchIndexes",
     "dataSize",
@@ -48,7 +46,6 @@ const COMMANDS: &[&str] = &[
     "unshardCollection",
     "updateRole",
     "updateSearchIndex",
-    "updateZoneKeyRange",
 ];
 
 pub(crate) struct MissingFeatures(Mutex<BTreeMap<String, Refusals>>);

@@ -54,6 +54,11 @@ pub(super) struct Collection {
     indexes: Vec<Extended>,
     shard_key: Option<Extended>,
     pub(super) boundaries: Vec<Extended>,
+    /// An earlier release refuses a manifest that has these, and so cannot load their documents elsewhere.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) zone_ranges: Vec<Extended>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) no_balance: bool,
     pub(super) files: Vec<DataFile>,
 }
 
@@ -187,13 +192,22 @@ impl Collection {
             indexes,
             shard_key,
             boundaries: extend(boundaries),
+            zone_ranges: Vec::new(),
+            no_balance: false,
             files: Vec::new(),
         }
     }
 
     pub(super) fn redefine(&mut self, definition: Definition) {
         let (boundaries, files) = (plain(&self.boundaries), std::mem::take(&mut self.files));
-        *self = Self { files, identity: self.identity.take(), ..Self::new(definition, boundaries) };
+        let (zone_ranges, no_balance) = (std::mem::take(&mut self.zone_ranges), self.no_balance);
+        *self = Self {
+            files,
+            zone_ranges,
+            no_balance,
+            identity: self.identity.take(),
+            ..Self::new(definition, boundaries)
+        };
     }
 
     pub(super) fn namespace(&self) -> String {
@@ -238,7 +252,7 @@ impl Default for Selection {
     }
 }
 
-fn extend(documents: Vec<RawDocumentBuf>) -> Vec<Extended> {
+pub(super) fn extend(documents: Vec<RawDocumentBuf>) -> Vec<Extended> {
     documents.into_iter().map(Extended).collect()
 }
 

@@ -29,6 +29,7 @@ use super::verify::read_file;
 use crate::client::{ADMIN, Batch, Client, InsertMode, Target};
 use crate::definition::{Definition, STAGING, list_names};
 use crate::hex;
+use crate::key_zones::{check_zones_have_groups, list_zone_ranges};
 use crate::local_path::local_path;
 use crate::progress::{Progress, positive};
 use crate::threads::{Failure, share};
@@ -69,6 +70,8 @@ pub struct RestoreArgs {
 const PUBLISHING: &str = "publishing";
 /// A document that was stored may break a validator that came later, or share its `_id` with one from another group.
 pub(super) const AS_STORED: InsertMode = InsertMode { ordered: false, validated: false, restores: true };
+
+type ZoneRanges = BTreeMap<String, Vec<bson::RawDocumentBuf>>;
 
 struct Restore<'a> {
     args: &'a RestoreArgs,
@@ -139,7 +142,8 @@ impl<'a> Restore<'a> {
             Some(loaded) => loaded,
             None => {
                 self.check_room().context("nothing was changed")?;
-                self.load().context(unfinished)?
+                let zone_ranges = self.zone_ranges().context("nothing was changed")?;
+                self.load(&zone_ranges).context(unfinished)?
             }
         };
         self.publish(&loaded).context(unfinished)
@@ -197,7 +201,29 @@ impl<'a> Restore<'a> {
         Ok(())
     }
 
-    fn load(&mut self) -> Result<Loaded> {
+    /// By namespace. A collection that is replaced keeps its own, if it has any: they are the later word on where its documents may be.
+    fn zone_ranges(&mut self) -> Result<ZoneRanges> {
+        let present = if self.args.drop { list_zone_ranges(&mut self.client)? } else { Vec::new() };
+        let mut all = ZoneRanges::new();
+        for collection in &self.manifest.collections {
+            let namespace = collection.namespace();
+            let own: Vec<_> =
+                present.iter().filter(|(of, _)| *of == namespace).map(|(_, range)| range.clone()).collect();
+            let ranges = if own.is_empty() { plain(&collection.zone_ranges) } else { own };
+            if !ranges.is_empty() {
+                let is_placeable = collection.definition().shard_key.is_some() || !collection.zone_ranges.is_empty();
+                ensure!(
+                    is_placeable,
+                    "{namespace} has zones, but no shard key in the backup; drop it to do without them"
+                );
+                check_zones_have_groups(&mut self.client, &namespace, &ranges)?;
+                all.insert(namespace, ranges);
+            }
+        }
+        Ok(all)
+    }
+
+    fn load(&mut self, zone_ranges: &ZoneRanges) -> Result<Loaded> {
         let run = bson::oid::ObjectId::new().to_hex();
         let (marker, leftovers) = (in_staging(format!("loading.{run}")), list_names(&mut self.client, STAGING)?);
         marker.create(&mut self.client)?;
@@ -205,10 +231,15 @@ impl<'a> Restore<'a> {
         let mut files = Vec::new();
         for Part { real, staged, collection } in self.parts(&run) {
             let client = &mut self.client;
+            let ranges = zone_ranges.get(&real.namespace()).map_or(&[][..], Vec::as_slice);
+            let is_zoned = !ranges.is_empty() && real.shard_key.is_some();
             (staged.create_as_it_was(client))
+                .and_then(|()| staged.set_zone_ranges(client, ranges))
                 .and_then(|()| staged.shard_without_index(client))
                 .and_then(|()| staged.secondary_indexes().try_for_each(|index| staged.create_index(client, index)))
                 .and_then(|()| staged.spread(client, &plain(&collection.boundaries)))
+                .and_then(|()| if collection.no_balance { staged.turn_balancing_off(client) } else { Ok(()) })
+                .and_then(|()| if is_zoned { staged.check_in_zones(client) } else { Ok(()) })
                 .with_context(|| format!("cannot create {}", real.namespace()))?;
             files.extend(collection.files.iter().map(|file| (real.namespace(), staged.name.clone(), file)));
         }

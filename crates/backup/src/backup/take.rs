@@ -14,7 +14,7 @@ use bson::{Document, RawBsonRef, RawDocument, RawDocumentBuf, Timestamp, cstr, r
 use waybill_client::Deployment;
 
 use super::checksums::{Summed, Sums};
-use super::manifest::{Balancer, Collection, DataFile, MANIFEST, Manifest};
+use super::manifest::{Balancer, Collection, DataFile, MANIFEST, Manifest, extend};
 use super::omissions::Omissions;
 use super::outcomes::OUTCOMES;
 use super::rehearsal::rehearse;
@@ -60,6 +60,8 @@ struct Listed {
     identity: Option<String>,
     /// Where each range begins, but for the first.
     boundaries: Vec<RawDocumentBuf>,
+    zone_ranges: Vec<RawDocumentBuf>,
+    no_balance: bool,
     groups: Vec<String>,
 }
 
@@ -150,10 +152,12 @@ impl BackupArgs {
     fn copy(&self, deployment: &Deployment, snapshot: &Snapshot) -> Result<(Vec<Collection>, Sums)> {
         let mut client = Client::new(deployment, 0)?;
         let (mut collections, mut parts, mut bytes_expected) = (Vec::new(), Vec::new(), 0);
-        for (collection, Listed { definition, identity, boundaries, groups }) in snapshot.collections.iter().enumerate()
-        {
+        for (collection, listed) in snapshot.collections.iter().enumerate() {
+            let Listed { definition, identity, boundaries, zone_ranges, no_balance, groups } = listed;
             collections.push(Collection::new(definition.clone(), boundaries.clone()));
             collections[collection].identity.clone_from(identity);
+            collections[collection].zone_ranges = extend(zone_ranges.clone());
+            collections[collection].no_balance = *no_balance;
             parts.extend(groups.iter().map(|group| Part { collection, group: group.clone() }));
             bytes_expected += size_of(&mut client, definition).unwrap_or(0);
         }
@@ -269,7 +273,14 @@ impl Listed {
         };
         let groups = items("groups").filter_map(RawBsonRef::as_str).map(str::to_owned).collect();
         let identity = entry.get_str("identity").ok().map(str::to_owned);
-        Ok(Self { definition, identity, boundaries: documents("boundaries"), groups })
+        Ok(Self {
+            definition,
+            identity,
+            boundaries: documents("boundaries"),
+            zone_ranges: documents("zoneRanges"),
+            no_balance: entry.get_bool("noBalance").unwrap_or(false),
+            groups,
+        })
     }
 }
 

@@ -21,6 +21,14 @@ impl Replacement {
         let prefix = format!("tmp.import.{}.", hex(&digest(&SHA256, real.name.as_bytes()).as_ref()[..6]));
         let named = |name| Definition { name, ..real.clone() };
         names.iter().filter(|name| name.starts_with(&prefix)).try_for_each(|name| named(name.clone()).drop(client))?;
+        if client.is_sharded && names.contains(&real.name) {
+            let has_zones = real.zone_ranges(client)?.is_some_and(|ranges| !ranges.is_empty());
+            ensure!(
+                !has_zones,
+                "{} has zones, which --drop would lose; empty it, and import without --drop",
+                real.namespace()
+            );
+        }
         let stand_in = named(format!("{prefix}{}", ObjectId::new()));
         Ok(names.contains(&real.name).then(|| Self { real: real.clone(), stand_in }))
     }

@@ -5,10 +5,13 @@
 
 use std::collections::BTreeSet;
 
+use bson::rawdoc;
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
+use waybill_document::Code;
 use waybill_protocol::{
-    ChangeHistory, ChangeRetention, ChangesRead, GroupId, Position, Recording, Rule, Timestamp, request,
+    ChangeHistory, ChangeRecord, ChangeRetention, ChangesRead, CollectionId, Document, GroupId, Position, Recording,
+    Rule, Timestamp, decode, request,
 };
 
 use super::Changes;
@@ -69,8 +72,9 @@ impl Changes {
         Ok(())
     }
 
-    /// Copies a closed group's changes to the catalog's group, which is never removed.
-    pub(crate) async fn keep_changes(&self, closed: GroupId) -> Result<(), Cause> {
+    /// Copies a closed group's changes to the catalog's group, which is never removed. Those that may be a key zone's are
+    /// left behind, and the history then begins after the last of them.
+    pub(crate) async fn keep_changes(&self, closed: GroupId, was_in_key_zone: bool) -> Result<(), Cause> {
         if !self.is_recording().await? || !Rule::KeepChanges.holds() {
             return Ok(());
         }
@@ -78,6 +82,7 @@ impl Changes {
         let (through, scopes) = (self.floor(), BTreeSet::from([String::new()]));
         let mut bookmark = Bookmark::new(self, closed, "changes", &self.group_incarnations().of(closed));
         let mut from = Position::default();
+        let copied = if was_in_key_zone { Some(self.collections_without_zones().await?) } else { None };
         while from.time <= through {
             let read = request::ReadChanges {
                 from: from.clone(),
@@ -85,7 +90,7 @@ impl Changes {
                 scopes: scopes.clone(),
                 bytes_max: COPIED_PAGE_BYTES,
             };
-            let (rows, next, complete_from) = match self.call(closed, read, None).await? {
+            let (mut rows, next, mut complete_from) = match self.call(closed, read, None).await? {
                 ChangesRead::Page(page) => (page.rows, page.next, Timestamp::ZERO),
                 ChangesRead::Gone(time) => {
                     let next = time.map_or(Position::end_of(through), Position::start_of);
@@ -95,9 +100,31 @@ impl Changes {
             if next <= from {
                 return Err(unexpected_reply());
             }
+            if let Some(copied) = copied.as_ref().filter(|_| Rule::WithholdChanges.holds())
+                && let Some(last) = last_outside(copied, &rows)
+            {
+                if self.load_change_settings().await?.retention().held_from.is_some_and(|held| held <= last) {
+                    let message = "a consumer still holds changes that may not leave their zone";
+                    return Err(Cause::new(Code::ConflictingOperationInProgress, message));
+                }
+                rows.retain(|(position, _)| position.time > last);
+                complete_from = Position::end_of(last).time;
+            }
             self.call(GroupId::CATALOG, request::AdoptChanges { rows, complete_from }, None).await?;
             from = bookmark.reach(next).await;
         }
         Ok(())
     }
+
+    /// Not those that have been dropped, which may have had zones.
+    async fn collections_without_zones(&self) -> Result<BTreeSet<CollectionId>, Cause> {
+        let filter = rawdoc! { "stage": { "$ne": "dropped" }, "zoneRanges": { "$exists": false } };
+        Ok(self.read_entries_at(None, filter).await?.iter().map(|entry| entry.id).collect())
+    }
+}
+
+/// The time of the last change to any other collection.
+fn last_outside(collections: &BTreeSet<CollectionId>, rows: &[(Position, Document)]) -> Option<Timestamp> {
+    let is_inside = |row: &Document| decode::<ChangeRecord>(row).is_ok_and(|it| collections.contains(&it.collection));
+    rows.iter().rfind(|(_, row)| !is_inside(row)).map(|(position, _)| position.time)
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bson::{RawDocumentBuf, rawdoc};
 use futures::{StreamExt, TryStreamExt, stream};
-use waybill_catalog::{CollectionEntry, GroupEntry, Stage, SystemCollection, View, database_of};
+use waybill_catalog::{CollectionEntry, GroupEntry, Stage, SystemCollection, View, ZoneRange, database_of};
 use waybill_document::{Code, IndexSpec, trusted};
 use waybill_protocol::{CollectionId, Document, GroupId, IndexId, Timestamp};
 
@@ -30,6 +30,8 @@ pub struct CollectionInfo {
     pub(crate) groups: Vec<GroupId>,
     /// One range with empty bounds, if it is not sharded.
     pub ranges: Vec<RangeInfo>,
+    pub zone_ranges: Vec<ZoneRange>,
+    pub is_balancing_off: bool,
     /// When each of its recent moves ended, and the donor's name.
     pub moves: Vec<(Timestamp, String)>,
     /// In a list, large options and indexes lack their long fields.
@@ -68,6 +70,8 @@ impl CollectionInfo {
             indexes: index_ids.iter().filter_map(|&id| entry.spec_of(id)).map(listed).collect(),
             global_states: index_ids.iter().map(|&id| entry.global_state(id)).collect(),
             index_ids,
+            zone_ranges: entry.whole_zone_ranges()?,
+            is_balancing_off: entry.is_balancing_off,
             is_abridged: entry.is_abridged,
             groups: entry.layout.groups(),
             moves: entry.moves.past.iter().map(|moved| (moved.time, GroupEntry::name_of(moved.from))).collect(),

@@ -25,18 +25,20 @@ pub struct GroupInfo {
     pub draining: bool,
     /// It is given no data yet, but the cluster already needs it.
     pub joining: bool,
+    pub key_zones: Vec<String>,
 }
 
 impl Operation {
     /// All but the catalog's.
     pub async fn list_groups(&mut self) -> Result<Vec<GroupInfo>> {
         perform!(self, async {
-            let info = |GroupEntry { id, addresses, standing, joining, .. }| GroupInfo {
+            let info = |GroupEntry { id, addresses, standing, joining, key_zones, .. }| GroupInfo {
                 id,
                 name: GroupEntry::name_of(id),
                 addresses,
                 draining: standing != Standing::Active,
                 joining,
+                key_zones: key_zones.into_iter().collect(),
             };
             Ok(self.worker.load_groups().await?.into_iter().map(info).collect())
         })
@@ -100,6 +102,8 @@ impl Ddl {
                         membership_version: 0,
                         joining: true,
                         standing,
+                        key_zones: Default::default(),
+                        key_zones_ever: Default::default(),
                     };
                     self.insert_in_catalog(groups, entry.to_document()).await?;
                 }

@@ -14,6 +14,7 @@ mod forget;
 mod global;
 mod groups;
 mod indexes;
+mod key_zones;
 mod lost_ranges;
 mod migration;
 mod names;

@@ -92,7 +92,9 @@ impl Ddl {
             });
         }
         match sharded? {
-            Some(sharded) if sharded.groups().len() == 1 => self.spread(sharded.entry(), &groups).await,
+            Some(sharded) if sharded.groups().len() == 1 && !sharded.entry().is_zoned() => {
+                self.spread(sharded.entry(), &groups).await
+            }
             _ => Ok(()),
         }
     }
@@ -183,6 +185,9 @@ impl Ddl {
                     Some(_) => self.shard_in_place(entry, key, *unique, groups).await?,
                     None => announced = self.store_entry(&entry.announce_shard_key(Some(wanted))).await?,
                 },
+                Some(next) if !next.zone_ranges.is_empty() => {
+                    in_use = self.store_entry(&next.starting_in_zones(&self.load_groups().await?)?).await?;
+                }
                 Some(next) => in_use = self.store_entry(&next).await?,
                 None => {
                     // This only spares the first requests a round trip, so a group that is down does not hold it up.

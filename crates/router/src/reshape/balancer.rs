@@ -4,6 +4,8 @@
 //! It runs on the router that the catalog's primary names, and keeps nothing that matters: two at once, or none for a
 //! while, do no harm. A round starts as many moves as the groups have room for, and the end of any starts the next round.
 
+mod key_zones;
+
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -58,6 +60,8 @@ struct Memory {
     uncuttable: BTreeMap<(CollectionId, GroupId), (u64, u64)>,
     /// What a group held when its ranges were last measured for splitting, and the limit then.
     measured: BTreeMap<(CollectionId, GroupId), (u64, u64)>,
+    /// What the groups held of a collection with key zones, when a survey last found it even.
+    surveyed: BTreeMap<CollectionId, key_zones::Sizes>,
 }
 
 /// The balancer's loop, and what it remembers from one round to the next.
@@ -157,7 +161,11 @@ impl Rounds {
                 self.start(subject, async move |this| this.worker.tell_rules(&entry).await);
             } else if let Some(coming) = self.overdue_key(entry) {
                 self.start_on(entry, async move |this, entry| this.worker.resume_sharding(&entry, &coming).await);
-            } else if !settings.stopped && census.is_current(entry) && !self.consider_moves(&census, entry)? {
+            } else if !settings.stopped
+                && !entry.is_balancing_off
+                && census.is_current(entry)
+                && !self.consider_moves(&census, entry)?
+            {
                 self.consider_split(&census, entry, u64::from(settings.range_mib) << 20);
             }
         }
@@ -182,6 +190,7 @@ impl Rounds {
         });
         memory.loads.observe(now, self.worker.tuning().sparing, &census.staying(), reports);
         memory.uncuttable.retain(|(id, _), _| live.contains(id));
+        memory.surveyed.retain(|id, _| live.contains(id));
         memory.measured.retain(|(id, _), _| live.contains(id));
     }
 
@@ -241,6 +250,9 @@ impl Rounds {
 
     /// Whether the collection has moves to make, or is being marked as even.
     fn consider_moves(&self, census: &Census, entry: &CollectionEntry) -> Result<bool, Cause> {
+        if entry.is_zoned() {
+            return self.consider_zones(census, entry);
+        }
         let (subject, now, staying) = (Subject::Collection(entry.id), self.worker.now(), census.staying());
         let spared = self.memory.borrow().loads.to_spare(entry);
         if spared != entry.moves.spared {
@@ -264,14 +276,18 @@ impl Rounds {
         let leeway = Leeway {
             collection: entry.id,
             is_light: entry.layout.groups().iter().all(|&group| census.holdings.bytes(group, entry.id) < SMALL_BYTES),
-            is_held: now.wall.seconds().abs_diff(entry.moves.by_hand_at) < BY_HAND_SECONDS
+            is_held: self.was_just_placed_by_hand(entry)
                 || uneven_for.is_none_or(|time| time < UNEVEN_FOR * self.period),
         };
         if self.next_shift(&outlook, leeway).is_some() {
             let entry = entry.clone();
-            self.start(subject, async move |this| this.begin_moves(entry, outlook, leeway).await);
+            self.start(subject, async move |this| this.begin_moves(entry, outlook, leeway).await.map(drop));
         }
         Ok(!leeway.is_held)
+    }
+
+    fn was_just_placed_by_hand(&self, entry: &CollectionEntry) -> bool {
+        self.worker.now().wall.seconds().abs_diff(entry.moves.by_hand_at) < BY_HAND_SECONDS
     }
 
     async fn change_spared(&self, next: &CollectionEntry) -> Result<(), Cause> {
@@ -298,8 +314,13 @@ impl Rounds {
         outlook.next_shift(may_give, has_room).filter(|shift| shift.draining || !is_held)
     }
 
-    /// As many as there is room for. Each is carried by a job of its own.
-    async fn begin_moves(&self, mut entry: CollectionEntry, mut outlook: Outlook, leeway: Leeway) -> Result<(), Cause> {
+    /// As many as there is room for. Each is carried by a job of its own. Gives the entry that shows them.
+    async fn begin_moves(
+        &self,
+        mut entry: CollectionEntry,
+        mut outlook: Outlook,
+        leeway: Leeway,
+    ) -> Result<CollectionEntry, Cause> {
         while let Some(shift) = self.next_shift(&outlook, leeway) {
             let groups = if leeway.is_light { Vec::new() } else { vec![shift.donor, shift.recipient] };
             self.jobs.borrow_mut().occupy(Subject::Collection(entry.id), groups.clone());
@@ -307,10 +328,10 @@ impl Rounds {
             let Some(cut) = self.noting_failure(&entry, shift.donor, shift.recipient, cut).await? else {
                 let tried = (outlook.size_of(shift.donor), shift.bytes_max);
                 self.memory.borrow_mut().uncuttable.insert((entry.id, shift.donor), tried);
-                return Ok(());
+                return Ok(entry);
             };
             let Some(begun) = self.begin_move(&entry, shift, &cut, outlook.bytes_in(&cut)).await? else {
-                return Ok(());
+                return Ok(entry);
             };
             outlook.note_begun(&begun, shift, &cut)?;
             let (subject, id) = (Subject::Move(begun.id, begun.moves.last), begun.moves.last);
@@ -318,7 +339,7 @@ impl Rounds {
             self.start(subject, async move |this| this.carry(&begun, id).await);
             self.jobs.borrow_mut().occupy(subject, groups);
         }
-        Ok(())
+        Ok(entry)
     }
 
     /// A survey dies with its router. So it may take only as long as this one has lasted.
@@ -338,6 +359,8 @@ impl Rounds {
         while let Some(route) = self.worker.load_ready(&planned.namespace).await?
             && let entry = route.entry()
             && entry.id == planned.id
+            && !entry.is_balancing_off
+            && entry.zone_ranges == planned.zone_ranges
             // Another balancer's plan, or an operator, would put this one's sizes out.
             && (shift.draining || entry.moves.last == planned.moves.last)
             && let Ok(Some(proposed)) = entry.propose_move(&cut.range, shift.recipient)

@@ -3,7 +3,7 @@
 //! A collection is evened out closely once after each change to the cluster's groups. Otherwise it is left where its
 //! hash or its owner put it, unless it grows far from even; it is then evened out closely again.
 
-use waybill_catalog::{CollectionEntry, GroupEntry, Move};
+use waybill_catalog::{CollectionEntry, GroupEntry, Move, ZonePart};
 use waybill_protocol::{GroupId, Holding};
 
 use super::Balancer;
@@ -87,9 +87,20 @@ impl Census {
     /// About how many bytes must move, if the collection is not as the balancer wants it.
     pub(super) fn astray(&self, entry: &CollectionEntry) -> Option<u64> {
         let has_next = |outlook: Outlook| outlook.next_shift(|_| true, |_| true).is_some();
-        if entry.moves.running.is_empty() && self.outlook(entry).is_ok_and(|outlook| !outlook.is_some_and(has_next)) {
+        let is_placed =
+            |parts: Vec<_>| !parts.iter().any(ZonePart::must_move) && entry.was_evened_over(&takers_of(&parts));
+        let is_left_alone = || match entry.is_zoned() {
+            _ if entry.is_balancing_off => true,
+            true => entry.zone_parts(&self.groups).is_ok_and(is_placed),
+            false => self.outlook(entry).is_ok_and(|outlook| !outlook.is_some_and(has_next)),
+        };
+        if entry.moves.running.is_empty() && is_left_alone() {
             let mut held = self.groups.iter().filter_map(|group| self.holdings.get(group.id, entry.id));
             return (!self.is_current(entry) || held.any(Holding::has_spare_copies)).then_some(0);
+        }
+        if entry.is_zoned() || entry.is_balancing_off {
+            // Only a survey could say what else is to move.
+            return Some(entry.moves.running.iter().map(|it| it.bytes.saturating_sub(self.copied(entry, it))).sum());
         }
         let weight = self.weights(entry);
         let bytes = |group: &GroupEntry| weight(group.id);
@@ -98,6 +109,11 @@ impl Census {
         let copied = entry.moves.running.iter().map(|running| self.copied(entry, running)).sum();
         Some(self.groups.iter().map(excess).sum::<u64>().saturating_sub(copied))
     }
+}
+
+/// What a collection with key zones is evened out over. It changes with any zone's groups.
+pub(super) fn takers_of(parts: &[ZonePart]) -> Vec<GroupId> {
+    parts.iter().flat_map(|part| part.takers.iter().copied().chain([GroupId::CATALOG])).collect()
 }
 
 /// Whether the group has missed the end of a move or a rename. It would keep its copies for ever, or seem to have the wrong ranges.

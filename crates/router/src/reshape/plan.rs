@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use waybill_catalog::{CollectionEntry, Cut, RangeChoice, Shift};
+use waybill_catalog::{CollectionEntry, Cut, RangeChoice, Shift, ZonePart};
 use waybill_protocol::{GroupId, Instant, Sample};
 
 use super::Balancer;
@@ -23,6 +23,8 @@ pub(super) struct Outlook {
     /// Those that have ranges which have not begun to move.
     leaving: Vec<(GroupId, u64)>,
     measure: Measure,
+    /// In a collection that has key zones, all of this is about one of them.
+    part: Option<ZonePart>,
     /// Of the donors whose runs have been surveyed to their ends.
     samples: BTreeMap<GroupId, Vec<Sample>>,
 }
@@ -62,11 +64,20 @@ impl Outlook {
         for group in owners.into_iter().filter(|group| !staying.contains(group)) {
             leaving.extend((!entry.runs_of(group)?.is_empty()).then(|| weigh(group)));
         }
-        let mut outlook = Self { staying: staying.iter().copied().map(weigh).collect(), leaving, measure, samples };
+        let mut outlook =
+            Self { staying: staying.iter().copied().map(weigh).collect(), leaving, measure, part: None, samples };
         for running in entry.moves.running.iter().filter(|_| measure != Measure::Hashes) {
             outlook.transfer(running.donor, running.recipient, running.bytes);
         }
         Ok(outlook)
+    }
+
+    /// For a part of which nothing is moving. `sizes` has each of its owners.
+    pub(super) fn of_part(part: ZonePart, sizes: &BTreeMap<GroupId, u64>) -> Self {
+        let weigh = |group: &GroupId| (*group, sizes.get(group).copied().unwrap_or(0));
+        let staying = part.takers.iter().map(weigh).collect();
+        let leaving = sizes.keys().filter(|owner| !part.takers.contains(owner)).map(weigh).collect();
+        Self { staying, leaving, measure: Measure::Bytes, part: Some(part), samples: BTreeMap::new() }
     }
 
     pub(super) fn next_shift(
@@ -107,7 +118,7 @@ impl Outlook {
         shift: Shift,
         deadline: Instant,
     ) -> Result<Option<Cut>, Cause> {
-        let (runs, held) = (entry.runs_of(shift.donor)?, self.size_of(shift.donor));
+        let (runs, held) = (entry.runs_within(shift.donor, self.part.as_ref())?, self.size_of(shift.donor));
         if self.measure == Measure::Whole {
             return Ok(runs.first().map(|_| Cut { range: RangeChoice::Everything, bytes: held }));
         } else if self.measure == Measure::Bytes && !self.samples.contains_key(&shift.donor) {
@@ -137,7 +148,7 @@ impl Outlook {
     /// `entry` shows the move.
     pub(super) fn note_begun(&mut self, entry: &CollectionEntry, shift: Shift, cut: &Cut) -> Result<(), Cause> {
         self.transfer(shift.donor, shift.recipient, cut.bytes);
-        if entry.runs_of(shift.donor)?.is_empty() {
+        if entry.runs_within(shift.donor, self.part.as_ref())?.is_empty() {
             self.leaving.retain(|(group, _)| *group != shift.donor);
         }
         Ok(())

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use waybill_catalog::{CollectionEntry, GroupEntry, Move};
+use waybill_catalog::{CollectionEntry, GroupEntry, Misplaced, Move};
 use waybill_protocol::{Backlog, Document};
 
 use super::Balancer;
@@ -17,6 +17,8 @@ pub struct BalancerStatus {
     pub moves: Vec<MoveProgress>,
     /// Each collection that is not yet as the balancer wants it, with the bytes that would have to move.
     pub uneven: Vec<(String, u64)>,
+    /// The ranges that are outside their key zones, each with its namespace.
+    pub misplaced: Vec<(String, Misplaced)>,
     /// How many groups are deleting orphans, counted once for each collection.
     pub sweeps: usize,
     /// For all of `uneven`, at the pace that the groups have kept up since they were last idle.
@@ -49,7 +51,11 @@ impl Operation {
             let time_left =
                 time_to_move(uneven.iter().map(|(_, bytes)| bytes).sum(), census.holdings.steady_pace(None));
             let sweeps = census.holdings.all().filter(|(_, held)| held.sweeping).count();
-            Ok(BalancerStatus { settings, moves, uneven, sweeps, time_left })
+            let mut misplaced = Vec::new();
+            for entry in &census.entries {
+                misplaced.extend(entry.misplaced(&census.groups)?.into_iter().map(|it| (entry.namespace.clone(), it)));
+            }
+            Ok(BalancerStatus { settings, moves, uneven, misplaced, sweeps, time_left })
         })
     }
 }

@@ -74,6 +74,10 @@ impl Operation {
     }
 }
 
+fn was_in_key_zone(groups: &[GroupEntry], id: GroupId) -> bool {
+    groups.iter().any(|group| group.id == id && !group.key_zones_ever.is_empty())
+}
+
 impl Census {
     fn obstacle_to_removing(&self, group: GroupId, balancer_is_stopped: bool) -> Option<String> {
         let mut held = self.entries.iter().filter(|entry| entry.layout.groups().contains(&group)).peekable();
@@ -85,11 +89,26 @@ impl Census {
             return Some(format!("group {} does not answer, and the removal needs it", GroupEntry::name_of(silent.id)));
         }
         if self.groups.iter().any(|other| other.id == group && other.standing == Standing::Closing) {
-            return Some("the group is empty, and is waiting for its last transactions and cursors to end".into());
+            let holds = if was_in_key_zone(&self.groups, group) {
+                ", and for any holdChanges on its zones' changes"
+            } else {
+                ""
+            };
+            return Some(format!(
+                "the group is empty, and is waiting for its last transactions and cursors to end{holds}"
+            ));
         }
         held.find_map(|entry| {
             let namespace = &entry.namespace;
-            if entry.building().is_empty() {
+            let mut parts = entry.zone_parts(&self.groups).into_iter().flatten();
+            let stuck = parts.find(|part| part.owners.contains(&group) && part.takers.is_empty());
+            if let Some(zone) = stuck.and_then(|part| part.zone) {
+                Some(format!(
+                    "{namespace} has ranges of zone {zone}, which has no other group: give it one with addShardToZone"
+                ))
+            } else if entry.is_balancing_off {
+                Some(format!("balancing is off for {namespace}: turn it on, or move its ranges yourself"))
+            } else if entry.building().is_empty() {
                 let failure = entry.moves.failure.as_ref()?;
                 Some(format!("the last move of {namespace} failed, and the balancer keeps trying. It was {failure}"))
             } else {
@@ -200,14 +219,15 @@ impl Balancer {
             self.sleep(SETTLING_TIME).await;
             self.change_standing(group, Standing::Draining, Standing::Closing).await?;
         }
-        if self.standing(group).await? != Standing::Closing {
+        let groups = self.load_groups().await?;
+        if self.standing_among(&groups, group)? != Standing::Closing {
             return Ok(());
         }
         self.take_claim_replicas_from(group).await?;
         self.close(group).await?;
         self.replace_in_entries_from(group, true).await?;
         self.keep_ledger(group).await?;
-        self.keep_changes(group).await?;
+        self.keep_changes(group, was_in_key_zone(&groups, group)).await?;
         self.change_standing(group, Standing::Closing, Standing::Removed).await?;
         tracing::info!(group = GroupEntry::name_of(group), "a group has been removed, and its nodes may be stopped");
         self.load_groups().await.map(drop)

@@ -10,9 +10,9 @@
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use futures::stream::try_unfold;
-use waybill_catalog::Route;
+use waybill_catalog::{Route, may_share_values};
 use waybill_document::Code;
-use waybill_protocol::{GroupId, NameHash, SessionCursor, SessionPage, Timestamp, TransactionId, request};
+use waybill_protocol::{GroupId, LiveSession, NameHash, SessionCursor, SessionPage, Timestamp, TransactionId, request};
 
 use super::{Chore, Writes};
 use crate::error::Cause;
@@ -57,7 +57,16 @@ impl Writes {
         };
         let adopt = async |page: SessionPage| {
             if !page.sessions.is_empty() {
-                self.call_each(&recipients, |_| request::AdoptSessions(page.sessions.clone())).all().await?;
+                let has_values = page.sessions.iter().any(LiveSession::has_values);
+                let groups = if has_values { Box::pin(self.load_groups()).await? } else { Vec::new() };
+                let sessions_for = |recipient| {
+                    let mut sessions = page.sessions.clone();
+                    if !may_share_values(&groups, donor, recipient) {
+                        sessions.iter_mut().for_each(LiveSession::withhold_values);
+                    }
+                    request::AdoptSessions(sessions)
+                };
+                self.call_each(&recipients, sessions_for).all().await?;
             }
             Ok((page.next, page.complete_from))
         };

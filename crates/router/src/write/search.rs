@@ -188,6 +188,7 @@ impl Operation {
         inner.write_options.unvalidated = self.write_options.unvalidated;
         let absence = write.query().map(|query| &query.filter).filter(|_| found.is_none());
         let absence = absence.filter(|filter| write.is_upsert() && may_race_in_one_group(route, filter));
+        let holder = found.as_ref().map(|(group, _)| *group).filter(|_| !write.may_change_key(route));
         let written = inner.write_found(route, write, found, absence).await;
         let is_an_answer = match &written {
             Ok(result) => result.is_some(),
@@ -209,7 +210,7 @@ impl Operation {
             other => return Ok(other),
         };
         let transaction = inner.take_transaction().ok_or_else(unexpected_reply)?;
-        match self.commit_with_receipt(transaction, lent, home, &result).await? {
+        match self.commit_with_receipt(transaction, lent, home, holder, &result).await? {
             true => Ok(Some(result)),
             false => Err(Cause::new(Code::NoSuchTransaction, "its commit was refused").into()),
         }
@@ -239,19 +240,24 @@ impl Operation {
     async fn fail_for_good(&self, home: Option<Home<'_>>, cause: &Cause, age: Timestamp) -> Result<bool, Cause> {
         let lent = self.worker.lend_id();
         let transaction = Transaction::new(&self.worker, lent.id, self.worker.new_attempt(), self.read_time, age);
-        self.commit_with_receipt(transaction, lent, home, &StatementResult::Failed(cause.clone())).await
+        self.commit_with_receipt(transaction, lent, home, None, &StatementResult::Failed(cause.clone())).await
     }
 
-    /// Whether it committed.
+    /// Whether it committed. `holder` is the document's group, if that is known.
     async fn commit_with_receipt(
         &self,
         transaction: Box<Transaction>,
         lent: LentId,
         home: Option<Home<'_>>,
+        holder: Option<GroupId>,
         result: &StatementResult,
     ) -> Result<bool, Cause> {
         let receipt = home.map(|Home { group, id, statement, route }| {
-            (group, Receipt { id, statement, result: result.clone(), collection: route.reference(group) })
+            let mut result = result.clone();
+            if route.entry().is_zoned() && holder != Some(group) {
+                result.withhold_values();
+            }
+            (group, Receipt { id, statement, result, collection: route.reference(group) })
         });
         let (sender, receiver) = oneshot::channel();
         self.worker.commit(transaction, receipt, move |outcome| {

@@ -67,6 +67,9 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
         "addShard" | "removeShard" | "split" | "moveChunk" | "moveRange" => Need::Cluster(ManageCluster),
         "stopShardDraining" | "movePrimary" | "moveCollection" | "abortMove" => Need::Cluster(ManageCluster),
         "balancerStart" | "balancerStop" | "configureBalancer" | "preferZone" => Need::Cluster(ManageCluster),
+        "addShardToZone" | "removeShardFromZone" => Need::Cluster(ManageCluster),
+        // What these need depends on the collection, so they check it themselves.
+        "updateZoneKeyRange" | "configureCollectionBalancing" => Need::Login,
         "changeSettings" | "stepDownPrimary" | "emptyMachine" => Need::Cluster(ManageCluster),
         "rotateCertificates" => Need::Cluster(ManageHosts),
         "listSettings" => Need::Cluster(Monitor),

@@ -73,6 +73,15 @@ fn describe(collection: &CollectionInfo) -> RawDocumentBuf {
         "groups": groups.into_iter().collect::<RawArrayBuf>(),
         "boundaries": collection.ranges[1..].iter().map(|range| trusted(&range.min)).collect::<RawArrayBuf>(),
     };
+    if !collection.zone_ranges.is_empty() {
+        entry.append(
+            cstr!("zoneRanges"),
+            collection.zone_ranges.iter().map(|it| it.to_document()).collect::<RawArrayBuf>(),
+        );
+    }
+    if collection.is_balancing_off {
+        entry.append(cstr!("noBalance"), true);
+    }
     collection.shard_key.iter().for_each(|key| entry.append(cstr!("key"), trusted(key)));
     entry
 }

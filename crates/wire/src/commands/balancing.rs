@@ -8,6 +8,7 @@ use waybill_document::{Code, Error, field, trusted};
 use waybill_protocol::Document;
 use waybill_router::{MoveProgress, Operation, RemovalState, Result};
 
+use super::key_zones::write_misplaced;
 use crate::call::Call;
 use crate::writer::Writer;
 
@@ -88,6 +89,7 @@ pub(super) async fn status(call: &mut Call<'_>, operation: &mut Operation) -> Re
     call.reply.count("bytesToMove", status.uneven.iter().map(|(_, bytes)| bytes).sum());
     call.reply.count("orphanSweeps", status.sweeps as u64).array("moves", &status.moves, write_move);
     seconds_left(call.reply, status.time_left);
+    write_misplaced(call.reply, &status.misplaced);
     Ok(())
 }
 
@@ -113,15 +115,18 @@ pub(super) async fn collection_status(call: &mut Call<'_>, operation: &mut Opera
     let Some(collection) = operation.describe_collection(namespace).await?.filter(|it| it.shard_key.is_some()) else {
         return Err(Error::new(Code::NamespaceNotSharded, format!("{namespace} is not sharded")).into());
     };
-    let status = operation.balancer_status().await?;
-    let is_even = status.uneven.iter().all(|(uneven, _)| uneven != namespace);
+    let mut status = operation.balancer_status().await?;
+    status.misplaced.retain(|(other, _)| other == namespace);
+    let groups = operation.list_groups().await?;
+    let drains = groups.iter().any(|group| group.draining && collection.ranges.iter().any(|it| it.group == group.name));
+    let is_even = !drains && status.misplaced.is_empty() && status.uneven.iter().all(|(uneven, _)| uneven != namespace);
     call.reply.count("chunkSize", status.settings.range_mib.into()).boolean("balancerCompliant", is_even);
     if !is_even {
-        let groups = operation.list_groups().await?;
-        let drains =
-            groups.iter().any(|group| group.draining && collection.ranges.iter().any(|it| it.group == group.name));
-        call.reply.string("firstComplianceViolation", if drains { "draining" } else { "chunksImbalance" });
+        let other = if status.misplaced.is_empty() { "chunksImbalance" } else { "zoneViolation" };
+        call.reply.string("firstComplianceViolation", if drains { "draining" } else { other });
     }
+    call.reply.boolean("noBalance", collection.is_balancing_off);
+    write_misplaced(call.reply, &status.misplaced);
     let shares = operation.shares().await?;
     call.reply.array("groups", shares.iter().filter(|share| share.namespace == namespace), |list, place, share| {
         list.object(place, |entry| {

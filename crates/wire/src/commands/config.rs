@@ -70,6 +70,7 @@ async fn documents(operation: &mut Operation, namespace: &str) -> Result<Vec<Raw
         "config.collections" => operation.list_collections(None).await?.iter().filter_map(collection).collect(),
         "config.changelog" => operation.list_collections(None).await?.iter().flat_map(changes).collect(),
         "config.chunks" => operation.list_collections(None).await?.iter().flat_map(chunks).collect(),
+        "config.tags" => operation.list_collections(None).await?.iter().flat_map(tags).collect(),
         _ => Vec::new(),
     })
 }
@@ -78,6 +79,10 @@ pub(super) async fn shards(operation: &mut Operation) -> Result<Vec<RawDocumentB
     let shards = operation.list_groups().await?.into_iter().filter(|group| !group.joining).map(|group| {
         let host = format!("{}/{}", group.name, group.addresses.join(","));
         let mut shard = rawdoc! { "_id": group.name, "host": host, "state": 1 };
+        if !group.key_zones.is_empty() {
+            shard
+                .append(bson::cstr!("tags"), group.key_zones.iter().map(String::as_str).collect::<bson::RawArrayBuf>());
+        }
         if group.draining {
             shard.append(bson::cstr!("draining"), true);
         }
@@ -103,7 +108,7 @@ fn collection(collection: &CollectionInfo) -> Option<RawDocumentBuf> {
         .map(|index| trusted(index))
         .any(|index| is_the_key(index) && index.get_bool("unique").unwrap_or(false));
     Some(
-        rawdoc! { "_id": collection.namespace.as_str(), "uuid": uuid(collection), "key": key, "unique": unique, "noBalance": false },
+        rawdoc! { "_id": collection.namespace.as_str(), "uuid": uuid(collection), "key": key, "unique": unique, "noBalance": collection.is_balancing_off },
     )
 }
 
@@ -130,6 +135,18 @@ fn chunks(collection: &CollectionInfo) -> impl Iterator<Item = RawDocumentBuf> {
             "min": trusted(&range.min).to_owned(),
             "max": trusted(&range.max).to_owned(),
             "shard": range.group.as_str(),
+        }
+    })
+}
+
+fn tags(collection: &CollectionInfo) -> impl Iterator<Item = RawDocumentBuf> {
+    collection.zone_ranges.iter().map(|range| {
+        rawdoc! {
+            "_id": { "ns": collection.namespace.as_str(), "min": trusted(&range.min).to_owned() },
+            "ns": collection.namespace.as_str(),
+            "min": trusted(&range.min).to_owned(),
+            "max": trusted(&range.max).to_owned(),
+            "tag": range.zone.as_str(),
         }
     })
 }

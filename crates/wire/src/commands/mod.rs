@@ -14,6 +14,7 @@ mod diagnostics;
 mod explain;
 mod handshake;
 mod indexes;
+mod key_zones;
 mod login;
 mod operations;
 mod reads;
@@ -147,6 +148,10 @@ commands! {
     "balancerStatus": Other, admin, operation(balancing::status);
     "balancerCollectionStatus": Other, admin, operation(balancing::collection_status);
     "configureBalancer": Other, admin, operation(balancing::configure);
+    "configureCollectionBalancing": Other, admin, operation(key_zones::configure_balancing);
+    "addShardToZone": Other, admin, operation(key_zones::add_shard);
+    "removeShardFromZone": Other, admin, operation(key_zones::remove_shard);
+    "updateZoneKeyRange": Other, admin, operation(key_zones::update_range);
     "preferZone": Other, admin, operation(balancing::prefer_zone);
     "locate": Other, any, operation(sharding::locate);
 

@@ -29,6 +29,9 @@ pub(super) async fn update(call: &mut Call<'_>, operation: &mut Operation) -> Re
     if call.database == super::CONFIG_DATABASE && call.subject::<&str>()? == "settings" {
         return Box::pin(super::balancing::update_settings(call, operation, &updates)).await;
     }
+    if call.database == super::CONFIG_DATABASE && call.subject::<&str>()? == "collections" {
+        return Box::pin(super::key_zones::update_collections(call, operation, &updates)).await;
+    }
     let writes = updates.iter().map(read_update).collect::<Result<_, _>>()?;
     // The error that passes the limit may be as large again.
     let other_bytes = 2 * WRITE_ERRORS_BYTES_MAX + ENTRY_BYTES * updates.len();

@@ -41,7 +41,7 @@ impl Builder<'_> {
     }
 
     /// Takes every step but filling, and returns the generations that need that.
-    pub(super) async fn review(&self, worn: &[IndexId]) -> Result<Vec<GlobalIndex>, Cause> {
+    pub(crate) async fn review(&self, worn: &[IndexId]) -> Result<Vec<GlobalIndex>, Cause> {
         let worker = self.worker;
         let (staying, groups_min) = (worker.active_groups().await?, worker.tuning().global_indexes_from_groups);
         while let Some(route) = worker.load_ready(self.namespace).await? {

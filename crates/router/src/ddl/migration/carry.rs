@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use waybill_catalog::{CollectionEntry, Move, Route, Turn};
+use waybill_catalog::{CollectionEntry, Move, Route, Turn, may_share_values};
 use waybill_document::Code;
 use waybill_protocol::{
-    Backlog, CollectionId, Instant, MigrationAttempt, Placement, Recipient, Step, Tally, Timestamp, request,
+    Backlog, CollectionId, Instant, LiveSession, MigrationAttempt, Placement, Recipient, Step, Tally, Timestamp,
+    request,
 };
 
 use crate::commit::HoldPoint;
@@ -40,6 +41,8 @@ struct Carrier<'a> {
     /// How much of the range the recipient holds.
     size: Tally,
     recipient_is_busy: bool,
+    /// The recipient is outside one of the donor's key zones.
+    withholds_values: bool,
     /// Either group had live traffic during the last batch.
     is_beside_traffic: bool,
     last_took: Duration,
@@ -84,8 +87,11 @@ impl Ddl {
                 None => self.sleep(RECIPIENT_PAUSE).await,
             }
         };
+        // Read after the move was stored, and before anything is sent; see `ddl::key_zones`.
+        let groups = self.load_groups().await?;
+        entry.check_zones(current, &groups)?;
         // It was formed again, and lacks its part of the copy. It stays joining until its moves have been called off.
-        if self.load_groups().await?.iter().any(|group| group.joining && current.involves(group.id)) {
+        if groups.iter().any(|group| group.joining && current.involves(group.id)) {
             return Err(Cause::new(Code::ShardNotFound, "one of the move's groups has been formed again"));
         }
         self.pass_on_held_attempts(donor, recipient).await?;
@@ -97,6 +103,7 @@ impl Ddl {
             imported: 0,
             size,
             recipient_is_busy: true,
+            withholds_values: !may_share_values(&groups, donor, recipient),
             is_beside_traffic: false,
             last_took: Duration::ZERO,
             turn_max: FIRST_TURN_MAX,
@@ -191,6 +198,10 @@ impl Carrier<'_> {
                     continue;
                 }
                 None => {
+                    // A router may have died between changing a zone's groups and calling this move off.
+                    if entry.is_zoned() {
+                        entry.check_zones(self.current, &worker.load_groups().await?)?;
+                    }
                     let next = worker.with_losses(entry.give_turn(migration_attempt.of));
                     if !worker.store_entry(&next).await? {
                         continue;
@@ -254,7 +265,10 @@ impl Carrier<'_> {
     async fn carry_migration_batch(&mut self) -> Result<Backlog, Cause> {
         let (worker, began) = (self.worker, self.now());
         let export = request::Export { step: self.step, gentle: self.recipient_is_busy, last_took: self.last_took };
-        let (migration_batch, left, mut rest) = worker.transfer(self.current.donor, export).await?;
+        let (mut migration_batch, left, mut rest) = worker.transfer(self.current.donor, export).await?;
+        if self.withholds_values {
+            migration_batch.sessions.iter_mut().for_each(LiveSession::withhold_values);
+        }
         if !migration_batch.is_empty() {
             let import = request::Import {
                 migration_attempt: self.step.migration_attempt,

@@ -109,6 +109,9 @@ impl Ddl {
                 }
                 continue;
             };
+            if entry.is_zoned() {
+                entry.check_zones(&proposed, &self.load_groups().await?)?;
+            }
             if tried.is_some_and(|(collection, id)| collection == entry.id && id <= entry.moves.cancelled) {
                 return Err(Cause::new(Code::Interrupted, "the move was stopped by abortMove"));
             } else if let Some(other) = entry.moves.in_the_way_of(&proposed.keys) {

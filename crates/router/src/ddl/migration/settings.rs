@@ -30,12 +30,7 @@ impl Operation {
         self.change("", async move |worker, _| {
             worker.change_settings(rawdoc! { "stopped": stopped }).await?;
             // The balancer reads the setting again after it records a move, so one of the two sees the other.
-            for listed in worker.list_entries(None).await?.iter().filter(|it| stopped && !it.moves.running.is_empty()) {
-                if let Some(entry) = worker.whole_or_later(listed).await? {
-                    worker.call_off_moves(&entry, &|running| !running.by_hand).await?;
-                }
-            }
-            Ok(())
+            worker.call_off_all(&|running| stopped && !running.by_hand).await
         })
         .await
     }

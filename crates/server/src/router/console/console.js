@@ -13,7 +13,7 @@ const EVENTS_MAX = 60;
 
 let cluster = "";
 // Null while the catalog cannot say.
-let moves = [];
+let balancer = { moves: [], outOfPlace: [] };
 // The cluster's rates come from the growth of its primaries' counts, so they begin when the page is opened.
 let lastCounts = new Map();
 let clusterRates = [];
@@ -40,7 +40,7 @@ async function refresh() {
 }
 
 async function refreshMoves() {
-  if (!document.hidden) moves = await call("api/moves").then((answer) => answer.moves, () => null);
+  if (!document.hidden) balancer = await call("api/moves").catch(() => null);
   setTimeout(refreshMoves, 2 * PERIOD_MS);
 }
 
@@ -82,7 +82,7 @@ function render({ cluster: name, router, version, user, seconds, groups, certifi
   show(byId("nodes"), nodes(groups, now));
   Object.assign(byId("certificates"), certificates(groups, certificate_expiry_unix_s, now));
   show(byId("hot"), panels.hotDocuments(groups));
-  show(byId("work"), panels.work(groups, moves));
+  show(byId("work"), panels.work(groups, balancer?.moves, balancer?.outOfPlace));
   show(byId("events"), panels.events([...events.values()], now));
 }
 

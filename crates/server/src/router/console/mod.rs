@@ -85,7 +85,11 @@ impl Console {
             // Apart from the overview, since only this needs the catalog.
             ("GET", "/api/moves", _) => {
                 let command = rawdoc! { "balancerStatus": 1, "maxTimeMS": 3000, "$db": "admin" };
-                self.run(caller, command, |reply| json!({ "moves": reply.get("moves") }))
+                self.run(
+                    caller,
+                    command,
+                    |reply| json!({ "moves": reply.get("moves"), "outOfPlace": reply.get("outOfPlace") }),
+                )
             }
             // The command is only for the sake of the privilege that it needs.
             ("GET", "/api/history", _) => {

@@ -88,7 +88,7 @@ function parties(some, total) {
   return html("td", {}, total ? lines : quiet("–"), total > shown.length && quiet(`and ${total - shown.length} more`));
 }
 
-export function work(groups, moves) {
+export function work(groups, moves, outOfPlace) {
   const item = (title, side, fraction, detail, secondsLeft) => html("li", {},
     html("div", { class: "row" }, html("b", {}, title), quiet(side)),
     Number.isFinite(fraction) && html("progress", { value: fraction }),
@@ -104,7 +104,9 @@ export function work(groups, moves) {
   }));
   const ranges = moves?.map(({ ns, from, to, phase, bytesCopied, fraction, secondsLeft }) =>
     item(ns, `${from} → ${to}`, fraction, `${phase}: ${bytes(bytesCopied ?? 0)}`, secondsLeft));
-  const items = [...members, ...(ranges ?? [html("li", {}, quiet("Moves cannot be listed just now."))])];
+  const misplaced = (outOfPlace ?? []).map(({ ns, min, max, zone, group }) =>
+    item(`${ns} is out of place`, `on ${group}`, null, `${JSON.stringify(min)} to ${JSON.stringify(max)} belongs in key zone ${zone}`));
+  const items = [...members, ...misplaced, ...(ranges ?? [html("li", {}, quiet("Moves cannot be listed just now."))])];
   return items.length ? [html("ul", {}, items)] : empty("Nothing is being copied.");
 }
 

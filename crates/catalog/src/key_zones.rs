@@ -1,0 +1,283 @@
+//! Key zones: ranges of a collection's shard keys that only some groups may hold. They are what MongoDB calls zones, and
+//! have nothing to do with the zone that a node runs in.
+//!
+//! Invariant: a collection's zone ranges are in order and have no key in common. Once it is sharded, each of their bounds
+//! is a bound of its layout, so each range of that is in one key zone or in none.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bson::raw::CStr;
+use bson::{RawBsonRef, RawDocumentBuf, rawdoc};
+use waybill_document::{Code, Error, KeyPattern, Result, trusted};
+use waybill_protocol::{Document, GroupId, KeySpan, Rule};
+
+use crate::fields::{owned, shared};
+use crate::layout::bound;
+use crate::{CollectionEntry, GroupEntry, Layout, Move, Stage};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ZoneRange {
+    /// Until the collection is sharded, these may have only the first fields of its key.
+    pub min: Document,
+    pub max: Document,
+    pub zone: String,
+}
+
+/// All of a collection that is in one key zone, or in none.
+#[derive(Clone, Debug)]
+pub struct ZonePart {
+    pub zone: Option<String>,
+    /// The groups that may be given it.
+    pub takers: Vec<GroupId>,
+    pub owners: BTreeSet<GroupId>,
+    /// In order.
+    spans: Vec<KeySpan>,
+}
+
+/// A range whose group is not in its key zone.
+#[derive(Clone, Debug)]
+pub struct Misplaced {
+    pub range: ZoneRange,
+    pub group: GroupId,
+}
+
+impl ZonePart {
+    pub fn contains(&self, key: &[u8]) -> bool {
+        place_among(&self.spans, key).is_some()
+    }
+
+    /// Whether some of it must leave its group, and has somewhere to go.
+    pub fn must_move(&self) -> bool {
+        !self.takers.is_empty() && self.owners.iter().any(|owner| !self.takers.contains(owner))
+    }
+}
+
+impl CollectionEntry {
+    /// Zone ranges take effect when the collection is sharded.
+    pub fn is_zoned(&self) -> bool {
+        !self.zone_ranges.is_empty() && self.layout.shard_key.is_some()
+    }
+
+    /// Without a `zone`, it removes the range that has exactly these bounds. The same write calls off the moves of those
+    /// keys, so none that was checked by the old ranges can end.
+    pub fn with_zone_range(&self, min: &Document, max: &Document, zone: Option<&str>) -> Result<Self> {
+        let given = ZoneRange { min: min.clone(), max: max.clone(), zone: zone.unwrap_or_default().to_owned() };
+        let key = self.key_for_zones(&given)?;
+        let given = given.extended_to(&key)?;
+        let (keys, mut ranges) = (given.keys(&key)?, self.zone_ranges_by(&key)?);
+        let spans = spans_of(&ranges, &key)?;
+        match (spans.iter().position(|other| other.meets(&keys)), zone) {
+            (Some(place), None) if spans[place] == keys => drop(ranges.remove(place)),
+            (_, None) => {}
+            (Some(place), Some(zone)) if spans[place] == keys && ranges[place].zone == zone => {}
+            (Some(place), Some(_)) => {
+                let message = format!("the range overlaps one of zone {}; see config.tags", ranges[place].zone);
+                return Err(Error::new(Code::RangeOverlapConflict, message));
+            }
+            (None, Some(_)) => ranges.insert(spans.partition_point(|other| other.start < keys.start), given.clone()),
+        }
+        if self.layout.shard_key.is_none() {
+            // Or `shardCollection` would be the first to refuse these bounds.
+            Layout::sharded(&key, GroupId::CATALOG, &[GroupId::CATALOG])?.split_at_zones(&[given])?;
+            return Ok(Self { zone_ranges: ranges, ..self.revised() });
+        }
+        // A new version, since routers choose by their routes what to put in a receipt.
+        let mut next = Self { layout: self.layout.split_at_zones(&ranges)?, ..self.with_new_rules() };
+        next.zone_ranges = ranges;
+        next.moves.running.retain(|running| !running.keys.meets(&keys));
+        next.moves.even_over = 0;
+        Ok(next)
+    }
+
+    /// Turning it off calls off the balancer's moves.
+    pub fn with_balancing(&self, is_on: bool) -> Self {
+        let is_ended = |running: &Move| !is_on && !running.by_hand;
+        let next = if self.moves.running.iter().any(is_ended) { self.without_moves(is_ended) } else { self.revised() };
+        Self { is_balancing_off: !is_on, ..next }
+    }
+
+    /// Fails if the move would take a key zone's keys to a group outside it.
+    pub fn check_zones(&self, moving: &Move, groups: &[GroupEntry]) -> Result<()> {
+        if !self.is_zoned() || !Rule::KeepInZone.holds() {
+            return Ok(());
+        }
+        let spans = spans_of(&self.zone_ranges, &self.layout.required_pattern()?)?;
+        for (ZoneRange { zone, .. }, keys) in self.zone_ranges.iter().zip(spans) {
+            if keys.meets(&moving.keys) && !is_member(groups, moving.recipient, zone) {
+                let name = GroupEntry::name_of(moving.recipient);
+                let message = format!("the range has keys of zone {zone}, and group {name} is not in that zone");
+                return Err(Error::new(Code::IllegalOperation, message));
+            }
+        }
+        Ok(())
+    }
+
+    /// Empty unless it `is_zoned`.
+    pub fn zone_parts(&self, groups: &[GroupEntry]) -> Result<Vec<ZonePart>> {
+        let mut parts = BTreeMap::new();
+        for (range, (keys, zone)) in self.layout.ranges.iter().zip(self.layout.zones_by_place(&self.zone_ranges)?) {
+            let part = parts.entry(zone).or_insert_with(|| ZonePart {
+                zone: zone.map(str::to_owned),
+                takers: takers(groups, zone),
+                owners: BTreeSet::new(),
+                spans: Vec::new(),
+            });
+            part.owners.insert(range.group);
+            part.spans.push(keys);
+        }
+        Ok(parts.into_values().collect())
+    }
+
+    pub fn misplaced(&self, groups: &[GroupEntry]) -> Result<Vec<Misplaced>> {
+        let mut misplaced = Vec::new();
+        for (place, (_, zone)) in self.layout.zones_by_place(&self.zone_ranges)?.into_iter().enumerate() {
+            let held = &self.layout.ranges[place];
+            if let Some(zone) = zone.filter(|zone| !is_member(groups, held.group, zone)) {
+                let range = ZoneRange { min: held.min.clone(), max: self.layout.max_of(place)?, zone: zone.to_owned() };
+                misplaced.push(Misplaced { range, group: held.group });
+            }
+        }
+        Ok(misplaced)
+    }
+
+    /// For what `begin_sharding` gave: an empty collection then starts with each range in its key zone.
+    pub fn starting_in_zones(mut self, groups: &[GroupEntry]) -> Result<Self> {
+        let Stage::Relocating(mut relocation) = self.stage.clone() else { return Ok(self) };
+        let layout = &mut relocation.layout;
+        let zone_ranges = self.zone_ranges_by(&layout.required_pattern()?)?;
+        for (place, (_, zone)) in layout.zones_by_place(&zone_ranges)?.into_iter().enumerate() {
+            let takers = takers(groups, zone);
+            if let Some(zone) = zone.filter(|_| !takers.contains(&layout.ranges[place].group)) {
+                let empty = || Error::new(Code::ZoneNotFound, format!("zone {zone} has no group that takes data"));
+                layout.ranges[place].group = takers[place.checked_rem(takers.len()).ok_or_else(empty)?];
+            }
+        }
+        layout.receipt_groups = layout.groups();
+        self.stage = Stage::Relocating(relocation);
+        Ok(self)
+    }
+
+    /// With all the fields of the shard key, if there is one.
+    pub fn whole_zone_ranges(&self) -> Result<Vec<ZoneRange>> {
+        match self.is_zoned() {
+            true => self.zone_ranges_by(&self.layout.required_pattern()?),
+            false => Ok(self.zone_ranges.clone()),
+        }
+    }
+
+    pub(crate) fn zone_ranges_by(&self, key: &KeyPattern) -> Result<Vec<ZoneRange>> {
+        let unfit = |cause: Error| Error::new(Code::InvalidOptions, format!("{}; see config.tags", cause.message));
+        self.zone_ranges.iter().map(|range| range.extended_to(key).map_err(unfit)).collect()
+    }
+
+    /// Before sharding, the longest bound stands for the key.
+    fn key_for_zones(&self, given: &ZoneRange) -> Result<KeyPattern> {
+        if let Some(key) = self.layout.shard_key.as_ref().or(self.coming_shard_key.as_ref().map(|it| &it.key)) {
+            return KeyPattern::parse(trusted(key));
+        }
+        let length = |bound: &Document| trusted(bound).iter().count();
+        let bounds = self.zone_ranges.iter().map(|range| &range.min);
+        let longest = bounds.fold(&given.min, |most, it| if length(it) > length(most) { it } else { most });
+        KeyPattern::parse(&trusted(longest).iter().flatten().map(|(name, _)| (name, 1)).collect::<RawDocumentBuf>())
+    }
+}
+
+impl Layout {
+    /// Their bounds must have all the key's fields.
+    pub(crate) fn split_at_zones(&self, zone_ranges: &[ZoneRange]) -> Result<Self> {
+        let greatest = bound(&self.required_pattern()?, RawBsonRef::MaxKey, RawBsonRef::MaxKey)?;
+        let present: BTreeSet<_> = self.ranges.iter().map(|range| &range.min).chain([&greatest]).collect();
+        let bounds = zone_ranges.iter().flat_map(|range| [&range.min, &range.max]);
+        self.split(&bounds.filter(|bound| !present.contains(bound)).cloned().collect::<Vec<_>>())
+    }
+
+    /// Each range's keys and key zone. Empty if no zone range has effect.
+    fn zones_by_place<'a>(&self, zone_ranges: &'a [ZoneRange]) -> Result<Vec<(KeySpan, Option<&'a str>)>> {
+        if zone_ranges.is_empty() || self.shard_key.is_none() {
+            return Ok(Vec::new());
+        }
+        let (spans, starts) = (spans_of(zone_ranges, &self.required_pattern()?)?, self.encoded_starts()?);
+        let describe = |(place, start): (usize, &Document)| {
+            let keys = KeySpan { start: start.clone(), end: starts.get(place + 1).cloned() };
+            (keys, place_among(&spans, start).map(|found| zone_ranges[found].zone.as_str()))
+        };
+        Ok(starts.iter().enumerate().map(describe).collect())
+    }
+}
+
+impl ZoneRange {
+    fn extended_to(&self, key: &KeyPattern) -> Result<Self> {
+        let (min, max) = (extend(&self.min, key)?, extend(&self.max, key)?);
+        if key.encode_bound(trusted(&min))? >= key.encode_bound(trusted(&max))? {
+            return Err(Error::new(Code::BadValue, "a zone range's min must be less than its max"));
+        }
+        Ok(Self { min, max, zone: self.zone.clone() })
+    }
+
+    /// As a layout gives them: the least key is empty, and the greatest is absent.
+    fn keys(&self, key: &KeyPattern) -> Result<KeySpan> {
+        let encode = |given: &Document, extreme| -> Result<Option<Document>> {
+            let whole = extend(given, key)?;
+            let is_inner = whole != bound(key, extreme, extreme)?;
+            is_inner.then(|| key.encode_bound(trusted(&whole)).map(Document::from)).transpose()
+        };
+        let start = encode(&self.min, RawBsonRef::MinKey)?.unwrap_or_default();
+        Ok(KeySpan { start, end: encode(&self.max, RawBsonRef::MaxKey)? })
+    }
+
+    pub fn to_document(&self) -> RawDocumentBuf {
+        rawdoc! { "min": owned(&self.min), "max": owned(&self.max), "zone": self.zone.as_str() }
+    }
+
+    pub(crate) fn from_value(value: RawBsonRef) -> Option<Self> {
+        let document = value.as_document()?;
+        let bound = |name| document.get_document(name).ok().map(shared);
+        Some(Self { min: bound("min")?, max: bound("max")?, zone: document.get_str("zone").ok()?.to_owned() })
+    }
+}
+
+/// A bound may give only the key's first fields. The others are then `MinKey`.
+fn extend(given: &Document, key: &KeyPattern) -> Result<Document> {
+    let given = trusted(given).iter().collect::<Result<Vec<_>, _>>()?;
+    if given.is_empty() || !key.paths().take(given.len()).eq(given.iter().map(|(name, _)| name.as_str())) {
+        let message = "the bounds of a collection's zone ranges must have the first fields of its shard key, in order";
+        return Err(Error::new(Code::ShardKeyNotFound, message));
+    }
+    let mut whole = RawDocumentBuf::new();
+    for (place, (path, kind)) in key.as_document().iter().flatten().enumerate() {
+        let (path, value): (&CStr, _) = (path, given.get(place).map_or(RawBsonRef::MinKey, |(_, value)| *value));
+        let is_hash = matches!(value, RawBsonRef::Int64(_) | RawBsonRef::MinKey | RawBsonRef::MaxKey);
+        if kind.as_str().is_some() && !is_hash {
+            let message = format!("`{path}` is hashed, so a zone range's bound must give it as a 64-bit integer");
+            return Err(Error::new(Code::InvalidOptions, message));
+        }
+        whole.append(path, value);
+    }
+    Ok(shared(&whole))
+}
+
+fn spans_of(ranges: &[ZoneRange], key: &KeyPattern) -> Result<Vec<KeySpan>> {
+    ranges.iter().map(|range| range.keys(key)).collect()
+}
+
+fn place_among(spans: &[KeySpan], key: &[u8]) -> Option<usize> {
+    spans.partition_point(|span| *span.start <= *key).checked_sub(1).filter(|&place| spans[place].contains(key))
+}
+
+fn is_member(groups: &[GroupEntry], id: GroupId, zone: &str) -> bool {
+    groups.iter().any(|group| group.id == id && group.key_zones.contains(zone))
+}
+
+fn takers(groups: &[GroupEntry], zone: Option<&str>) -> Vec<GroupId> {
+    let takes = |group: &&GroupEntry| group.takes_data() && zone.is_none_or(|zone| group.key_zones.contains(zone));
+    groups.iter().filter(takes).map(|group| group.id).collect()
+}
+
+/// Whether the donor's receipts may go to the recipient with their values. A receipt does not say whose keys it is
+/// about, so the recipient must be in every key zone that the donor has ever been in.
+pub fn may_share_values(groups: &[GroupEntry], donor: GroupId, recipient: GroupId) -> bool {
+    // One that has just been removed may have been in any.
+    let is_listed = groups.iter().any(|group| group.id == donor);
+    let mut zones = groups.iter().filter(|it| it.id == donor || !is_listed).flat_map(|it| &it.key_zones_ever);
+    zones.all(|zone| is_member(groups, recipient, zone))
+}

@@ -1,0 +1,133 @@
+//! Putting groups and ranges in key zones, and turning one collection's balancing off.
+//!
+//! Invariant: once a change has returned, no move that it forbids can end. A change of ranges calls such moves off in its own
+//! write to the entry. A change of groups is stored first and then lists the moves, while a move is stored first and then
+//! lists the groups, before it sends anything. So one of the two sees the other.
+
+use bson::rawdoc;
+use waybill_catalog::{CollectionEntry, GroupEntry, Move, SystemCollection};
+use waybill_document::Code;
+use waybill_protocol::Document;
+
+use super::global::Builder;
+use super::{Ddl, unfinished};
+use crate::error::{Cause, Result};
+use crate::operation::Operation;
+
+const NAME_BYTES_MAX: usize = 128;
+/// That one group has ever been in. Every listing of the groups reads them.
+const ZONES_MAX: usize = 1000;
+
+impl Operation {
+    pub async fn add_group_to_key_zone(&mut self, group: &str, zone: &str) -> Result<()> {
+        let group = group.to_owned();
+        self.change(zone, async move |worker, zone| {
+            check_name(zone)?;
+            let groups = worker.load_groups().await?;
+            let GroupEntry { id, key_zones_ever, .. } = named(&groups, &group)?;
+            if key_zones_ever.len() >= ZONES_MAX && !key_zones_ever.contains(zone) {
+                return Err(Cause::new(Code::BadValue, format!("a group may be put in {ZONES_MAX} zones")));
+            }
+            let add = rawdoc! { "$addToSet": { "key_zones": zone, "key_zones_ever": zone } };
+            worker.replace_in_catalog(SystemCollection::Groups, rawdoc! { "_id": i64::from(id.0) }, add).await?;
+            // They may be passing on its receipts whole.
+            worker.call_off_all(&|running| running.donor == *id).await.map_err(unfinished)
+        })
+        .await
+    }
+
+    pub async fn remove_group_from_key_zone(&mut self, group: &str, zone: &str) -> Result<()> {
+        let group = group.to_owned();
+        self.change(zone, async move |worker, zone| {
+            check_name(zone)?;
+            let groups = worker.load_groups().await?;
+            let id = named(&groups, &group)?.id;
+            let is_last = groups.iter().filter(|it| it.key_zones.contains(zone)).map(|it| it.id).eq([id]);
+            let uses_it = |entry: &&CollectionEntry| entry.zone_ranges.iter().any(|range| range.zone == zone);
+            if is_last && let Some(user) = worker.list_entries(None).await?.iter().find(uses_it) {
+                let message = format!("{group} is the last group in zone {zone}, which {} uses", user.namespace);
+                return Err(Cause::new(Code::ZoneStillInUse, message));
+            }
+            let remove = rawdoc! { "$pull": { "key_zones": zone } };
+            worker.replace_in_catalog(SystemCollection::Groups, rawdoc! { "_id": i64::from(id.0) }, remove).await?;
+            worker.call_off_all(&|running| running.recipient == id).await.map_err(unfinished)
+        })
+        .await
+    }
+
+    /// `updateZoneKeyRange`. Without a `zone`, it removes the range. With one, it creates a collection that is missing.
+    pub async fn set_zone_range(
+        &mut self,
+        namespace: &str,
+        min: Document,
+        max: Document,
+        zone: Option<&str>,
+    ) -> Result<()> {
+        let zone = zone.map(str::to_owned);
+        self.change(namespace, async move |worker, namespace| {
+            let change = |entry: &CollectionEntry| entry.with_zone_range(&min, &max, zone.as_deref());
+            if let Some(zone) = &zone {
+                if !worker.load_groups().await?.iter().any(|group| group.key_zones.contains(zone)) {
+                    let message = format!("zone {zone} does not exist: give it a group with addShardToZone");
+                    return Err(Cause::new(Code::ZoneNotFound, message));
+                }
+                worker.create_with(namespace, &|new| change(&new).map(|_| new)).await?;
+            } else if worker.load_ready(namespace).await?.is_none() {
+                return Ok(());
+            }
+            loop {
+                let route = worker.load_existing(namespace).await?;
+                let next = change(route.entry())?;
+                if worker.store_without_moves(route.entry(), &next).await? {
+                    worker.tell_rules(&next).await.map_err(unfinished)?;
+                    // Writers post to a global index until it has been removed.
+                    return Builder { worker, namespace }.review(&[]).await.map(drop).map_err(unfinished);
+                }
+            }
+        })
+        .await
+    }
+
+    /// Whether that changed anything. Turning it off returns once none of the balancer's moves of it can finish.
+    pub async fn set_collection_balancing(&mut self, namespace: &str, is_on: bool) -> Result<bool> {
+        self.change(namespace, async move |worker, namespace| {
+            loop {
+                let route = worker.load_existing(namespace).await?;
+                let entry = route.entry();
+                if entry.layout.shard_key.is_none() {
+                    return Err(Cause::new(Code::NamespaceNotSharded, format!("{namespace} is not sharded")));
+                } else if entry.is_balancing_off != is_on {
+                    return Ok(false);
+                } else if worker.store_without_moves(entry, &entry.with_balancing(is_on)).await? {
+                    return Ok(true);
+                }
+            }
+        })
+        .await
+    }
+}
+
+impl Ddl {
+    /// As `call_off_moves`, for every collection.
+    pub(super) async fn call_off_all(&self, is_chosen: &dyn Fn(&Move) -> bool) -> Result<(), Cause> {
+        for listed in self.list_entries(None).await?.iter().filter(|it| it.moves.running.iter().any(is_chosen)) {
+            if let Some(entry) = self.whole_or_later(listed).await? {
+                self.call_off_moves(&entry, is_chosen).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn named<'a>(groups: &'a [GroupEntry], name: &str) -> Result<&'a GroupEntry, Cause> {
+    let id = GroupEntry::id_of(name)?;
+    let missing = || Cause::new(Code::ShardNotFound, format!("the cluster has no group {name}"));
+    groups.iter().find(|group| group.id == id).ok_or_else(missing)
+}
+
+fn check_name(zone: &str) -> Result<(), Cause> {
+    if !(1..=NAME_BYTES_MAX).contains(&zone.len()) {
+        return Err(Cause::new(Code::BadValue, format!("a zone's name must have from 1 to {NAME_BYTES_MAX} bytes")));
+    }
+    Ok(())
+}

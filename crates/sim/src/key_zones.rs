@@ -1,0 +1,166 @@
+//! Ranges move, a group is drained and zones are narrowed, all among faults. No value of a key zone's documents may reach a
+//! store outside it, and a range that has come into its zone stays there.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use bson::{Bson, Document, doc};
+use waybill_protocol::{GroupId, Rule};
+
+use crate::client::{ADMIN, DATABASE, Driver};
+use crate::dice::{Dice, millis, seconds};
+use crate::disk::rows_after_compaction;
+use crate::faults::{Nemesis, Weather};
+use crate::violation::{Promise, Violation, ensure};
+use crate::world::{Shape, World};
+
+const SEEDS: u64 = 12;
+const GROUPS: u32 = 4;
+const EU_GROUPS: [GroupId; 2] = [GroupId(0), GroupId(1)];
+const EU_SITES: i32 = 4;
+const SITES: i32 = 8;
+/// Only the documents of the zone have it.
+const SECRET: &str = "stays-in-europe";
+
+#[test]
+fn a_zones_values_stay_in_its_groups() {
+    for seed in 0..SEEDS {
+        play(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
+#[test]
+fn switching_off_any_rule_for_key_zones_is_caught() {
+    for &rule in Rule::FOR_KEY_ZONES {
+        Rule::switch_off(Some(rule));
+        let is_caught = (0..SEEDS).any(|seed| play(seed).is_err_and(|it| it.promise == Promise::StaysInZone));
+        assert!(is_caught, "{rule:?}");
+    }
+}
+
+fn play(seed: u64) -> Result<(), Violation> {
+    let (mut dice, mut shape) = (Dice::new(seed), Shape::new(GROUPS, 2));
+    shape.router.balancer_period = Some(millis(200));
+    let mut world = World::new(shape, dice.fork(), false)?;
+    world.register_groups(GROUPS)?;
+    let installer = world.spawn(world.patient_lock_predictor(), set_up);
+    world.finish(&[installer], seconds(60), "creating the collections")?;
+
+    let is_over = Rc::new(Cell::new(false));
+    for draw in [draw_write, draw_move, draw_rival_move] {
+        let is_over = is_over.clone();
+        world.spawn(world.patient_lock_predictor(), async move |mut driver| {
+            while !is_over.get() {
+                driver.start_operation();
+                let (database, command) = draw(&mut driver);
+                driver.call(database, command).await?;
+                rest(&mut driver).await;
+            }
+            Ok(())
+        });
+    }
+    let operators =
+        [world.spawn(world.patient_lock_predictor(), narrow), world.spawn(world.patient_lock_predictor(), drain)];
+    Nemesis::new(Weather::draw(&mut dice), dice.fork()).rage(&mut world)?;
+    check_stores(&world)?;
+    is_over.set(true);
+    let finished = world.finish(&operators, seconds(120), "narrowing a zone, and draining a group");
+    check_stores(&world).and(finished)
+}
+
+fn check_stores(world: &World) -> Result<(), Violation> {
+    let has_secret = |bytes: &[u8]| bytes.windows(SECRET.len()).any(|part| part == SECRET.as_bytes());
+    for host in world.groups().flatten().filter(|host| !EU_GROUPS.contains(&host.group)) {
+        let rows = host.store().map(|store| rows_after_compaction(store.rows())).unwrap_or_default();
+        let leak = rows.iter().find(|(_, key, value)| has_secret(key) || has_secret(value));
+        ensure!(leak.is_none(), Promise::StaysInZone, "{} has {leak:?}", host.name());
+    }
+    Ok(())
+}
+
+async fn set_up(mut driver: Driver) -> Result<(), Violation> {
+    let (parcels, raced) = (namespace("parcels"), namespace("raced"));
+    for (group, zone) in [("g0", "eu"), ("g1", "eu"), ("g2", "late"), ("g3", "late")] {
+        insist(&mut driver, ADMIN, doc! {"addShardToZone": group, "zone": zone}).await?;
+    }
+    let range = doc! {"updateZoneKeyRange": &parcels, "min": {"site": 0}, "max": {"site": EU_SITES}, "zone": "eu"};
+    insist(&mut driver, ADMIN, range).await?;
+    for namespace in [&parcels, &raced] {
+        insist(&mut driver, ADMIN, doc! {"shardCollection": namespace, "key": {"site": 1}}).await?;
+    }
+    insist(&mut driver, ADMIN, doc! {"configureChangeStreams": 1, "alwaysOn": true}).await?;
+    let index = doc! {"key": {"sender": 1}, "name": "sender", "global": true};
+    insist(&mut driver, DATABASE, doc! {"createIndexes": "parcels", "indexes": [index]}).await?;
+    let parcel = |site| doc! {"_id": site, "site": site, "sender": if site < EU_SITES { SECRET } else { "anyone" }};
+    let documents: Vec<_> = (0..SITES).map(parcel).collect();
+    insist(&mut driver, DATABASE, doc! {"insert": "parcels", "documents": documents}).await.map(drop)
+}
+
+/// Its receipt has the whole document.
+fn draw_write(driver: &mut Driver) -> (&'static str, Document) {
+    let query = doc! {driver.dice.pick(&["site", "_id"]): driver.dice.within(0..EU_SITES + 1)};
+    let (update, number) = (doc! {"$inc": {"scans": 1}}, driver.next_id().number as i64);
+    (DATABASE, doc! {"findAndModify": "parcels", "query": query, "update": update, "txnNumber": number})
+}
+
+fn draw_move(driver: &mut Driver) -> (&'static str, Document) {
+    let (site, to) = (driver.dice.within(0..SITES), format!("g{}", driver.dice.within(0..GROUPS)));
+    (ADMIN, doc! {"moveRange": namespace("parcels"), "min": {"site": site}, "toShard": to})
+}
+
+fn draw_rival_move(driver: &mut Driver) -> (&'static str, Document) {
+    let to = format!("g{}", driver.dice.within(0..GROUPS));
+    (ADMIN, doc! {"moveChunk": namespace("raced"), "find": {"site": 0}, "to": to})
+}
+
+/// It only ever narrows, so a late copy of a command changes nothing.
+async fn narrow(mut driver: Driver) -> Result<(), Violation> {
+    let (min, max) = (doc! {"site": Bson::MinKey}, doc! {"site": Bson::MaxKey});
+    let steps = [
+        (doc! {"updateZoneKeyRange": namespace("raced"), "min": min, "max": max, "zone": "late"}, &["g2", "g3"][..]),
+        (doc! {"removeShardFromZone": "g3", "zone": "late"}, &["g2"]),
+    ];
+    for (command, allowed) in steps {
+        rest(&mut driver).await;
+        insist(&mut driver, ADMIN, command).await?;
+        let outside = doc! {"find": "chunks", "filter": {"ns": namespace("raced"), "shard": {"$nin": allowed}}};
+        let mut times_inside = 0;
+        while times_inside < 10 {
+            let reply = insist(&mut driver, "config", outside.clone()).await?;
+            let found = reply.get_document("cursor").and_then(|cursor| cursor.get_array("firstBatch"));
+            let is_inside = found.is_ok_and(Vec::is_empty);
+            ensure!(is_inside || times_inside == 0, Promise::StaysInZone, "a range has left {allowed:?}: {reply}");
+            times_inside += u32::from(is_inside);
+            rest(&mut driver).await;
+        }
+    }
+    Ok(())
+}
+
+async fn drain(mut driver: Driver) -> Result<(), Violation> {
+    let delay = driver.dice.span(seconds(1)..=seconds(6));
+    driver.port.sleep(delay).await;
+    while insist(&mut driver, ADMIN, doc! {"removeShard": "g0"}).await?.get_str("state").ok() != Some("completed") {
+        rest(&mut driver).await;
+    }
+    Ok(())
+}
+
+async fn insist(driver: &mut Driver, database: &str, command: Document) -> Result<Document, Violation> {
+    loop {
+        driver.start_operation();
+        if let Some(body) = driver.call(database, command.clone()).await?.success() {
+            return Ok(body.clone());
+        }
+        driver.back_off().await;
+    }
+}
+
+async fn rest(driver: &mut Driver) {
+    let pause = driver.dice.span(millis(1)..=millis(300));
+    driver.port.sleep(pause).await;
+}
+
+fn namespace(name: &str) -> String {
+    format!("{DATABASE}.{name}")
+}

@@ -1,0 +1,30 @@
+# Key zones: keeping a range's documents, and their values, in chosen groups
+
+*2027-01-08 · sharding · current*
+
+Of 80,000 EU documents that had been placed by hand, half had moved away within a minute. Nothing told the balancer that their place mattered.
+The options below were weighed by reading the code. Only the chosen ones were built, and nothing was timed.
+
+**Ranges are in the collection's entry, and membership in the group's.** A table of its own, like MongoDB's `config.tags`, would need a second write in each
+rename, and a protocol against moves. In the entry, one compare-and-set changes a range and calls off its moves. The price is that a range
+set before sharding creates the collection. Membership uses the pattern of `balancerStop`: each side writes, and then reads the other's. A move
+already listed the groups before it sent anything, so that check costs no request.
+
+**Each zone is evened out by itself.** Comparing groups' totals, which are free, fails in the commonest layout: an EU group is far fuller
+than the rest, and its only movable ranges are empty, so the collection is uneven for ever. Evening only among groups with the same zones never spreads the unzoned keys.
+So a zone's sizes are surveyed, and given to the existing planner, to which a group outside the zone is one that is leaving. A survey reads the collection's
+listing. It is repeated after each round of moves, and when a group's share changes by an eighth. Busy groups are not spared in such a collection.
+
+**Values had four other ways out.**
+
+| Way | Chosen | Rejected |
+|---|---|---|
+| Global indexes hash entries over all the owners | None for a collection with zones | Index shards for each zone: a new stored format, and every lookup asks every zone |
+| A move, a join or a removal passes on all of a group's receipts, with `findAndModify`'s documents | The router blanks their values, unless the recipient is in every zone that the donor has ever been in | Dropping them runs a retry twice. Blanking only a zone's needs the key in each receipt |
+| A write without the shard key leaves its receipt in a group chosen by its session | Blanked, unless that is the document's group | A second receipt beside the document, which would let the retry be answered. It is the next thing to build |
+| A removed group's changes go to the catalog | Left behind, and history begins after the last | Another group of the zone as heir: better for streams, but a group may be in several zones, and the merge expects the catalog |
+
+The third was not on the first list, and turned up in reading `write/search.rs`. "Has ever been in" is there because the usual way to retire a group
+is to take it out of its zone first.
+
+**Tests.** `sim/src/key_zones.rs` marks the zone's documents with a string, moves and drains among faults, and searches every other store for it.
