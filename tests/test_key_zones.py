@@ -135,17 +135,26 @@ def test_zones_outlive_a_rename_and_a_restore(cluster, client, parcels, tmp_path
         assert status(kept)["noBalance"]
 
 
-def test_a_retry_outside_the_zone_does_not_run_again(client, parcels):
+def test_a_retry_outside_the_zone_gets_its_first_answer(client, parcels):
     set_no_balance(parcels, True)
     rest = {"min": {"region": "za", "n": 0}, "max": {"region": MaxKey(), "n": MaxKey()}}
     client.admin.command("moveRange", parcels.full_name, **rest, toShard="g1")
-    write = {"findAndModify": "parcels", "query": rest["min"], "update": {"$inc": {"scans": 1}}, "upsert": True}
+    write = {"findAndModify": "parcels", "query": rest["min"], "update": {"$inc": {"scans": 1}}, "upsert": True, "new": True}
     with client.start_session() as session:
-        client.freight.command({**write, "txnNumber": Int64(100)}, session=session)
+        first = client.freight.command({**write, "txnNumber": Int64(100)}, session=session)
         client.admin.command("moveRange", parcels.full_name, **rest, toShard="g0")
-        reply = client.freight.command({**write, "txnNumber": Int64(100)}, session=session, check=False)
-    assert "may not leave its zone" in reply["errmsg"]
+        reply = client.freight.command({**write, "txnNumber": Int64(100)}, session=session)
+    assert (reply["value"], reply["lastErrorObject"]) == (first["value"], first["lastErrorObject"])
     assert parcels.find_one(rest["min"])["scans"] == 1
+
+
+def test_a_retry_without_the_shard_key_never_runs_again(client, parcels):
+    parcels.insert_one({"_id": "sought", "region": "eu", "n": 0})
+    write = {"findAndModify": "parcels", "query": {"_id": "sought"}, "update": {"$inc": {"scans": 1}}, "txnNumber": Int64(100)}
+    for session in [client.start_session() for _ in range(20)]:
+        first, again = (client.freight.command(write, session=session, check=False) for _ in range(2))
+        assert again.get("value") == first["value"] or "may not leave its zone" in again["errmsg"]
+    assert parcels.find_one("sought")["scans"] == 20
 
 
 def test_a_drain_waits_for_a_group_in_the_zone_and_a_stream_goes_on():

@@ -1,5 +1,7 @@
 //! Ranges move, a group is drained and zones are narrowed, all among faults. No value of a key zone's documents may reach a
 //! store outside it, and a range that has come into its zone stays there.
+//!
+//! `WAYBILL_ZONE_SEEDS=500` runs more seeds.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -24,9 +26,9 @@ const SECRET: &str = "stays-in-europe";
 
 #[test]
 fn a_zones_values_stay_in_its_groups() {
-    for seed in 0..SEEDS {
-        play(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
-    }
+    let seeds = std::env::var("WAYBILL_ZONE_SEEDS").map_or(SEEDS, |count| count.parse().unwrap());
+    let failures: Vec<_> = (0..seeds).filter_map(|seed| Some(format!("seed {seed}: {}", play(seed).err()?))).collect();
+    assert!(failures.is_empty(), "{failures:#?}");
 }
 
 #[test]

@@ -341,13 +341,16 @@ impl Operation {
             return Ok(());
         }
         if !round.is_empty() {
-            let runs = self.send_round(route, round, id, batch.order.is_strict()).await?;
+            let mut runs = self.send_round(route, round, id, batch.order.is_strict()).await?;
             // Its document would have arrived out of order.
             if !expects_departure && runs.iter().any(|run| run.has_departure) {
                 return Err(unexpected_reply());
             }
             let results = runs.iter().flat_map(|run| run.numbers.iter().copied().zip(run.results.iter().flatten()));
             self.confirm_verdicts(results).await?;
+            let results =
+                runs.iter_mut().flat_map(|run| run.numbers.iter().copied().zip(run.results.iter_mut().flatten()));
+            self.worker.recall_withheld(id, results).await?;
             batch.absorb(runs)?;
         }
         Ok(())

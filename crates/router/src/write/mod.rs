@@ -22,6 +22,7 @@ mod rivals;
 mod search;
 mod send;
 mod verdicts;
+mod withheld;
 
 use std::cell::RefCell;
 use std::sync::Mutex;

@@ -53,12 +53,13 @@ impl Operation {
         id: Option<TransactionId>,
         number: u32,
     ) -> Result<Applied, Fault> {
-        let result = if self.transaction().is_some() {
+        let mut result = if self.transaction().is_some() {
             self.search_in_transaction(route, write).await?
         } else {
             self.search_alone(route, write, id, number).await?
         };
         self.confirm_verdicts([(number, &result)]).await?;
+        self.worker.recall_withheld(id, [(number, &mut result)]).await?;
         Ok(Applied::from_result(result)?)
     }
 
