@@ -148,13 +148,58 @@ def test_a_retry_outside_the_zone_gets_its_first_answer(client, parcels):
     assert parcels.find_one(rest["min"])["scans"] == 1
 
 
-def test_a_retry_without_the_shard_key_never_runs_again(client, parcels):
+def answer(client, write, session):
+    reply = client.freight.command({**write, "txnNumber": Int64(100)}, session=session, check=False)
+    return {name: value for name, value in reply.items() if name not in ("operationTime", "$clusterTime", "retriedStmtIds")}
+
+
+def writes_without_the_key(n):
+    """Their receipts have a document, an `_id`, or an error that quotes a key."""
+    sought = {"findAndModify": "parcels", "query": {"_id": "sought"}}
+    return [
+        {**sought, "update": {"$inc": {"scans": 1}}},
+        {**sought, "update": {"$set": {"region": "us"}}, "new": n % 2 == 0},
+        {**sought, "update": {"$set": {"region": "eu"}}, "new": n % 2 == 0},
+        {**sought, "update": {"$inc": {"region": 1}}},
+        {"update": "parcels", "updates": [{"q": {"code": n}, "u": {"$set": {"region": "eu", "n": 0}}, "upsert": True}]},
+    ]
+
+
+def test_a_retry_without_the_shard_key_gets_its_first_answer_even_after_a_drop(client, parcels):
     parcels.insert_one({"_id": "sought", "region": "eu", "n": 0})
-    write = {"findAndModify": "parcels", "query": {"_id": "sought"}, "update": {"$inc": {"scans": 1}}, "txnNumber": Int64(100)}
-    for session in [client.start_session() for _ in range(20)]:
-        first, again = (client.freight.command(write, session=session, check=False) for _ in range(2))
-        assert again.get("value") == first["value"] or "may not leave its zone" in again["errmsg"]
-    assert parcels.find_one("sought")["scans"] == 20
+    sent = [(write, client.start_session()) for n in range(10) for write in writes_without_the_key(n)]
+    first = [answer(client, *it) for it in sent]
+    assert [reply["ok"] for reply in first] == [1, 1, 1, 0, 1] * 10
+    assert [answer(client, *it) for it in sent] == first
+    assert parcels.find_one("sought")["scans"] == 10
+    for change in [parcels.drop, lambda: parcels.insert_one({})]:
+        change()
+        assert [answer(client, *it) for it in sent] == first
+
+
+def test_out_does_not_replace_a_collection_that_awaits_sharding_in_zones(client, parcels):
+    client.admin.command("updateZoneKeyRange", "freight.copy", **EU, zone="eu")
+    with fails(28769, mentioning="zone ranges"):
+        parcels.aggregate([{"$out": "copy"}])
+
+
+def test_the_last_group_of_a_zone_stays_until_another_can_take_its_receipts_and_changes():
+    with Cluster.running(groups=2) as cluster, MongoClient(cluster.uri) as client, client.start_session() as session:
+        client.admin.command("addShardToZone", "g1", zone="eu")
+        client.admin.command("updateZoneKeyRange", "freight.parcels", **EU, zone="eu")
+        parcels = filled(shard(client.freight.parcels, KEY))
+        with client.freight.watch() as stream:
+            token = stream.resume_token
+        write = {"findAndModify": "parcels", "query": {"region": "eu", "n": 1}, "update": {"$inc": {"scans": 1}}}
+        first = answer(client, write, session)
+        parcels.drop()
+        eventually(lambda: "has been in (eu)" in client.admin.command("removeShard", "g1").get("note", ""), "it waits")
+        assert answer(client, write, session) == first
+        client.admin.command("addShardToZone", "g0", zone="eu")
+        eventually(lambda: client.admin.command("removeShard", "g1")["state"] == "completed", "g1 has gone")
+        assert answer(client, write, session) == first
+        with client.freight.watch(resume_after=token) as stream:
+            assert next(stream)["documentKey"]["_id"] == first["value"]["_id"]
 
 
 def test_a_drain_waits_for_a_group_in_the_zone_and_a_stream_goes_on():

@@ -7,13 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bson::raw::CStr;
-use bson::{RawBsonRef, RawDocumentBuf, rawdoc};
-use waybill_document::{Code, Error, KeyPattern, Result, trusted};
-use waybill_protocol::{Document, GroupId, KeySpan, Rule};
+use bson::{RawBsonRef, RawDocument, RawDocumentBuf, rawdoc};
+use waybill_document::{Code, Error, Filter, KeyPattern, KeyRange, Result, trusted};
+use waybill_protocol::{Document, GroupId, GroupIncarnation, KeySpan, Rule};
 
 use crate::fields::{owned, shared};
 use crate::layout::bound;
-use crate::{CollectionEntry, GroupEntry, Layout, Move, Stage};
+use crate::{CollectionEntry, GroupEntry, Layout, Move, Stage, Standing};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ZoneRange {
@@ -39,6 +39,31 @@ pub struct ZonePart {
 pub struct Misplaced {
     pub range: ZoneRange,
     pub group: GroupId,
+}
+
+/// Finds the key zones of one collection's documents.
+pub struct ZoneMap {
+    shard_key: Option<KeyPattern>,
+    zones: Vec<(KeySpan, String)>,
+}
+
+impl ZoneMap {
+    pub fn of(entry: &CollectionEntry) -> Result<Self> {
+        let shard_key = entry.layout.pattern()?.filter(|_| entry.is_zoned());
+        let spans = shard_key.as_ref().map_or(Ok(Vec::new()), |key| spans_of(&entry.zone_ranges, key))?;
+        let names = entry.zone_ranges.iter().map(|range| range.zone.clone());
+        Ok(Self { shard_key, zones: spans.into_iter().zip(names).collect() })
+    }
+
+    /// Those that a change's document may be in. A key from before the collection was sharded may be in any.
+    pub fn zones_of(&self, document_key: &RawDocument) -> Vec<&String> {
+        let ranges = self.shard_key.as_ref().and_then(|key| Some(key.ranges(&Filter::parse(document_key).ok()?)));
+        let may_hold = |keys: &KeySpan| {
+            let span = |it: &KeyRange| KeySpan { start: it.start.clone().into(), end: Some(it.end.clone().into()) };
+            ranges.as_ref().is_none_or(|ranges| ranges.iter().any(|range| span(range).meets(keys)))
+        };
+        self.zones.iter().filter(|(keys, _)| may_hold(keys)).map(|(_, zone)| zone).collect()
+    }
 }
 
 impl ZonePart {
@@ -276,8 +301,48 @@ fn takers(groups: &[GroupEntry], zone: Option<&str>) -> Vec<GroupId> {
 /// Whether the donor's receipts may go to the recipient with their values. A receipt does not say whose keys it is
 /// about, so the recipient must be in every key zone that the donor has ever been in.
 pub fn may_share_values(groups: &[GroupEntry], donor: GroupId, recipient: GroupId) -> bool {
-    // One that has just been removed may have been in any.
-    let is_listed = groups.iter().any(|group| group.id == donor);
-    let mut zones = groups.iter().filter(|it| it.id == donor || !is_listed).flat_map(|it| &it.key_zones_ever);
-    zones.all(|zone| is_member(groups, recipient, zone))
+    // One that has been removed since has passed its values on already.
+    let listed = groups.iter().find(|group| group.id == donor);
+    listed.is_some_and(|it| it.key_zones_ever.iter().all(|zone| is_member(groups, recipient, zone)))
+}
+
+/// The groups that may inherit what a closed group remembers of its key zones' documents.
+pub struct ZoneHeirs {
+    /// That the closed group has ever been in.
+    zones: BTreeSet<String>,
+    /// Those that are not draining come first. There are none in a cluster without key zones.
+    others: Vec<GroupEntry>,
+}
+
+impl ZoneHeirs {
+    pub fn of(closed: GroupId, groups: &[GroupEntry]) -> Self {
+        let has_zones = groups.iter().any(|group| !group.key_zones_ever.is_empty());
+        let is_open =
+            |it: &&GroupEntry| has_zones && it.id != closed && !it.joining && it.standing != Standing::Closing;
+        let mut others: Vec<_> = groups.iter().filter(is_open).cloned().collect();
+        others.sort_by_key(|group| !group.takes_data());
+        let zones = groups.iter().filter(|it| it.id == closed).flat_map(|it| it.key_zones_ever.clone()).collect();
+        Self { zones, others }
+    }
+
+    pub fn zones(&self) -> &BTreeSet<String> {
+        &self.zones
+    }
+
+    pub fn in_all<'a>(&self, zones: impl IntoIterator<Item = &'a String> + Clone) -> Option<GroupId> {
+        let suits = |group: &&GroupEntry| zones.clone().into_iter().all(|zone| group.key_zones.contains(zone));
+        self.others.iter().find(suits).map(|group| group.id)
+    }
+
+    /// All that the choices depend on.
+    pub fn outline(&self) -> Vec<(GroupId, GroupIncarnation, Vec<&String>)> {
+        let shared = |group: &GroupEntry| self.zones.iter().filter(|zone| group.key_zones.contains(*zone)).collect();
+        self.others.iter().map(|group| (group.id, group.group_incarnation, shared(group))).collect()
+    }
+
+    /// Whether each is still open, and so will pass on what it has been given by now if it is removed in its turn.
+    pub fn remain_in(&self, later: &Self) -> bool {
+        let remaining = later.outline();
+        self.zones == later.zones && self.outline().iter().all(|heir| remaining.contains(heir))
+    }
 }

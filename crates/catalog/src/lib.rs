@@ -41,7 +41,7 @@ pub use forgotten::Forgotten;
 pub use global::{Circumstances, Generation, Phase, Withdrawal};
 pub use group::{GroupEntry, Standing};
 pub use indexes::{IndexChoice, IndexEntry};
-pub use key_zones::{Misplaced, ZonePart, ZoneRange, may_share_values};
+pub use key_zones::{Misplaced, ZoneHeirs, ZoneMap, ZonePart, ZoneRange, may_share_values};
 pub use layout::{Layout, Range, RangeChoice};
 pub use lookup::LookupFields;
 pub use lost::LostRanges;

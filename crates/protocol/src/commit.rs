@@ -28,6 +28,7 @@ pub struct Prepare {
     pub snapshot: Timestamp,
     /// And later than this, by when the index shards of global indexes had stored its entries.
     pub posted_at: Timestamp,
+    /// Beside `receipt_elsewhere` it is only a copy, with the values that may not leave this group's key zone.
     pub receipt: Option<Receipt>,
     /// The write whose receipt another group keeps, and its collection. This one records that the session has reached
     /// that number, in case the other is lost.

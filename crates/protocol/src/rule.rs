@@ -160,8 +160,12 @@ pub enum Rule {
     KeepInZone,
     /// A receipt that leaves a key zone's groups has no values.
     WithholdValues,
-    /// A removed group's changes to a key zone's documents are not copied to the catalog.
+    /// A removed group's changes to a key zone's documents go to a group of that zone, not to the catalog's.
     WithholdChanges,
+    /// A receipt that is stored without its values is also stored whole, in its document's group.
+    KeepWholeReceipt,
+    /// A removed group's receipts go whole to another group of its key zones.
+    InheritWholeReceipts,
     /// A group shows only the documents that it owned at the time read.
     HideOrphans,
     /// A transaction cannot write, at its snapshot, to a range that has moved since.
@@ -244,7 +248,13 @@ impl Rule {
     ];
 
     /// These matter only in a cluster that has key zones.
-    pub const FOR_KEY_ZONES: &[Rule] = &[Rule::KeepInZone, Rule::WithholdValues, Rule::WithholdChanges];
+    pub const FOR_KEY_ZONES: &[Rule] = &[
+        Rule::KeepInZone,
+        Rule::WithholdValues,
+        Rule::WithholdChanges,
+        Rule::KeepWholeReceipt,
+        Rule::InheritWholeReceipts,
+    ];
 
     /// All the others, but for `ReplicateAdmission` and `RecheckBackupPage`, which the shard's tests switch off.
     pub const ALL: &[Rule] = &[

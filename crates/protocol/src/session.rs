@@ -96,6 +96,8 @@ pub struct SessionPage {
     pub next: Option<SessionCursor>,
     /// Of an idle session, only a last write is listed. Every copy of its others was sent before its client had seen this time.
     pub complete_from: Timestamp,
+    /// See `CountKeyZones`.
+    pub key_zones: u32,
 }
 
 /// What one group knows of an ID so far.

@@ -80,6 +80,8 @@ pub struct MigrationBatch {
     /// Those that are no longer in the range: the groups' name for each `_id`, and the encoded shard key that it had.
     pub departed: Vec<(Bytes, Bytes)>,
     pub sessions: Vec<LiveSession>,
+    /// The donor's; see `CountKeyZones`.
+    pub key_zones: u32,
 }
 
 impl MigrationBatch {

@@ -263,6 +263,7 @@ impl Locked {
 impl StatementResult {
     /// The empty document. Any real one has an `_id`.
     const WITHHELD: &[u8] = &[5, 0, 0, 0, 0];
+    const WITHHELD_MESSAGE: &str = "the write failed; the details may not leave their zone";
     pub const NO_MATCH: Self = Self::Done { matched: false, modified: false, upserted_id: None, image: None };
 
     /// For a receipt that leaves a key zone's groups. It still says what the statement did, but quotes no document.
@@ -272,20 +273,24 @@ impl StatementResult {
             Self::Done { upserted_id, image, .. } => {
                 upserted_id.iter_mut().chain(image).for_each(|it| *it = Document::from_static(Self::WITHHELD));
             }
-            Self::Failed(error) => {
-                *error = Error::new(error.code, "the write failed; the details may not leave their zone")
-            }
+            Self::Failed(error) => *error = Error::new(error.code, Self::WITHHELD_MESSAGE),
             _ => {}
         }
     }
 
+    /// Whether it may quote a document.
     pub fn has_values(&self) -> bool {
         matches!(self, Self::Done { upserted_id: Some(_), .. } | Self::Done { image: Some(_), .. } | Self::Failed(_))
+            && !self.is_withheld()
     }
 
-    /// Whether it lacks a document that its client is owed.
+    /// Whether it lacks values that its client is owed.
     pub fn is_withheld(&self) -> bool {
-        matches!(self, Self::Done { upserted_id, image, .. } if upserted_id.iter().chain(image).any(|it| it == Self::WITHHELD))
+        match self {
+            Self::Done { upserted_id, image, .. } => upserted_id.iter().chain(image).any(|it| it == Self::WITHHELD),
+            Self::Failed(error) => error.message == Self::WITHHELD_MESSAGE,
+            _ => false,
+        }
     }
 
     pub fn is_error(&self) -> bool {
@@ -303,9 +308,8 @@ impl StatementResult {
             Self::Failed(error) if error.code != Code::OutOfDiskSpace => 3,
             Self::Failed(_) => 4,
             _ if *result == Self::NO_MATCH => 5,
-            _ if result.is_withheld() => 6,
-            _ => 7,
+            _ => 6,
         };
-        rank(self) > rank(other)
+        (rank(self), !self.is_withheld()) > (rank(other), !other.is_withheld())
     }
 }

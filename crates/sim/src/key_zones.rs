@@ -1,12 +1,15 @@
-//! Ranges move, a group is drained and zones are narrowed, all among faults. No value of a key zone's documents may reach a
-//! store outside it, and a range that has come into its zone stays there.
+//! Ranges move, two groups are drained and zones are narrowed, all among faults. No value of a key zone's documents may reach a
+//! store outside it, and a range that has come into its zone stays there. Yet a retry gets its first answer, and the change history is whole.
 //!
 //! `WAYBILL_ZONE_SEEDS=500` runs more seeds.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bson::{Bson, Document, doc};
+use waybill_document::Code;
 use waybill_protocol::{GroupId, Rule};
 
 use crate::client::{ADMIN, DATABASE, Driver};
@@ -17,8 +20,8 @@ use crate::violation::{Promise, Violation, ensure};
 use crate::world::{Shape, World};
 
 const SEEDS: u64 = 12;
-const GROUPS: u32 = 4;
-const EU_GROUPS: [GroupId; 2] = [GroupId(0), GroupId(1)];
+const GROUPS: u32 = 5;
+const EU_GROUPS: [GroupId; 3] = [GroupId(0), GroupId(1), GroupId(4)];
 const EU_SITES: i32 = 4;
 const SITES: i32 = 8;
 /// Only the documents of the zone have it.
@@ -35,7 +38,9 @@ fn a_zones_values_stay_in_its_groups() {
 fn switching_off_any_rule_for_key_zones_is_caught() {
     for &rule in Rule::FOR_KEY_ZONES {
         Rule::switch_off(Some(rule));
-        let is_caught = (0..SEEDS).any(|seed| play(seed).is_err_and(|it| it.promise == Promise::StaysInZone));
+        let is_for_retries = matches!(rule, Rule::KeepWholeReceipt | Rule::InheritWholeReceipts);
+        let promise = if is_for_retries { Promise::SaneReply } else { Promise::StaysInZone };
+        let is_caught = (0..SEEDS).any(|seed| play(seed).is_err_and(|it| it.promise == promise));
         assert!(is_caught, "{rule:?}");
     }
 }
@@ -49,7 +54,7 @@ fn play(seed: u64) -> Result<(), Violation> {
     world.finish(&[installer], seconds(60), "creating the collections")?;
 
     let is_over = Rc::new(Cell::new(false));
-    for draw in [draw_write, draw_move, draw_rival_move] {
+    for draw in [draw_move, draw_rival_move] {
         let is_over = is_over.clone();
         world.spawn(world.patient_lock_predictor(), async move |mut driver| {
             while !is_over.get() {
@@ -61,8 +66,19 @@ fn play(seed: u64) -> Result<(), Violation> {
             Ok(())
         });
     }
-    let operators =
-        [world.spawn(world.patient_lock_predictor(), narrow), world.spawn(world.patient_lock_predictor(), drain)];
+    let mut operators = vec![world.spawn(world.patient_lock_predictor(), narrow)];
+    for group in ["g0", "g1"] {
+        operators.push(world.spawn(world.patient_lock_predictor(), async move |driver| drain(driver, group).await));
+    }
+    for delay in [10, 100, 300, 1000, 3000, 6000, 6000, 10_000] {
+        let is_over = is_over.clone();
+        operators.push(world.spawn(world.patient_lock_predictor(), async move |mut driver| {
+            while !is_over.get() {
+                write_twice(&mut driver, millis(delay)).await?;
+            }
+            Ok(())
+        }));
+    }
     Nemesis::new(Weather::draw(&mut dice), dice.fork()).rage(&mut world)?;
     check_stores(&world)?;
     is_over.set(true);
@@ -99,10 +115,24 @@ async fn set_up(mut driver: Driver) -> Result<(), Violation> {
 }
 
 /// Its receipt has the whole document.
-fn draw_write(driver: &mut Driver) -> (&'static str, Document) {
-    let query = doc! {driver.dice.pick(&["site", "_id"]): driver.dice.within(0..EU_SITES + 1)};
-    let (update, number) = (doc! {"$inc": {"scans": 1}}, driver.next_id().number as i64);
-    (DATABASE, doc! {"findAndModify": "parcels", "query": query, "update": update, "txnNumber": number})
+async fn write_twice(driver: &mut Driver, delay: Duration) -> Result<(), Violation> {
+    let (field, site) = (driver.dice.pick(&["site", "_id"]), driver.dice.within(0..EU_SITES + 1));
+    let mut update = doc! {"$inc": {"scans": 1}};
+    if site < EU_SITES && driver.dice.chance(0.2) {
+        update.insert("$set", doc! {"site": driver.dice.within(0..EU_SITES)});
+    }
+    let command = doc! {"findAndModify": "parcels", "query": {field: site}, "update": update};
+    driver.start_operation();
+    let (id, mut answers) = (driver.next_id(), Vec::new());
+    while answers.len() < 2 {
+        let (reply, _) = driver.retryable_write(id, command.clone()).await?;
+        let is_given_up = matches!(reply.error(), Some(Code::OutcomeUnknown | Code::TransactionTooOld));
+        ensure!(!is_given_up, Promise::SaneReply, "{command} got {reply:?}");
+        answers.extend(reply.success().map(|body| body.get("value").cloned()));
+        driver.port.sleep(delay).await;
+    }
+    ensure!(answers[0] == answers[1], Promise::AppliedOnce, "{command} got {answers:?}");
+    Ok(())
 }
 
 fn draw_move(driver: &mut Driver) -> (&'static str, Document) {
@@ -139,10 +169,35 @@ async fn narrow(mut driver: Driver) -> Result<(), Violation> {
     Ok(())
 }
 
-async fn drain(mut driver: Driver) -> Result<(), Violation> {
-    let delay = driver.dice.span(seconds(1)..=seconds(6));
+async fn drain(mut driver: Driver, group: &str) -> Result<(), Violation> {
+    let watch = |options| {
+        let stages = [doc! {"$changeStream": options}, doc! {"$match": {"fullDocument.before": group}}];
+        doc! {"aggregate": "parcels", "pipeline": stages.to_vec(), "cursor": {}}
+    };
+    let opened = insist(&mut driver, DATABASE, watch(doc! {})).await?;
+    let token = opened.get_document("cursor").ok().and_then(|cursor| cursor.get("postBatchResumeToken")).cloned();
+    for site in 0..EU_SITES {
+        let (query, fields) =
+            (doc! {"_id": format!("{group}/{site}"), "site": site}, doc! {"before": group, "sender": SECRET});
+        let upsert = doc! {"q": query, "u": {"$setOnInsert": fields}, "upsert": true};
+        insist(&mut driver, DATABASE, doc! {"update": "parcels", "updates": [upsert]}).await?;
+    }
+    let delay = driver.dice.span(seconds(1)..=seconds(3));
     driver.port.sleep(delay).await;
-    while insist(&mut driver, ADMIN, doc! {"removeShard": "g0"}).await?.get_str("state").ok() != Some("completed") {
+    while insist(&mut driver, ADMIN, doc! {"removeShard": group}).await?.get_str("state").ok() != Some("completed") {
+        rest(&mut driver).await;
+    }
+    let (mut seen, mut cursor) = (BTreeSet::new(), None);
+    while seen.len() < EU_SITES as usize {
+        let more = cursor.map(|id: i64| doc! {"getMore": id, "collection": "parcels"});
+        let reply = driver.call(DATABASE, more.unwrap_or_else(|| watch(doc! {"resumeAfter": &token}))).await?;
+        ensure!(reply.error() != Some(Code::ChangeStreamHistoryLost), Promise::ChangeStream, "{group}: {reply:?}");
+        let page = reply.success().and_then(|body| body.get_document("cursor").ok());
+        cursor = page.and_then(|page| page.get_i64("id").ok());
+        let events =
+            page.iter().flat_map(|page| page.get_array("firstBatch").or(page.get_array("nextBatch"))).flatten();
+        let keys = events.filter_map(|event| event.as_document()?.get_document("documentKey").ok());
+        seen.extend(keys.flat_map(|key| key.get_str("_id")).map(str::to_owned));
         rest(&mut driver).await;
     }
     Ok(())

@@ -22,6 +22,7 @@ pub enum LedgerRequest {
     ListExpired(ListExpired),
     BarExpired(BarExpired),
     NotePublished(NotePublished),
+    CountKeyZones(CountKeyZones),
 }
 
 pairs! {
@@ -39,6 +40,7 @@ pairs! {
     ListExpired -> (Vec<TransactionId>, Option<SessionId>) { Reply::Expired { ids, next } => (ids, next) }
     BarExpired -> () { Reply::Done => () }
     NotePublished -> () { Reply::Done => () }
+    CountKeyZones -> () { Reply::Done => () }
 }
 
 /// What the group knows of an ID so far. Unlike a `Poll`, it changes nothing.
@@ -103,3 +105,8 @@ pub struct BarExpired(pub Vec<TransactionId>);
 /// Every group has barred these.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NotePublished(pub Vec<TransactionId>);
+
+/// The catalog lists at least this many key zones that the group has ever been in. The group says so whenever it lists its
+/// receipts, so that nobody need ask the catalog about one that has been in none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountKeyZones(pub u32);

@@ -2,7 +2,7 @@
 //!
 //! The catalog is one more group in the merge, and its rows say when the list of groups has changed. A group takes no write
 //! earlier than its joining, so the merge never passes one that it has not heard of. A group that leaves first copies its
-//! rows to the catalog's, and for a while both have them.
+//! rows to the catalog's, or to others of its key zones, and for a while both have them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -119,13 +119,15 @@ impl Merge {
     async fn list_groups(&mut self, worker: &Changes) -> Result<bool, Cause> {
         // A lost group's successor is asked at once, so that it can say what is missing.
         let groups = worker.load_groups().await?.into_iter().filter(|group| !group.joining || group.losses > 0);
+        let in_zones = groups.clone().filter(|group| !group.key_zones_ever.is_empty());
+        let heirs: BTreeSet<_> = in_zones.map(|group| group.id).chain([GroupId::CATALOG]).collect();
         let listed: BTreeSet<_> = groups.map(|group| group.id).chain([GroupId::CATALOG]).collect();
         let has_changed = !self.has_listed || !listed.iter().eq(self.sources.keys());
         if has_changed || self.must_list {
             self.listed_through = (&self.listed_through).max(&self.sources[&GroupId::CATALOG].next).clone();
-            // The catalog's group may have been given a removed group's rows since it was read. The list need not differ for
+            // An heir may have been given a removed group's rows since it was read. The list need not differ for
             // that, since the group may also have joined after the last one.
-            self.sources.retain(|group, _| listed.contains(group) && *group != GroupId::CATALOG);
+            self.sources.retain(|group, _| listed.contains(group) && !heirs.contains(group));
             for group in listed {
                 self.sources.entry(group).or_insert_with(|| Source::at(&self.position));
             }

@@ -3,12 +3,13 @@
 //! Invariant: the catalog's group is turned on first, and then the groups are listed; a new group is listed first, and then the
 //! catalog's is asked. So one of the two routers turns that group on before it takes a write.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bson::rawdoc;
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
-use waybill_document::Code;
+use waybill_catalog::{ZoneHeirs, ZoneMap};
+use waybill_document::{Code, trusted};
 use waybill_protocol::{
     ChangeHistory, ChangeRecord, ChangeRetention, ChangesRead, CollectionId, Document, GroupId, Position, Recording,
     Rule, Timestamp, decode, request,
@@ -72,17 +73,18 @@ impl Changes {
         Ok(())
     }
 
-    /// Copies a closed group's changes to the catalog's group, which is never removed. Those that may be a key zone's are
-    /// left behind, and the history then begins after the last of them.
-    pub(crate) async fn keep_changes(&self, closed: GroupId, was_in_key_zone: bool) -> Result<(), Cause> {
+    /// Copies a closed group's changes to the catalog's group, which is never removed, or to a group of their key zone. If that has
+    /// no other, they are left behind, and the history then begins after the last of them.
+    pub(crate) async fn keep_changes(&self, closed: GroupId, heirs: &ZoneHeirs) -> Result<(), Cause> {
         if !self.is_recording().await? || !Rule::KeepChanges.holds() {
             return Ok(());
         }
         // Its closing has told this router its clock.
         let (through, scopes) = (self.floor(), BTreeSet::from([String::new()]));
-        let mut bookmark = Bookmark::new(self, closed, "changes", &self.group_incarnations().of(closed));
+        let task = (self.group_incarnations().of(closed), heirs.outline());
+        let mut bookmark = Bookmark::new(self, closed, "changes", &task);
         let mut from = Position::default();
-        let copied = if was_in_key_zone { Some(self.collections_without_zones().await?) } else { None };
+        let maps = if heirs.zones().is_empty() { BTreeMap::new() } else { self.zone_maps().await? };
         while from.time <= through {
             let read = request::ReadChanges {
                 from: from.clone(),
@@ -90,7 +92,7 @@ impl Changes {
                 scopes: scopes.clone(),
                 bytes_max: COPIED_PAGE_BYTES,
             };
-            let (mut rows, next, mut complete_from) = match self.call(closed, read, None).await? {
+            let (rows, next, mut complete_from) = match self.call(closed, read, None).await? {
                 ChangesRead::Page(page) => (page.rows, page.next, Timestamp::ZERO),
                 ChangesRead::Gone(time) => {
                     let next = time.map_or(Position::end_of(through), Position::start_of);
@@ -100,31 +102,44 @@ impl Changes {
             if next <= from {
                 return Err(unexpected_reply());
             }
-            if let Some(copied) = copied.as_ref().filter(|_| Rule::WithholdChanges.holds())
-                && let Some(last) = last_outside(copied, &rows)
-            {
-                if self.load_change_settings().await?.retention().held_from.is_some_and(|held| held <= last) {
+            let mut shares = BTreeMap::<_, Vec<_>>::new();
+            for (position, row) in rows {
+                shares.entry(heir_of(&row, heirs, &maps)?).or_default().push((position, row));
+            }
+            if let Some((last, _)) = shares.remove(&None).and_then(|mut rows| rows.pop()) {
+                if self.load_change_settings().await?.retention().held_from.is_some_and(|held| held <= last.time) {
                     let message = "a consumer still holds changes that may not leave their zone";
                     return Err(Cause::new(Code::ConflictingOperationInProgress, message));
                 }
-                rows.retain(|(position, _)| position.time > last);
-                complete_from = Position::end_of(last).time;
+                complete_from = Position::end_of(last.time).time;
             }
-            self.call(GroupId::CATALOG, request::AdoptChanges { rows, complete_from }, None).await?;
+            shares.entry(Some(GroupId::CATALOG)).or_default();
+            for (heir, rows) in shares.into_iter().filter_map(|(heir, rows)| Some((heir?, rows))) {
+                self.call(heir, request::AdoptChanges { rows, complete_from }, None).await?;
+            }
             from = bookmark.reach(next).await;
         }
         Ok(())
     }
 
-    /// Not those that have been dropped, which may have had zones.
-    async fn collections_without_zones(&self) -> Result<BTreeSet<CollectionId>, Cause> {
-        let filter = rawdoc! { "stage": { "$ne": "dropped" }, "zoneRanges": { "$exists": false } };
-        Ok(self.read_entries_at(None, filter).await?.iter().map(|entry| entry.id).collect())
+    async fn zone_maps(&self) -> Result<BTreeMap<CollectionId, ZoneMap>, Cause> {
+        let entries = self.read_entries_at(None, rawdoc! { "stage": { "$ne": "dropped" } }).await?;
+        entries.iter().map(|entry| Ok((entry.id, ZoneMap::of(entry)?))).collect()
     }
 }
 
-/// The time of the last change to any other collection.
-fn last_outside(collections: &BTreeSet<CollectionId>, rows: &[(Position, Document)]) -> Option<Timestamp> {
-    let is_inside = |row: &Document| decode::<ChangeRecord>(row).is_ok_and(|it| collections.contains(&it.collection));
-    rows.iter().rfind(|(_, row)| !is_inside(row)).map(|(position, _)| position.time)
+fn heir_of(
+    row: &Document,
+    heirs: &ZoneHeirs,
+    maps: &BTreeMap<CollectionId, ZoneMap>,
+) -> Result<Option<GroupId>, Cause> {
+    if heirs.zones().is_empty() || !Rule::WithholdChanges.holds() {
+        return Ok(Some(GroupId::CATALOG));
+    }
+    let change: ChangeRecord = decode(row).map_err(|_| unexpected_reply())?;
+    // A collection that has been dropped may have had any zone.
+    let Some(map) = maps.get(&change.collection) else { return Ok(heirs.in_all(heirs.zones())) };
+    let mut zones = map.zones_of(trusted(change.document_key));
+    zones.retain(|zone| heirs.zones().contains(*zone));
+    Ok(if zones.is_empty() { Some(GroupId::CATALOG) } else { heirs.in_all(zones) })
 }

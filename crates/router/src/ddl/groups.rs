@@ -121,6 +121,7 @@ impl Ddl {
         self.write_off(id, true).await?;
         self.record_inherited_ranges(&entry).await?;
         self.pass_on_recording(id).await?;
+        self.count_key_zones(&entry).await?;
         self.pass_on_fences(id).await?;
         self.pass_on_erasures(id).await?;
         self.give_claim_replicas_to(id).await?;

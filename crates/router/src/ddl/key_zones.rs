@@ -7,7 +7,7 @@
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, GroupEntry, Move, SystemCollection};
 use waybill_document::Code;
-use waybill_protocol::Document;
+use waybill_protocol::{Document, request};
 
 use super::global::Builder;
 use super::{Ddl, unfinished};
@@ -28,10 +28,12 @@ impl Operation {
             if key_zones_ever.len() >= ZONES_MAX && !key_zones_ever.contains(zone) {
                 return Err(Cause::new(Code::BadValue, format!("a group may be put in {ZONES_MAX} zones")));
             }
-            let add = rawdoc! { "$addToSet": { "key_zones": zone, "key_zones_ever": zone } };
-            worker.replace_in_catalog(SystemCollection::Groups, rawdoc! { "_id": i64::from(id.0) }, add).await?;
-            // They may be passing on its receipts whole.
-            worker.call_off_all(&|running| running.donor == *id).await.map_err(unfinished)
+            let update =
+                |it| worker.replace_in_catalog(SystemCollection::Groups, rawdoc! { "_id": i64::from(id.0) }, it);
+            // Its receipts are guarded before it can be given any of the zone's keys, wherever this router dies.
+            update(rawdoc! { "$addToSet": { "key_zones_ever": zone } }).await?;
+            worker.count_key_zones(named(&worker.load_groups().await?, &group)?).await?;
+            update(rawdoc! { "$addToSet": { "key_zones": zone } }).await.map(drop)
         })
         .await
     }
@@ -108,6 +110,13 @@ impl Operation {
 }
 
 impl Ddl {
+    pub(super) async fn count_key_zones(&self, group: &GroupEntry) -> Result<(), Cause> {
+        match group.key_zones_ever.len() {
+            0 => Ok(()),
+            count => self.call(group.id, request::CountKeyZones(count as u32), None).await,
+        }
+    }
+
     /// As `call_off_moves`, for every collection.
     pub(super) async fn call_off_all(&self, is_chosen: &dyn Fn(&Move) -> bool) -> Result<(), Cause> {
         for listed in self.list_entries(None).await?.iter().filter(|it| it.moves.running.iter().any(is_chosen)) {

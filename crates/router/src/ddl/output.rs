@@ -44,6 +44,9 @@ impl Definition {
             Some(CollectionInfo { namespace, shard_key: Some(_), .. }) => {
                 Err(Cause::new(Code(28769), format!("{namespace} is sharded, so $out cannot replace it: use $merge")))
             }
+            Some(CollectionInfo { namespace, zone_ranges, .. }) if !zone_ranges.is_empty() => {
+                Err(Cause::new(Code(28769), format!("{namespace} has zone ranges, which $out would lose: use $merge")))
+            }
             Some(CollectionInfo { namespace, options, .. }) if Cap::of_options(trusted(&options))?.is_some() => {
                 Err(Cause::new(Code(17152), format!("{namespace} is capped, so $out cannot replace it")))
             }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bson::rawdoc;
-use waybill_catalog::{CollectionEntry, GroupEntry, Stage, Standing, SystemCollection};
+use waybill_catalog::{CollectionEntry, GroupEntry, Stage, Standing, SystemCollection, ZoneHeirs};
 use waybill_document::Code;
 use waybill_protocol::{GroupId, request};
 
@@ -74,10 +74,6 @@ impl Operation {
     }
 }
 
-fn was_in_key_zone(groups: &[GroupEntry], id: GroupId) -> bool {
-    groups.iter().any(|group| group.id == id && !group.key_zones_ever.is_empty())
-}
-
 impl Census {
     fn obstacle_to_removing(&self, group: GroupId, balancer_is_stopped: bool) -> Option<String> {
         let mut held = self.entries.iter().filter(|entry| entry.layout.groups().contains(&group)).peekable();
@@ -89,14 +85,15 @@ impl Census {
             return Some(format!("group {} does not answer, and the removal needs it", GroupEntry::name_of(silent.id)));
         }
         if self.groups.iter().any(|other| other.id == group && other.standing == Standing::Closing) {
-            let holds = if was_in_key_zone(&self.groups, group) {
-                ", and for any holdChanges on its zones' changes"
-            } else {
-                ""
-            };
-            return Some(format!(
-                "the group is empty, and is waiting for its last transactions and cursors to end{holds}"
-            ));
+            let heirs = ZoneHeirs::of(group, &self.groups);
+            if !heirs.zones().is_empty() && heirs.in_all(heirs.zones()).is_none() {
+                let zones = Vec::from_iter(heirs.zones().iter().cloned()).join(", ");
+                return Some(format!(
+                    "the group is empty, and no other is in all the zones that it has been in ({zones}). Put one there with \
+                     addShardToZone, or it waits until its writes can no longer be retried, and for any holdChanges on them"
+                ));
+            }
+            return Some("the group is empty, and is waiting for its last transactions and cursors to end".into());
         }
         held.find_map(|entry| {
             let namespace = &entry.namespace;
@@ -227,7 +224,13 @@ impl Balancer {
         self.close(group).await?;
         self.replace_in_entries_from(group, true).await?;
         self.keep_ledger(group).await?;
-        self.keep_changes(group, was_in_key_zone(&groups, group)).await?;
+        let heirs = ZoneHeirs::of(group, &groups);
+        self.keep_whole_receipts(group, &heirs).await?;
+        self.keep_changes(group, &heirs).await?;
+        if !heirs.outline().is_empty() && !heirs.remain_in(&ZoneHeirs::of(group, &self.load_groups().await?)) {
+            // The next round begins again.
+            return Ok(());
+        }
         self.change_standing(group, Standing::Closing, Standing::Removed).await?;
         tracing::info!(group = GroupEntry::name_of(group), "a group has been removed, and its nodes may be stopped");
         self.load_groups().await.map(drop)

@@ -70,6 +70,7 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
         | Request::Definition(DefinitionRequest::AwaitIndex(_))
         | Request::Ledger(LedgerRequest::AdoptSessions(_))
         | Request::Ledger(LedgerRequest::BarExpired(_))
+        | Request::Ledger(LedgerRequest::CountKeyZones(_))
         | Request::Ledger(LedgerRequest::NotePublished(_)) => Ok(Reply::Done),
         Request::Definition(DefinitionRequest::Install(install)) => {
             let collection = install.collection.clone();
@@ -77,9 +78,12 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
         }
         Request::Definition(DefinitionRequest::Probe(_)) => Ok(Reply::Occupancy(Occupancy::Closed, Term::default())),
         Request::Ledger(LedgerRequest::ListReceipts(_)) => Ok(Reply::Receipts { receipts: Vec::new(), refusal: None }),
-        Request::Ledger(LedgerRequest::ListSessions(_)) => {
-            Ok(Reply::Sessions(SessionPage { sessions: Vec::new(), next: None, complete_from: Timestamp::ZERO }))
-        }
+        Request::Ledger(LedgerRequest::ListSessions(_)) => Ok(Reply::Sessions(SessionPage {
+            sessions: Vec::new(),
+            next: None,
+            complete_from: Timestamp::ZERO,
+            key_zones: 0,
+        })),
         _ => Err(Cause::new(Code::NoSuchTransaction, "a group that was needed has been removed").into()),
     })
 }

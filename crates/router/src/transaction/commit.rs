@@ -28,7 +28,8 @@ struct Commit {
     worker: Transactions,
     transaction: Box<Transaction>,
     groups: Groups,
-    receipt: Option<(GroupId, Receipt)>,
+    /// The first is for the statement's home. Any other is a copy.
+    receipts: Vec<(GroupId, Receipt)>,
 }
 
 const HANDOVER_TIME_MAX: std::time::Duration = std::time::Duration::from_millis(100);
@@ -38,7 +39,7 @@ impl Transactions {
     pub(crate) fn commit(
         &self,
         mut transaction: Box<Transaction>,
-        receipt: Option<(GroupId, Receipt)>,
+        receipts: Vec<(GroupId, Receipt)>,
         report: impl FnOnce(Outcome) + 'static,
     ) {
         let mut groups = transaction.voters();
@@ -46,7 +47,7 @@ impl Transactions {
             groups.extend(self.choose_witness(&transaction));
         }
         let pinning = transaction.read_set.pinning_groups().filter(|_| transaction.shared);
-        for group in pinning.chain(receipt.as_ref().map(|(home, _)| *home)) {
+        for group in pinning.chain(receipts.iter().map(|(group, _)| *group)) {
             if !groups.contains(&group) {
                 groups.push(group);
             }
@@ -56,13 +57,13 @@ impl Transactions {
         if groups.is_empty() {
             return report(Outcome::Committed);
         }
-        if let Some((home, _)) = receipt.as_ref().filter(|_| groups.len() > 1) {
+        if let Some((home, _)) = receipts.first().filter(|_| groups.len() > 1) {
             // It refuses a repeat, which should not freeze the others' locks while it is slow to.
             transaction.votes_first = Some(*home);
         }
         let first = transaction.votes_first;
         assert!(first.is_none_or(|it| groups.contains(&it)), "{first:?} would vote first, and is not among {groups:?}");
-        self.spawn(Commit { worker: self.clone(), transaction, groups, receipt }.run(report));
+        self.spawn(Commit { worker: self.clone(), transaction, groups, receipts }.run(report));
     }
 
     /// One that is answering, if any is. The session spreads the load.
@@ -168,13 +169,13 @@ impl Commit {
     /// Nothing may be awaited between this and the prepares, or one could go to a successor that was not known here.
     async fn check_groups(&self) -> Result<(), Abort> {
         self.await_silent_groups().await?;
-        if let Some((_, receipt)) = &self.receipt
+        if let Some((_, receipt)) = self.receipts.first()
             && self.worker.may_precede_loss(receipt.id).await?
         {
             return Err(Abort::ReceiptMayBeLost);
         }
         if self.groups.iter().any(|&group| self.worker.group_incarnations().is_joining_successor(group)) {
-            let id = self.receipt.as_ref().map_or(self.transaction.id, |(_, receipt)| receipt.id);
+            let id = self.receipts.first().map_or(self.transaction.id, |(_, receipt)| receipt.id);
             if Box::pin(self.worker.is_fenced(id)).await? {
                 return Err(Abort::Fenced);
             }
@@ -231,7 +232,7 @@ impl Commit {
 
     fn prepare(&self, group: GroupId) -> Prepare {
         let pins = || self.transaction.read_set.pins_in(group).filter(|_| self.transaction.shared);
-        let elsewhere = self.receipt.as_ref().filter(|(home, _)| *home != group);
+        let elsewhere = self.receipts.first().filter(|(home, _)| *home != group);
         Prepare {
             pins: pins().map(|(read, pin)| (NameHash::of(&read.route.entry().namespace), pin.clone())).collect(),
             pinned_keys: pins()
@@ -243,7 +244,7 @@ impl Commit {
             deferred: self.transaction.copies.deferred(group),
             snapshot: self.transaction.snapshot,
             posted_at: self.transaction.posted_at,
-            receipt: self.receipt.as_ref().filter(|(home, _)| *home == group).map(|(_, receipt)| receipt.clone()),
+            receipt: self.receipts.iter().find(|(keeper, _)| *keeper == group).map(|(_, receipt)| receipt.clone()),
             receipt_elsewhere: elsewhere.map(|(_, receipt)| (receipt.id, receipt.collection.id)),
         }
     }

@@ -214,7 +214,7 @@ impl Transactions {
                 false => Ok(()),
             };
             match leave {
-                Ok(()) => worker.commit(transaction, None, report),
+                Ok(()) => worker.commit(transaction, Vec::new(), report),
                 Err(abort) => {
                     worker.discard(&transaction);
                     report(Outcome::Aborted(abort));

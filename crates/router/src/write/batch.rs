@@ -92,8 +92,7 @@ impl Operation {
                 let number = batch.first_number + index as u32;
                 let numbers = number..number + batch.run_from(index) as u32;
                 let receipts = Box::pin(self.recall_after_loss(namespace, id, numbers)).await?;
-                self.refuse_erased(&receipts).await?;
-                batch.take_run(index, receipts)?;
+                Box::pin(self.take_recalled(&mut batch, index, id, receipts)).await?;
                 continue;
             }
             let repeated = self.id_if_repeated(&batch, index, id);
@@ -183,8 +182,7 @@ impl Operation {
         }
         let number = batch.first_number + first as u32;
         let results = self.settle_unplaced(namespace, id, number, verdicts, batch.order.is_strict()).await?;
-        self.refuse_erased(&results).await?;
-        batch.take_run(first, results)
+        self.take_recalled(batch, first, id, results).await
     }
 
     /// Takes the next run of writes that have receipts, starting at `first`, or else does as `recall_or_create` says.
@@ -199,7 +197,18 @@ impl Operation {
         let (number, count) = (batch.first_number + first as u32, batch.run_from(first) as u32);
         let results =
             self.recall_or_create(namespace, id, number..number + count, creates, batch.order.is_strict()).await?;
+        self.take_recalled(batch, first, id, results).await
+    }
+
+    async fn take_recalled(
+        &mut self,
+        batch: &mut Batch,
+        first: usize,
+        id: TransactionId,
+        mut results: Vec<StatementResult>,
+    ) -> Result<(), Cause> {
         self.refuse_erased(&results).await?;
+        self.worker.recall_withheld(Some(id), (batch.first_number + first as u32..).zip(&mut results)).await?;
         batch.take_run(first, results)
     }
 

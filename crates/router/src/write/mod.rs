@@ -36,6 +36,7 @@ pub use self::options::WriteOptions;
 pub(crate) use self::post::Poster;
 use self::rivals::Rivals;
 pub(crate) use self::send::{Ahead, LockAnswer};
+pub(crate) use self::withheld::Redactor;
 use crate::handle::{handle, own_state};
 use crate::read::Reads;
 use crate::runtime::Chores;

@@ -258,10 +258,7 @@ impl WriteOp {
 impl Applied {
     pub(crate) fn from_result(result: StatementResult) -> Result<Self, Cause> {
         match result {
-            _ if result.is_withheld() => {
-                let message = "this write has been applied once, but the document or _id of its reply may not leave its zone: read it instead";
-                Err(Cause::new(Code::OutcomeUnknown, message))
-            }
+            StatementResult::Done { .. } if result.is_withheld() => Err(unexpected_reply()),
             StatementResult::Done { matched, modified, upserted_id, image } => {
                 Ok(Self { matched: matched.into(), modified: modified.into(), upserted_id, image })
             }

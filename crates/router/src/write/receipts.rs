@@ -10,11 +10,11 @@
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use futures::stream::try_unfold;
-use waybill_catalog::{Route, may_share_values};
+use waybill_catalog::Route;
 use waybill_document::Code;
-use waybill_protocol::{GroupId, LiveSession, NameHash, SessionCursor, SessionPage, Timestamp, TransactionId, request};
+use waybill_protocol::{GroupId, NameHash, SessionCursor, SessionPage, Timestamp, TransactionId, request};
 
-use super::{Chore, Writes};
+use super::{Chore, Redactor, Writes};
 use crate::error::Cause;
 use crate::operation::Operation;
 use crate::routing::{Bookmark, PAGES_AT_ONCE};
@@ -55,18 +55,12 @@ impl Writes {
             let next = page.next;
             Ok::<_, Cause>(Some((page, next)))
         };
+        let redactor = Redactor::new(donor, Vec::new());
         let adopt = async |page: SessionPage| {
             if !page.sessions.is_empty() {
-                let has_values = page.sessions.iter().any(LiveSession::has_values);
-                let groups = if has_values { Box::pin(self.load_groups()).await? } else { Vec::new() };
-                let sessions_for = |recipient| {
-                    let mut sessions = page.sessions.clone();
-                    if !may_share_values(&groups, donor, recipient) {
-                        sessions.iter_mut().for_each(LiveSession::withhold_values);
-                    }
-                    request::AdoptSessions(sessions)
-                };
-                self.call_each(&recipients, sessions_for).all().await?;
+                redactor.catch_up(self, page.key_zones).await?;
+                let adoption = |recipient| request::AdoptSessions(redactor.redact(page.sessions.clone(), recipient));
+                self.call_each(&recipients, adoption).all().await?;
             }
             Ok((page.next, page.complete_from))
         };
@@ -138,7 +132,7 @@ impl Writes {
         }
     }
 
-    async fn listed_groups(&self) -> Result<Vec<GroupId>, Cause> {
+    pub(super) async fn listed_groups(&self) -> Result<Vec<GroupId>, Cause> {
         Ok(self.load_groups().await?.iter().map(|group| group.id).collect())
     }
 

@@ -15,8 +15,8 @@ use futures::channel::oneshot;
 use waybill_catalog::Route;
 use waybill_document::{Code, Filter, trusted};
 use waybill_protocol::{
-    AbortReason, Change, Document, Failure, GroupId, Receipt, Statement, StatementResult, Timestamp, TransactionId,
-    Yield, request,
+    AbortReason, Change, Document, Failure, GroupId, Receipt, Rule, Statement, StatementResult, Timestamp,
+    TransactionId, Yield, request,
 };
 
 use super::losses::{Losses, Seniority};
@@ -41,6 +41,29 @@ struct Home<'a> {
     id: TransactionId,
     statement: u32,
     route: &'a Arc<Route>,
+}
+
+/// A statement's result, and the group that gave it.
+type Answer = (Option<GroupId>, StatementResult);
+
+impl Home<'_> {
+    /// The home's own comes first. It may be outside the document's key zone, so the values go in a second, beside the document.
+    fn receipts(self, (source, result): &Answer) -> Vec<(GroupId, Receipt)> {
+        let Self { group: home, id, statement, route } = self;
+        let receipt = |group, result| (group, Receipt { id, statement, result, collection: route.reference(group) });
+        let keeper = match result {
+            _ if !route.entry().is_zoned() || !result.has_values() => Some(home),
+            // After a change of shard key, that depends on which side of it is shown.
+            StatementResult::Done { image: Some(image), .. } => route.owner(trusted(image)).ok().or(*source),
+            _ => *source,
+        };
+        let mut receipts = vec![receipt(home, result.clone())];
+        if keeper != Some(home) {
+            receipts[0].1.result.withhold_values();
+            receipts.extend(keeper.filter(|_| Rule::KeepWholeReceipt.holds()).map(|it| receipt(it, result.clone())));
+        }
+        receipts
+    }
 }
 
 impl Operation {
@@ -71,7 +94,7 @@ impl Operation {
             if let Some(transaction) = self.transaction_mut().filter(|_| found.is_some() && query.sort.is_none()) {
                 transaction.read_set.note_found(noted, route.names_one_document(trusted(&query.filter)));
             }
-            if let Some(result) = self.write_found(route, write, found, None).await? {
+            if let Some((_, result)) = self.write_found(route, write, found, None).await? {
                 return Ok(result);
             }
         }
@@ -134,7 +157,7 @@ impl Operation {
             if let (Ok(None), Some(query)) = (&result, write.query()) {
                 losses.note(began, route.targets(trusted(&query.filter))?);
             }
-            if let Ok(Some(done @ StatementResult::Done { .. })) = result {
+            if let Ok(Some((_, done @ StatementResult::Done { .. }))) = result {
                 return Ok(done);
             }
             // Whatever went wrong may have done so because the original of this retry was applied.
@@ -144,13 +167,14 @@ impl Operation {
             {
                 return Ok(original);
             }
+            let source = result.as_ref().ok().and_then(|answer| answer.as_ref()?.0);
             match result {
-                Ok(Some(StatementResult::Failed(cause))) | Err(Fault::Failed(cause))
+                Ok(Some((_, StatementResult::Failed(cause)))) | Err(Fault::Failed(cause))
                     if unreachable || !is_transient(cause.code) =>
                 {
                     let home = home
                         .filter(|_| !unreachable && !matches!(cause.code, Code::OutOfDiskSpace | Code::OutcomeUnknown));
-                    if home.is_none() || self.fail_for_good(home, &cause, age).await? {
+                    if home.is_none() || self.fail_for_good(home, source, &cause, age).await? {
                         return Err(cause.into());
                     }
                 }
@@ -172,7 +196,7 @@ impl Operation {
         known: Option<&(GroupId, Document)>,
         Seniority { age, wounds_from }: Seniority,
         tries: u32,
-    ) -> Result<Option<StatementResult>, Fault> {
+    ) -> Result<Option<Answer>, Fault> {
         let found = match known {
             None if write.query().is_some() => self.search(route, write).await?,
             known => {
@@ -189,7 +213,6 @@ impl Operation {
         inner.write_options.unvalidated = self.write_options.unvalidated;
         let absence = write.query().map(|query| &query.filter).filter(|_| found.is_none());
         let absence = absence.filter(|filter| write.is_upsert() && may_race_in_one_group(route, filter));
-        let holder = found.as_ref().map(|(group, _)| *group).filter(|_| !write.may_change_key(route));
         let written = inner.write_found(route, write, found, absence).await;
         let is_an_answer = match &written {
             Ok(result) => result.is_some(),
@@ -199,20 +222,20 @@ impl Operation {
         if let Some(found) = premise.filter(|_| is_an_answer) {
             let transaction = inner.transaction().ok_or_else(unexpected_reply)?;
             // A rival that inserted before this one's document was listed has done so by now.
-            let is_listed = absence.is_some() && matches!(written, Ok(Some(StatementResult::Done { .. })));
+            let is_listed = absence.is_some() && matches!(written, Ok(Some((_, StatementResult::Done { .. }))));
             let time = if is_listed { self.worker.tick().max(transaction.snapshot) } else { transaction.snapshot };
             if !Box::pin(self.still_finds(route, write, found, transaction, time)).await? {
                 return Ok(None);
             }
         }
-        let result = match written? {
-            Some(done @ StatementResult::Done { .. }) => done,
-            None if known.is_some() => StatementResult::NO_MATCH,
+        let answer = match written? {
+            Some(done @ (_, StatementResult::Done { .. })) => done,
+            None if known.is_some() => (None, StatementResult::NO_MATCH),
             other => return Ok(other),
         };
         let transaction = inner.take_transaction().ok_or_else(unexpected_reply)?;
-        match self.commit_with_receipt(transaction, lent, home, holder, &result).await? {
-            true => Ok(Some(result)),
+        match self.commit_with_receipt(transaction, lent, home, &answer).await? {
+            true => Ok(Some(answer)),
             false => Err(Cause::new(Code::NoSuchTransaction, "its commit was refused").into()),
         }
     }
@@ -238,30 +261,29 @@ impl Operation {
     }
 
     /// Gives an error a receipt, or a late copy could succeed after its client was told of it. False if a copy came first.
-    async fn fail_for_good(&self, home: Option<Home<'_>>, cause: &Cause, age: Timestamp) -> Result<bool, Cause> {
+    async fn fail_for_good(
+        &self,
+        home: Option<Home<'_>>,
+        source: Option<GroupId>,
+        cause: &Cause,
+        age: Timestamp,
+    ) -> Result<bool, Cause> {
         let lent = self.worker.lend_id();
         let transaction = Transaction::new(&self.worker, lent.id, self.worker.new_attempt(), self.read_time, age);
-        self.commit_with_receipt(transaction, lent, home, None, &StatementResult::Failed(cause.clone())).await
+        self.commit_with_receipt(transaction, lent, home, &(source, StatementResult::Failed(cause.clone()))).await
     }
 
-    /// Whether it committed. `holder` is the document's group, if that is known.
+    /// Whether it committed.
     async fn commit_with_receipt(
         &self,
         transaction: Box<Transaction>,
         lent: LentId,
         home: Option<Home<'_>>,
-        holder: Option<GroupId>,
-        result: &StatementResult,
+        answer: &Answer,
     ) -> Result<bool, Cause> {
-        let receipt = home.map(|Home { group, id, statement, route }| {
-            let mut result = result.clone();
-            if route.entry().is_zoned() && holder != Some(group) {
-                result.withhold_values();
-            }
-            (group, Receipt { id, statement, result, collection: route.reference(group) })
-        });
+        let receipts = home.map(|home| home.receipts(answer)).unwrap_or_default();
         let (sender, receiver) = oneshot::channel();
-        self.worker.commit(transaction, receipt, move |outcome| {
+        self.worker.commit(transaction, receipts, move |outcome| {
             drop((lent, sender.send(outcome)));
         });
         match receiver.await.map_err(|_| unexpected_reply())? {
@@ -311,15 +333,15 @@ impl Operation {
         write: &WriteOp,
         found: Option<(GroupId, Document)>,
         absence: Option<&Document>,
-    ) -> Result<Option<StatementResult>, Fault> {
+    ) -> Result<Option<Answer>, Fault> {
         if let Some((group, only)) = found {
             let change = write.change(Some(only), None);
             let result = self.write_one(route, group, Statement { number: 0, change }).await?;
-            return Ok((result != StatementResult::NO_MATCH).then_some(result));
+            return Ok((result != StatementResult::NO_MATCH).then_some((Some(group), result)));
         }
         write.check()?;
         let Some((document, upserted)) = write.new_document(&self.worker).await? else {
-            return Ok(Some(StatementResult::NO_MATCH));
+            return Ok(Some((None, StatementResult::NO_MATCH)));
         };
         let group = route.owner(trusted(&document))?;
         if let Some(query) = write.query()
@@ -328,7 +350,7 @@ impl Operation {
         {
             let searched = route.targets_of(&filter);
             if let Some(failed) = self.reserve(route, &id_of(&document)?, &searched, group).await? {
-                return Ok(Some(failed));
+                return Ok(Some((Some(group), failed)));
             }
         }
         let change = match absence {
@@ -336,8 +358,8 @@ impl Operation {
             None => Change::Insert(document),
         };
         match self.write_one(route, group, Statement { number: 0, change }).await? {
-            StatementResult::Done { .. } => Ok(Some(upserted)),
-            failed => Ok(Some(failed)),
+            StatementResult::Done { .. } => Ok(Some((Some(group), upserted))),
+            failed => Ok(Some((Some(group), failed))),
         }
     }
 

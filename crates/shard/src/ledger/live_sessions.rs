@@ -97,7 +97,7 @@ impl Ledger {
                 break;
             }
         }
-        Ok(SessionPage { sessions, next, complete_from: log.marks().sessions_complete_from })
+        Ok(SessionPage { sessions, next, complete_from: log.marks().sessions_complete_from, key_zones: self.key_zones })
     }
 
     fn adopt_session(

@@ -21,9 +21,11 @@ pub(crate) mod sessions;
 use waybill_protocol::{
     CLAIM_REPLICAS_PER_BUCKET, Claim, ClaimReplica, ClaimResult, ClaimRows, Recipient, SessionId, Timestamp,
 };
-use waybill_storage::{Store, StoreError};
+use waybill_storage::{Store, StoreError, Table};
 
 use crate::base::cache::Cache;
+use crate::base::halt::decode_row;
+use crate::base::keys;
 use crate::env::Env;
 use crate::ledger::claim_replicas::ClaimReplicas;
 use crate::ledger::epoch::Epoch;
@@ -46,6 +48,8 @@ pub(crate) struct Ledger {
     retirement: Retirement,
     claim_replicas: ClaimReplicas,
     epoch: Epoch,
+    /// See `CountKeyZones`.
+    key_zones: u32,
 }
 
 impl Ledger {
@@ -59,7 +63,17 @@ impl Ledger {
             retirement: Retirement::default(),
             claim_replicas: ClaimReplicas::load(env, store)?,
             epoch: Epoch::load(store)?,
+            key_zones: store.get(Table::Records, keys::KEY_ZONES)?.map_or(Ok(0), |row| decode_row(&row))?,
         })
+    }
+
+    pub(crate) fn key_zones(&self) -> u32 {
+        self.key_zones
+    }
+
+    pub(crate) fn count_key_zones(&mut self, log: &mut Log, count: u32) {
+        self.key_zones = self.key_zones.max(count);
+        log.append_record(keys::KEY_ZONES, &self.key_zones);
     }
 
     pub(crate) fn passed_on(&self) -> &PassedOn {

@@ -151,7 +151,7 @@ impl Migrations {
         let rows = rows.min(env.config().rows_per_turn as usize).max(1);
         let limits = Limits { rows, bytes: (rows * MIGRATION_BATCH_BYTES_PER_ROW).min(2 * PAGE_BYTES) };
         let changes_every = if outbound.changes() > CHANGES_AMPLE { 2 } else { CHANGES_EVERY };
-        let mut migration_batch = MigrationBatch::default();
+        let mut migration_batch = MigrationBatch { key_zones: ledger.key_zones(), ..MigrationBatch::default() };
         if !is_first_pass || sequence % changes_every == changes_every - 1 && outbound.changes() >= rows {
             pack_changes(env, log, data, store, collection, outbound, limits, &mut migration_batch)?;
         } else if let Some(walk) = outbound.first_pass() {

@@ -68,6 +68,10 @@ pub(super) fn serve_ledger(
             ledger.bar_expired(env, log, store, ids, progress)?;
             (Reply::Done, Safety::Logged)
         }
+        LedgerRequest::CountKeyZones(request::CountKeyZones(count)) => {
+            ledger.count_key_zones(log, *count);
+            (Reply::Done, Safety::Logged)
+        }
         LedgerRequest::NotePublished(request::NotePublished(ids)) => {
             live_sessions::note_published(log, store, ids)?;
             (Reply::Done, Safety::Logged)

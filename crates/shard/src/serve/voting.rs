@@ -209,5 +209,7 @@ fn grounds_to_refuse(
         receipts::look_up_receipt(log, data, ledger, store, receipt.id, receipt.statement, receipt.collection)?,
         Ok(None)
     );
-    Ok((claimed || !unused).then_some(AbortReason::RepeatedWrite))
+    // Only the receipt's home judges a repeat, and it has voted. A status query may have reached this group alone.
+    let is_copy = prepare.receipt_elsewhere.is_some();
+    Ok((claimed || !unused && !is_copy).then_some(AbortReason::RepeatedWrite))
 }

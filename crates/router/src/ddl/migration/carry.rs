@@ -3,17 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use waybill_catalog::{CollectionEntry, Move, Route, Turn, may_share_values};
+use waybill_catalog::{CollectionEntry, Move, Route, Turn};
 use waybill_document::Code;
 use waybill_protocol::{
-    Backlog, CollectionId, Instant, LiveSession, MigrationAttempt, Placement, Recipient, Step, Tally, Timestamp,
-    request,
+    Backlog, CollectionId, Instant, MigrationAttempt, Placement, Recipient, Step, Tally, Timestamp, request,
 };
 
 use crate::commit::HoldPoint;
 use crate::ddl::Ddl;
 use crate::error::{Cause, unexpected_reply};
 use crate::routing::called_off;
+use crate::write::Redactor;
 
 const RECIPIENT_PAUSE: Duration = Duration::from_millis(50);
 /// Longer than a handover takes on sound disks. It grows with each try that fails, so that slow ones get there too.
@@ -41,8 +41,7 @@ struct Carrier<'a> {
     /// How much of the range the recipient holds.
     size: Tally,
     recipient_is_busy: bool,
-    /// The recipient is outside one of the donor's key zones.
-    withholds_values: bool,
+    redactor: Redactor,
     /// Either group had live traffic during the last batch.
     is_beside_traffic: bool,
     last_took: Duration,
@@ -103,7 +102,7 @@ impl Ddl {
             imported: 0,
             size,
             recipient_is_busy: true,
-            withholds_values: !may_share_values(&groups, donor, recipient),
+            redactor: Redactor::new(donor, groups),
             is_beside_traffic: false,
             last_took: Duration::ZERO,
             turn_max: FIRST_TURN_MAX,
@@ -266,9 +265,8 @@ impl Carrier<'_> {
         let (worker, began) = (self.worker, self.now());
         let export = request::Export { step: self.step, gentle: self.recipient_is_busy, last_took: self.last_took };
         let (mut migration_batch, left, mut rest) = worker.transfer(self.current.donor, export).await?;
-        if self.withholds_values {
-            migration_batch.sessions.iter_mut().for_each(LiveSession::withhold_values);
-        }
+        self.redactor.catch_up(worker, migration_batch.key_zones).await?;
+        migration_batch.sessions = self.redactor.redact(migration_batch.sessions, self.current.recipient);
         if !migration_batch.is_empty() {
             let import = request::Import {
                 migration_attempt: self.step.migration_attempt,
