@@ -16,6 +16,12 @@ Checks and hunts, and the tools that they used.
 |---|---|---|
 | [An independent check of the move to MongoDB 8](check-of-mongodb-8-answers.md) | 2027-01-08 | record |
 
+## Sharding
+
+| Page | Date | Status |
+|---|---|---|
+| [An independent check of key zones](key-zones.md) | 2027-01-08 | record |
+
 ## Testing
 
 | Page | Date | Status |

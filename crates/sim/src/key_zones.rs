@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bson::{Bson, Document, doc};
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Rule};
+use waybill_protocol::{GroupId, Rule, TransactionId};
 
 use crate::client::{ADMIN, DATABASE, Driver};
 use crate::dice::{Dice, millis, seconds};
@@ -66,7 +66,10 @@ fn play(seed: u64) -> Result<(), Violation> {
             Ok(())
         });
     }
-    let mut operators = vec![world.spawn(world.patient_lock_predictor(), narrow)];
+    let mut operators = vec![
+        world.spawn(world.patient_lock_predictor(), narrow),
+        world.spawn(world.patient_lock_predictor(), write_last),
+    ];
     for group in ["g0", "g1"] {
         operators.push(world.spawn(world.patient_lock_predictor(), async move |driver| drain(driver, group).await));
     }
@@ -98,14 +101,19 @@ fn check_stores(world: &World) -> Result<(), Violation> {
 
 async fn set_up(mut driver: Driver) -> Result<(), Violation> {
     let (parcels, raced) = (namespace("parcels"), namespace("raced"));
-    for (group, zone) in [("g0", "eu"), ("g1", "eu"), ("g2", "late"), ("g3", "late")] {
+    for (group, zone) in [("g0", "eu"), ("g1", "eu"), ("g4", "eu"), ("g2", "late"), ("g3", "late")] {
         insist(&mut driver, ADMIN, doc! {"addShardToZone": group, "zone": zone}).await?;
     }
-    let range = doc! {"updateZoneKeyRange": &parcels, "min": {"site": 0}, "max": {"site": EU_SITES}, "zone": "eu"};
-    insist(&mut driver, ADMIN, range).await?;
-    for namespace in [&parcels, &raced] {
+    let last = namespace("last");
+    for name in [&parcels, &last] {
+        let range = doc! {"updateZoneKeyRange": name, "min": {"site": 0}, "max": {"site": EU_SITES}, "zone": "eu"};
+        insist(&mut driver, ADMIN, range).await?;
+    }
+    for namespace in [&parcels, &raced, &last] {
         insist(&mut driver, ADMIN, doc! {"shardCollection": namespace, "key": {"site": 1}}).await?;
     }
+    insist(&mut driver, ADMIN, doc! {"configureCollectionBalancing": &last, "enableBalancing": false}).await?;
+    insist(&mut driver, ADMIN, doc! {"moveChunk": &last, "find": {"site": 0}, "to": "g0"}).await?;
     insist(&mut driver, ADMIN, doc! {"configureChangeStreams": 1, "alwaysOn": true}).await?;
     let index = doc! {"key": {"sender": 1}, "name": "sender", "global": true};
     insist(&mut driver, DATABASE, doc! {"createIndexes": "parcels", "indexes": [index]}).await?;
@@ -123,16 +131,54 @@ async fn write_twice(driver: &mut Driver, delay: Duration) -> Result<(), Violati
     }
     let command = doc! {"findAndModify": "parcels", "query": {field: site}, "update": update};
     driver.start_operation();
-    let (id, mut answers) = (driver.next_id(), Vec::new());
-    while answers.len() < 2 {
+    let id = driver.next_id();
+    let first = answer(driver, id, &command).await?;
+    driver.port.sleep(delay).await;
+    let again = answer(driver, id, &command).await?;
+    ensure!(first == again, Promise::AppliedOnce, "{command} got {first:?}, and then {again:?}");
+    Ok(())
+}
+
+/// No move carries this write's receipt: g0 has nothing else by then, and the collection is dropped.
+async fn write_last(mut driver: Driver) -> Result<(), Violation> {
+    let others = doc! {"find": "chunks", "filter": {"shard": "g0", "ns": {"$ne": namespace("last")}}};
+    let active = doc! {"find": "shards", "filter": {"_id": "g0", "draining": {"$ne": true}}};
+    await_none(&mut driver, active).await?;
+    await_none(&mut driver, others).await?;
+    let (id, update) = (driver.next_id(), doc! {"$set": {"sender": SECRET}});
+    let command = doc! {"findAndModify": "last", "query": {"site": 0}, "update": update, "upsert": true, "new": true};
+    let first = answer(&mut driver, id, &command).await?;
+    while driver.call(DATABASE, doc! {"drop": "last"}).await?.success().is_none() {
+        driver.back_off().await;
+    }
+    await_none(&mut driver, doc! {"find": "shards", "filter": {"_id": "g0"}}).await?;
+    let again = answer(&mut driver, id, &command).await?;
+    ensure!(first == again, Promise::AppliedOnce, "{command} got {first:?}, and then {again:?}");
+    Ok(())
+}
+
+async fn answer(driver: &mut Driver, id: TransactionId, command: &Document) -> Result<Option<Bson>, Violation> {
+    loop {
         let (reply, _) = driver.retryable_write(id, command.clone()).await?;
         let is_given_up = matches!(reply.error(), Some(Code::OutcomeUnknown | Code::TransactionTooOld));
         ensure!(!is_given_up, Promise::SaneReply, "{command} got {reply:?}");
-        answers.extend(reply.success().map(|body| body.get("value").cloned()));
-        driver.port.sleep(delay).await;
+        if let Some(body) = reply.success() {
+            return Ok(body.get("value").cloned());
+        }
+        driver.back_off().await;
     }
-    ensure!(answers[0] == answers[1], Promise::AppliedOnce, "{command} got {answers:?}");
-    Ok(())
+}
+
+/// Unlike `insist`, it keeps its session.
+async fn await_none(driver: &mut Driver, find: Document) -> Result<(), Violation> {
+    loop {
+        let reply = driver.call("config", find.clone()).await?;
+        let found = reply.success().and_then(|body| body.get_document("cursor").ok()?.get_array("firstBatch").ok());
+        if found.is_some_and(Vec::is_empty) {
+            return Ok(());
+        }
+        driver.back_off().await;
+    }
 }
 
 fn draw_move(driver: &mut Driver) -> (&'static str, Document) {
