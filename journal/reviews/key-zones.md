@@ -2,7 +2,7 @@
 
 *2027-01-08 · sharding · record*
 
-[Key zones](../decisions/key-zones.md) were read by someone who had not written them, before they were merged. All of these were found by reading, and are fixed.
+[Key zones](../decisions/key-zones.md) were read by someone who had not written them, before they were merged. All but the last were found by reading, and all are fixed.
 
 | Found | Fix | Guarded by |
 |---|---|---|
@@ -16,11 +16,13 @@
 | A router that died inside `addShardToZone` left a running move passing whole receipts out | The group is told first, and says so in each batch. It joins the zone last | Nothing stages it |
 | Each page of receipts with values read the catalog, in clusters without zones too | The same count | |
 | `$out` replaced a collection that had zone ranges and was not yet sharded, and so dropped them | It refuses | `test_key_zones.py` |
+| A command that ran for 0.4 s was copied to the catalog's disks, values and all, for `currentOp`. 4 seeds of 200 met it, once commands among the faults carried the marked value | Only its name is | Seeds 14, 101, 129 and 145 |
 
 **Read, and found sound:** global indexes, `$merge`, renames, restores, and the entry of a lost group's successor, which keeps its zones. The successor is now told its count as it joins.
 A change of shard key is recorded as a delete and an insert, so neither group's history has the other's image.
 
 **The black-box check** has a workload, `zones`, which repeats every write and then searches the files of the outside group and of the catalog for a value of the zone's documents.
+Two runs held, with 7,100 repeats, 770 moves, and three groups removed among kills, two of them from the zone.
 
 **Left.** An error that a write's search gave comes from no known group, so its retry gets only the code. A group that was in two zones needs one heir in both for its receipts,
 since a receipt does not name its key. No test loses a zone's group for good.

@@ -19,7 +19,7 @@ use crate::faults::{Nemesis, Weather};
 use crate::violation::{Promise, Violation, ensure};
 use crate::world::{Shape, World};
 
-const SEEDS: u64 = 12;
+const SEEDS: u64 = 15;
 const GROUPS: u32 = 5;
 const EU_GROUPS: [GroupId; 3] = [GroupId(0), GroupId(1), GroupId(4)];
 const EU_SITES: i32 = 4;

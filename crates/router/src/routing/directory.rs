@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bson::rawdoc;
 use waybill_catalog::{GroupEntry, Standing, SystemCollection};
@@ -12,9 +13,9 @@ use super::Routing;
 use crate::error::{Cause, Result};
 use crate::runtime::lock;
 
-/// Each group's addresses, and which of them have been removed.
+/// Each group's addresses, which of them have been removed, and whether any has been in a key zone.
 #[derive(Default)]
-pub(crate) struct Directory(Mutex<BTreeMap<GroupId, Vec<String>>>, Mutex<BTreeSet<GroupId>>);
+pub(crate) struct Directory(Mutex<BTreeMap<GroupId, Vec<String>>>, Mutex<BTreeSet<GroupId>>, AtomicBool);
 
 impl Directory {
     pub(crate) fn is_removed(&self, group: GroupId) -> bool {
@@ -30,6 +31,10 @@ impl Directory {
         lock(&self.0).entry(group).and_modify(|addresses| *addresses = membership.correct(addresses));
     }
 
+    pub(super) fn note_key_zones(&self, has_any: bool) {
+        self.2.fetch_or(has_any, Ordering::Relaxed);
+    }
+
     fn has_all(&self, groups: &[GroupId]) -> bool {
         let known = lock(&self.0);
         groups.iter().all(|group| known.contains_key(group))
@@ -37,6 +42,12 @@ impl Directory {
 }
 
 impl Routing {
+    /// By what is cached. A name that has no route may be a view's, or stand for a command on several collections.
+    pub fn may_be_zoned(&self, namespace: &str) -> bool {
+        let route = self.process().routes.get(namespace);
+        route.map_or(self.process().directory.2.load(Ordering::Relaxed), |route| route.entry().is_zoned())
+    }
+
     /// Fresh from the catalog, in order, without those that have been removed.
     pub(crate) async fn load_groups(&self) -> Result<Vec<GroupEntry>, Cause> {
         self.load_key().await?;
@@ -57,6 +68,7 @@ impl Routing {
         let removed = entries.iter().filter(|entry| entry.standing == Standing::Removed);
         lock(&self.process().directory.1).extend(removed.map(|entry| entry.id));
         lock(&self.process().directory.0).extend(entries.iter().map(|entry| (entry.id, entry.addresses.clone())));
+        self.process().directory.note_key_zones(entries.iter().any(|entry| !entry.key_zones_ever.is_empty()));
         self.dial_new_groups();
         entries.retain(|entry| entry.standing != Standing::Removed);
         Ok(entries)

@@ -352,6 +352,7 @@ impl Routing {
     }
 
     pub(crate) async fn cache_entry(&self, entry: CollectionEntry) -> Result<Arc<Route>, Cause> {
+        self.process().directory.note_key_zones(entry.is_zoned());
         self.cache_copy(entry, None).await
     }
 

@@ -160,11 +160,23 @@ pub(crate) async fn post_long_operations(host: &Host, had_posted: bool) -> bool 
         return false;
     }
     let has_any = !long.is_empty();
-    let Ok(doomed) = host.worker.post_operations(long.into_iter().collect()).await else { return true };
+    let long = long.into_iter().map(|operation| without_zoned_values(host, operation));
+    let Ok(doomed) = host.worker.post_operations(long.collect()).await else { return true };
     for opid in doomed {
         kill_here(host, &opid);
     }
     has_any
+}
+
+/// The catalog's disks are outside every key zone, so they get only the name of a command that may have a zone's values.
+fn without_zoned_values(host: &Host, operation: RawDocumentBuf) -> RawDocumentBuf {
+    let command = operation.get_document("command").ok();
+    let command =
+        command.filter(|_| operation.get_str("ns").is_ok_and(|namespace| host.worker.may_be_zoned(namespace)));
+    let Some((name, subject)) = command.and_then(|command| command.iter().flatten().next()) else { return operation };
+    let bare = RawDocumentBuf::from_iter([(name, subject.as_str().map_or(RawBsonRef::Int32(1), RawBsonRef::String))]);
+    let fields = operation.iter().flatten();
+    fields.map(|(name, value)| (name, if name == "command" { RawBsonRef::Document(&bare) } else { value })).collect()
 }
 
 /// Whether the operation is this router's.
