@@ -11,7 +11,7 @@ from collections import Counter
 from pathlib import Path
 
 import pytest
-from harness import WAYBILL, Cluster, eventually
+from harness import WAYBILL, Cluster, eventually, fails
 from test_bench import bench
 from test_operations import kill, members, refusal, wait_until_healthy
 from test_replacement import by_hand, command_of
@@ -202,3 +202,32 @@ def test_a_process_outlives_the_hangup_that_it_gets_if_paused_as_its_starter_exi
                 os.kill(pid, number)
         wait_until_healthy(cluster)
         assert [process["pid"] for process in cluster.processes()] == pids
+
+
+def test_no_process_is_stopped_if_this_build_could_not_take_a_nodes_place(own):
+    node = members(own)[-1]
+    store, pids = Path(node["data_dir"]) / "store", [member["pid"] for member in members(own)]
+    [mark], check = store.glob("format.*"), [*command_of(node)[1:], "--check"]
+    for version, words in {99: "could not start", 29: "stop every process"}.items():
+        other = mark.rename(store / f"format.{version}")
+        try:
+            assert words in refusal("cluster", "restart", "--dir", own.directory)
+            assert words in refusal(*check)
+        finally:
+            other.rename(mark)
+    subprocess.run([WAYBILL, *check], check=True, timeout=30)
+    assert [member["pid"] for member in members(own)] == pids
+
+
+def test_finalising_needs_every_member_and_this_builds_version(own):
+    with own.router(0) as client:
+        versions = client.admin.command("clusterVersion")
+        with fails(20, mentioning="cannot finalise"):
+            client.admin.command("finalizeUpgrade", versions["newest"] + 1)
+        with own.killed(members(own)[0]["name"]):
+            assert "does not answer" in refusal("cluster", "finalize", "--dir", own.directory)
+        groups = lambda: client.admin.command("clusterStatus")["groups"]
+        eventually(lambda: all("newest_format" in it for group in groups() for it in group["members"]), "the router reaches all")
+        own.run("finalize")
+        after = client.admin.command("clusterVersion")
+        assert {after["version"], *(group["version"] for group in after["groups"])} == {versions["newest"]}

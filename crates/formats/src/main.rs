@@ -1,9 +1,10 @@
 //! Holds every message and stored row to the files in `golden/`, so that none changes unnoticed, or under the
-//! `FORMAT_VERSION` of a release.
+//! `FORMAT_VERSION` of a release, or in a way that the last release could not run beside; see `rolling`.
 //!
 //! The tests here compare. The program accepts a change: it rewrites the files, and raises the version if that has been
 //! released. With `--release` it records the present format as released. Each area has a file, so that changes can merge.
 
+mod rolling;
 mod samples;
 mod schema;
 
@@ -11,17 +12,20 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use waybill_protocol::FORMAT_VERSION;
+use anyhow::{Context, Result, ensure};
+use waybill_protocol::{FIRST_ROLLING_FORMAT, FORMAT_VERSION};
 
 const GOLDEN: &str = "crates/formats/golden";
 const RELEASED: &str = "crates/formats/released.txt";
+const RELEASED_SHAPES: &str = "crates/formats/released-shapes.txt";
+const GATES: &str = "crates/formats/gates.txt";
 const CODEC: &str = "crates/protocol/src/codec.rs";
 const DECLARATION: &str = "pub const FORMAT_VERSION: u32 = ";
 
 fn main() -> Result<()> {
     let present = Description::of_the_source()?;
     print!("{}", Description::golden()?.differences(&present));
+    Release::last()?.check_successor(&present)?;
     present.write()?;
     let version = Release::last()?.version_for(&present).max(FORMAT_VERSION);
     if version != FORMAT_VERSION {
@@ -32,6 +36,9 @@ fn main() -> Result<()> {
     }
     if std::env::args().any(|argument| argument == "--release") {
         Release { version, checksum: present.checksum() }.write()?;
+        fs::write(root().join(RELEASED_SHAPES), present.text())?;
+        let gates = fs::read_to_string(root().join(GATES))?;
+        fs::write(root().join(GATES), String::from_iter(gates.split_inclusive('\n').filter(|it| it.starts_with('#'))))?;
     }
     println!("FORMAT_VERSION is {version}. Commit crates/formats and {CODEC}.");
     Ok(())
@@ -94,6 +101,23 @@ impl Release {
         Ok(fs::write(root().join(RELEASED), format!("version {} checksum {:08x}\n", self.version, self.checksum))?)
     }
 
+    fn check_successor(&self, description: &Description) -> Result<()> {
+        if self.version < FIRST_ROLLING_FORMAT {
+            return Ok(());
+        }
+        let read = |path: &'static str| fs::read_to_string(root().join(path)).context(path);
+        let released = read(RELEASED_SHAPES)?;
+        ensure!(crc32c::crc32c(released.as_bytes()) == self.checksum, "{RELEASED_SHAPES} was edited by hand");
+        let gates = rolling::gates_in_use(&root().join("crates"), self.version + 1)?;
+        let breaches = rolling::breaches(&released, &description.text(), &read(GATES)?, &gates).join("\n");
+        ensure!(
+            breaches.is_empty(),
+            "format {} could not run beside this; see CONTRIBUTING.md\n{breaches}",
+            self.version
+        );
+        Ok(())
+    }
+
     /// The lowest that a build of this description may have.
     fn version_for(&self, description: &Description) -> u32 {
         self.version + u32::from(self.checksum != description.checksum())
@@ -120,6 +144,11 @@ mod tests {
             "\n{}\nMessages or stored rows have changed. What a release stored must still decode. If it does, run:\n\n    {ACCEPT}\n",
             golden.differences(&present),
         );
+    }
+
+    #[test]
+    fn the_last_release_can_run_beside_this_build() {
+        Release::last().unwrap().check_successor(&Description::of_the_source().unwrap()).unwrap();
     }
 
     #[test]

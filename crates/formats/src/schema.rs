@@ -135,25 +135,31 @@ impl Visit<'_> for Schema {
     fn visit_item(&mut self, item: &Item) {
         match item {
             Item::Mod(module) if module.attrs.iter().any(|it| text(it) == "#[cfg(test)]") => return,
+            Item::Struct(syn::ItemStruct { attrs, .. }) | Item::Const(syn::ItemConst { attrs, .. })
+                if is_for_the_drill(attrs) =>
+            {
+                return;
+            }
             Item::Struct(it) if derives_serde(&it.attrs) => {
                 self.add(format!("struct {}{}{}", it.ident, serde_options(&it.attrs), fields(&it.fields, "\n    ")));
             }
             Item::Enum(it) if derives_serde(&it.attrs) => {
-                let variants = it.variants.iter().enumerate().map(|(number, it)| {
-                    format!(
-                        "\n    {number} {}{}{}",
-                        it.ident,
-                        serde_options(&it.attrs),
-                        fields(&it.fields, "\n        ")
-                    )
-                });
+                let variants =
+                    it.variants.iter().filter(|it| !is_for_the_drill(&it.attrs)).enumerate().map(|(number, it)| {
+                        format!(
+                            "\n    {number} {}{}{}",
+                            it.ident,
+                            serde_options(&it.attrs),
+                            fields(&it.fields, "\n        ")
+                        )
+                    });
                 self.add(format!("enum {}{}{}", it.ident, serde_options(&it.attrs), variants.collect::<String>()));
             }
             Item::Impl(it) if it.trait_.as_ref().is_some_and(|(_, name, _)| names_serde(name)) => self.add(text(it)),
             Item::Type(it) => {
                 self.add_alias(&it.ident, format!("type {} = {}", it.ident, text(&it.ty)));
             }
-            Item::Const(it) if it.ident != "FORMAT_VERSION" => {
+            Item::Const(it) if it.ident != "OLDEST_FORMAT" => {
                 self.add_alias(&it.ident, format!("const {} = {}", it.ident, text(&it.expr)));
             }
             Item::Macro(it) => match &it.ident {
@@ -203,6 +209,11 @@ impl Visit<'_> for Schema {
         }
         visit::visit_expr(self, expression);
     }
+}
+
+/// No release has it.
+fn is_for_the_drill(attributes: &[Attribute]) -> bool {
+    attributes.iter().any(|it| text(it) == r#"#[cfg(feature = "next-format")]"#)
 }
 
 fn names_serde(tokens: &impl ToTokens) -> bool {

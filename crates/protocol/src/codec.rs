@@ -12,7 +12,7 @@ pub const FORMAT_VERSION: u32 = 30;
 
 /// The formats whose logs and stores open in place. Whatever they stored decodes unchanged, so a stored type never changes
 /// shape: a new shape takes a new prefix or a new last variant.
-pub const STORED_FORMATS: RangeInclusive<u32> = 29..=FORMAT_VERSION;
+pub const STORED_FORMATS: RangeInclusive<u32> = 29..=crate::NEWEST_FORMAT;
 
 /// What to tell an operator about a file that another version wrote.
 pub fn unknown_format(

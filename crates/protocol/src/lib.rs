@@ -28,6 +28,7 @@ mod rule;
 mod session;
 mod transfer;
 mod undecodable;
+mod version;
 mod wall_clock;
 mod witnesses;
 mod write;
@@ -82,6 +83,7 @@ pub use session::{Glimpse, LiveSession, NameFilter, NameHash, Outcomes, SessionC
 pub use transfer::{
     Backlog, Holding, MigrationAttempt, MigrationBatch, Pace, Recipient, Sample, Sending, Step, Transferred, Usage,
 };
+pub use version::{FIRST_ROLLING_FORMAT, NEWEST_FORMAT, OLDEST_FORMAT, SPOKEN_FORMATS, VersionGate};
 pub use wall_clock::WallClock;
 pub use witnesses::{PeerClocks, Witnesses, corrected};
 pub use write::{

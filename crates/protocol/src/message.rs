@@ -67,6 +67,8 @@ pub enum RouterMessage {
     AskConfiguration { id: RequestId },
     /// Sent once, to a backup, which answers with `BackupPage`.
     BackupRead { id: RequestId, read: Box<crate::BackupRead> },
+    /// For the process around the node: from now on, refuse builds that lack this version. It may be lost; `Report` tells.
+    RequireFormat(u32),
 }
 
 /// Asks that a collection's writers wait, if they began after one write that keeps losing its document to them.
@@ -219,6 +221,9 @@ pub enum Reply {
     Vetoed(bool),
     Claims(Vec<crate::ClaimRow>),
     Recording(crate::Recording),
+    Version(u32),
+    #[cfg(feature = "next-format")]
+    Surveys(u64),
 }
 
 /// Why a request was not served. It speaks of this copy of the request only: an earlier copy may have taken effect.

@@ -1,7 +1,7 @@
 //! The store's directories, and replacing the live one so that a crash leaves the old store or the new.
 //!
 //! ```text
-//! format.N         empty: the version is in the name, which cannot be torn and does not rot
+//! format.N         which builds may open it; see `format`
 //! live/            the store
 //! staged/          a peer's checkpoint, as it arrives
 //! next/            the successor of `live`. Making it is the moment of replacement: whoever finds it finishes the job
@@ -16,8 +16,10 @@ use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::{Component, Path, PathBuf};
 
-use waybill_protocol::{FORMAT_VERSION, STORED_FORMATS, unknown_format};
+use waybill_protocol::OLDEST_FORMAT;
 use waybill_storage::CheckpointFile;
+
+use crate::format;
 
 /// Unsynced bytes would otherwise pile up, for `install` or the log's next sync to wait on.
 const STAGED_SYNC_BYTES: u64 = 8 << 20;
@@ -44,17 +46,11 @@ impl Directories {
 
     /// Before anything is touched: a store that RocksDB cannot open is taken for a damaged one, and replaced.
     ///
-    /// An older store is marked with this format before it gains a row, so that the build that wrote it will refuse it.
+    /// A store of format 29 is marked before it gains a row, so that the build that wrote it will refuse it.
     fn check_format(&self) -> io::Result<()> {
         fs::create_dir_all(&self.root)?;
-        for CheckpointFile { name, .. } in list(&self.root)? {
-            if let Some(found) = name.strip_prefix("format.")
-                && !found.parse().is_ok_and(|version| STORED_FORMATS.contains(&version))
-            {
-                return Err(io::Error::other(unknown_format("the store", found, STORED_FORMATS)));
-            }
-        }
-        File::create(self.root.join(format!("format.{FORMAT_VERSION}"))).map(drop)
+        format::check_format(&self.root)?;
+        format::mark_format(&self.root, OLDEST_FORMAT)
     }
 
     pub(crate) fn root(&self) -> &Path {

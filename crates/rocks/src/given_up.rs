@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use rust_rocksdb::ReadTier;
 use rust_rocksdb::checkpoint::Checkpoint;
-use waybill_protocol::{FORMAT_VERSION, LogIndex, STORED_FORMATS, decode, encode, unknown_format};
+use waybill_protocol::{LogIndex, OLDEST_FORMAT, STORED_FORMATS, decode, encode, unknown_format};
 use waybill_storage::{
     FileNumber, Found, GivenUp, Log, LogConfig, LogFiles, MemoryStore, Rows, Scan, Store, StoreError, Table,
 };
@@ -177,7 +177,7 @@ fn write_entries(
     entries: &mut dyn Iterator<Item = (LogIndex, Bytes)>,
 ) -> io::Result<()> {
     let mut file = BufWriter::new(File::create(path)?);
-    for payload in [encode(&(FORMAT_VERSION, given_up))].into_iter().chain(entries.map(|entry| encode(&entry))) {
+    for payload in [encode(&(OLDEST_FORMAT, given_up))].into_iter().chain(entries.map(|entry| encode(&entry))) {
         file.write_all(&u32::try_from(payload.len()).map_err(io::Error::other)?.to_le_bytes())?;
         file.write_all(&crc32c::crc32c(&payload).to_le_bytes())?;
         file.write_all(&payload)?;

@@ -11,6 +11,7 @@ mod checksums;
 mod database;
 mod directories;
 mod dropped_ranges;
+mod format;
 mod given_up;
 mod long_keys;
 mod manifest;
@@ -32,6 +33,7 @@ use std::io;
 use rust_rocksdb::ErrorKind;
 use waybill_storage::StoreError;
 
+pub use format::{check_format, mark_format};
 pub use given_up::SetAside;
 pub use options::Budget;
 pub use shared::SharedStore;

@@ -58,6 +58,10 @@ pub struct NodeArgs {
     #[arg(long)]
     #[serde(skip)]
     new_group: bool,
+    /// Start nothing: only check that this build could take the running node's place, with these settings
+    #[arg(long)]
+    #[serde(skip)]
+    check: bool,
     #[command(flatten)]
     #[serde(flatten)]
     common: CommonArgs,
@@ -144,6 +148,10 @@ impl NodeArgs {
     /// Becomes the node. It returns only if the node cannot start.
     pub fn run(&self, commit: &'static str) -> anyhow::Result<()> {
         let (config, settings) = self.resolve()?;
+        if self.check {
+            settings.check_exposure([config.listen, config.http], false)?;
+            return node::check_restart(&config.data_dir);
+        }
         node::run(NodeConfig { commit, ..config }, &settings)
     }
 

@@ -12,12 +12,12 @@ use std::sync::LazyLock;
 
 use clap::Parser;
 use rustix::fs::Mode;
-use waybill_protocol::FORMAT_VERSION;
+use waybill_protocol::NEWEST_FORMAT;
 
 use cluster::launch::await_pid_file;
 
 static VERSION: LazyLock<String> = LazyLock::new(|| {
-    format!("{} (commit {}, format {FORMAT_VERSION})", env!("CARGO_PKG_VERSION"), env!("WAYBILL_COMMIT"))
+    format!("{} (commit {}, format {NEWEST_FORMAT})", env!("CARGO_PKG_VERSION"), env!("WAYBILL_COMMIT"))
 });
 
 /// A sharded, replicated document store for MongoDB's drivers, whose transactions survive any failover.

@@ -20,6 +20,9 @@ pub enum ClusterRequest {
     Restores(Restores),
     FetchOneRound(FetchOneRound),
     KeepHeldAttempts(KeepHeldAttempts),
+    RaiseVersion(RaiseVersion),
+    #[cfg(feature = "next-format")]
+    CountSurvey(CountSurvey),
 }
 
 pairs! {
@@ -34,6 +37,13 @@ pairs! {
     Restores -> u64 { Reply::Restores(it) => it }
     FetchOneRound -> Box<OneRoundRecords> { Reply::OneRoundRecords(it) => it }
     KeepHeldAttempts -> () { Reply::Done => () }
+    RaiseVersion -> u32 { Reply::Version(it) => it }
+}
+
+#[cfg(feature = "next-format")]
+pairs! {
+    ClusterRequest in Request::Cluster;
+    CountSurvey -> u64 { Reply::Surveys(it) => it }
 }
 
 /// Makes the group part of the cluster whose catalog has this incarnation, for good. It fails if the group is part of
@@ -90,3 +100,12 @@ pub struct FetchOneRound;
 /// For a range's recipient, which keeps the latest list of each incarnation.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeepHeldAttempts(pub Vec<HeldAttempts>);
+
+/// Raises the group's version to this, which all its members must already require. Answered by a primary that has made sure of its lead.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RaiseVersion(pub u32);
+
+/// Behind `VersionGate::SURVEY_COUNTS`.
+#[cfg(feature = "next-format")]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountSurvey;

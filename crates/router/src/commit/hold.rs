@@ -10,7 +10,7 @@ const PARKED_PAUSE: Duration = Duration::from_millis(50);
 /// Or this long for each that is parked, so that tens of thousands do not take their thread just by looking.
 const PAUSE_FOR_EACH: Duration = Duration::from_micros(5);
 
-/// Where a test can park commits, or moves.
+/// Where a test can park commits, moves, or the finalising of an upgrade.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum HoldPoint {
     BeforePrepare,
@@ -33,6 +33,12 @@ pub enum HoldPoint {
     MoveHandedOver,
     /// The catalog knows how the move ended.
     MoveRecorded,
+    /// A group's members require the new version, and it has not been logged.
+    FinalizeMarked,
+    /// The catalog's group has logged it, and no other.
+    FinalizeBegun,
+    /// Another group has, and it is not yet the cluster's.
+    FinalizeLogged,
 }
 
 #[derive(Default)]
@@ -46,7 +52,7 @@ struct Hold {
 }
 
 impl HoldPoint {
-    pub const ALL: [HoldPoint; 10] = [
+    pub const ALL: [HoldPoint; 13] = [
         Self::BeforePrepare,
         Self::AfterFirstPrepare,
         Self::AfterVotes,
@@ -57,6 +63,9 @@ impl HoldPoint {
         Self::MovePaused,
         Self::MoveHandedOver,
         Self::MoveRecorded,
+        Self::FinalizeMarked,
+        Self::FinalizeBegun,
+        Self::FinalizeLogged,
     ];
 
     pub fn name(self) -> &'static str {
@@ -71,6 +80,9 @@ impl HoldPoint {
             Self::MovePaused => "holdMovePaused",
             Self::MoveHandedOver => "holdMoveHandedOver",
             Self::MoveRecorded => "holdMoveRecorded",
+            Self::FinalizeMarked => "holdFinalizeMarked",
+            Self::FinalizeBegun => "holdFinalizeBegun",
+            Self::FinalizeLogged => "holdFinalizeLogged",
         }
     }
 }

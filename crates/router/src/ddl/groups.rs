@@ -92,6 +92,7 @@ impl Ddl {
                     let (group_incarnation, addresses) = (self.identify(id, &addresses).await?, addresses.clone());
                     // Of two clusters that add it at once, only one may list it.
                     self.enrol(id).await?;
+                    self.pass_on_version(id).await?;
                     let (standing, forgot_through) = (Standing::Active, Default::default());
                     let entry = GroupEntry {
                         id,
@@ -118,6 +119,7 @@ impl Ddl {
         };
         // A successor could not be asked until it was listed.
         self.enrol(id).await?;
+        self.pass_on_version(id).await?;
         self.write_off(id, true).await?;
         self.record_inherited_ranges(&entry).await?;
         self.pass_on_recording(id).await?;

@@ -27,6 +27,7 @@ mod rename;
 mod repair;
 mod tickets;
 mod unique;
+mod version;
 mod views;
 
 use std::sync::Mutex;

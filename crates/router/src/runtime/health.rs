@@ -75,6 +75,11 @@ impl Runtime {
         self.local().links.borrow_mut().tell(group, message);
     }
 
+    /// As `tell`, to each of the group's members.
+    pub(crate) fn tell_members(&self, group: GroupId, message: &RouterMessage) {
+        self.local().links.borrow_mut().tell_members(group, message);
+    }
+
     pub(crate) fn tell_to_forget(&self, group: GroupId, attempt: Attempt) {
         self.local().links.borrow_mut().forget(group, attempt);
     }

@@ -1,7 +1,7 @@
 //! The first frame each way on a link. It keeps a wrong address from joining two clusters, or two groups, together.
 
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{FORMAT_VERSION, GroupId, MemberId, decode};
+use waybill_protocol::{GroupId, MemberId, NEWEST_FORMAT, decode};
 
 /// What a process calls itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -20,32 +20,66 @@ impl std::fmt::Display for Party {
 }
 
 /// Sent by the side that dials. The version comes first in every version, and is read before the rest.
+/// No gate can hold back a change of the greeting, so it may only gain fields at its end, which a reader must be able to do without.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Greeting {
     pub format_version: u32,
     pub cluster: String,
     pub caller: Party,
     pub callee: Party,
+    /// The caller speaks from this to `format_version`.
+    pub required_format: u32,
+}
+
+/// The versions that one end speaks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Formats {
+    pub required: u32,
+    pub newest: u32,
+}
+
+impl Formats {
+    pub(crate) fn requiring(required: u32) -> Self {
+        Self { required, newest: NEWEST_FORMAT }
+    }
+
+    pub(crate) fn check(caller: Self, callee: Self) -> Result<(), String> {
+        if caller.required.max(callee.required) <= caller.newest.min(callee.newest) {
+            return Ok(());
+        }
+        Err(format!(
+            "the caller speaks format {caller}, and the node called knows only {callee}; run builds of Waybill that agree"
+        ))
+    }
+}
+
+impl std::fmt::Display for Formats {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { required, newest } = self;
+        if required == newest { write!(f, "version {newest}") } else { write!(f, "versions {required} to {newest}") }
+    }
 }
 
 /// The reply: a welcome, or the reason for hanging up.
-pub(crate) type Answer = Result<(), String>;
+pub(crate) type Answer = Result<Formats, String>;
 
 impl Greeting {
     /// Who the caller is, or the reason for hanging up.
-    pub(crate) fn admit(payload: &[u8], cluster: &str, own: Party) -> Result<Party, String> {
-        let version: u32 = decode(payload).map_err(|error| error.to_string())?;
-        if version != FORMAT_VERSION {
-            return Err(format!(
-                "the caller speaks format version {version}, and the node called knows only version {FORMAT_VERSION}; \
-                 run builds of Waybill that agree"
-            ));
-        }
-        let greeting: Self = decode(payload).map_err(|error| error.to_string())?;
-        greeting.answer(cluster, own).map(|()| greeting.caller)
+    pub(crate) fn admit(
+        payload: &[u8],
+        cluster: &str,
+        own: Party,
+        spoken: Formats,
+    ) -> Result<(Party, Formats), String> {
+        let newest: u32 = decode(payload).map_err(|error| error.to_string())?;
+        let greeting = decode::<Self>(payload);
+        let theirs = Formats { required: greeting.as_ref().map_or(newest, |it| it.required_format), newest };
+        Formats::check(theirs, spoken)?;
+        let greeting = greeting.map_err(|error| error.to_string())?;
+        greeting.answer(cluster, own).map(|()| (greeting.caller, theirs))
     }
 
-    fn answer(&self, cluster: &str, own: Party) -> Answer {
+    fn answer(&self, cluster: &str, own: Party) -> Result<(), String> {
         let Self { caller, callee, .. } = self;
         if self.cluster != cluster {
             return Err(format!("the caller is of cluster {:?}, and the node called of {cluster:?}", self.cluster));
@@ -57,6 +91,33 @@ impl Greeting {
             (Party::Router, _) => Ok(()),
             (Party::Node(theirs, _), Party::Node(ours, _)) if theirs == ours && *caller != own => Ok(()),
             _ => Err(format!("{caller} has no business with {own}")),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use waybill_protocol::encode;
+
+    use super::*;
+
+    #[test]
+    fn a_caller_is_admitted_only_if_both_ends_speak_some_version() {
+        let callee = Party::Node(GroupId(1), MemberId(1));
+        let admits = |(required_format, format_version), (required, newest)| {
+            let greeting =
+                Greeting { format_version, cluster: "freight".into(), caller: Party::Router, callee, required_format };
+            Greeting::admit(&encode(&greeting), "freight", callee, Formats { required, newest }).is_ok()
+        };
+        let (old, new, finalised, next) = ((30, 30), (30, 31), (31, 31), (31, 32));
+        for (one, other, agree) in [
+            (old, new, true),
+            (new, finalised, true),
+            (finalised, next, true),
+            (old, finalised, false),
+            (old, next, false),
+        ] {
+            assert_eq!([admits(one, other), admits(other, one)], [agree; 2], "{one:?} and {other:?}");
         }
     }
 }

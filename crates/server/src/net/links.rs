@@ -16,10 +16,10 @@ use mio::net::TcpStream;
 use mio::{Registry, Token};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
-use waybill_protocol::{FORMAT_VERSION, LARGE_MESSAGE_BYTES, LinkId};
+use waybill_protocol::{LARGE_MESSAGE_BYTES, LinkId, NEWEST_FORMAT, OLDEST_FORMAT};
 
 use super::dial::{self, Destination};
-use super::greeting::{Answer, Greeting, Party};
+use super::greeting::{Answer, Formats, Greeting, Party};
 use super::queue::{Kind, Queue};
 use super::{Certificates, Complaints, Source, Stream, frame};
 use crate::metrics::LinkMetrics;
@@ -46,6 +46,7 @@ pub(crate) struct Links {
     cluster: String,
     own: Party,
     own_ip: IpAddr,
+    spoken: Formats,
     tls: Option<Certificates>,
     /// Links that were accepted and may not have greeted yet, oldest first.
     newcomers: VecDeque<LinkId>,
@@ -77,6 +78,8 @@ struct Link {
     /// Of the frame that is arriving in pieces.
     pieces: Vec<u8>,
     stage: Stage,
+    /// That the other end speaks, once it has said.
+    newest_format: u32,
     give_up_at: Option<Instant>,
     failure: Option<io::Error>,
     is_ready: bool,
@@ -107,6 +110,7 @@ impl Links {
             cluster: cluster.into(),
             own,
             own_ip,
+            spoken: Formats::requiring(OLDEST_FORMAT),
             tls: None,
             newcomers: VecDeque::new(),
             complaints: Complaints::default(),
@@ -124,6 +128,21 @@ impl Links {
 
     pub(crate) fn with_tls(self, tls: Option<Certificates>) -> Self {
         Self { tls, ..self }
+    }
+
+    /// Ends the links with processes that lack this version, and makes no more.
+    pub(crate) fn require_format(&mut self, version: u32) {
+        self.spoken = Formats::requiring(version);
+        let outdated = self.links.iter().filter(|(_, link)| link.newest_format < version);
+        for id in outdated.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.fail(id, frame::invalid(format!("it does not speak format version {version}")));
+        }
+    }
+
+    /// The newest that this build and every router that it has a link with all speak.
+    pub(crate) fn routers_format(&self) -> u32 {
+        let routers = self.links.values().filter(|link| matches!(link.stage, Stage::Up(Party::Router)));
+        routers.map(|link| link.newest_format).fold(NEWEST_FORMAT, u32::min)
     }
 
     /// Keeps a link to `callee` from now on, in place of any that was asked for at another address.
@@ -233,7 +252,7 @@ impl Links {
     }
 
     fn push(&mut self, id: LinkId, message: &impl Serialize, kind: Kind) {
-        let Some(link) = self.links.get_mut(&id) else { return };
+        let Some(link) = self.links.get_mut(&id).filter(|it| it.newest_format >= self.spoken.required) else { return };
         if link.unsent_bytes() > UNSENT_BYTES_MAX {
             return self.fail(id, io::Error::other("it has fallen too far behind"));
         }
@@ -347,23 +366,24 @@ impl Links {
                 }
                 let limit = if matches!(link.stage, Stage::Up(_)) { MESSAGE_BYTES_MAX } else { GREETING_BYTES_MAX };
                 let Some(payload) = frame::take(&mut rest, limit)? else { return Ok(bytes.len() - rest.len()) };
-                let party = match link.stage {
+                let (party, theirs) = match link.stage {
                     Stage::Up(party) => {
                         handle(id, party, LinkEvent::Message(payload))?;
                         continue;
                     }
                     Stage::Accepted => {
-                        let caller = Greeting::admit(payload, &self.cluster, self.own)
-                            .and_then(|caller| check_room(caller, self.metrics.open.get()));
-                        answer = Some(caller.clone().map(drop));
+                        let caller = Greeting::admit(payload, &self.cluster, self.own, self.spoken)
+                            .and_then(|(caller, theirs)| Ok((check_room(caller, self.metrics.open.get())?, theirs)));
+                        answer = Some(caller.clone().map(|_| self.spoken));
                         caller.map_err(frame::invalid)?
                     }
                     Stage::Dialled(callee) => {
-                        frame::decode::<Answer>(payload)?.map_err(frame::invalid)?;
-                        callee
+                        let theirs = frame::decode::<Answer>(payload)?.map_err(frame::invalid)?;
+                        Formats::check(self.spoken, theirs).map_err(frame::invalid)?;
+                        (callee, theirs)
                     }
                 };
-                (link.stage, link.give_up_at) = (Stage::Up(party), None);
+                (link.stage, link.give_up_at, link.newest_format) = (Stage::Up(party), None, theirs.newest);
                 self.metrics.open.inc();
                 if let Some(call) = self.calls.get_mut(&party) {
                     call.succeed(party);
@@ -403,7 +423,8 @@ impl Links {
         let Some(address) = call.destination.next_address(now)? else { return Ok(None) };
         let id = self.insert(dial::connect(self.own_ip, address)?, Stage::Dialled(callee), now + CONNECT_TIME_MAX)?;
         let cluster = self.cluster.clone();
-        self.send(id, &Greeting { format_version: FORMAT_VERSION, cluster, caller: self.own, callee });
+        let Formats { required: required_format, newest: format_version } = self.spoken;
+        self.send(id, &Greeting { format_version, cluster, caller: self.own, callee, required_format });
         Ok(Some(id))
     }
 
@@ -420,6 +441,7 @@ impl Links {
             queue: Queue::default(),
             pieces: Vec::new(),
             stage,
+            newest_format: NEWEST_FORMAT,
             give_up_at: Some(give_up_at),
             failure: None,
             is_ready: false,

@@ -34,6 +34,8 @@ pub(crate) enum MemberMessage {
     ForCore(PeerMessage),
     /// From the watchdog, to be relayed to every router.
     ForRouters(NodeMessage),
+    /// The version that the sender requires. It comes before anything that needs that version.
+    RequireFormat(u32),
 }
 
 /// What an event is about.

@@ -9,6 +9,7 @@ use waybill_node::{Effect, Fatal, PeerMessage, Prefetch};
 use waybill_protocol::{LARGE_MESSAGE_BYTES, MemberId, NodeMessage, Now, RouterMessage, encode};
 
 use super::disk::Disk;
+use super::format::RequiredFormat;
 use super::intake::{FromRouter, Intake};
 use super::log_writer::LogWriter;
 use super::peers::Peers;
@@ -26,6 +27,7 @@ const REPORT_EVERY: Duration = Duration::from_secs(2);
 pub(super) struct EventLoop {
     pub core: Core,
     pub disk: Disk,
+    pub format: RequiredFormat,
     pub steward: Steward,
     pub clocks: Clocks,
     pub poll: Poll,
@@ -53,6 +55,11 @@ enum Arrival {
 
 pub(super) fn lock(links: &Mutex<Links>) -> MutexGuard<'_, Links> {
     links.lock().expect("a panic ends the process")
+}
+
+fn announce(links: &mut Links, format: &RequiredFormat) {
+    links.require_format(format.version());
+    links.send_to_each(|party| party != Party::Router, &MemberMessage::RequireFormat(format.version()));
 }
 
 impl EventLoop {
@@ -160,19 +167,24 @@ impl EventLoop {
     }
 
     fn read_links(&mut self, instant: Instant, scratch: &mut [u8], arrivals: &mut Vec<Arrival>) {
-        let Self { peers, intake, .. } = self;
+        let (required, mut has_new_peer) = (self.format.version(), false);
+        let Self { peers, intake, format, .. } = self;
         lock(&self.links).receive(instant, scratch, |link, party, event| {
             match (party, event) {
                 (Party::Router, LinkEvent::Up) => intake.push(link, FromRouter::Came),
                 (Party::Router, LinkEvent::Message(bytes)) => intake.push_message(link, bytes),
                 (Party::Router, LinkEvent::Down) => intake.push(link, FromRouter::Left),
-                (Party::Node(_, peer), LinkEvent::Up) => peers.add(peer, link),
+                (Party::Node(_, peer), LinkEvent::Up) => {
+                    peers.add(peer, link);
+                    has_new_peer = true;
+                }
                 (Party::Node(_, peer), LinkEvent::Message(bytes)) => match net::decode(bytes)? {
                     MemberMessage::ForCore(message) if message.from != peer => {
                         return Err(net::invalid(format!("member {peer} sent a message as {}", message.from)));
                     }
                     MemberMessage::ForCore(message) => arrivals.push(Arrival::FromPeer(message)),
                     MemberMessage::ForRouters(message) => arrivals.push(Arrival::ForRouters(peer, message)),
+                    MemberMessage::RequireFormat(version) => format.raise(version)?,
                 },
                 (Party::Node(_, peer), LinkEvent::Down) => {
                     arrivals.extend(peers.remove(peer, link).then_some(Arrival::PeerLost(peer)));
@@ -180,6 +192,9 @@ impl EventLoop {
             }
             Ok(())
         });
+        if has_new_peer || self.format.version() > required {
+            announce(&mut lock(&self.links), &self.format);
+        }
     }
 
     fn share_out(&mut self) {
@@ -206,13 +221,18 @@ impl EventLoop {
                     self.steward.offer(*directives);
                     inspections.push((link, id));
                 }
+                FromRouter::Message(RouterMessage::RequireFormat(version), _) => match self.format.raise(version) {
+                    Ok(()) => announce(&mut lock(&self.links), &self.format),
+                    Err(error) => tracing::error!(%error, "cannot mark the directory with format version {version}"),
+                },
                 FromRouter::Message(message, drafts) => core.handle_drafted(now, link, message, drafts),
                 FromRouter::Garbled(error) => lock(&self.links).fail(link, net::invalid(error)),
                 FromRouter::Left => core.handle_link_closed(now, link),
             }
         }
         if !inspections.is_empty() {
-            let report = super::report::of(core, self.steward.facts(), now);
+            let routers_format = lock(&self.links).routers_format();
+            let report = super::report::of(core, self.steward.facts(), self.format.version(), routers_format, now);
             for (link, id) in inspections {
                 lock(&self.links).send(link, &NodeMessage::Report { id, report: report.clone() });
             }

@@ -4,6 +4,7 @@
 mod admin;
 mod disk;
 mod event_loop;
+mod format;
 mod intake;
 mod last_words;
 mod log_writer;
@@ -26,6 +27,7 @@ use waybill_rocks::RocksStore;
 use waybill_storage::{LogDirectory, TmpfsMark};
 
 pub use admin::{NodeState, NodeStatus};
+pub use format::check_restart;
 
 use crate::config::NodeConfig;
 use crate::control::Control;
@@ -37,6 +39,7 @@ use crate::{Settings, http};
 use admin::Admin;
 use disk::Disk;
 use event_loop::EventLoop;
+use format::RequiredFormat;
 use intake::{Arrivals, Intake};
 use log_writer::LogWriter;
 use peers::Peers;
@@ -95,8 +98,10 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     opened.store(true, std::sync::atomic::Ordering::Relaxed);
 
     let own = Party::Node(group, member);
-    let links =
+    let format = RequiredFormat::of(&config.data_dir)?;
+    let mut links =
         Links::new(&config.cluster, own, config.listen.ip(), poll.registry().try_clone()?, metrics).with_tls(tls);
+    links.require_format(format.version());
     let links = Arc::new(Mutex::new(links));
     watchdog::start(activity, links.clone())?;
     let NodeConfig { listen, zone, machine, .. } = &config;
@@ -110,6 +115,7 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
         core,
         steward,
         disk,
+        format,
         clocks,
         poll,
         listener,

@@ -39,6 +39,7 @@ mod sizes;
 pub(crate) mod trail;
 pub(crate) mod twins;
 pub(crate) mod unique;
+pub(crate) mod version;
 pub(crate) mod walk;
 pub(crate) mod writes;
 

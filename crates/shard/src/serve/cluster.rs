@@ -4,7 +4,7 @@ use waybill_protocol::{ClusterRequest, EPOCH_LEAD, GlobalRequest, Reply, Rule, r
 use waybill_storage::Store;
 
 use crate::base::halt::Result;
-use crate::data::{Data, restores};
+use crate::data::{Data, restores, version};
 use crate::env::Env;
 use crate::ledger::Ledger;
 use crate::log::Log;
@@ -32,6 +32,11 @@ pub(super) fn serve_cluster(
             let count = restores::raise(store, log, *at_least)?;
             (Reply::Restores(count), Safety::Fresh)
         }
+        ClusterRequest::RaiseVersion(request::RaiseVersion(at_least)) => {
+            (Reply::Version(version::raise(store, log, *at_least)?), Safety::Fresh)
+        }
+        #[cfg(feature = "next-format")]
+        ClusterRequest::CountSurvey(_) => (Reply::Surveys(version::count_survey(store, log)?), Safety::Fresh),
         ClusterRequest::ChooseEpoch(request::ChooseEpoch { floor }) => {
             let began = log.tick(env).max(*floor).after(EPOCH_LEAD);
             ledger.join_epoch(env, log, began);

@@ -166,6 +166,7 @@ impl Shard {
             | RouterMessage::Unanswered { .. }
             | RouterMessage::AskConfiguration { .. }
             | RouterMessage::BackupRead { .. }
+            | RouterMessage::RequireFormat(_)
             | RouterMessage::Relay { .. }
             | RouterMessage::RelayBacklog { .. } => {}
             RouterMessage::GaveUp(migration_attempt) => self.migrations.note_given_up(migration_attempt),

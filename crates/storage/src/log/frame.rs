@@ -14,7 +14,7 @@
 
 use crc32c::{crc32c, crc32c_append};
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{COUNT_MAX, FORMAT_VERSION, LogIndex, Membership, STORED_FORMATS, Term, encode_into};
+use waybill_protocol::{COUNT_MAX, LogIndex, Membership, OLDEST_FORMAT, STORED_FORMATS, Term, encode_into};
 
 use crate::{DiskGenerations, LogPosition, Standing};
 
@@ -51,7 +51,7 @@ impl FrameBuilder {
     }
 
     pub(super) fn push_state(&mut self, state: &State) {
-        self.push(|bytes| encode_into(&(STATE, FORMAT_VERSION, state), bytes));
+        self.push(|bytes| encode_into(&(STATE, OLDEST_FORMAT, state), bytes));
     }
 
     pub(crate) fn push_known_commit(&mut self, committed: LogPosition) {

@@ -1,9 +1,10 @@
-//! `waybill cluster settings`, `reload-certificates`, `step-down` and `empty`. Each may be interrupted and repeated.
+//! `waybill cluster settings`, `reload-certificates`, `finalize`, `step-down` and `empty`. Each may be interrupted and repeated.
 
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use bson::{Bson, Document, doc};
+use waybill_protocol::NEWEST_FORMAT;
 use waybill_server::{Setting, Settings};
 
 use super::groups::Target;
@@ -57,6 +58,12 @@ pub(super) fn reload_certificates(target: &Target) -> anyhow::Result<()> {
         documents(&reply, "failed").count() == 0,
         "those have kept their old certificates; mend the files, and repeat this"
     );
+    Ok(())
+}
+
+pub(super) fn finalize(target: &Target) -> anyhow::Result<()> {
+    target.run(doc! { "finalizeUpgrade": i64::from(NEWEST_FORMAT) })?;
+    println!("The cluster's version is {NEWEST_FORMAT}. Builds of an older format can no longer join it.");
     Ok(())
 }
 

@@ -92,6 +92,8 @@ pub(crate) enum Command {
         #[arg(long = "set", value_name = "KEY=VALUE", long_help = waybill_server::Settings::HELP)]
         settings: Vec<waybill_server::Setting>,
     },
+    /// End an upgrade, once every process runs this build. After it there is no going back. It may be repeated
+    Finalize(groups::Target),
     /// Show the settings that need no restart, or change them in every process
     Settings(control::SettingsArgs),
     /// Have every process read its certificates again. No connection is closed
@@ -157,6 +159,7 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
         }
         Command::Replace { cluster, name } => replace::run(&cluster.dir, &name),
         Command::Restart { cluster, names, settings } => restart::run(&cluster.dir, &names, &settings),
+        Command::Finalize(target) => control::finalize(&target),
         Command::Settings(args) => control::settings(&args),
         Command::ReloadCertificates(target) => control::reload_certificates(&target),
         Command::StepDown { target, group } => control::step_down(&target, &group),

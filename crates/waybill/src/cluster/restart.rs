@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use waybill_server::{Setting, Settings};
 
 use super::layout::{Layout, Process};
@@ -24,6 +24,7 @@ pub(crate) fn run(dir: &Path, names: &[String], settings: &[Setting]) -> anyhow:
     let interrupted = up::watch_for_interruption()?;
     let _lock = Layout::lock(dir)?;
     let mut layout = Layout::load(dir)?;
+    check_formats(&layout)?;
     let order = order(&layout, names)?;
     order.iter().try_for_each(|process| wait_until_spare(&layout, process, &interrupted))?;
     layout.settings.extend(settings.iter().map(|setting| (setting.key.clone(), setting.value.clone())));
@@ -41,11 +42,20 @@ pub(crate) fn run(dir: &Path, names: &[String], settings: &[Setting]) -> anyhow:
         let estimate = left.map(|seconds| format!(", about {seconds} s left")).unwrap_or_default();
         eprintln!("restarting {} ({} of {}{estimate})", process.name, done + 1, order.len());
         wait_until_spare(&layout, process, &interrupted)?;
+        check_formats(&layout)?;
         launch::drain(&layout, process)?;
         launch::start(&layout, process, launch::Start::Again)?;
         wait_until_back(&layout, process, &interrupted)?;
     }
     eprintln!("Restarted {} processes in {} s.", order.len(), started.elapsed().as_secs());
+    Ok(())
+}
+
+/// Every running node counts, whichever process is next, since that one must be able to speak to them.
+fn check_formats(layout: &Layout) -> anyhow::Result<()> {
+    for node in layout.processes().iter().filter(|it| it.group().is_some() && launch::pid(layout, it).is_some()) {
+        waybill_server::check_restart(&layout.data_dir(node)).context("refusing to stop any process")?;
+    }
     Ok(())
 }
 

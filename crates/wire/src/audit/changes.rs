@@ -97,6 +97,7 @@ fn category(command: &Command, call: &Call) -> Option<Category> {
     }
     match command.name {
         "count" | "explain" | "locate" | "validate" | "ping" | "isdbgrid" | "profile" | "logout" | "fsync" => None,
+        "clusterVersion" => None,
         "flushRouterConfig" | "killCursors" | "startSession" | "refreshSessions" | "endSessions" => None,
         // Anyone may end their own.
         "killOp" if !call.user_may(|user| user.may_run(Action::ManageHosts, "killop")) => None,

@@ -1,9 +1,9 @@
-//! Changing a running cluster: its settings, its certificates, and where its primaries are.
+//! Changing a running cluster: its settings, its certificates, its version, and where its primaries are.
 
 use bson::{RawBsonRef, RawDocument};
 use waybill_document::{Code, Error};
 use waybill_protocol::Directives;
-use waybill_router::{Obedience, Result};
+use waybill_router::{Obedience, Operation, Result};
 
 use crate::call::Call;
 use crate::process::Process;
@@ -86,6 +86,20 @@ pub(super) async fn empty_machine(call: &mut Call<'_>) -> Result<()> {
     let results = call.worker().set_emptied(machine, !undoes, call.options.time_limit).await?;
     write_pending(call.reply, &results);
     Ok(())
+}
+
+/// `{clusterVersion: 1}` gives the cluster's `version`, the `newest` that this router speaks, and that of each of the `groups`.
+pub(super) async fn cluster_version(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    call.finish_arguments()?;
+    call.reply.fields(&operation.describe_versions().await?);
+    Ok(())
+}
+
+/// `{finalizeUpgrade: 31}` raises the cluster to that version, which every process must speak. It cannot be undone, and may be repeated.
+pub(super) async fn finalize_upgrade(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let version = call.subject()?;
+    call.finish_arguments()?;
+    operation.finalize_upgrade(version).await
 }
 
 fn process<'a>(call: &Call<'a>) -> Result<&'a dyn Process, Error> {

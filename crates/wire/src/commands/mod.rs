@@ -165,6 +165,8 @@ commands! {
     "rotateCertificates": Other, admin, direct(control::rotate_certificates);
     "stepDownPrimary": Other, admin, direct(control::step_down_primary);
     "emptyMachine": Other, admin, direct(control::empty_machine);
+    "clusterVersion": Other, admin, operation(control::cluster_version);
+    "finalizeUpgrade": Other, admin, operation(control::finalize_upgrade);
 
     "holdSnapshot": Read, admin, operation(backups::hold_snapshot);
     "listSnapshot": Read, admin, operation(backups::list_snapshot);

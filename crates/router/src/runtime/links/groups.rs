@@ -111,6 +111,12 @@ impl Links {
         self.groups.get(&node.group).is_some_and(|group| group.is_up(node.member))
     }
 
+    pub(crate) fn tell_members(&mut self, group: GroupId, message: &RouterMessage) {
+        for node in self.members().into_keys().filter(|node| node.group == group) {
+            self.outbox.push(Outgoing::ToMember(node, message.clone()));
+        }
+    }
+
     pub(crate) fn ask_backup(&mut self, group: GroupId, id: RequestId) -> Option<NodeId> {
         let backup = NodeId { group, member: self.groups.get(&group)?.backup_to_ask()? };
         self.outbox.push(Outgoing::ToMember(backup, RouterMessage::AskConfiguration { id }));

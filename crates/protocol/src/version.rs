@@ -1,0 +1,30 @@
+//! Which versions a build speaks, and the gates that hold back whatever the build before could not read.
+
+use std::ops::RangeInclusive;
+
+use crate::FORMAT_VERSION;
+
+/// Earlier formats speak only themselves, so leaving one takes a stop and a start.
+pub const FIRST_ROLLING_FORMAT: u32 = 30;
+
+/// The feature `next-format` makes a stand-in for the next release, which the upgrade drill runs beside this one.
+pub const NEWEST_FORMAT: u32 = FORMAT_VERSION + cfg!(feature = "next-format") as u32;
+
+/// What this build writes until its cluster has been finalised.
+pub const OLDEST_FORMAT: u32 = if NEWEST_FORMAT > FIRST_ROLLING_FORMAT { NEWEST_FORMAT - 1 } else { NEWEST_FORMAT };
+
+pub const SPOKEN_FORMATS: RangeInclusive<u32> = OLDEST_FORMAT..=NEWEST_FORMAT;
+
+/// The version from which something may be stored or sent. CONTRIBUTING.md says how to add one.
+#[derive(Clone, Copy, Debug)]
+pub struct VersionGate(u32);
+
+impl VersionGate {
+    #[cfg(feature = "next-format")]
+    pub const SURVEY_COUNTS: Self = Self(NEWEST_FORMAT);
+
+    /// A primary gives its group's version, and a router the cluster's.
+    pub fn is_open_at(self, version: u32) -> bool {
+        version >= self.0
+    }
+}

@@ -1,0 +1,129 @@
+//! The cluster's version, and finalising an upgrade.
+//!
+//! Invariant: a group logs a version only once all its members require it, and the cluster has it only once every group has logged
+//! it. The catalog's group logs it first, which tells a group that joins meanwhile to follow. Every step may be repeated.
+
+use bson::{RawDocumentBuf, rawdoc};
+use waybill_catalog::GroupEntry;
+use waybill_catalog::SystemCollection::Settings;
+use waybill_document::{Code, trusted};
+use waybill_protocol::{Directives, GroupId, NEWEST_FORMAT, OLDEST_FORMAT, RouterMessage, request};
+
+use super::Ddl;
+use crate::commit::HoldPoint;
+use crate::error::{Cause, Result};
+use crate::operation::{Operation, perform};
+
+const ID: &str = "clusterVersion";
+
+impl Operation {
+    /// `finalizeUpgrade`.
+    pub async fn finalize_upgrade(&mut self, version: u64) -> Result<()> {
+        perform!(self, async { Ddl::of(&self.worker).finalize(version).await })
+    }
+
+    /// `clusterVersion`.
+    pub async fn describe_versions(&mut self) -> Result<RawDocumentBuf> {
+        perform!(self, async { Ddl::of(&self.worker).versions().await })
+    }
+}
+
+impl Ddl {
+    /// What a router's gates go by. It only rises, so a gate that has been found open need not be asked again.
+    pub(crate) async fn cluster_version(&self) -> Result<u32, Cause> {
+        let found = self.read_catalog(Settings, rawdoc! { "_id": ID }).await?;
+        let recorded = found.first().map(|it| trusted(it).get_i64("version")).transpose()?;
+        Ok(OLDEST_FORMAT.max(recorded.unwrap_or(0) as u32))
+    }
+
+    async fn versions(&self) -> Result<RawDocumentBuf, Cause> {
+        let (version, mut groups) = (self.cluster_version().await?, bson::RawArrayBuf::new());
+        for group in self.catalog_and_groups().await? {
+            let logged = self.call(group, request::RaiseVersion(0), None).await?;
+            let described = rawdoc! { "name": GroupEntry::name_of(group), "version": i64::from(logged) };
+            #[cfg(feature = "next-format")]
+            let mut described = described;
+            #[cfg(feature = "next-format")]
+            if waybill_protocol::VersionGate::SURVEY_COUNTS.is_open_at(version) {
+                described.append(bson::cstr!("surveys"), self.call(group, request::CountSurvey, None).await? as i64);
+            }
+            groups.push(described);
+        }
+        Ok(rawdoc! { "version": i64::from(version), "newest": i64::from(NEWEST_FORMAT), "groups": groups })
+    }
+
+    async fn finalize(&self, wanted: u64) -> Result<(), Cause> {
+        let version = NEWEST_FORMAT;
+        if wanted != u64::from(version) {
+            return Err(refusal(format!("this router has format {version}, so it cannot finalise {wanted}")));
+        }
+        for group in self.catalog_and_groups().await? {
+            self.check_members(group, version).await?;
+        }
+        self.raise_group(GroupId::CATALOG, version).await?;
+        self.park(HoldPoint::FinalizeBegun, &[]).await;
+        for group in self.load_groups().await? {
+            self.raise_group(group.id, version).await?;
+            self.park(HoldPoint::FinalizeLogged, &[]).await;
+        }
+        let change = rawdoc! { "$max": { "version": i64::from(version) } };
+        self.upsert_in_catalog(Settings, rawdoc! { "_id": ID }, change).await
+    }
+
+    /// For a group that is joining. Fails if its build is too old for the cluster.
+    pub(super) async fn pass_on_version(&self, group: GroupId) -> Result<(), Cause> {
+        if OLDEST_FORMAT == NEWEST_FORMAT {
+            return Ok(());
+        }
+        let version = self.call(GroupId::CATALOG, request::RaiseVersion(0), None).await?;
+        if self.call(group, request::RaiseVersion(0), None).await? < version {
+            self.check_members(group, version).await?;
+            self.raise_group(group, version).await?;
+        }
+        Ok(())
+    }
+
+    async fn raise_group(&self, group: GroupId, version: u32) -> Result<(), Cause> {
+        self.tell_members(group, &RouterMessage::RequireFormat(version));
+        if self.check_members(group, version).await? < version {
+            let name = GroupEntry::name_of(group);
+            return Err(refusal(format!(
+                "a member of {name} has not marked its directory; see its log, and repeat this"
+            )));
+        }
+        self.park(HoldPoint::FinalizeMarked, &[]).await;
+        self.call(group, request::RaiseVersion(version), None).await.map(drop)
+    }
+
+    /// That each of them, and each router that has a link to one, speaks the version. Returns the version that all require.
+    async fn check_members(&self, group: GroupId, version: u32) -> Result<u32, Cause> {
+        // Once it has answered, it has been dialled.
+        self.call(group, request::RaiseVersion(0), None).await?;
+        let members = Vec::from_iter(self.members().into_iter().filter(|(node, _)| node.group == group));
+        let reports = self.inspect_all(members.iter().map(|(node, _)| *node), &Directives::default()).await;
+        let mut required = Vec::new();
+        for ((_, address), report) in members.iter().zip(reports) {
+            let member = format!("{address} of {}", GroupEntry::name_of(group));
+            let report = report
+                .ok_or_else(|| refusal(format!("{member} does not answer; start it or replace it, and repeat this")))?;
+            let format = |name| trusted(&report).get_i64(name).map(|it| it as u32);
+            if format("newest_format")? < version {
+                return Err(refusal(format!("{member} does not speak format {version}; upgrade it first")));
+            } else if format("routers_format")? < version {
+                return Err(refusal(format!(
+                    "a router that is linked to {member} does not speak format {version}; upgrade it first"
+                )));
+            }
+            required.push(format("required_format")?);
+        }
+        Ok(required.into_iter().min().unwrap_or(0))
+    }
+
+    async fn catalog_and_groups(&self) -> Result<Vec<GroupId>, Cause> {
+        Ok([GroupId::CATALOG].into_iter().chain(self.load_groups().await?.iter().map(|group| group.id)).collect())
+    }
+}
+
+fn refusal(message: String) -> Cause {
+    Cause::new(Code::IllegalOperation, message)
+}
