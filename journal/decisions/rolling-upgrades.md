@@ -24,6 +24,7 @@ Putting the version in the greeting is not enough either, since a link may be ol
 the new build takes the lead, the old takes it back, all nodes are upgraded, all go back, and the upgrade is finalised. A router and two primaries are killed at each of finalising's three steps.
 The old build is then refused on a finalised directory, on an old disk, as a router and as a new group. A member on an old or empty disk marks it as it catches up.
 All 150 held transactions committed, and the job had no failure and no wrong answer. Its longest pause was 186 ms, and 261 ms in an earlier run that added no group.
+A build whose router ignored its gate failed the drill at the first change. On a copy of the source with format 30 released, `waybill-formats` refused a new variant until it had a gate, and refused a changed type.
 
 **Not done.**
 
