@@ -321,6 +321,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         self.primary.iter_mut().for_each(|primary| primary.shard.tune(&config.shard));
     }
 
+    /// Call it once the directory is marked with this version, and each peer will hear so before any later entry.
+    pub fn require_format(&mut self, version: u32) {
+        self.shard_config.required_format = version;
+        self.primary.iter_mut().for_each(|primary| primary.shard.tune(&self.shard_config));
+    }
+
     /// Prepares to exit: a primary lets its transactions finish and hands over, and the node never stands for election
     /// again. Keep driving it until `is_retired`, which takes seven seconds at most.
     pub fn retire(&mut self, now: Now) {

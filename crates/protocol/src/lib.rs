@@ -83,7 +83,7 @@ pub use session::{Glimpse, LiveSession, NameFilter, NameHash, Outcomes, SessionC
 pub use transfer::{
     Backlog, Holding, MigrationAttempt, MigrationBatch, Pace, Recipient, Sample, Sending, Step, Transferred, Usage,
 };
-pub use version::{FIRST_ROLLING_FORMAT, NEWEST_FORMAT, OLDEST_FORMAT, SPOKEN_FORMATS, VersionGate};
+pub use version::{FIRST_ROLLING_FORMAT, NEWEST_FORMAT, OLDEST_FORMAT, VersionGate};
 pub use wall_clock::WallClock;
 pub use witnesses::{PeerClocks, Witnesses, corrected};
 pub use write::{

@@ -222,6 +222,12 @@ pub enum Rule {
     VoteFloor,
     /// A node that has been replaced is not heeded, and stops.
     ShutOutPredecessor,
+    /// No directory is marked with a version until every member speaks it.
+    CheckBuilds,
+    /// A group answers with its version only once that is majority-committed.
+    ReplicateVersion,
+    /// A group that joins is raised to the cluster's version.
+    PassOnVersion,
 }
 
 impl Rule {
@@ -342,6 +348,9 @@ impl Rule {
         Rule::RestartGate,
         Rule::VoteFloor,
         Rule::ShutOutPredecessor,
+        Rule::CheckBuilds,
+        Rule::ReplicateVersion,
+        Rule::PassOnVersion,
     ];
 
     #[cfg(not(feature = "sabotage"))]

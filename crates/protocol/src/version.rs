@@ -1,7 +1,5 @@
 //! Which versions a build speaks, and the gates that hold back whatever the build before could not read.
 
-use std::ops::RangeInclusive;
-
 use crate::FORMAT_VERSION;
 
 /// Earlier formats speak only themselves, so leaving one takes a stop and a start.
@@ -12,8 +10,6 @@ pub const NEWEST_FORMAT: u32 = FORMAT_VERSION + cfg!(feature = "next-format") as
 
 /// What this build writes until its cluster has been finalised.
 pub const OLDEST_FORMAT: u32 = if NEWEST_FORMAT > FIRST_ROLLING_FORMAT { NEWEST_FORMAT - 1 } else { NEWEST_FORMAT };
-
-pub const SPOKEN_FORMATS: RangeInclusive<u32> = OLDEST_FORMAT..=NEWEST_FORMAT;
 
 /// The version from which something may be stored or sent. CONTRIBUTING.md says how to add one.
 #[derive(Clone, Copy, Debug)]

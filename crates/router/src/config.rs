@@ -9,6 +9,8 @@ pub struct Config {
     /// The addresses of the catalog group's members, in the order of their `MemberId`s from 1.
     pub catalog: Vec<String>,
     pub access: AccessConfig,
+    /// Only the simulator changes it, to run two builds side by side.
+    pub newest_format: u32,
     /// Allows `Router::hold`.
     pub test_commands: bool,
     /// How often the balancer looks at an idle cluster. Either every router has one, or none does.
@@ -116,6 +118,7 @@ impl Config {
         Self {
             catalog,
             access: AccessConfig::default(),
+            newest_format: waybill_protocol::NEWEST_FORMAT,
             test_commands: false,
             balancer_period: None,
             sparing: Sparing::default(),

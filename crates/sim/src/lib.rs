@@ -14,6 +14,7 @@
 //! cargo run -p waybill-sim --release -- --seeds 2000000000..2000100000  # snapshots that move; see `scenes`
 //! cargo run -p waybill-sim --release -- --seeds 800000000..800100000    # renames, and other changes to collections
 //! cargo run -p waybill-sim --release -- --seeds 100000000..100100000    # one ID through several routers
+//! cargo run -p waybill-sim --release -- --seeds 70000000..70100000      # rolling upgrades
 //! cargo run -p waybill-sim --release -- --seeds 10000000000..10000100000  # each request ends; see `patience`
 //! cargo run -p waybill-sim --release -- --seeds 1000000000000..1000000100000  # change streams; see `watchers`
 //! cargo run -p waybill-sim --release -- --seeds 10000000000000..10000000100000  # reads on backups
@@ -51,6 +52,7 @@ mod script;
 mod shape;
 mod testbed;
 mod twin;
+mod upgrade;
 mod violation;
 mod watchers;
 mod workload;
@@ -63,7 +65,7 @@ pub use coverage::{Coverage, Path};
 pub use patience::{CALM_SEEDS, PATIENT_SEEDS};
 pub use run::{
     BACKUP_SEEDS, CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS, HEIR_SEEDS, MANIFEST_SEEDS, MEMBERSHIP_SEEDS,
-    PIPELINE_SEEDS, RESHAPE_SEEDS, Report, SILENT_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS, YARD_SEEDS, run,
+    PIPELINE_SEEDS, RESHAPE_SEEDS, Report, SILENT_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS, UPGRADE_SEEDS, YARD_SEEDS, run,
 };
 pub use scenes::SCENE_SEEDS;
 pub use script::Script;

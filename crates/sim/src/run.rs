@@ -13,6 +13,7 @@ use crate::faults::{Fault, Nemesis, Weather};
 use crate::reshape::{Reshaping, Shift};
 use crate::scenes::{self, SCENE_SEEDS};
 use crate::twin::Twin;
+use crate::upgrade::Upgrade;
 use crate::violation::{Promise, Violation, violation};
 use crate::workload::{
     CLERKS, CRATES, Client, GlobalIndexes, Kind, LEASES, PALLETS, Sharding, Stories, TICKETS, Workload,
@@ -67,6 +68,9 @@ pub const SILENT_SEEDS: std::ops::Range<u64> = 90_000_000..100_000_000;
 /// These also send ordered batches that change shard keys and search at length. The even ones move ranges too.
 pub const MANIFEST_SEEDS: std::ops::Range<u64> = 80_000_000..90_000_000;
 
+/// These also upgrade every process, and finalise that. The even ones add and remove groups, and the odd ones replace members.
+pub const UPGRADE_SEEDS: std::ops::Range<u64> = 70_000_000..80_000_000;
+
 /// The promised time for which a silent client may keep its locks.
 const SILENCE_LIMIT: Duration = seconds(60);
 /// The promised time for a group to take writes again.
@@ -103,7 +107,9 @@ fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violatio
     let has_strays = STRAY_SEEDS.contains(&seed);
     let is_silent = SILENT_SEEDS.contains(&seed);
     let has_manifests = MANIFEST_SEEDS.contains(&seed);
+    let upgrades = UPGRADE_SEEDS.contains(&seed);
     let reshapes = RESHAPE_SEEDS.contains(&seed)
+        || upgrades && seed.is_multiple_of(2)
         || has_heirs
         || (takes_stock || is_global || runs_pipelines || has_yards || has_strays || is_silent || has_manifests)
             && seed.is_multiple_of(2);
@@ -125,7 +131,7 @@ fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violatio
         shape.node.shard.rows_per_turn = dice.pick(&[10, 10, shape.node.shard.rows_per_turn]);
     }
     let mut workload = Workload::draw(&mut dice.fork(), shape.groups);
-    if has_strays && reshapes {
+    if (has_strays || upgrades) && reshapes {
         (workload.groups, workload.has_spare_group) = (dice.within(1..=shape.groups), false);
     }
     let mut weather = Weather::draw(&mut dice.fork());
@@ -148,7 +154,10 @@ fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violatio
             .stages
             .extend([Stage::Claim].into_iter().chain(Stage::OF_CLAIM_REPLICAS.repeat(4 * usize::from(reshapes))));
     }
-    if MEMBERSHIP_SEEDS.contains(&seed) {
+    if upgrades {
+        weather.stages.extend([Stage::RequireFormat; 24]);
+    }
+    if MEMBERSHIP_SEEDS.contains(&seed) || upgrades && !reshapes {
         weather.faults.extend(vec![Fault::Replace; weather.faults.len().div_ceil(2)]);
     }
     if has_yards {
@@ -294,11 +303,12 @@ fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violatio
     let reshaping = reshapes.then(|| Reshaping {
         collections,
         groups: workload.groups,
-        changes_groups: dice.chance(0.5) || has_heirs || has_strays,
-        is_restless: has_strays,
+        changes_groups: dice.chance(0.5) || has_heirs || has_strays || upgrades,
+        is_restless: has_strays || upgrades,
         is_crowded,
     });
     let operator = reshaping.map(|reshaping| reshaping.start(&mut world));
+    let upgrade = upgrades.then(|| Upgrade::start(&mut world));
     Nemesis::new(weather, dice.fork()).rage(&mut world)?;
     operator.iter().for_each(Shift::end);
 
@@ -316,6 +326,7 @@ fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violatio
     world.finish(&yard_hands, PROGRESS_LIMIT, "after healing, the last changes to collections")?;
     // Before the audit, so that it asks about the transactions of groups that have gone.
     operator.iter().try_for_each(|operator| operator.check_tidy(&mut world))?;
+    upgrade.map(|upgrade| upgrade.check(&mut world)).transpose()?;
     last.push(spawn(&mut world, &workload, patient, Client::audit));
     last.extend(has_yards.then(|| spawn(&mut world, &workload, brisk, Client::audit_yards)));
     last.extend(has_strays.then(|| spawn(&mut world, &workload, brisk, |client| client.check_stories(stories))));

@@ -28,6 +28,8 @@ pub enum Promise {
     StaysInZone,
     ReplicasAgree,
     OnePrimaryPerTerm,
+    /// An upgrade can be undone until it is finalised. After that every group has its version, and no older build can open one.
+    Upgrade,
     /// Once faults end, work commits within ten seconds and every member catches up.
     Progress,
     /// Once work ends, nothing stays prepared, locked or remembered as an outcome.

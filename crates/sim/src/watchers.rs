@@ -130,7 +130,7 @@ async fn follow(mut driver: Driver, mut token: Document, record: Rc<RefCell<Reco
     }
 }
 
-async fn insist(driver: &mut Driver, database: &str, command: Document) -> Result<Document, Violation> {
+pub(crate) async fn insist(driver: &mut Driver, database: &str, command: Document) -> Result<Document, Violation> {
     loop {
         if let Some(body) = driver.call(database, command.clone()).await?.success() {
             return Ok(body.clone());

@@ -5,7 +5,7 @@
 use waybill_protocol::Rule;
 use waybill_sim::{
     COUNTER_SEEDS, CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, HEIR_SEEDS, MANIFEST_SEEDS, MEMBERSHIP_SEEDS, PIPELINE_SEEDS,
-    Promise, RESHAPE_SEEDS, SECONDARY_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS, Script, WATCHED_SEEDS, run,
+    Promise, RESHAPE_SEEDS, SECONDARY_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS, Script, UPGRADE_SEEDS, WATCHED_SEEDS, run,
 };
 
 /// A rule that seeds catch only once in many hundreds needs a script, or chance would fail this test.
@@ -64,6 +64,9 @@ fn catch(rule: Rule) -> Option<String> {
             return catch_by_seed(rule, COUNTER_SEEDS);
         }
         Rule::ShutOutPredecessor => return catch_by_seed(rule, MEMBERSHIP_SEEDS.start),
+        Rule::CheckBuilds | Rule::ReplicateVersion | Rule::PassOnVersion => {
+            return catch_by_seed(rule, UPGRADE_SEEDS.start);
+        }
         Rule::FollowDocuments => return catch_by_seed(rule, STOCKTAKE_SEEDS.start),
         Rule::ChangeKeyInOrder => return catch_by_seed(rule, MANIFEST_SEEDS.start),
         Rule::LogChanges => return catch_by_seed(rule, CROWDED_SEEDS.start),

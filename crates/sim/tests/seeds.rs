@@ -6,7 +6,7 @@ use waybill_sim::{
     BACKUP_SEEDS, Batch, CALM_SEEDS, COUNTER_SEEDS, CROWDED_SEEDS, DATED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS,
     HASTY_COUNTER_SEEDS, HEIR_SEEDS, MANIFEST_SEEDS, MEMBERSHIP_SEEDS, MOVING_COUNTER_SEEDS, PATIENT_SEEDS,
     PIPELINE_SEEDS, Path, RESHAPE_SEEDS, SCENE_SEEDS, SECONDARY_SEEDS, SILENT_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS,
-    TYING_COUNTER_SEEDS, WATCHED_SEEDS, YARD_SEEDS, run, run_batch,
+    TYING_COUNTER_SEEDS, UPGRADE_SEEDS, WATCHED_SEEDS, YARD_SEEDS, run, run_batch,
 };
 
 fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
@@ -162,6 +162,11 @@ fn reads_on_backups_keep_the_promises() {
     let firsts = [0, COUNTER_SEEDS].into_iter().chain(others.map(|seeds| seeds.start));
     let batch = passing(firsts.flat_map(|first| (SECONDARY_SEEDS + first..).take(8)));
     assert_reached(&batch, SECONDARY_PATHS.into_iter());
+}
+
+#[test]
+fn an_upgrade_is_finalised_through_faults() {
+    passing(UPGRADE_SEEDS.take(30).chain((WATCHED_SEEDS + UPGRADE_SEEDS.start..).take(8)));
 }
 
 #[test]

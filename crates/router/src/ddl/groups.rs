@@ -238,6 +238,7 @@ impl Ddl {
     async fn adopt_successor(&self, entry: &GroupEntry) -> Result<bool, Cause> {
         let group_incarnation = self.identify(entry.id, &entry.addresses).await?;
         if group_incarnation != entry.group_incarnation {
+            self.mark_successor(entry.id).await?;
             self.write_off_votes_of(entry).await?;
             self.settle_choices_of(entry).await?;
             self.write_off(entry.id, false).await?;

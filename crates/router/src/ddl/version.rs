@@ -7,7 +7,7 @@ use bson::{RawDocumentBuf, rawdoc};
 use waybill_catalog::GroupEntry;
 use waybill_catalog::SystemCollection::Settings;
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Directives, GroupId, NEWEST_FORMAT, OLDEST_FORMAT, RouterMessage, request};
+use waybill_protocol::{Directives, GroupId, OLDEST_FORMAT, RouterMessage, Rule, request};
 
 use super::Ddl;
 use crate::commit::HoldPoint;
@@ -39,7 +39,7 @@ impl Ddl {
     async fn versions(&self) -> Result<RawDocumentBuf, Cause> {
         let (version, mut groups) = (self.cluster_version().await?, bson::RawArrayBuf::new());
         for group in self.catalog_and_groups().await? {
-            let logged = self.call(group, request::RaiseVersion(0), None).await?;
+            let logged = self.version_of(group).await?;
             let described = rawdoc! { "name": GroupEntry::name_of(group), "version": i64::from(logged) };
             #[cfg(feature = "next-format")]
             let mut described = described;
@@ -49,16 +49,22 @@ impl Ddl {
             }
             groups.push(described);
         }
-        Ok(rawdoc! { "version": i64::from(version), "newest": i64::from(NEWEST_FORMAT), "groups": groups })
+        Ok(
+            rawdoc! { "version": i64::from(version), "newest": i64::from(self.config().newest_format), "groups": groups },
+        )
     }
 
     async fn finalize(&self, wanted: u64) -> Result<(), Cause> {
-        let version = NEWEST_FORMAT;
+        let version = self.config().newest_format;
         if wanted != u64::from(version) {
             return Err(refusal(format!("this router has format {version}, so it cannot finalise {wanted}")));
         }
         for group in self.catalog_and_groups().await? {
-            self.check_members(group, version).await?;
+            // Once it has answered, it has been dialled.
+            self.version_of(group).await?;
+            if Rule::CheckBuilds.holds() {
+                self.check_members(group, version).await?;
+            }
         }
         self.raise_group(GroupId::CATALOG, version).await?;
         self.park(HoldPoint::FinalizeBegun, &[]).await;
@@ -70,20 +76,46 @@ impl Ddl {
         self.upsert_in_catalog(Settings, rawdoc! { "_id": ID }, change).await
     }
 
-    /// For a group that is joining. Fails if its build is too old for the cluster.
+    async fn version_of(&self, group: GroupId) -> Result<u32, Cause> {
+        self.call(group, request::RaiseVersion(0), None).await
+    }
+
+    fn speaks_two_versions(&self) -> bool {
+        OLDEST_FORMAT < self.config().newest_format
+    }
+
+    /// For a group that is joining. Fails if its build is too old for the cluster, or too new.
     pub(super) async fn pass_on_version(&self, group: GroupId) -> Result<(), Cause> {
-        if OLDEST_FORMAT == NEWEST_FORMAT {
+        if !self.speaks_two_versions() || !Rule::PassOnVersion.holds() {
             return Ok(());
         }
-        let version = self.call(GroupId::CATALOG, request::RaiseVersion(0), None).await?;
-        if self.call(group, request::RaiseVersion(0), None).await? < version {
+        // In this order, since finalising raises the catalog first.
+        let (own, version) = (self.version_of(group).await?, self.version_of(GroupId::CATALOG).await?);
+        if own > version {
+            return Err(refusal(format!("the group requires format {own}; finalise that upgrade first")));
+        } else if own < version {
             self.check_members(group, version).await?;
             self.raise_group(group, version).await?;
         }
         Ok(())
     }
 
+    /// For a lost group's successor. It takes no request until it is listed, and from then on routers send it whatever their gates allow.
+    pub(super) async fn mark_successor(&self, group: GroupId) -> Result<(), Cause> {
+        if self.speaks_two_versions() {
+            self.mark_members(group, self.version_of(GroupId::CATALOG).await?).await?;
+        }
+        Ok(())
+    }
+
     async fn raise_group(&self, group: GroupId, version: u32) -> Result<(), Cause> {
+        self.version_of(group).await?;
+        self.mark_members(group, version).await?;
+        self.park(HoldPoint::FinalizeMarked, &[]).await;
+        self.call(group, request::RaiseVersion(version), None).await.map(drop)
+    }
+
+    async fn mark_members(&self, group: GroupId, version: u32) -> Result<(), Cause> {
         self.tell_members(group, &RouterMessage::RequireFormat(version));
         if self.check_members(group, version).await? < version {
             let name = GroupEntry::name_of(group);
@@ -91,14 +123,11 @@ impl Ddl {
                 "a member of {name} has not marked its directory; see its log, and repeat this"
             )));
         }
-        self.park(HoldPoint::FinalizeMarked, &[]).await;
-        self.call(group, request::RaiseVersion(version), None).await.map(drop)
+        Ok(())
     }
 
     /// That each of them, and each router that has a link to one, speaks the version. Returns the version that all require.
     async fn check_members(&self, group: GroupId, version: u32) -> Result<u32, Cause> {
-        // Once it has answered, it has been dialled.
-        self.call(group, request::RaiseVersion(0), None).await?;
         let members = Vec::from_iter(self.members().into_iter().filter(|(node, _)| node.group == group));
         let reports = self.inspect_all(members.iter().map(|(node, _)| *node), &Directives::default()).await;
         let mut required = Vec::new();

@@ -43,13 +43,18 @@ impl Formats {
         Self { required, newest: NEWEST_FORMAT }
     }
 
-    pub(crate) fn check(caller: Self, callee: Self) -> Result<(), String> {
-        if caller.required.max(callee.required) <= caller.newest.min(callee.newest) {
+    /// A build takes for granted that the version before its own has been finalised, and a router has no directory to tell it
+    /// otherwise. So a node links with none that is two ahead of what it requires.
+    pub(crate) fn check(party: Party, caller: Self, callee: Self) -> Result<(), String> {
+        let is_premature = |one: Self, node: Self| one.newest > node.required.saturating_add(1);
+        let advice = if caller.required.max(callee.required) > caller.newest.min(callee.newest) {
+            "run builds of Waybill that agree"
+        } else if is_premature(caller, callee) || party != Party::Router && is_premature(callee, caller) {
+            "finalise one upgrade before the next, or give the newer build to a member that has lost its disk"
+        } else {
             return Ok(());
-        }
-        Err(format!(
-            "the caller speaks format {caller}, and the node called knows only {callee}; run builds of Waybill that agree"
-        ))
+        };
+        Err(format!("the caller speaks format {caller}, and the node called knows only {callee}; {advice}"))
     }
 }
 
@@ -74,7 +79,7 @@ impl Greeting {
         let newest: u32 = decode(payload).map_err(|error| error.to_string())?;
         let greeting = decode::<Self>(payload);
         let theirs = Formats { required: greeting.as_ref().map_or(newest, |it| it.required_format), newest };
-        Formats::check(theirs, spoken)?;
+        Formats::check(greeting.as_ref().map_or(Party::Router, |it| it.caller), theirs, spoken)?;
         let greeting = greeting.map_err(|error| error.to_string())?;
         greeting.answer(cluster, own).map(|()| (greeting.caller, theirs))
     }
@@ -104,20 +109,23 @@ mod tests {
     #[test]
     fn a_caller_is_admitted_only_if_both_ends_speak_some_version() {
         let callee = Party::Node(GroupId(1), MemberId(1));
-        let admits = |(required_format, format_version), (required, newest)| {
-            let greeting =
-                Greeting { format_version, cluster: "freight".into(), caller: Party::Router, callee, required_format };
+        let admits = |caller, (required_format, format_version), (required, newest)| {
+            let greeting = Greeting { format_version, cluster: "freight".into(), caller, callee, required_format };
             Greeting::admit(&encode(&greeting), "freight", callee, Formats { required, newest }).is_ok()
         };
         let (old, new, finalised, next) = ((30, 30), (30, 31), (31, 31), (31, 32));
+        let peer = Party::Node(GroupId(1), MemberId(2));
         for (one, other, agree) in [
             (old, new, true),
             (new, finalised, true),
             (finalised, next, true),
             (old, finalised, false),
             (old, next, false),
+            (new, next, false),
         ] {
-            assert_eq!([admits(one, other), admits(other, one)], [agree; 2], "{one:?} and {other:?}");
+            assert_eq!([admits(peer, one, other), admits(peer, other, one)], [agree; 2], "{one:?} and {other:?}");
         }
+        assert!(admits(Party::Router, new, next), "a router never learns that its version has been finalised");
+        assert!(!admits(Party::Router, next, new), "it would open gates that the cluster has not");
     }
 }

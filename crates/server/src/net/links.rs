@@ -379,7 +379,7 @@ impl Links {
                     }
                     Stage::Dialled(callee) => {
                         let theirs = frame::decode::<Answer>(payload)?.map_err(frame::invalid)?;
-                        Formats::check(self.spoken, theirs).map_err(frame::invalid)?;
+                        Formats::check(self.own, self.spoken, theirs).map_err(frame::invalid)?;
                         (callee, theirs)
                     }
                 };

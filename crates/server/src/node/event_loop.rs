@@ -57,7 +57,8 @@ pub(super) fn lock(links: &Mutex<Links>) -> MutexGuard<'_, Links> {
     links.lock().expect("a panic ends the process")
 }
 
-fn announce(links: &mut Links, format: &RequiredFormat) {
+pub(super) fn announce(core: &mut Core, links: &mut Links, format: &RequiredFormat) {
+    core.require_format(format.version());
     links.require_format(format.version());
     links.send_to_each(|party| party != Party::Router, &MemberMessage::RequireFormat(format.version()));
 }
@@ -193,7 +194,7 @@ impl EventLoop {
             Ok(())
         });
         if has_new_peer || self.format.version() > required {
-            announce(&mut lock(&self.links), &self.format);
+            announce(&mut self.core, &mut lock(&self.links), &self.format);
         }
     }
 
@@ -222,7 +223,7 @@ impl EventLoop {
                     inspections.push((link, id));
                 }
                 FromRouter::Message(RouterMessage::RequireFormat(version), _) => match self.format.raise(version) {
-                    Ok(()) => announce(&mut lock(&self.links), &self.format),
+                    Ok(()) => announce(core, &mut lock(&self.links), &self.format),
                     Err(error) => tracing::error!(%error, "cannot mark the directory with format version {version}"),
                 },
                 FromRouter::Message(message, drafts) => core.handle_drafted(now, link, message, drafts),

@@ -87,7 +87,7 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     let (store, log, mark) = (disk.open_store(settings)?, disk.open_log()?, disk.open_mark(settings)?);
     let core_config = core_config(&config, settings);
     let activity = core_config.shard.activity.clone();
-    let core = Node::open(core_config, store, log, mark, clocks.read().1)
+    let mut core = Node::open(core_config, store, log, mark, clocks.read().1)
         .with_context(|| format!("cannot start on {}", config.data_dir.display()))?;
     let on_done = mailbox.clone();
     let wake = move || on_done.post(Mail::LogDone);
@@ -101,7 +101,7 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     let format = RequiredFormat::of(&config.data_dir)?;
     let mut links =
         Links::new(&config.cluster, own, config.listen.ip(), poll.registry().try_clone()?, metrics).with_tls(tls);
-    links.require_format(format.version());
+    event_loop::announce(&mut core, &mut links, &format);
     let links = Arc::new(Mutex::new(links));
     watchdog::start(activity, links.clone())?;
     let NodeConfig { listen, zone, machine, .. } = &config;

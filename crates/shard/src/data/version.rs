@@ -2,7 +2,7 @@
 //! and is rolled back if it is.
 
 use waybill_document::{Code, Error};
-use waybill_protocol::{NEWEST_FORMAT, OLDEST_FORMAT};
+use waybill_protocol::OLDEST_FORMAT;
 use waybill_storage::{Store, StoreError};
 
 use crate::base::halt::Result;
@@ -14,10 +14,11 @@ pub(crate) fn of_group(view: View<'_>) -> std::result::Result<u32, StoreError> {
     Ok(view.record::<u32>(keys::VERSION)?.unwrap_or(0).max(OLDEST_FORMAT))
 }
 
-/// Returns the version.
-pub(crate) fn raise(store: &dyn Store, log: &mut Log, at_least: u32) -> Result<u32> {
-    if at_least > NEWEST_FORMAT {
-        return Err(Error::new(Code::IllegalOperation, format!("a primary does not speak format {at_least}")).into());
+/// Returns the version. The router has seen every member marked, but all of them may have had their disks replaced since.
+pub(crate) fn raise(store: &dyn Store, log: &mut Log, required_format: u32, at_least: u32) -> Result<u32> {
+    if at_least > required_format {
+        let message = format!("a primary has not marked its directory with format {at_least}; repeat this");
+        return Err(Error::new(Code::IllegalOperation, message).into());
     }
     let known = of_group(log.view(store))?;
     if at_least > known {

@@ -6,6 +6,8 @@ use crate::env::activity::Activity;
 
 #[derive(Clone, Debug)]
 pub struct ShardConfig {
+    /// The version that this member has marked its directory with, and told its peers. It logs none higher. It only rises.
+    pub required_format: u32,
     /// For the latest versions of documents, sessions, kept pages and location hints.
     pub cache_bytes: usize,
     /// How long replaced versions stay readable.
@@ -61,12 +63,14 @@ impl ShardConfig {
         self.move_bytes_per_second = other.move_bytes_per_second;
         self.longest_transaction_lifetime = self.longest_transaction_lifetime.max(self.transaction_lifetime);
         self.transaction_lifetime = other.transaction_lifetime;
+        self.required_format = self.required_format.max(other.required_format);
     }
 }
 
 impl Default for ShardConfig {
     fn default() -> Self {
         Self {
+            required_format: waybill_protocol::OLDEST_FORMAT,
             cache_bytes: 64 << 20,
             history: Duration::from_secs(300),
             history_max: Duration::from_secs(48 * 60 * 60),

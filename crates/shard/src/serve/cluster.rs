@@ -33,7 +33,8 @@ pub(super) fn serve_cluster(
             (Reply::Restores(count), Safety::Fresh)
         }
         ClusterRequest::RaiseVersion(request::RaiseVersion(at_least)) => {
-            (Reply::Version(version::raise(store, log, *at_least)?), Safety::Fresh)
+            let version = version::raise(store, log, env.config().required_format, *at_least)?;
+            (Reply::Version(version), if Rule::ReplicateVersion.holds() { Safety::Fresh } else { Safety::Now })
         }
         #[cfg(feature = "next-format")]
         ClusterRequest::CountSurvey(_) => (Reply::Surveys(version::count_survey(store, log)?), Safety::Fresh),

@@ -344,6 +344,8 @@ impl Reply {
             Some(code) if is_in_yard => yard_refusals(command).contains(&code),
             Some(Code::NoSuchTransaction | Code::TransactionTooOld) => sent("txnNumber"),
             Some(Code::DuplicateKey) => subject == Collection::Items.name(),
+            Some(Code::IllegalOperation) => sent("finalizeUpgrade") || sent("acceptDataLoss"),
+            Some(Code::ShardNotFound) => sent("finalizeUpgrade") || sent("clusterVersion"),
             Some(Code::CursorNotFound) => sent("getMore"),
             Some(Code::MaxTimeMSExpired) => sent("maxTimeMS"),
             // The collection was dropped before it could be rearranged.

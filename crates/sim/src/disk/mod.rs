@@ -41,6 +41,8 @@ pub(crate) struct Drive {
 pub(crate) struct Contents {
     log: files::Directory,
     store: store::Files,
+    /// The version that the store's directory is marked with, or 0.
+    pub format: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,10 +123,10 @@ impl Drive {
         match harm {
             Harm::Empty => *contents = Contents::default(),
             Harm::EmptyLog => contents.log = Default::default(),
-            Harm::EmptyStore => contents.store = Default::default(),
+            Harm::EmptyStore => (contents.store, contents.format) = Default::default(),
             Harm::Old => contents.clone_from(backup),
             Harm::OldLog => contents.log.clone_from(&backup.log),
-            Harm::OldStore => contents.store.clone_from(&backup.store),
+            Harm::OldStore => (contents.store, contents.format) = (backup.store.clone(), backup.format),
             Harm::DamagedLog => contents.log.damage(dice),
             Harm::DamagedStore => contents.store.damaged = Some(dice.pick(&Table::ALL)),
         }

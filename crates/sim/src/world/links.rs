@@ -35,7 +35,7 @@ pub(super) struct Dialer {
 /// A packet with no bytes closes its link.
 #[derive(Clone)]
 pub(crate) enum Packet {
-    Peer { node: usize, bytes: Bytes },
+    Peer { node: usize, bytes: Bytes, sender: super::builds::Formats },
     PeerLost { node: usize, member: MemberId },
     ToNode { link: LinkId, bytes: Option<Bytes> },
     ToRouter { link: LinkId, bytes: Option<Bytes> },
@@ -61,7 +61,9 @@ impl World {
             self.close_earlier_links(dialer);
         }
         let answers = |&host: &usize| {
-            self.nodes[host].is_running() && self.network.connects(Process::Router(router), Process::Node(host))
+            self.nodes[host].is_running()
+                && self.nodes[host].formats().required <= self.routers[router].machine.newest_format()
+                && self.network.connects(Process::Router(router), Process::Node(host))
         };
         let Some(host) = hosts.into_iter().find(answers) else { return self.agenda.after(REDIAL, Event::Dial(dialer)) };
         let link = LinkId(self.links.len() as u64);
@@ -110,7 +112,10 @@ impl World {
 
     pub(super) fn deliver(&mut self, packet: Packet) {
         match packet {
-            Packet::Peer { node, bytes } => self.tell_node(node, nodes::Input::Peer(decode(&bytes).expect(DECODES))),
+            Packet::Peer { node, sender, .. } if !self.greet_peer(node, sender) => {}
+            Packet::Peer { node, bytes, .. } => {
+                self.tell_node(node, nodes::Input::Peer(decode(&bytes).expect(DECODES)))
+            }
             Packet::PeerLost { node, member } => self.tell_node(node, nodes::Input::PeerLost(member)),
             Packet::ToNode { link, bytes } => {
                 let Link { host: node, open_at_node, .. } = self.links[link.0 as usize];
@@ -118,6 +123,7 @@ impl World {
                     Some(bytes) if open_at_node => {
                         let undrafted = || (decode(&bytes).expect(DECODES), Default::default());
                         let (message, drafts) = self.take_drafted(node, link, &bytes).unwrap_or_else(undrafted);
+                        self.serve_formats(node, link, &message);
                         self.tell_node(node, nodes::Input::Router(link, message, drafts))
                     }
                     Some(_) if self.nodes[node].is_running() => self.hang_up_on_router(link),
@@ -186,7 +192,14 @@ impl World {
         }
     }
 
-    fn hang_up_on_router(&mut self, link: LinkId) {
+    /// The links that this node has with routers that lack the next build.
+    pub(super) fn outdated_links(&self, node: usize) -> Vec<LinkId> {
+        let is_outdated =
+            |link: &LinkId| !self.routers[self.links[link.0 as usize].dialer.router].machine.has_next_build;
+        self.links_of(Process::Node(node)).into_iter().filter(is_outdated).collect()
+    }
+
+    pub(super) fn hang_up_on_router(&mut self, link: LinkId) {
         let (router, node) = self.ends(link);
         self.send(node, router, Packet::ToRouter { link, bytes: None });
     }

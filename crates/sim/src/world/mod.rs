@@ -3,6 +3,7 @@
 //! The world plays the part of `waybill-server`: it passes input to the cores and carries out their effects. Input
 //! waits in a process's inbox until the process wakes, so batching and pauses come about as they do on a machine.
 
+mod builds;
 mod clients;
 mod forgery;
 mod links;
@@ -22,6 +23,7 @@ use rustc_hash::FxHasher;
 use waybill_node::NodeConfig;
 use waybill_protocol::{GroupId, MemberId};
 
+pub(crate) use builds::NEXT_FORMAT;
 pub(crate) use clients::ClientId;
 pub(crate) use nodes::NodeHost;
 pub(crate) use watch::Stage;
@@ -73,6 +75,7 @@ pub(crate) struct World {
     pub patience: Patience,
     pub stores_dates: bool,
     pub prefers_backups: bool,
+    is_upgrading: bool,
     pub watch: watch::Watch,
     pub forger: Option<crate::Forger>,
     agenda: Agenda<Event>,
@@ -90,6 +93,7 @@ enum Event {
     WorkerStep { node: usize, run: u32 },
     Upkeep { node: usize },
     Restart { node: usize },
+    Upgrade,
     ToRouter { router: usize, run: u32, input: routers::Input },
     ToClient { client: ClientId, wait: u64, reply: Option<Bytes> },
 }
@@ -99,6 +103,8 @@ enum Event {
 pub(crate) struct Machine {
     pub clock: MachineClock,
     pub paused: bool,
+    /// See `builds`.
+    has_next_build: bool,
     /// Counts the starts of its process.
     run: u32,
     wake_at: Option<Duration>,
@@ -132,6 +138,7 @@ impl World {
             patience: Patience::default(),
             stores_dates: false,
             prefers_backups: false,
+            is_upgrading: false,
             watch: watch::Watch::default(),
             forger: None,
             agenda: Agenda::default(),
@@ -201,6 +208,7 @@ impl World {
             Event::Prefetched { node, run, id } => self.finish_prefetch(node, run, id),
             Event::WorkerStep { node, run } => self.step_worker(node, run),
             Event::Upkeep { node } => return self.keep_up(node),
+            Event::Upgrade => return self.upgrade_one(),
             Event::Restart { node } => return self.start_node(node),
             Event::ToRouter { router, run, input } if self.routers[router].machine.run == run => {
                 self.tell_router(router, input)

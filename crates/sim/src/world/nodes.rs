@@ -141,6 +141,7 @@ impl World {
         (config.replica.seed, config.replica.bootstrap) = (self.dice.seed(), host.machine.run == 1);
         (config.replica.addresses, config.replica.replaces) = (Self::addresses(host.group), host.replaces.clone());
         config.replica.addresses[host.member.0 as usize - 1].clone_from(&host.address);
+        config.shard.required_format = host.formats().required;
         if self.shape.has_zones {
             config.replica.place = waybill_protocol::Place::named(&host.member.to_string(), "");
         }
@@ -242,6 +243,9 @@ impl World {
         let applied = std::mem::take(&mut core.store_mut().newly_applied);
         let (timeout, retired) = (host.machine.clock.true_time(core.poll_timeout()), *retiring && core.is_retired());
 
+        if self.is_upgrading && !applied.is_empty() {
+            self.nodes[node].check_mark()?;
+        }
         self.watch_applied(node, applied)?;
         effects.into_iter().try_for_each(|effect| self.carry_out(node, effect))?;
         if retired {
@@ -268,7 +272,7 @@ impl World {
                     self.send(
                         Process::Node(node),
                         Process::Node(peer),
-                        Packet::Peer { node: peer, bytes: bytes.clone() },
+                        Packet::Peer { node: peer, bytes: bytes.clone(), sender: self.nodes[node].formats() },
                     );
                 }
             }

@@ -72,7 +72,9 @@ impl World {
         }
         host.machine.start_process(time, &mut self.dice);
         host.wishes.clear();
-        let (core, service) = (Router::new(self.shape.router.clone(), self.dice.seed()), Service::default());
+        let config =
+            waybill_router::Config { newest_format: host.machine.newest_format(), ..self.shape.router.clone() };
+        let (core, service) = (Router::new(config, self.dice.seed()), Service::default());
         let threads = (0..self.shape.workers).map(|_| {
             let worker = core.worker(host.machine.clock.read(time));
             Thread {

@@ -66,6 +66,7 @@ pub(crate) enum Stage {
     Claim,
     YieldClaimReplicas,
     TakeClaimReplicas,
+    RequireFormat,
 }
 
 impl Stage {
@@ -105,6 +106,7 @@ impl World {
             RouterMessage::Request { request: Request::Commit(CommitRequest::Claim(_)), .. } => {
                 (Some(Stage::Claim), None)
             }
+            RouterMessage::RequireFormat(_) => (Some(Stage::RequireFormat), None),
             RouterMessage::HandOver { .. } => (None, Some(Path::Spread)),
             RouterMessage::Request { request: Request::Transfer(transfer), .. } => match **transfer {
                 Transfer::Import(_) => (Some(Stage::Import), None),
@@ -387,6 +389,23 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// Wipes this node's group, and forms another at the same addresses.
+    #[cfg(test)]
+    pub(crate) fn form_again(&mut self, node: usize) -> Result<(), Violation> {
+        for member in Self::members(node) {
+            self.stop(Process::Node(member), super::Death::PowerLoss);
+            self.nodes[member].disk.drive().contents = Default::default();
+        }
+        self.run_for(seconds(1))?;
+        let lost = self.nodes[node].group;
+        self.watch.primaries.retain(|(group, _), _| *group != lost);
+        self.watch.entries.retain(|(group, _), _| *group != lost);
+        Self::members(node).try_for_each(|member| {
+            self.nodes[member].machine.run = 0;
+            self.start(Process::Node(member))
+        })
     }
 
     /// Adds up a process's counters, when it or the run ends.
