@@ -7,7 +7,7 @@ use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::{Code, Error, KeyPattern, Result, field, trusted};
 use waybill_protocol::{
     Collection, CollectionId, CollectionRef, Document, EntryCopy, GroupId, Index, IndexId, Install, Ownership,
-    Timestamp,
+    Timestamp, TransactionId, decode, encode,
 };
 
 use crate::fields::{array_of, group_id, list, list_if_any, malformed, number, owned, shared};
@@ -58,6 +58,8 @@ pub struct CollectionEntry {
     /// Of its view.
     pub view_holders: Option<ViewHolders>,
     pub stage: Stage,
+    /// While it is provisional: the transaction whose `create` or `createIndexes` made it, and which alone may insert into it.
+    pub creator: Option<TransactionId>,
     /// Some group may still enforce earlier options, or an index that is gone. Unlike a stage, it holds up no request.
     pub is_untold: bool,
     /// `$out` is filling it, or has abandoned it. Its name cannot tell, since a user may choose any.
@@ -134,6 +136,7 @@ impl CollectionEntry {
             is_untold: false,
             is_temporary: false,
             is_unused: false,
+            creator: None,
             modifications: 0,
             is_abridged: false,
         }
@@ -262,11 +265,11 @@ impl CollectionEntry {
 
     /// Once the group of a provisional collection has used it.
     pub fn confirmed(&self) -> Self {
-        Self { stage: Stage::Ready, ..self.revised() }
+        Self { stage: Stage::Ready, creator: None, ..self.revised() }
     }
 
     pub fn begin_drop(&self) -> Self {
-        Self { stage: Stage::Dropping, ..self.redefined() }
+        Self { stage: Stage::Dropping, creator: None, ..self.redefined() }
     }
 
     /// `time` is later than every write to the collection. The entry remembers where its receipts are.
@@ -418,6 +421,12 @@ impl CollectionEntry {
         if self.is_balancing_off {
             document.append(cstr!("noBalance"), true);
         }
+        if let Some(creator) = &self.creator {
+            document.append(
+                cstr!("creator"),
+                bson::RawBinaryRef { subtype: bson::spec::BinarySubtype::Generic, bytes: &encode(creator) },
+            );
+        }
         if self.is_unused {
             document.append(cstr!("unused"), true);
         }
@@ -492,6 +501,11 @@ impl CollectionEntry {
             stage,
             is_untold: document.get_bool("untold")?,
             is_temporary: document.get_bool("temporary")?,
+            creator: document
+                .get_binary("creator")
+                .ok()
+                .map(|it| decode(it.bytes).map_err(|_| malformed("creator")))
+                .transpose()?,
             is_unused: field(document, "unused").is_some(),
             modifications: field(document, "modifications").map_or(Ok(0), |_| number(document, "modifications"))?,
             is_abridged: false,

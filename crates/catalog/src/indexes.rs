@@ -124,6 +124,14 @@ impl CollectionEntry {
         Ok(((next.last_index != self.last_index).then_some(next), ids))
     }
 
+    /// As `begin_indexes`, for a collection that has nothing to build them from. Nothing if all of them are built already.
+    pub fn with_empty_indexes(&self, wanted: &[IndexSpec]) -> Result<Option<Self>> {
+        let (next, ids) = self.begin_indexes(wanted)?;
+        let next = next.unwrap_or_else(|| self.revised());
+        let lacks_any = next.indexes.iter().any(|index| index.building && ids.contains(&index.id));
+        Ok(lacks_any.then(|| Self { revision: next.revision, ..next.finish_indexes(&ids) }))
+    }
+
     /// The index that is shown as `_id_`: see `IndexSpec::collated_id`.
     pub fn id_index(&self) -> IndexId {
         let is_it =

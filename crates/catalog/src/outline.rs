@@ -109,6 +109,7 @@ impl DefinitionChange {
             // A provisional collection may never come to exist, and by when that is known it has had changes.
             (_, "dropped" | "dropping" | "provisional") => {}
             (before, _) => {
+                let before = before.filter(|before| field(before.document, "creator").is_none());
                 let alterations = after.alterations_since(before)?.into_iter();
                 changes.extend(alterations.map(|(kind, description)| change(kind, Some(description))));
             }

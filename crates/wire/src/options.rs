@@ -162,7 +162,7 @@ impl<'a> Options<'a> {
     }
 
     fn check_statement(&self, name: &str, kind: Kind, is_first: bool) -> Result<()> {
-        if !matches!(kind, Kind::Read | Kind::Write) {
+        if !matches!(kind, Kind::Read | Kind::Write) && !matches!(name, "create" | "createIndexes") {
             let message = format!("Cannot run '{name}' in a multi-document transaction.");
             return Err(Error::new(Code::OperationNotSupportedInTransaction, message));
         }

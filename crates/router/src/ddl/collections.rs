@@ -12,7 +12,7 @@ use super::global::Builder;
 use super::provisional::IfProvisional;
 use super::{Ddl, unfinished};
 use crate::error::{Cause, Result};
-use crate::operation::Operation;
+use crate::operation::{Operation, perform_noted};
 use crate::routing::check_not_view;
 
 impl Operation {
@@ -37,6 +37,9 @@ impl Operation {
         options: Document,
         define: fn(CollectionEntry, &RawDocument) -> Result<CollectionEntry, Cause>,
     ) -> Result<()> {
+        if self.transaction().is_some() {
+            return perform_noted!(self, self.create_in_transaction(namespace, &options));
+        }
         self.change(namespace, async move |worker, namespace| {
             match worker.create_with(namespace, &|new| define(new, trusted(&options))).await {
                 Ok((route, _)) if route.entry().has_options(trusted(&options)) => {

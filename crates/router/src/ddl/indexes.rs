@@ -9,7 +9,7 @@ use waybill_protocol::{Document, IndexId, request};
 use super::global::Builder;
 use super::{Chore, Ddl, unfinished};
 use crate::error::{Cause, Result, is_outage};
-use crate::operation::Operation;
+use crate::operation::{Operation, perform_noted};
 
 /// Far more than a collection may have. An index that exists may be listed again, and each is compared with all.
 const LISTED_MAX: usize = 1000;
@@ -24,6 +24,9 @@ pub struct IndexesCreated {
 impl Operation {
     /// Checks the specifications, creates the collection if need be, and returns when the indexes are built.
     pub async fn create_indexes(&mut self, namespace: &str, specs: Vec<Document>) -> Result<IndexesCreated> {
+        if self.transaction().is_some() {
+            return perform_noted!(self, async { self.index_in_transaction(namespace, &parse_all(&specs)?).await });
+        }
         self.change(namespace, async move |worker, namespace| {
             let created = worker.create_indexes(namespace, &specs).await?;
             Builder { worker, namespace }.make_a_start().await;
@@ -81,14 +84,7 @@ impl Ddl {
     }
 
     pub(super) async fn create_indexes(&self, namespace: &str, specs: &[Document]) -> Result<IndexesCreated, Cause> {
-        if specs.len() > LISTED_MAX {
-            return Err(Cause::new(Code::CannotCreateIndex, format!("one command may list {LISTED_MAX} indexes")));
-        }
-        let meter = waybill_document::WorkMeter::start();
-        let specs = specs
-            .iter()
-            .map(|spec| meter.check().and_then(|()| IndexSpec::parse(trusted(spec))))
-            .collect::<Result<Vec<_>, _>>()?;
+        let specs = parse_all(specs)?;
         let (mut created_collection, mut has_given_way) = (false, false);
         loop {
             let (route, created) = self.create_with(namespace, &|new| new.begin_indexes(&specs).map(|_| new)).await?;
@@ -191,4 +187,12 @@ impl Ddl {
         let failure = failure.filter(|cause| cause.code != Code::IndexNotFound);
         Ok(Err(failure.unwrap_or_else(|| Cause::new(Code::IndexBuildAborted, message))))
     }
+}
+
+fn parse_all(specs: &[Document]) -> Result<Vec<IndexSpec>, Cause> {
+    if specs.len() > LISTED_MAX {
+        return Err(Cause::new(Code::CannotCreateIndex, format!("one command may list {LISTED_MAX} indexes")));
+    }
+    let meter = waybill_document::WorkMeter::start();
+    specs.iter().map(|spec| meter.check().and_then(|()| IndexSpec::parse(trusted(spec)))).collect()
 }

@@ -13,6 +13,7 @@ mod eviction;
 mod forget;
 mod global;
 mod groups;
+mod in_transaction;
 mod indexes;
 mod key_zones;
 mod lost_ranges;

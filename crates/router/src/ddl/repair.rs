@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use waybill_catalog::{CollectionEntry, Route, Stage};
 use waybill_document::Destination;
-use waybill_protocol::GroupId;
+use waybill_protocol::{GroupId, SessionId};
 
 use super::Ddl;
 use super::provisional::IfProvisional;
@@ -20,6 +20,10 @@ impl Repair for Routing {
 
     async fn create_for_write(&self, namespace: &str, stage: &Stage) -> Result<Arc<Route>, Cause> {
         Ddl::of(self).create_for_write(namespace, stage).await
+    }
+
+    async fn await_creator(&self, route: &Route, asker: Option<SessionId>) -> Result<(), Cause> {
+        Ddl::of(self).await_creator(route, asker).await
     }
 
     async fn tell_of_drop(&self, entry: &CollectionEntry) -> Result<(), Cause> {

@@ -407,6 +407,10 @@ impl Operation {
         }
     }
 
+    pub(crate) fn transaction_id(&self) -> Option<TransactionId> {
+        self.transaction().map(|transaction| transaction.id)
+    }
+
     pub(crate) fn transaction_mut(&mut self) -> Option<&mut Transaction> {
         match &mut self.scope {
             Scope::Transaction(transaction) => Some(transaction),

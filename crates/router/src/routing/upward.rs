@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use waybill_catalog::{CollectionEntry, Route, Stage, SystemCollection};
-use waybill_protocol::{Change, Document, GroupId, Query, Timestamp};
+use waybill_protocol::{Change, Document, GroupId, Query, SessionId, Timestamp};
 
 use crate::error::Cause;
 
@@ -36,6 +36,9 @@ pub(crate) trait Repair {
     async fn finish_change(&self, namespace: &str) -> Result<Option<Arc<Route>>, Cause>;
 
     async fn create_for_write(&self, namespace: &str, stage: &Stage) -> Result<Arc<Route>, Cause>;
+
+    /// Until a collection that another transaction has defined exists, or is gone.
+    async fn await_creator(&self, route: &Route, asker: Option<SessionId>) -> Result<(), Cause>;
 
     async fn tell_of_drop(&self, entry: &CollectionEntry) -> Result<(), Cause>;
 

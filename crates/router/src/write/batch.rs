@@ -13,6 +13,7 @@ use super::order::{Order, Strictness};
 use super::send::{Round, RunResult};
 use crate::error::{Cause, Fault, Result, is_transient, unexpected_reply};
 use crate::operation::{Operation, Scope, perform_noted};
+use crate::routing::Repair;
 use crate::transaction::Transaction;
 
 const MISSES_AT_ONCE: usize = 256;
@@ -40,7 +41,7 @@ impl Operation {
         perform_noted!(self, self.write_batch(namespace, writes, ordered))
     }
 
-    async fn write_batch(
+    pub(crate) async fn write_batch(
         &mut self,
         namespace: &str,
         writes: Vec<WriteOp>,
@@ -104,6 +105,9 @@ impl Operation {
                 (route, _) => route?,
             };
             match route {
+                Some(route) if create && route.entry().creator.is_some_and(|it| Some(it) != self.transaction_id()) => {
+                    Box::pin(self.worker.await_creator(&route, self.session)).await?;
+                }
                 Some(route) => {
                     let is_another = |earlier: &Arc<Route>| earlier.entry().id != route.entry().id;
                     if self.worker.permit().is_some() && routed_by.as_ref().is_none_or(is_another) {

@@ -268,11 +268,16 @@ pub(super) fn redefine(
     let gains_index = definition.indexes.iter().any(|index| held_index(index.id).is_none())
         || Rule::AbortForNewGeneration.holds()
             && definition.global_indexes.iter().any(|global| held_global(global.generation).is_none());
+    // A transaction that has made a collection may go on to index it, and to read by those indexes at its snapshot.
+    let is_being_made = gains_index
+        && !data.has_been_written(id)
+        && !txns.prepared().is_writing_to(id)
+        && txns.open().only_undone_in(id);
     let build = match held {
-        Some(_) => {
+        Some(_) if !is_being_made => {
             Build::Running { since: log.tick(env), next: Bytes::copy_from_slice(&collection_prefix(id)), takeovers: 0 }
         }
-        None => Build::Ready(Timestamp::ZERO),
+        _ => Build::Ready(Timestamp::ZERO),
     };
     let unbuilt = IndexState { multikey: false, build };
     let states = definition.indexes.iter().map(|index| held_index(index.id).map_or(&unbuilt, |held| &held.state));
@@ -291,7 +296,7 @@ pub(super) fn redefine(
             || held.definition.options != state.definition.options
             || held.required_key().map(KeyPattern::as_document) != state.required_key().map(KeyPattern::as_document)
     });
-    if state.definition.dropped || gains_index || is_altered {
+    if state.definition.dropped || gains_index && !is_being_made || is_altered {
         // Their edits were planned against the old name, validator, shard key and indexes.
         for attempt in txns.open().writing_to(id) {
             txns.abort_open(env, log, waiters, attempt, AbortReason::CollectionAltered);

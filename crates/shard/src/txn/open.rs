@@ -157,6 +157,13 @@ impl OpenTransactions {
         self.iter().filter(|(_, open)| writes_to(open)).map(|(attempt, _)| attempt).collect()
     }
 
+    /// Whether it has writers, and each has deleted again all that it inserted there, and changed nothing else.
+    pub(crate) fn only_undone_in(&self, collection: CollectionId) -> bool {
+        let edits = self.iter().flat_map(|(_, open)| open.writes.edits.values());
+        let mut edits = edits.filter(|edit| edit.key.collection() == collection).peekable();
+        edits.peek().is_some() && edits.all(|edit| edit.before.body.is_none() && edit.after.is_none())
+    }
+
     pub(crate) fn remove(&mut self, attempt: Attempt) -> Option<Open> {
         let open = self.by_attempt.remove(&attempt)?;
         self.by_session.remove(&open.id.session);

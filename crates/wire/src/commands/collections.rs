@@ -14,8 +14,7 @@ use crate::call::{Call, check_database, writable};
 use crate::reply;
 use crate::writer::Writer;
 
-/// As in MongoDB since 7.0, making a collection that is there already succeeds. Unlike there, it does in a
-/// transaction too: one that aborts leaves its new collection behind, and must still be able to run again.
+/// As in MongoDB since 7.0, making a collection that is there already succeeds, except in a transaction.
 pub(super) async fn create(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.writable_namespace()?;
     let checks_nesting = call.arguments.optional("checkNesting")?.unwrap_or(true);

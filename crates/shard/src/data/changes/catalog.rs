@@ -11,7 +11,9 @@ use waybill_protocol::CollectionId;
 pub(super) fn outline(collection: CollectionId, document: &[u8]) -> Option<Vec<u8>> {
     let names: &[&str] = match collection {
         CollectionId::GROUPS => &["_id", "founding", "joining", "standing"],
-        CollectionId::COLLECTIONS => &["_id", "id", "stage", "options", "indexes", "rename", "unused", "modifications"],
+        CollectionId::COLLECTIONS => {
+            &["_id", "id", "stage", "options", "indexes", "rename", "unused", "modifications", "creator"]
+        }
         CollectionId::DROPS => &["database"],
         _ => return None,
     };

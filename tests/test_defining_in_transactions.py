@@ -1,0 +1,103 @@
+"""`create` and `createIndexes` as statements of a transaction."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import fails, ids
+from pymongo import MongoClient
+
+RULE = {"n": {"$gt": 0}}
+
+
+def define(db, session):
+    db.command("create", "pallets", validator=RULE, session=session)
+    db.pallets.create_index("n", unique=True, session=session)
+    db.pallets.create_index([("note", "text")], session=session)
+
+
+def test_a_committed_definition_holds_though_nothing_was_inserted(client, db):
+    with client.start_session() as session, session.start_transaction():
+        define(db, session)
+        assert db.list_collection_names() == []
+    assert db.pallets.options()["validator"] == RULE and set(db.pallets.index_information()) == {"_id_", "n_1", "note_text"}
+    assert db.pallets.count_documents({}) == db.pallets.estimated_document_count() == 0
+    db.pallets.insert_one({"_id": None, "n": 1})
+    for code, n in (11000, 1), (121, 0):
+        with fails(code):
+            db.pallets.insert_one({"n": n})
+    assert db.validate_collection("pallets")["valid"]
+
+
+@pytest.mark.parametrize(("code", "n"), [(11000, 1), (121, 0)])
+def test_it_binds_its_own_transaction_and_goes_with_its_abort(client, db, code, n):
+    with client.start_session() as session, fails(code), session.start_transaction():
+        define(db, session)
+        db.pallets.insert_one({"_id": 1, "n": 1, "note": "wet crates"}, session=session)
+        assert ids(db.pallets.find({"$text": {"$search": "crate"}}, session=session)) == [1]
+        db.pallets.insert_one({"n": n}, session=session)
+    assert db.list_collection_names() == []
+    db.pallets.insert_many([{"n": 0}, {"n": 0}])
+    assert not db.pallets.options() and set(db.pallets.index_information()) == {"_id_"}
+
+
+def test_another_clients_insert_keeps_none_of_an_open_transactions_rules(uri, client, db):
+    with MongoClient(uri) as other, client.start_session() as session:
+        session.start_transaction()
+        define(db, session)
+        other[db.name].pallets.insert_many([{"n": 1}, {"n": 1}])
+        with pytest.raises(Exception, check=lambda error: error.has_error_label("TransientTransactionError")):
+            session.commit_transaction()
+    assert db.pallets.count_documents({}) == 2 and not db.pallets.options() and set(db.pallets.index_information()) == {"_id_"}
+
+
+def test_only_a_new_and_empty_collection_can_be_defined(client, db):
+    db.old.create_index("n")
+    with client.start_session() as session:
+        with session.start_transaction():
+            db.old.create_index("n", session=session)
+        with fails(48), session.start_transaction():
+            db.command("create", "old", session=session)
+        with fails(263), session.start_transaction():
+            db.old.create_index("m", session=session)
+        with fails(48), session.start_transaction():
+            db.pallets.insert_one({}, session=session)
+            db.command("create", "pallets", session=session)
+        with fails(263), session.start_transaction():
+            db.pallets.create_index("n", session=session)
+            db.pallets.insert_one({}, session=session)
+            db.pallets.create_index("m", session=session)
+    assert db.list_collection_names() == ["old"]
+
+
+@pytest.mark.waybill_only
+def test_racing_transactions_all_commit_into_one_collection(client, db, sharded):
+    def migrate(number):
+        def steps(session):
+            sharded.insert_one({"_id": number}, session=session)
+            db.pallets.create_index("n", unique=True, session=session)
+            db.pallets.insert_one({"_id": number, "n": number}, session=session)
+
+        with client.start_session() as session:
+            session.with_transaction(steps)
+
+    with client.start_session() as session:
+        session.start_transaction()
+        define(db, session)
+        session.abort_transaction()
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(migrate, range(8)))
+    assert sorted(ids(db.pallets.find())) == sorted(ids(sharded.find())) == list(range(8))
+    assert set(db.pallets.index_information()) == {"_id_", "n_1"}
+
+
+@pytest.mark.waybill_only
+def test_a_change_stream_shows_only_what_committed(client, db):
+    with client.start_session() as session, db.watch(show_expanded_events=True) as stream:
+        session.start_transaction()
+        db.pallets.create_index("aborted", session=session)
+        session.abort_transaction()
+        session.with_transaction(lambda _: define(db, session))
+        db.pallets.insert_one({"n": 1})
+        events = [next(stream) for _ in range(3)]
+    assert [event["operationType"] for event in events] == ["create", "createIndexes", "insert"]
+    assert [index["name"] for index in events[1]["operationDescription"]["indexes"]] == ["n_1", "note_text"]
