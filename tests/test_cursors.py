@@ -1,9 +1,11 @@
 """Cursors: batches, order across groups, one snapshot from first batch to last, and their end."""
 
 import random
+import time
 
 import pytest
-from harness import fails, ids
+from harness import eventually, fails, ids
+from pymongo import CursorType
 
 
 @pytest.fixture
@@ -63,3 +65,16 @@ def test_a_cursor_belongs_to_its_session(cluster, numbers):
         with fails(50738):
             db.command("getMore", cursor_id, collection=numbers.name, session=stranger)
         assert db.command("getMore", cursor_id, collection=numbers.name, session=owner)["cursor"]["nextBatch"]
+
+
+@pytest.mark.waybill_only
+def test_an_exhaust_cursor_is_sent_unasked_and_no_faster_than_it_is_read(cluster, db):
+    db.large.insert_many({"_id": key, "pad": bytes(1 << 18)} for key in range(200))
+    with cluster.router(0) as client:
+        sent = lambda: client.admin.command("serverStatus")["network"]["bytesOut"]
+        before, cursor = sent(), client[db.name].large.find(cursor_type=CursorType.EXHAUST, batch_size=1, sort=[("_id", 1)])
+        assert [next(cursor)["_id"] for _ in range(2)] == [0, 1]
+        eventually(lambda: sent() - before > 3 << 18, "a third batch is sent")
+        time.sleep(0.5)
+        assert sent() - before < 100 << 18
+        assert [document["_id"] for document in cursor] == list(range(2, 200))

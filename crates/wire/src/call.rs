@@ -35,6 +35,8 @@ pub(crate) struct Call<'a> {
     pub(crate) reply: &'a mut Writer,
     /// The request has been answered before, and this is the next reply of its stream.
     pub(crate) is_repeat: bool,
+    /// The client takes further replies unasked.
+    pub(crate) may_stream: bool,
     /// Set by a handler that has more replies to give.
     pub(crate) streams: bool,
     /// The rights of its user that it has used.

@@ -186,7 +186,7 @@ impl Connection {
             let mut reply = Vec::with_capacity(REPLY_BYTES_USUAL);
             envelope.start_reply(&mut reply);
             let mut reply = Writer::open(reply);
-            let answer = dispatch::answer(self, running.message(), envelope.legacy, is_repeat, &mut reply).await;
+            let answer = dispatch::answer(self, running.message(), &envelope, is_repeat, &mut reply).await;
             let memory = self.reply_memory.take();
             if answer == Answer::HangUp {
                 return Err(None);
@@ -199,10 +199,11 @@ impl Connection {
             self.last_reply_id.set(reply_id);
             let frame = envelope.finish_reply(reply.close(), reply_id, more_to_come);
             self.tracker.count("bytesOut", frame.len());
+            let (next, written) = more_to_come.then(futures::channel::oneshot::channel).unzip();
+            let memory = (memory.is_some() || more_to_come).then_some(crate::Unsent { _memory: memory, _next: next });
             self.emit(Effect::Send { connection: self.id, frame, memory });
-            if !more_to_come {
-                return Ok(());
-            }
+            let Some(written) = written else { return Ok(()) };
+            written.await.ok();
             (envelope.request_id, is_repeat) = (reply_id, true);
         }
     }

@@ -50,12 +50,12 @@ pub(crate) enum Answer {
 pub(crate) async fn answer(
     connection: &Connection,
     message: &Result<Message, Invalid>,
-    legacy: bool,
+    envelope: &crate::frame::Envelope,
     is_repeat: bool,
     reply: &mut Writer,
 ) -> Answer {
     let outcome = match message {
-        Ok(message) => run(connection, message, legacy, is_repeat, reply).await,
+        Ok(message) => run(connection, message, envelope, is_repeat, reply).await,
         Err(invalid) => Err(invalid.error.clone().into()),
     };
     let mut may_reply = true;
@@ -121,7 +121,7 @@ async fn pace_new_session(connection: &Connection, session: SessionId) -> Result
 async fn run(
     connection: &Connection,
     message: &Message,
-    legacy: bool,
+    envelope: &crate::frame::Envelope,
     is_repeat: bool,
     reply: &mut Writer,
 ) -> Result<Answer> {
@@ -131,12 +131,12 @@ async fn run(
         .filter(|command| test_commands || command.kind != Kind::Test)
         .ok_or_else(|| Error::new(Code::CommandNotFound, format!("no such command: '{name}'")))?;
     let database = match options.database {
-        _ if legacy && command.kind != Kind::Handshake => {
+        _ if envelope.legacy && command.kind != Kind::Handshake => {
             let message = format!("Unsupported OP_QUERY command: {name}. The client driver may require an upgrade.");
             return Err(Error::new(UNSUPPORTED_OP_QUERY_COMMAND, message).into());
         }
         Some(database) => database,
-        None if legacy => "admin",
+        None if envelope.legacy => "admin",
         None => return Err(arguments.missing("$db").into()),
     };
     let (subject, sequences) = (Subject::new(subject), message.sequences.iter().collect());
@@ -152,6 +152,7 @@ async fn run(
         sequences,
         reply,
         is_repeat,
+        may_stream: envelope.exhaust_allowed,
         streams,
         grounds,
     };

@@ -51,7 +51,7 @@ pub fn unpacked_length(frame: &[u8]) -> Option<usize> {
 pub struct Malformed(pub(crate) &'static str);
 
 /// How a request was sent, and so how to answer it.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Envelope {
     pub(crate) request_id: i32,
     /// It came as OP_QUERY.
@@ -111,8 +111,7 @@ pub(crate) fn decode(frame: &Bytes, bytes_max: usize) -> Result<(Envelope, Resul
     }
     let mut reader = Reader(&frame[4..]);
     let (request_id, _response_to, opcode) = (reader.int()?, reader.int()?, reader.int()?);
-    let mut envelope =
-        Envelope { request_id, legacy: false, wants_reply: true, exhaust_allowed: false, compressor: None };
+    let mut envelope = Envelope { request_id, wants_reply: true, ..Envelope::default() };
     let mut message = if opcode == OP_COMPRESSED {
         let (opcode, frame) = decompress(frame, reader, bytes_max, &mut envelope)?;
         sections(opcode, &frame, &mut envelope)?

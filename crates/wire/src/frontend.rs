@@ -57,12 +57,20 @@ pub struct Machine {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
+/// Stands for a reply until it has left the process.
+#[derive(Debug)]
+pub struct Unsent {
+    pub(crate) _memory: Option<ReplyMemory>,
+    /// The next reply of a stream waits for this to be dropped.
+    pub(crate) _next: Option<futures::channel::oneshot::Sender<()>>,
+}
+
 /// An effect may name a connection that has closed since.
 #[derive(Debug)]
 pub enum Effect {
     /// Write this whole frame, after those before it. Do not read from a client that leaves much of it unread.
     /// Keep `memory` until the frame has been written.
-    Send { connection: ConnectionId, frame: Vec<u8>, memory: Option<ReplyMemory> },
+    Send { connection: ConnectionId, frame: Vec<u8>, memory: Option<Unsent> },
     /// Read from this connection again, after `handle_frame` said to stop.
     Resume { connection: ConnectionId },
     /// Close the socket, and call `handle_closed`. There is no `cause` when a fail point asked for it.

@@ -34,7 +34,7 @@ pub use access::LoginAttempt;
 pub use audit::{AuditRecord, Category};
 pub use finished::{Finished, Outcome};
 pub use frame::{MESSAGE_BYTES_MAX, Malformed, frame_length, unpacked_length};
-pub use frontend::{ConnectionId, Effect, Frontend, Machine, Service};
+pub use frontend::{ConnectionId, Effect, Frontend, Machine, Service, Unsent};
 pub use leaving::Leaving;
 pub use outline::Outline;
 pub use process::Process;

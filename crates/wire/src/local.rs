@@ -26,7 +26,7 @@ impl Frontend {
         self.host.worker.spawn(async move {
             let message = Ok(Message { body: command.into_bytes().into(), sequences: Default::default() });
             let mut answer = Writer::open(Vec::new());
-            dispatch::answer(&connection, &message, false, false, &mut answer).await;
+            dispatch::answer(&connection, &message, &Default::default(), false, &mut answer).await;
             reply(answer.close());
         });
     }

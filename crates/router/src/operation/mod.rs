@@ -100,6 +100,8 @@ pub struct Operation {
     pub may_spill: bool,
     /// Its read preference allows them, and it is in no transaction.
     pub may_use_backups: bool,
+    /// A `getMore` whose batches are sent unasked. As in MongoDB a full one is then never the last, since one more costs no round trip.
+    pub is_exhaust: bool,
     /// An `aggregate`'s. Any other command's is attached to its filter.
     pub collation: Option<Collation>,
     /// The default of the first collection that it has read, since this was cleared.
@@ -265,6 +267,7 @@ impl Operations {
             write_options: WriteOptions::default(),
             may_spill: true,
             may_use_backups: false,
+            is_exhaust: false,
             collation: None,
             met_collation: None,
             tenant: None,

@@ -291,7 +291,7 @@ impl Operation {
         let size = size.filter(|&size| size > 0).map_or(usize::MAX, |size| size as usize);
         let documents = limit.clone().apply(pin!(results.batch(self, size, true))).await?;
         let resume_token = results.resume_token(&documents);
-        if results.is_exhausted() {
+        if results.is_exhausted() && !(self.is_exhaust && documents.len() == size) {
             drop(checked_out);
             if let Some(transaction) = self.transaction_mut() {
                 transaction.cursors.retain(|&cursor| cursors.contains(cursor));

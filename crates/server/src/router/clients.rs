@@ -12,7 +12,6 @@ use mio::net::TcpStream;
 use prometheus_client::metrics::gauge::Gauge;
 use rustc_hash::FxHashMap;
 use socket2::{SockRef, TcpKeepalive};
-use waybill_router::ReplyMemory;
 use waybill_wire::{ConnectionId, Effect, Frontend, MESSAGE_BYTES_MAX, Refusal, frame_length, unpacked_length};
 
 use super::allowance::{Allowance, Usage};
@@ -48,7 +47,7 @@ struct Client {
     failure: Option<io::Error>,
     usage: Usage,
     /// Counts the replies that are in `stream`.
-    unsent: Vec<ReplyMemory>,
+    unsent: Vec<waybill_wire::Unsent>,
     /// It is here only to be told why it cannot stay.
     turned_away: Option<Refusal>,
     /// Absent without logins.

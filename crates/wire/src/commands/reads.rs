@@ -182,7 +182,10 @@ pub(super) async fn get_more(call: &mut Call<'_>, operation: &mut Operation) -> 
         let is_own = !call.worker().is_foreign_cursor(cursor, &owner);
         call.require(|_| is_own)?;
     }
+    operation.is_exhaust = call.may_stream && !call.options.in_transaction;
     let batch = operation.get_more(&namespace, cursor, size).await?;
+    // After an empty batch the client asks again, or a tailable cursor would send them without pause.
+    call.streams = operation.is_exhaust && batch.cursor.is_some() && !batch.documents.is_empty();
     reply::next_batch(call.reply, &namespace, &batch);
     Ok(())
 }
