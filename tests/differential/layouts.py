@@ -50,6 +50,8 @@ class Subject:
             return None
         if "count" in command and self.layout.in_transaction:
             return None
+        if "capped" in case.get("options", {}) and self.layout.shard_key:
+            return None
         self._load(case)
         if writes and not self.layout.in_transaction or has_output(command):
             self._collections = None

@@ -1,8 +1,9 @@
-"""Data and commands for collations, places, text and wildcard indexes. `--family` chooses one.
+"""Data and commands for collations, places, text and wildcard indexes, capped collections and time series. `--family` chooses one.
 
 A family gives a data set, and a function that makes a command for it.
 """
 
+import datetime
 import math
 from random import choice, randint, sample, uniform
 
@@ -164,7 +165,12 @@ def places():
         options = {name: option for name, option in options.items() if name == "query" or chance(0.4)}
         first = {"near": at, "spherical": operator == "$nearSphere", "distanceField": "d.far", **options}
         rounded = {"$project": {"_id": 0, "far": {"$round": [{"$divide": ["$d.far", unit]}, 6]}}}
-        return {"command": {"aggregate": "main", "pipeline": [{"$geoNear": first}, {"$limit": randint(1, 70)}, rounded], "cursor": {}}}
+        rest, variables = [{"$limit": randint(1, 70)}, rounded], {"at": at, "most": degrees() * unit}
+        named = [{"$geoNear": {**first, "near": "$$at", **choice([{}, {"maxDistance": "$$most"}])}}, *rest]
+        join = {"from": "main", "let": {"at": "$from", "most": variables["most"]}, "pipeline": named, "as": "j"}
+        joined = [{"$match": {"_id": 0}}, {"$project": {"from": {"$literal": at}}}, {"$lookup": join}]
+        ways = [{"pipeline": [{"$geoNear": first}, *rest]}, {"pipeline": named, "let": variables}, {"pipeline": joined}]
+        return {"command": {"aggregate": "main", **choice(ways), "cursor": {}}}
 
     return data, lambda main: choice([within, within, near, stage])(main)
 
@@ -199,8 +205,11 @@ def text():
         rest = [best, [{"$project": {"k": 1}}, score], [{"$replaceWith": {"was": "$$ROOT"}}, score], [{"$count": "n"}]]
         rest += [[score, {"$match": {"s": {"$gt": 0.8}}}], [{"$facet": {"best": best, "all": [{"$match": {"k": 1}}]}}]]
         aggregate = {"aggregate": "main", "pipeline": [{"$match": filter}, *choice(rest)], "cursor": {}}
+        change = choice([{"remove": True}, {"update": {"$set": {"a": sentence()}}, "new": chance(0.5)}])
+        shown = {"sort": choice([{"s": SCORE, "_id": 1}, {"_id": 1}]), "fields": choice([{}, {"s": SCORE}, {"k": 1, "s": SCORE}])}
         return choice(
             [
+                {"command": {"findAndModify": "main", "query": filter, **shown, **change}},
                 {"command": {**find, "sort": {"_id": 1}, "projection": choice([{"_id": 1}, {"_id": 1, "s": SCORE}, {"s": SCORE}])}},
                 {"command": {**find, "sort": {"s": SCORE}, "limit": 4, "projection": {"_id": 0, "z": 1, "s": SCORE}}},
                 {"command": aggregate, "loose": True},
@@ -219,4 +228,43 @@ def wildcards():
     return data, lambda main: choice([commands.find, commands.unsorted_find, commands.count, commands.delete])(main)
 
 
-FAMILIES = {family.__name__: family for family in (collations, places, text, wildcards)}
+def capped():
+    main = [{"_id": id, "k": small(), "a": small()} for id in sample(range(40), 30)]
+    options = {"capped": True, "size": 1 << 20, "max": choice([1, 7, 50])}
+    data = {"collections": {"main": main, "other": []}, "indexes": [{"name": "by_a", "key": {"a": 1}}], "options": options}
+
+    def make(main):
+        filter, order = choice([{}, {"k": small()}, {"k": {"$ne": small()}}]), {"$natural": choice([1, -1])}
+        window = {name: randint(1, 5) for name in ("skip", "limit", "batchSize") if chance(0.4)}
+        find = {"find": "main", "filter": filter, **choice([{}, {"sort": order}, {"hint": order}]), **window}
+        first = {"findAndModify": "main", "query": filter, "sort": order, **choice([{"remove": True}, {"update": {"$inc": {"a": 1}}}])}
+        listed = {"aggregate": "main", "pipeline": [{"$match": filter}, {"$group": {"_id": 0, "all": {"$push": "$_id"}}}], "cursor": {}}
+        replaced = {"update": "main", "updates": [{"q": filter, "u": {"k": 9, "a": 9}}]}
+        return choice([*({"command": command} for command in (find, find, first, listed, replaced)), commands.count(main)])
+
+    return data, make
+
+
+def time_series():
+    def moment():
+        return datetime.datetime(2026, 3, 1) + datetime.timedelta(minutes=randint(0, 3000))
+
+    main = [{"t": moment(), "k": randint(0, 3), "_id": id, "a": randint(0, 9)} for id in range(choice([5, 80]))]
+    options = {"timeseries": {"timeField": "t", **choice([{}, {"metaField": "k"}])}}
+    data = {"collections": {"main": main, "other": []}, "indexes": [{"name": "by_a", "key": {"a": 1}}], "options": options}
+
+    def make(main):
+        filter = {"t": {choice(["$gte", "$lt"]): moment()}, **choice([{}, {"k": small()}, {"a": {"$gt": small()}}])}
+        hour = {"$dateTrunc": {"date": "$t", "unit": "hour", "binSize": randint(1, 9)}}
+        trailing = {"$sum": "$a", "window": {"range": [-randint(1, 9), 0], "unit": "hour"}}
+        # MongoDB does not keep the order of a measurement's fields.
+        rest = [[{"$sort": {"t": -1, "_id": 1}}, {"$limit": 5}, {"$project": {"x": "$a"}}]]
+        rest += [[{"$group": {"_id": hour, "mean": {"$avg": "$a"}, "last": {"$max": "$t"}}}]]
+        rest += [[{"$sort": {"t": -1, "_id": 1}}, {"$group": {"_id": "$k", "latest": {"$first": "$a"}}}]]
+        rest += [[{"$setWindowFields": {"partitionBy": "$k", "sortBy": {"t": 1}, "output": {"x": trailing}}}, {"$project": {"y": "$x"}}]]
+        return {"command": {"aggregate": "main", "pipeline": [{"$match": filter}, *choice(rest), {"$sort": {"_id": 1}}], "cursor": {}}}
+
+    return data, make
+
+
+FAMILIES = {family.__name__: family for family in (collations, places, text, wildcards, capped, time_series)}

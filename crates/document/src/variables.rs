@@ -65,6 +65,7 @@ enum Role {
     Update,
     /// The operand of a stage that reads or writes another collection.
     Join,
+    GeoNear,
 }
 
 impl Variables {
@@ -341,6 +342,9 @@ impl Role {
             (Self::Stages, "$facet") => self,
             (Self::Stages, "$match") | (Self::Join, "restrictSearchWithMatch") => Self::Filter,
             (Self::Stages, "$lookup" | "$graphLookup" | "$unionWith" | "$merge") => Self::Join,
+            (Self::Stages, "$geoNear") => Self::GeoNear,
+            (Self::GeoNear, "query") => Self::Filter,
+            (Self::GeoNear, "near" | "minDistance" | "maxDistance") => Self::Expression,
             (Self::Stages, "$unwind" | "$unset" | "$count" | "$sort" | "$out") => Self::Other,
             (Self::Stages, _) | (Self::Join, "let" | "startWith") => Self::Expression,
             (Self::Update, "u") | (Self::Join, "pipeline" | "whenMatched") if value.is_array() => Self::Stages,

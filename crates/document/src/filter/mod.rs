@@ -123,13 +123,21 @@ impl Filter {
     /// What its conditions must see, if that is not the document as it is stored.
     #[inline]
     pub(crate) fn as_tested(&self, document: &RawDocument) -> Result<Option<RawDocumentBuf>> {
-        self.specials.as_ref().filter(|it| it.is_measured_first).map_or(Ok(None), |it| it.measured(document.into()))
+        self.specials
+            .as_ref()
+            .filter(|it| it.is_measured_first)
+            .map_or(Ok(None), |it| it.measured(document.into(), document.into()))
     }
 
     /// A match as sorts, projections and stages must see it, if that is not as it is stored: see `Measured`.
     #[inline]
     pub fn measured(&self, document: &RawDocument) -> Result<Option<RawDocumentBuf>> {
-        self.specials.as_ref().map_or(Ok(None), |specials| work::bounded(|| specials.measured(document.into())))
+        self.measured_as(document, document)
+    }
+
+    /// As `measured`, for what an update has made of the document that matched.
+    pub fn measured_as(&self, matched: &RawDocument, shown: &RawDocument) -> Result<Option<RawDocumentBuf>> {
+        self.specials.as_ref().map_or(Ok(None), |it| work::bounded(|| it.measured(matched.into(), shown.into())))
     }
 
     /// False only if the document would not match whatever it had at the paths that are `unknown`.

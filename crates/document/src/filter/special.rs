@@ -126,9 +126,9 @@ impl Specials {
         self.near.as_ref().and_then(|near| near.unindexed.clone()).map_or(Ok(()), Err)
     }
 
-    /// The document with a field for each measure, and without its position. Nothing if that changes nothing.
-    pub(super) fn measured(&self, document: Value) -> Result<Option<RawDocumentBuf>> {
-        let mut measured = self.hides_positions.then(|| Cap::with_position(crate::trusted(document.bytes), None));
+    /// `shown` with a field for each measure of `document`, and without its position. Nothing if that changes nothing.
+    pub(super) fn measured(&self, document: Value, shown: Value) -> Result<Option<RawDocumentBuf>> {
+        let mut measured = self.hides_positions.then(|| Cap::with_position(crate::trusted(shown.bytes), None));
         for &measure in &self.measures {
             let value = match (measure, &self.text, &self.near) {
                 // One that only matches another branch of an `$or` has none.
@@ -140,7 +140,7 @@ impl Specials {
                 _ => None,
             };
             let value = value.unwrap_or_else(ValueBuf::missing);
-            measured = Some(path::with(measured.as_ref().map_or(document, Value::from), measure.field(), value.view()));
+            measured = Some(path::with(measured.as_ref().map_or(shown, Value::from), measure.field(), value.view()));
         }
         Ok(measured)
     }

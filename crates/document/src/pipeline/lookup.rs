@@ -112,7 +112,7 @@ impl Lookup {
         // A bad pipeline is an error even if no document comes.
         let unbound = lookup.definitions.evaluate(None)?.bind_pipeline(lookup.pipeline.view())?;
         let specs = &stages::split(unbound.view())?[usize::from(lookup.from.is_none())..];
-        let measured = measured::rewrite(specs)?;
+        let measured = measured::rewrite(specs, true)?;
         let measured = measured.as_ref().map(|it| Vec::from_iter(it.iter().flat_map(|stage| stage.view().fields())));
         stages::parse(measured.as_deref().unwrap_or(specs), &lookup.context)?;
         if measured::needs_index(specs) {
@@ -147,7 +147,7 @@ impl Lookup {
         };
         let filter = self.fields.as_ref().map(local);
         if let Some(filter) = &filter {
-            specs.insert(usize::from(self.from.is_none()), ("$match", filter.view()));
+            specs.insert(usize::from(self.from.is_none() || measured::needs_index(&specs)), ("$match", filter.view()));
         }
         let question = ValueBuf::document(specs.iter().copied());
         let samples = |stages: &[u8]| stages.windows(7).any(|text| text == b"$sample");

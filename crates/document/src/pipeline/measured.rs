@@ -3,6 +3,7 @@
 use super::stages::{Spec, split};
 use crate::{
     Filter, Projection, Result,
+    expression::{Expression, after_dollars},
     filter::{Condition, Special, check_written, may_be_special},
     metadata::{Measure, Rewriter, map_fields, names_metadata},
     path,
@@ -13,13 +14,13 @@ use crate::{
 /// Each is a document of one field.
 type Stages = Vec<ValueBuf>;
 
-/// Nothing if these stages can be parsed as they are.
-pub(super) fn rewrite(specs: &[Spec]) -> Result<Option<Stages>> {
+/// Nothing if these stages can be parsed as they are. In a trial, a join's variables have no values yet.
+pub(super) fn rewrite(specs: &[Spec], is_trial: bool) -> Result<Option<Stages>> {
     if let [("$match", filter), ..] = specs {
         check_written(*filter)?;
     }
     let (filter, outputs) = match specs.first().filter(|first| may_need_index(first)) {
-        Some(&("$geoNear", operand)) => geo_near(operand)?,
+        Some(&("$geoNear", operand)) => geo_near(operand, is_trial)?,
         Some(&(_, filter)) => (filter.into(), None),
         None => return Ok(None),
     };
@@ -64,10 +65,11 @@ pub(super) fn check_place(condition: &Condition, place: usize) -> Result<()> {
 }
 
 /// Its filter, and the fields that it sets.
-fn geo_near(operand: Value) -> Result<(ValueBuf, Option<ValueBuf>)> {
+fn geo_near(operand: Value, is_trial: bool) -> Result<(ValueBuf, Option<ValueBuf>)> {
     const SETTINGS: [&str; 6] = ["near", "key", "spherical", "minDistance", "maxDistance", "distanceMultiplier"];
     ensure!(operand.is_document(), 10065, "$geoNear must be an object");
     let settings = ValueBuf::document(operand.fields().filter(|(name, _)| SETTINGS.contains(name)));
+    let settings = map_fields(settings.view(), |name, value| evaluated(name, value, is_trial))?;
     let (mut clauses, mut outputs) = (vec![("$geoNear", settings.view())], Vec::new());
     for (name, value) in operand.fields().filter(|(name, _)| !SETTINGS.contains(name)) {
         match name {
@@ -91,6 +93,22 @@ fn geo_near(operand: Value) -> Result<(ValueBuf, Option<ValueBuf>)> {
     }
     let set = ValueBuf::document(outputs.iter().map(|(path, measure)| (*path, measure.view())));
     Ok((ValueBuf::document(clauses), (!outputs.is_empty()).then_some(set)))
+}
+
+/// The point and the distances may be expressions, if those need no document.
+fn evaluated(setting: &str, value: Value, is_trial: bool) -> Result<ValueBuf> {
+    let is_computed = (value.is_container() || value.str().is_some()) && after_dollars(value.bytes).next().is_some();
+    if !is_computed || !["near", "minDistance", "maxDistance"].contains(&setting) {
+        return Ok(value.into());
+    }
+    let zero = ValueBuf::from(0);
+    match (Expression::parse(value)?.constant()?, setting) {
+        (Some(constant), _) => Ok(constant),
+        (None, "near") if is_trial => Ok(ValueBuf::array([zero.view(), zero.view()])),
+        (None, _) if is_trial => Ok(zero),
+        (None, "near") => bail!(5860402, "$geoNear requires a constant near argument"),
+        (None, _) => bail!(7555701, "$geoNear requires {setting} to evaluate to a constant number"),
+    }
 }
 
 /// Keeps the measures as far as the last stage that reads one, and then removes them. The first `readers` are known to.

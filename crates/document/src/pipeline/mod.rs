@@ -233,7 +233,7 @@ impl Pipeline {
                 let mut pipeline = Self::on_documents(Vec::from_iter(0..documents.len()), documents, specs, context)?;
                 return pipeline.memory.grow(bytes as isize).map(|()| pipeline);
             }
-            let measured = measured::rewrite(specs)?;
+            let measured = measured::rewrite(specs, false)?;
             let measured =
                 measured.as_ref().map(|it| Vec::from_iter(it.iter().flat_map(|stage| stage.view().fields())));
             let specs = measured.as_deref().unwrap_or(specs);

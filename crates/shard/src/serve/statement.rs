@@ -103,6 +103,12 @@ fn execute_metered(
     meter.check()?;
     let (search, located) = locate(env, log, data, txns, context, target)?;
     let mut unchanged = None;
+    let measured = |old: &Document, shown: &Document| -> Result<Document, Error> {
+        Ok(search
+            .filter
+            .measured_as(trusted(old), trusted(shown))?
+            .map_or_else(|| shown.clone(), |it| it.into_bytes().into()))
+    };
     let (result, edit) = match (located, change, update) {
         (Located::TooFar, ..) => (StatementResult::SearchTooLong, None),
         (Located::Found(key, old), Change::Update { image, .. }, Some(update)) => {
@@ -116,7 +122,8 @@ fn execute_metered(
             };
             meter.check()?;
             let modified = new != old || update.rewrites(trusted(&old));
-            let image = image.map(|image| if image == Image::Before { old.clone() } else { new.clone() });
+            let image =
+                image.map(|image| measured(&old, if image == Image::Before { &old } else { &new })).transpose()?;
             let edit = if modified {
                 context.validate(Some(&old), &new, env.date())?;
                 meter.check()?;
@@ -136,7 +143,8 @@ fn execute_metered(
         }
         (Located::Found(key, old), ..) => {
             let before = txns.claim(env, log, data, context, &key)?;
-            let image = matches!(change, Change::Delete { image: true, .. }).then_some(old);
+            let image =
+                matches!(change, Change::Delete { image: true, .. }).then(|| measured(&old, &old)).transpose()?;
             (done(true, true, image), Some(checked_edit(env, log, data, txns, context, key, before, None)?))
         }
         (Located::Nothing, Change::Update { upsert: Some(new_id), image, .. }, Some(update)) => {

@@ -249,14 +249,18 @@ impl FindAndModify {
 
     /// The projection is parsed here, so that a bad one is refused before anything is written.
     pub(super) fn bind(&self, variables: &Variables, binding: Binding) -> Result<(WriteOp, Shown), Error> {
-        let write = variables::bound_write(variables, &self.write)?;
-        let (Some(mut fields), Some(query)) = (self.fields.clone(), write.query()) else {
-            return Ok((write, Shown::Whole));
-        };
-        variables::bind_projection(variables, &mut fields)?;
-        if binding == Binding::Timeless && is_timed(&fields) {
+        let (mut write, mut fields) = (variables::bound_write(variables, &self.write)?, self.fields.clone());
+        fields.iter_mut().try_for_each(|fields| variables::bind_projection(variables, fields))?;
+        if binding == Binding::Timeless && fields.as_deref().is_some_and(is_timed) {
             return Ok((write, Shown::Unbound));
         }
+        // The image then comes with its score or its distance, which this projection uses and removes.
+        if let WriteOp::Update { query, .. } | WriteOp::Delete { query, .. } = &mut write
+            && let Some((measured, projection)) = query.measured(fields.as_ref())?
+        {
+            (*query, fields) = (measured, Some(projection));
+        }
+        let (Some(fields), Some(query)) = (fields, write.query()) else { return Ok((write, Shown::Whole)) };
         let projection = Projection::parse(trusted(&fields))?;
         let filter = match binding {
             Binding::Whole => Filter::parse(trusted(&query.filter))?,
