@@ -58,7 +58,7 @@ def test_unknown_commands_and_fields_are_named(db):
 UNSUPPORTED = {
     "backwards": lambda db: db.things.find_one(collation=Collation("nb", backwards=True)),
     "returnKey": lambda db: db.things.find_one(return_key=True),
-    "clusteredIndex": lambda db: db.create_collection("readings", clusteredIndex={"key": {"_id": 1}, "unique": True}),
+    "clusteredIndex": lambda db: db.create_collection("readings", clusteredIndex={"key": {"_id": 1}, "unique": True}, expireAfterSeconds=1),
     "text": lambda db: db.things.create_index([("notes", "text")], unique=True),
     "$where": lambda db: db.things.find_one({"$where": "true"}),
 }

@@ -287,3 +287,15 @@ def test_an_index_refuses_new_duplicates_only_if_one_group_would_see_them(db, sh
     db.users.create_index("login", prepareUnique=True)
     with fails(72, mentioning="shard key"):
         db.client.admin.command("shardCollection", db.users.full_name, key={"_id": 1})
+
+
+@pytest.mark.parametrize("options", [{}, {"collation": {"locale": "en", "strength": 2}}])
+def test_a_clustered_index_keeps_its_name(db, options):
+    index = {"v": 2, "key": {"_id": 1}, "name": "by id", "unique": True}
+    orders = db.create_collection("orders", clusteredIndex=index, **options)
+    orders.insert_many([{"_id": 2}, {"_id": 1}])
+    db.command("collMod", "orders", validator={"_id": {"$gt": 0}})
+    assert orders.options()["clusteredIndex"] == index
+    [listed] = orders.list_indexes()
+    assert {**listed, "collation": None} == {**index, "clustered": True, "collation": None}
+    assert list(orders.find(hint="by id")) == [{"_id": 1}, {"_id": 2}]

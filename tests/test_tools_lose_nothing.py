@@ -223,7 +223,7 @@ def test_a_renamed_file_goes_to_the_collection_of_its_new_name(own, client, tmp_
 
 
 def unmakeable(directory):
-    (directory / "b.metadata.json").write_text(json.dumps({"options": {"clusteredIndex": {"key": {"_id": 1}, "unique": True}}}))
+    (directory / "b.metadata.json").write_text(json.dumps({"options": {"encryptedFields": {"fields": []}}}))
 
 
 @pytest.mark.parametrize(

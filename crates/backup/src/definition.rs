@@ -138,7 +138,9 @@ impl Definition {
     }
 
     pub(crate) fn secondary_indexes(&self) -> impl Iterator<Item = &RawDocumentBuf> {
-        self.indexes.iter().filter(|index| index.get_str("name").ok() != Some("_id_"))
+        self.indexes
+            .iter()
+            .filter(|index| index.get_str("name").ok() != Some("_id_") && index.get_bool("clustered").is_err())
     }
 
     pub(crate) fn create_index(&self, client: &mut Client, index: &RawDocument) -> Result<()> {

@@ -13,6 +13,8 @@ pub struct Binding {
     collation: Collation,
     /// For a capped collection: the keys of the indexes that its users know of.
     capped: Option<Vec<KeyPattern>>,
+    /// What a clustered collection calls the index on `_id`.
+    clustered: Option<String>,
 }
 
 impl Binding {
@@ -21,7 +23,8 @@ impl Binding {
             let specs = entry.secondary_indexes().iter().filter_map(|index| index.parsed().ok());
             specs.chain([IndexSpec::primary().clone()]).map(|spec| spec.pattern().clone()).collect()
         });
-        Ok(Self { collation: entry.collation()?, capped })
+        let clustered = entry.clustered_index().and_then(|index| index.get_str("name").ok()).map(Into::into);
+        Ok(Self { collation: entry.collation()?, capped, clustered })
     }
 
     /// The collection's default.
@@ -35,11 +38,18 @@ impl Binding {
 
     /// Nothing if the query is complete as it is.
     pub fn bind(&self, query: &Query) -> Option<Query> {
-        let (filter, ordered) = (trusted(&query.filter), self.in_natural_order(query));
+        let (filter, ordered) =
+            (trusted(&query.filter), self.in_natural_order(query).or_else(|| self.by_clustered_index(query)));
         if self.collation.is_simple() || Collation::of_filter(filter).is_some() {
             return ordered;
         }
         Some(Query { filter: shared(&self.collation.attach(filter)), ..ordered.unwrap_or_else(|| query.clone()) })
+    }
+
+    fn by_clustered_index(&self, query: &Query) -> Option<Query> {
+        let (name, hint) = (self.clustered.as_deref()?, trusted(query.hint.as_ref()?));
+        let renamed = || shared(&crate::options::overlaid(hint, &rawdoc! { "hint": IndexSpec::primary().name() }));
+        (hint.get_str("hint").ok()? == name).then(|| Query { hint: Some(renamed()), ..query.clone() })
     }
 
     /// If it asks for that, or would otherwise scan a capped collection by `_id`.

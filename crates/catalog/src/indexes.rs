@@ -153,6 +153,22 @@ impl CollectionEntry {
         }
     }
 
+    /// As `listIndexes` shows it.
+    pub fn listed_spec_of(&self, id: IndexId) -> Option<Document> {
+        let listed = IndexSpec::listed(trusted(&self.spec_of(id)?));
+        let Some(clustered) = self.clustered_index().filter(|_| id == self.id_index()) else {
+            return Some(shared(&listed));
+        };
+        let mut clustered = clustered.to_owned();
+        listed.get_document("collation").into_iter().for_each(|it| clustered.append(bson::cstr!("collation"), it));
+        clustered.append(bson::cstr!("clustered"), true);
+        Some(shared(&clustered))
+    }
+
+    pub(crate) fn clustered_index(&self) -> Option<&bson::RawDocument> {
+        trusted(&self.options).get_document("clusteredIndex").ok()
+    }
+
     /// Whether a group takes next to no time to compile the filters of all its partial indexes.
     pub fn has_cheap_indexes(&self) -> bool {
         let specs = self.indexes.iter().map(|index| trusted(&index.spec));

@@ -84,8 +84,9 @@ impl CollectionEntry {
             name.as_str() == IMAGES_OPTION
                 && value.as_document().is_some_and(|it| it.get_bool("enabled").is_ok_and(|on| on))
         });
-        let others =
-            ["collation", "capped", "size", "max", "timeseries", "expireAfterSeconds"].into_iter().filter_map(|name| {
+        let others = ["collation", "capped", "size", "max", "timeseries", "clusteredIndex", "expireAfterSeconds"]
+            .into_iter()
+            .filter_map(|name| {
                 options.iter().flatten().find(|it| it.0.as_str() == name && it.1.as_str() != Some("off"))
             });
         if field(&options, "capped").is_none() && ["size", "max"].iter().any(|name| field(&options, name).is_some()) {
@@ -123,7 +124,7 @@ fn defaults() -> RawDocumentBuf {
 }
 
 /// `base`, with the fields of `changes` in place of its own or after them.
-fn overlaid(base: &RawDocument, changes: &RawDocument) -> RawDocumentBuf {
+pub(crate) fn overlaid(base: &RawDocument, changes: &RawDocument) -> RawDocumentBuf {
     let kept = base.iter().flatten().map(|(name, value)| (name, field(changes, name.as_str()).unwrap_or(value)));
     kept.chain(changes.iter().flatten().filter(|(name, _)| field(base, name.as_str()).is_none())).collect()
 }

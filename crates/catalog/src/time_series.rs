@@ -17,6 +17,9 @@ impl<'a> TimeSeries<'a> {
     pub(crate) fn of_options(options: &'a RawDocument) -> Result<Option<Self>> {
         let invalid = |message: &str| Err(Error::new(Code::InvalidOptions, message));
         let lifetime = field(options, "expireAfterSeconds");
+        if lifetime.and(field(options, "clusteredIndex")).is_some() {
+            return Err(Error::unsupported("expireAfterSeconds with clusteredIndex"));
+        }
         let Ok(given) = options.get_document("timeseries") else {
             return lifetime.map_or(Ok(None), |_| invalid("'expireAfterSeconds' is only for time series collections"));
         };

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bson::{RawDocumentBuf, rawdoc};
 use futures::{StreamExt, TryStreamExt, stream};
 use waybill_catalog::{CollectionEntry, GroupEntry, Stage, SystemCollection, View, ZoneRange, database_of};
-use waybill_document::{Code, IndexSpec, trusted};
+use waybill_document::{Code, trusted};
 use waybill_protocol::{CollectionId, Document, GroupId, IndexId, Timestamp};
 
 use super::Ddl;
@@ -57,7 +57,6 @@ impl CollectionInfo {
     pub(crate) fn of(entry: &CollectionEntry) -> Result<Self, Cause> {
         let built = entry.secondary_indexes().iter().filter(|index| !index.building).map(|index| index.id);
         let index_ids: Vec<_> = std::iter::once(entry.id_index()).chain(built).collect();
-        let listed = |spec: Document| IndexSpec::listed(trusted(&spec)).into_bytes().into();
         let ranges = entry.layout.ranges.iter().enumerate().map(|(place, range)| {
             let max = entry.layout.max_of(place)?;
             Ok(RangeInfo { min: range.min.clone(), max, group: GroupEntry::name_of(range.group) })
@@ -67,7 +66,7 @@ impl CollectionInfo {
             id: entry.id,
             shard_key: entry.layout.shard_key.clone(),
             options: entry.options.clone(),
-            indexes: index_ids.iter().filter_map(|&id| entry.spec_of(id)).map(listed).collect(),
+            indexes: index_ids.iter().filter_map(|&id| entry.listed_spec_of(id)).collect(),
             global_states: index_ids.iter().map(|&id| entry.global_state(id)).collect(),
             index_ids,
             zone_ranges: entry.whole_zone_ranges()?,

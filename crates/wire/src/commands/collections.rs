@@ -3,7 +3,9 @@
 use bson::raw::{CStr, CString};
 use bson::{Binary, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_catalog::Action;
-use waybill_document::{Code, Collation, Error, Filter, IndexSpec, Validator, WORK_MAX, WorkMeter, field, trusted};
+use waybill_document::{
+    Code, Collation, Error, Filter, IndexSpec, Validator, WORK_MAX, WorkMeter, compare, field, trusted,
+};
 use waybill_protocol::{Document, IMAGES_OPTION};
 use waybill_router::{CollectionInfo, IndexChoice, Listing, Modification, Operation, Result, View, ViewChange};
 
@@ -42,6 +44,9 @@ pub(super) async fn create(call: &mut Call<'_>, operation: &mut Operation) -> Re
     }
     if let Some(series) = call.arguments.optional::<&RawDocument>("timeseries")? {
         options.append(cstr!("timeseries"), series);
+    }
+    if let Some(index) = take_clustered_index(&mut call.arguments, &options)? {
+        options.append(cstr!("clusteredIndex"), index);
     }
     take_lifetime(&mut call.arguments, &mut options)?;
     let options = options.into_bytes().into();
@@ -120,6 +125,27 @@ fn take_cap(arguments: &mut Arguments, names: [&str; 2], options: &mut RawDocume
         }
     }
     Ok(())
+}
+
+/// Every collection is stored by `_id`, so this only names that index.
+fn take_clustered_index(arguments: &mut Arguments, others: &RawDocument) -> Result<Option<RawDocumentBuf>, Error> {
+    if arguments.peek("clusteredIndex").is_none_or(|index| index.as_document().is_none()) {
+        return Ok(None);
+    }
+    let index = arguments.required("clusteredIndex")?;
+    let mut fields = arguments.nested("create.clusteredIndex", index)?;
+    let (key, is_unique): (&RawDocument, bool) = (fields.required("key")?, fields.required("unique")?);
+    let name = fields.optional("name")?.unwrap_or(IndexSpec::primary().name());
+    fields.ignore::<i64>(&["v"])?;
+    fields.finish()?;
+    if !is_unique {
+        return Err(Error::new(Code(5979700), "The clusteredIndex option requires unique: true to be specified"));
+    } else if compare(key.into(), (&rawdoc! { "_id": 1 }).into())?.is_ne() {
+        return Err(Error::new(Code::InvalidIndexSpecificationOption, "The clusteredIndex's key must be {_id: 1}"));
+    } else if ["capped", "timeseries"].iter().any(|kind| field(others, kind).is_some()) {
+        return Err(Error::new(Code::InvalidOptions, "'clusteredIndex' is not allowed with 'capped' or 'timeseries'"));
+    }
+    Ok(Some(rawdoc! { "v": 2, "key": { "_id": 1 }, "name": name, "unique": true }))
 }
 
 fn take_lifetime(arguments: &mut Arguments, options: &mut RawDocumentBuf) -> Result<(), Error> {
