@@ -169,6 +169,17 @@ def test_each_kind_of_evidence_tells_another_cluster(tmp_path):
             status(clerk, question(expected["outcomes"][-1]))
 
 
+def test_documents_that_linger_under_a_views_name_are_no_evidence(tmp_path):
+    def as_view(manifest):
+        accounts, *rest = manifest["collections"]
+        return {"collections": [accounts | {"options": {"viewOn": "other", "pipeline": []}, "files": [], "indexes": []}, *rest]}
+
+    unpack(20, tmp_path)
+    with restored(backup := tmp_path / "backup") as (cluster, _):
+        rewrite_manifest(backup, as_view)
+        run("old-statuses", "load", "--uri", cluster.uri, "--backup", backup, *read_all(tmp_path)[2:])
+
+
 def crc32c(data):
     crc = 0xFFFFFFFF
     for byte in data:

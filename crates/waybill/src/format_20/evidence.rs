@@ -104,7 +104,7 @@ pub(super) fn check(
     };
     // By namespace, what the backup has, and the hashes that it has yet to show.
     let mut found = BTreeMap::<String, (Digest, BTreeSet<u64>)>::new();
-    for namespace in manifest.collections.iter().map(super::Collection::namespace) {
+    for namespace in manifest.without_views().map(super::Collection::namespace) {
         let owned = holdings_of(&namespace).into_iter().filter(|it| !it.has_orphans);
         let samples = owned.flat_map(|it| it.latest.union(&it.oldest)).filter(|(time, _)| manifest.includes(*time));
         let due = BTreeSet::from_iter(samples.map(|(_, hash)| *hash));
@@ -118,7 +118,7 @@ pub(super) fn check(
             due.remove(&hash);
         }
     })?;
-    for collection in &manifest.collections {
+    for collection in manifest.without_views() {
         let namespace = collection.namespace();
         let ((backed_up, due), holdings, mut stored) = (&found[&namespace], holdings_of(&namespace), Digest::default());
         holdings.iter().for_each(|it| stored.add(it.digest));

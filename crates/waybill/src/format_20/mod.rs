@@ -58,6 +58,7 @@ struct Manifest {
 struct Collection {
     database: String,
     name: String,
+    options: serde_json::Value,
     indexes: Vec<serde_json::Value>,
     files: Vec<DataFile>,
 }
@@ -78,6 +79,11 @@ struct DataFile {
 }
 
 impl Manifest {
+    /// A view's entry keeps the id of a collection that was dropped under its name, whose documents may still be on disk.
+    fn without_views(&self) -> impl Iterator<Item = &Collection> {
+        self.collections.iter().filter(|collection| collection.options.get("viewOn").is_none())
+    }
+
     fn includes(&self, time: Timestamp) -> bool {
         (time.seconds(), time.increment()) <= self.time
     }
