@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from bson import MaxKey, MinKey
+from pymongo import AsyncMongoClient
 
 from drills import staging
 from drills.cluster import REPOSITORY, WAYBILL, Cluster, ClusterError, Process, run, wait_for
@@ -47,6 +48,7 @@ class Upgrade:
         self.cluster, self.old, self.new = cluster, os.path.realpath(WAYBILL), os.path.realpath(new)
         self.groups = ["catalog", *(f"g{number}" for number in range(groups))]
         self.transfers: list[Transfer] = []
+        self.last_event: dict[str, Any] = {}
 
     def spare(self) -> Process:
         return self.cluster.routers()[-1]
@@ -89,7 +91,7 @@ class Upgrade:
 
     @contextlib.asynccontextmanager
     async def in_flight(self, name: str) -> AsyncIterator[None]:
-        """Holds prepared transactions and a move for the length of the block. All must then finish."""
+        """Holds prepared transactions, a move and a cursor for the length of the block. All must then finish."""
         say(name.replace("_", " "))
         async with contextlib.AsyncExitStack() as stack:
             routers = [await stack.enter_async_context(connect(router)) for router in self.cluster.routers()]
@@ -99,6 +101,8 @@ class Upgrade:
             await client.admin.command("shardCollection", stock.full_name, key={"_id": 1})
             await client.admin.command("moveRange", stock.full_name, toShard="g0", min=lowest, max=highest)
             await stock.insert_many(documents)
+            cursor = stock.find(sort=[("_id", -1)], batch_size=10)
+            read = await cursor.to_list(10)
             transfers = await Transfer.plan(client, name, COMMITS, len(self.groups) - 1)
             for router in routers:
                 await staging.hold(router, "holdBeforeSettle")
@@ -121,7 +125,21 @@ class Upgrade:
                 await staging.lift(router, "holdBeforeSettle")
             located = await client[DATABASE].command("locate", stock.name, keys=[{"_id": 0}])
             require(located["groups"] == ["g1"] and await stock.find().sort("_id").to_list() == documents, "the move lost its way")
+            require(read + await cursor.to_list() == documents[::-1], "a cursor lost its place")
             self.transfers += transfers
+            for router in routers:
+                await self.pass_token(router)
+
+    async def pass_token(self, router: AsyncMongoClient) -> None:
+        """Resumes a change stream where the last router left it, which may have had the other build."""
+        marks, last = router[DATABASE].marks, self.last_event
+        async with await marks.watch(resume_after=last.get("_id")) as stream:
+            if not last:
+                await marks.insert_one({"_id": 0})
+            self.last_event = await asyncio.wait_for(stream.next(), staging.PATIENCE_S)
+        due = last["documentKey"]["_id"] + 1 if last else 0
+        require(self.last_event["documentKey"] == {"_id": due}, f"a stream resumed at {self.last_event}, and not at mark {due}")
+        await marks.insert_one({"_id": due + 1})
 
     async def versions(self) -> dict[str, Any]:
         async with connect(self.spare()) as client:
