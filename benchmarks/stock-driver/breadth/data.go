@@ -121,6 +121,7 @@ func loadAll(db *mongo.Database) {
 	run(db, parse(`{"create": "billed", "viewOn": "invoices", "pipeline": [{"$match": {"paid": true}},
 		{"$lookup": {"from": "customers", "localField": "customer", "foreignField": "_id", "as": "payer"}},
 		{"$unwind": "$payer"}]}`))
+	loadFeatures(db)
 	together(8, collections, func(number int) {
 		check(db.CreateCollection(ctx, fmt.Sprintf("tenant_%d", number)))
 	})

@@ -53,13 +53,13 @@ func main() {
 		return
 	}
 	chosen, out := regexp.MustCompile(*only), json.NewEncoder(os.Stdout)
-	for _, kind := range reads {
+	for _, kind := range slices.Concat(reads, featureReads) {
 		if chosen.MatchString(kind.name) {
 			log.SetPrefix(kind.name + ": ")
 			check(out.Encode(kind.measure(db)))
 		}
 	}
-	for _, kind := range mixes {
+	for _, kind := range slices.Concat(mixes, featureMixes) {
 		if chosen.MatchString(kind.name) {
 			log.SetPrefix(kind.name + ": ")
 			check(out.Encode(kind.measure(client)))
