@@ -4,7 +4,7 @@ CARGO := scripts/cargo
 PROFILE := $(CURDIR)/target/branches.profdata
 export WAYBILL := $(CURDIR)/target/release/waybill
 
-.PHONY: build quick check dist demo test lint test-rust test-drivers test-pymongo-suite test-open-bugs fuzz differential drill bench build-tools dist-tools test-tools bench-tools
+.PHONY: build quick check dist demo test lint test-rust test-drivers test-pymongo-suite test-open-bugs fuzz differential applications drill bench build-tools dist-tools test-tools bench-tools
 .NOTPARALLEL:
 .DELETE_ON_ERROR:
 
@@ -63,6 +63,10 @@ fuzz:
 differential: build
 	@scripts/install-missing differential
 	@cd tests && ../target/differential/venv/bin/python -m differential $(ARGS)
+
+applications: build
+	@scripts/install-missing applications
+	target/applications/venv/bin/python -m pytest tests/applications/applications.py $(ARGS)
 
 drill: test-tools build
 	@scripts/drill $(NAME) $(ARGS)
