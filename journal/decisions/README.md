@@ -17,6 +17,12 @@ The problem, the options that were tried, and why one was chosen.
 | [Restoring only what a lost group held](restoring-a-lost-group.md) | 2027-01-08 | current |
 | [What a restore in place says of the commits that it erases](erased-commits.md) | 2027-01-08 | current |
 
+## Catalog
+
+| Page | Date | Status |
+|---|---|---|
+| [`create` and `createIndexes` in a transaction](defining-in-a-transaction.md) | 2027-01-08 | current |
+
 ## Indexes
 
 | Page | Date | Status |

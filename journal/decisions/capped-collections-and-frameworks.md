@@ -28,7 +28,3 @@ Some frameworks use transactions only if their address has `replicaSet=`. A driv
 
 They are ordinary collections with a rule and two indexes, so that applications start and get right answers. MongoDB's buckets would save room and speed long scans; that is a storage design
 of its own, and nothing was measured. They are listed as the type `collection`, since tools that see `timeseries` look for buckets.
-
-## Not done
-
-`create` and `createIndexes` in a transaction. A provisional collection is shared by every writer, so another client's insert would keep an aborted transaction's validator and indexes.

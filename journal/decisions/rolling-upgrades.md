@@ -26,8 +26,9 @@ The old build is then refused on a finalised directory, on an old disk, as a rou
 All 150 held transactions committed, and the job had no failure and no wrong answer. Its longest pause was 186 ms, and 261 ms in an earlier run that added no group.
 A build whose router ignored its gate failed the drill at the first change. On a copy of the source with format 30 released, `waybill-formats` refused a new variant until it had a gate, and refused a changed type.
 
+An independent check (`journal/reviews/check-of-rolling-upgrades.md`) closed three gaps, and put upgrades into the simulator.
+
 **Not done.**
 
-- The simulator runs one version, so there is no sabotage switch for these rules, and no rollback of the version's entry has been staged. Nor have cursors and resume tokens been held across an upgrade.
 - A router reads the cluster's version from the catalog when asked, in `ddl`. The first gate on a hot path will need it cached in a lower layer.
 - A new cluster of format 31 will begin at version 30, until it is finalised.

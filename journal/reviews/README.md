@@ -59,6 +59,7 @@ Checks and hunts, and the tools that they used.
 | [An independent check of batches, drains and disks](check-of-batches-drains-and-disks.md) | 2027-01-08 | record |
 | [An independent check of four late changes](check-of-four-late-changes.md) | 2027-01-08 | record |
 | [An independent check of old statuses, the audit log and live control](check-of-operations.md) | 2027-01-08 | record |
+| [An independent check of rolling upgrades, and of `old-statuses`](check-of-rolling-upgrades.md) | 2027-01-08 | record |
 | [An independent check of the planner, collations and the new indexes](check-of-the-planner-and-new-indexes.md) | 2027-01-08 | record |
 | [An independent check of the tools and the commands](check-of-the-tools-and-commands.md) | 2027-01-08 | record |
 | [An independent check of workers, the direct log and reservations](check-of-workers-and-the-direct-log.md) | 2027-01-08 | record |
