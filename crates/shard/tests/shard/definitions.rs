@@ -164,3 +164,13 @@ fn costly_expiry_rests_between_requests_and_holds_up_nothing_else() {
         assert!(matches!(result(primary.await_answer(delete)), StatementResult::Done { matched: true, .. }));
     }
 }
+
+#[test]
+fn a_primary_logs_only_a_version_that_it_is_marked_with() {
+    let (mut primary, next) = (Primary::new(ShardConfig::default()), OLDEST_FORMAT + 1);
+    assert!(primary.call(request::RaiseVersion(next)).is_err());
+    primary.shard.tune(&ShardConfig { required_format: next, ..ShardConfig::default() });
+    primary.call(request::RaiseVersion(next)).unwrap();
+    primary.fail_over();
+    assert!(matches!(primary.call(request::RaiseVersion(0)), Ok(Reply::Version(logged)) if logged == next));
+}
