@@ -45,7 +45,7 @@ def test_another_clients_insert_keeps_none_of_an_open_transactions_rules(uri, cl
         session.start_transaction()
         define(db, session)
         other[db.name].pallets.insert_many([{"n": 1}, {"n": 1}])
-        with pytest.raises(Exception, check=lambda error: error.has_error_label("TransientTransactionError")):
+        with fails(251, "TransientTransactionError"):
             session.commit_transaction()
     assert db.pallets.count_documents({}) == 2 and not db.pallets.options() and set(db.pallets.index_information()) == {"_id_"}
 
@@ -98,6 +98,6 @@ def test_a_change_stream_shows_only_what_committed(client, db):
         session.abort_transaction()
         session.with_transaction(lambda _: define(db, session))
         db.pallets.insert_one({"n": 1})
-        events = [next(stream) for _ in range(3)]
-    assert [event["operationType"] for event in events] == ["create", "createIndexes", "insert"]
-    assert [index["name"] for index in events[1]["operationDescription"]["indexes"]] == ["n_1", "note_text"]
+        events = [next(stream) for _ in range(4)]
+    assert [event["operationType"] for event in events] == ["create", "createIndexes", "createIndexes", "insert"]
+    assert [index["name"] for event in events[1:3] for index in event["operationDescription"]["indexes"]] == ["n_1", "note_text"]
