@@ -1,5 +1,6 @@
 //! One primary on a store in memory, with its log under the test's control. The simulator covers whole clusters.
 
+mod allocations;
 mod bounds;
 mod dates;
 mod definitions;
