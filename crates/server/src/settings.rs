@@ -24,6 +24,7 @@ pub struct Settings {
     pub election_timeout_ms: u64,
     pub router_threads: usize,
     pub worker_threads: usize,
+    pub workers_from_percent: u64,
     pub connections_max: usize,
     pub query_memory_mib: u64,
     pub query_disk_mib: u64,
@@ -82,6 +83,7 @@ impl Default for Settings {
             move_mib_per_s: 12,
             election_timeout_ms: 1000,
             worker_threads: (cores / 2).min(8),
+            workers_from_percent: 85,
             // Those beyond the first are used only as clients multiply.
             router_threads: (cores / 8).clamp(1, 4),
             connections_max: 65_536,
@@ -130,6 +132,7 @@ resync_mib_per_s     the pace of copying a store to another member [64]
 move_mib_per_s       the pace of moving ranges into or out of a group that has traffic [12]
 election_timeout_ms  silence after which a backup stands for election [1000]
 worker_threads       the most threads that help a busy primary, and again for its long reads [half the cores, up to 8]
+workers_from_percent  how busy a primary's thread must be before they help with ordinary requests; 0 for always [85]
 router_threads       the most threads that serve a router's clients [one for each 8 cores, from 1 to 4]
 connections_max      clients of one router [65536]
 query_memory_mib     a router's memory for all its sorts, pipelines, cursors and unsent results [1024]
@@ -253,6 +256,7 @@ test_commands        allow fail points; never in production [false]";
             ("cursor_history_hours", settings.cursor_history_hours, 1..=1 << 16),
             ("test_expiry_speedup", settings.test_expiry_speedup.into(), 1..=1000),
             ("worker_threads", settings.worker_threads as u64, 0..=256),
+            ("workers_from_percent", settings.workers_from_percent, 0..=100),
             ("router_threads", settings.router_threads as u64, 1..=256),
             ("query_memory_mib", settings.query_memory_mib, 16..=1 << 24),
             ("query_disk_mib", settings.query_disk_mib, 0..=1 << 24),

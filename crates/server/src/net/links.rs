@@ -145,6 +145,29 @@ impl Links {
         routers.map(|link| link.newest_format).fold(NEWEST_FORMAT, u32::min)
     }
 
+    /// For another thread of this process, which will take links from this one and make none of its own.
+    pub(crate) fn sibling(&self, registry: Registry) -> Self {
+        Self { spoken: self.spoken, ..Self::new(&self.cluster, self.own, self.own_ip, registry, self.metrics.clone()) }
+    }
+
+    pub(crate) fn has_routers(&self) -> bool {
+        self.links.values().any(|link| matches!(link.stage, Stage::Up(Party::Router)))
+    }
+
+    /// Each keeps its id, and all that it has half read or not yet sent.
+    pub(crate) fn move_routers_to(&mut self, other: &mut Self) {
+        for (id, mut link) in self.links.extract_if(|_, link| matches!(link.stage, Stage::Up(Party::Router))) {
+            let moved = link.stream.change_poll(&self.registry, &other.registry, Source::Link(id).into());
+            link.failure = link.failure.or(moved.err());
+            (link.is_ready, link.is_dirty) = (true, true);
+            other.ready.push(id);
+            other.dirty.push(id);
+            other.behind.extend(self.behind.take(&id));
+            other.links.insert(id, link);
+        }
+        self.ready.retain(|id| self.links.contains_key(id));
+    }
+
     /// Keeps a link to `callee` from now on, in place of any that was asked for at another address.
     pub(crate) fn call(&mut self, now: Instant, callee: Party, address: &str) {
         if self.calls.get(&callee).is_some_and(|call| call.destination.name() == address) {

@@ -52,6 +52,12 @@ impl Stream {
         })
     }
 
+    /// The new poll reports whatever the socket is ready for, so no event is lost on the way.
+    pub(crate) fn change_poll(&mut self, old: &Registry, new: &Registry, token: Token) -> io::Result<()> {
+        old.deregister(&mut self.socket)?;
+        new.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
     pub(crate) fn with_tls(self, tls: Option<Box<Session>>) -> Self {
         Self { tls, ..self }
     }

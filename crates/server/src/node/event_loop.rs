@@ -6,11 +6,12 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 use waybill_node::{Effect, Fatal, PeerMessage, Prefetch};
-use waybill_protocol::{LARGE_MESSAGE_BYTES, MemberId, NodeMessage, Now, RouterMessage, encode};
+use waybill_protocol::{MemberId, NodeMessage, Now, RouterMessage, encode};
 
 use super::disk::Disk;
 use super::format::RequiredFormat;
 use super::intake::{FromRouter, Intake};
+use super::link_thread::LinkThread;
 use super::log_writer::LogWriter;
 use super::peers::Peers;
 use super::steward::Steward;
@@ -34,6 +35,7 @@ pub(super) struct EventLoop {
     pub listener: Listener,
     /// Never locked while the core works, so that the watchdog can speak if that does not end.
     pub links: Arc<Mutex<Links>>,
+    pub link_thread: LinkThread,
     pub peers: Peers,
     pub intake: Intake,
     pub workers: Workers,
@@ -77,7 +79,6 @@ impl EventLoop {
             self.note(instant, &events);
             self.read_mail(now);
             self.read_links(instant, &mut scratch, &mut arrivals);
-            self.share_out();
             // Or, after a pause, a ping that has just been read would make its router's clock seem ahead.
             let (instant, now) = self.clocks.read();
             self.deliver(now, &mut arrivals);
@@ -95,6 +96,7 @@ impl EventLoop {
             }
 
             self.core.flush(now)?;
+            self.place_links(instant);
             self.carry_out_effects();
             while self.report_unsent(now) {
                 self.carry_out_effects();
@@ -106,9 +108,6 @@ impl EventLoop {
                 return Ok(());
             }
             self.workers.await_overdue(instant);
-            if self.intake.is_full() {
-                self.workers.await_drafts();
-            }
             let core_deadline = self.clocks.to_machine(self.core.poll_timeout());
             let deadlines = [core_deadline, lock(&self.links).deadline(instant), self.listener.retry_at()];
             net::wait(&mut self.poll, &mut events, &deadlines);
@@ -153,7 +152,7 @@ impl EventLoop {
         }
         for mail in self.inbox.try_iter() {
             match mail {
-                Mail::LogDone => {}
+                Mail::Wake => {}
                 Mail::Prefetched(id) => self.core.handle_prefetched(now, id),
                 Mail::Drafted(serial, arrivals) => self.intake.handle_decoded(serial, arrivals),
                 Mail::Scanned(scanned) => self.core.handle_scanned(now, scanned),
@@ -172,9 +171,7 @@ impl EventLoop {
         let Self { peers, intake, format, .. } = self;
         lock(&self.links).receive(instant, scratch, |link, party, event| {
             match (party, event) {
-                (Party::Router, LinkEvent::Up) => intake.push(link, FromRouter::Came),
-                (Party::Router, LinkEvent::Message(bytes)) => intake.push_message(link, bytes),
-                (Party::Router, LinkEvent::Down) => intake.push(link, FromRouter::Left),
+                (Party::Router, event) => intake.push(link, event),
                 (Party::Node(_, peer), LinkEvent::Up) => {
                     peers.add(peer, link);
                     has_new_peer = true;
@@ -194,28 +191,38 @@ impl EventLoop {
             Ok(())
         });
         if has_new_peer || self.format.version() > required {
-            announce(&mut self.core, &mut lock(&self.links), &self.format);
+            for links in [&self.links, self.link_thread.links()] {
+                announce(&mut self.core, &mut lock(links), &self.format);
+            }
         }
     }
 
-    fn share_out(&mut self) {
-        let Self { core, workers, intake, .. } = self;
-        intake.share_out(workers.exist().then_some(|serial, batch| workers.draft(core, serial, batch)));
+    /// Decides which thread serves the links with routers.
+    fn place_links(&mut self, instant: Instant) {
+        let is_wanted = self.workers.are_wanted(instant) && !self.core.is_retired();
+        if let Some(hand_over) = is_wanted.then(|| self.workers.drafting(&self.core)).flatten() {
+            self.link_thread.lend(&mut lock(&self.links), self.intake.batches_taken(), hand_over);
+        } else if self.link_thread.has_links() {
+            self.link_thread.take_back(&mut lock(&self.links));
+            // The next turn reads its mail before its links.
+            self.workers.await_drafts();
+        }
     }
 
     fn deliver(&mut self, now: Now, arrivals: &mut Vec<Arrival>) {
         let (core, mut inspections) = (&mut self.core, Vec::new());
+        let all_links = || [&self.links, self.link_thread.links()].into_iter().map(|links| lock(links));
         for arrival in arrivals.drain(..) {
             match arrival {
                 Arrival::FromPeer(message) => core.handle_peer_message(now, message),
                 Arrival::PeerLost(peer) => core.handle_peer_lost(now, peer),
                 Arrival::ForRouters(from, message) => {
                     let relayed = NodeMessage::Relayed { from, message: encode(&message).into() };
-                    lock(&self.links).send_to_each(|party| party == Party::Router, &relayed);
+                    all_links().for_each(|mut links| links.send_to_each(|party| party == Party::Router, &relayed));
                 }
             }
         }
-        for (link, arrival) in std::iter::from_fn(|| self.intake.poll()).flatten() {
+        for (link, arrival) in self.intake.drain() {
             match arrival {
                 FromRouter::Came => core.handle_link_opened(link),
                 FromRouter::Message(RouterMessage::Inspect { id, directives }, _) => {
@@ -223,11 +230,13 @@ impl EventLoop {
                     inspections.push((link, id));
                 }
                 FromRouter::Message(RouterMessage::RequireFormat(version), _) => match self.format.raise(version) {
-                    Ok(()) => announce(core, &mut lock(&self.links), &self.format),
+                    Ok(()) => all_links().for_each(|mut links| announce(core, &mut links, &self.format)),
                     Err(error) => tracing::error!(%error, "cannot mark the directory with format version {version}"),
                 },
                 FromRouter::Message(message, drafts) => core.handle_drafted(now, link, message, drafts),
-                FromRouter::Garbled(error) => lock(&self.links).fail(link, net::invalid(error)),
+                FromRouter::Garbled(error) => {
+                    all_links().for_each(|mut links| links.fail(link, net::invalid(error.to_string())))
+                }
                 FromRouter::Left => core.handle_link_closed(now, link),
             }
         }
@@ -235,7 +244,7 @@ impl EventLoop {
             let routers_format = lock(&self.links).routers_format();
             let report = super::report::of(core, self.steward.facts(), self.format.version(), routers_format, now);
             for (link, id) in inspections {
-                lock(&self.links).send(link, &NodeMessage::Report { id, report: report.clone() });
+                all_links().for_each(|mut links| links.send(link, &NodeMessage::Report { id, report: report.clone() }));
             }
         }
     }
@@ -252,12 +261,7 @@ impl EventLoop {
                 }
                 Effect::Scan(job) => self.workers.scan(&self.core, job),
                 Effect::BackupScan(job) => self.workers.scan_as_backup(&self.core, job),
-                Effect::ToRouter { link, message } => match &message {
-                    NodeMessage::Relayed { message: bytes, .. } if bytes.len() >= LARGE_MESSAGE_BYTES => {
-                        links.relay(link, &message);
-                    }
-                    _ => links.send(link, &message),
-                },
+                Effect::ToRouter { link, message } => self.link_thread.send(&mut links, link, message),
                 Effect::ToPeer(message) => {
                     let send = match (message.is_urgent(), message.is_relayed()) {
                         (true, _) => Links::send,
@@ -269,12 +273,14 @@ impl EventLoop {
                 }
             }
         }
+        self.link_thread.flush();
         links.flush();
     }
 
     /// Returns whether the core has something to say about it.
     fn report_unsent(&mut self, now: Now) -> bool {
-        let unsent = Vec::from_iter(lock(&self.links).backlogs().map(|(link, party, bytes)| match party {
+        let lent = self.link_thread.backlogs();
+        let unsent = Vec::from_iter(lock(&self.links).backlogs().chain(lent).map(|(link, party, bytes)| match party {
             Party::Router => (link, None, bytes),
             Party::Node(_, member) => (link, Some(member), bytes),
         }));

@@ -1,5 +1,6 @@
 //! A node's process. One thread owns the sockets and the core; it never waits for the log to sync, so that requests
-//! keep being executed, and gathered into the next sync, while the disk works. A primary also has `workers`.
+//! keep being executed, and gathered into the next sync, while the disk works. A primary also has `workers`, and when it is busy
+//! a `link_thread`.
 
 mod admin;
 mod disk;
@@ -7,6 +8,7 @@ mod event_loop;
 mod format;
 mod intake;
 mod last_words;
+mod link_thread;
 mod log_writer;
 mod peers;
 mod pool;
@@ -41,6 +43,7 @@ use disk::Disk;
 use event_loop::EventLoop;
 use format::RequiredFormat;
 use intake::{Arrivals, Intake};
+use link_thread::LinkThread;
 use log_writer::LogWriter;
 use peers::Peers;
 use steward::Steward;
@@ -53,8 +56,8 @@ type Core = Node<RocksStore, LogDirectory, TmpfsMark>;
 type Visit = Box<dyn FnOnce(&mut Core, waybill_protocol::Now) + Send>;
 
 enum Mail {
-    /// Only wakes the loop, which asks the `LogWriter` at every turn.
-    LogDone,
+    /// Only wakes the loop, which asks the `LogWriter` and the `LinkThread` at every turn.
+    Wake,
     Prefetched(PrefetchId),
     Drafted(u64, Arrivals),
     Scanned(Scanned),
@@ -90,7 +93,7 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     let mut core = Node::open(core_config, store, log, mark, clocks.read().1)
         .with_context(|| format!("cannot start on {}", config.data_dir.display()))?;
     let on_done = mailbox.clone();
-    let wake = move || on_done.post(Mail::LogDone);
+    let wake = move || on_done.post(Mail::Wake);
     let log = LogWriter::open(&disk.log_path(), settings.log_writes, poll.registry(), wake)?;
     let steward = Steward::start(config.clone(), control, mailbox.clone())?;
     let on_signal = mailbox.clone();
@@ -102,12 +105,14 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     let mut links =
         Links::new(&config.cluster, own, config.listen.ip(), poll.registry().try_clone()?, metrics).with_tls(tls);
     event_loop::announce(&mut core, &mut links, &format);
+    let on_backlog = mailbox.clone();
+    let link_thread = LinkThread::start(&links, move || on_backlog.post(Mail::Wake))?;
     let links = Arc::new(Mutex::new(links));
-    watchdog::start(activity, links.clone())?;
+    watchdog::start(activity, [links.clone(), link_thread.links().clone()])?;
     let NodeConfig { listen, zone, machine, .. } = &config;
     tracing::info!(%listen, zone, machine, version = env!("CARGO_PKG_VERSION"), "started as {own}");
 
-    let (intake, workers) = (Intake::default(), Workers::new(settings.worker_threads, mailbox.clone()));
+    let (intake, workers) = (Intake::default(), Workers::new(settings, mailbox.clone()));
     let (peers, is_newcomer) = (Peers::new(group, member), config.replaces.is_some());
     match (EventLoop {
         intake,
@@ -120,6 +125,7 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
         poll,
         listener,
         links,
+        link_thread,
         peers,
         is_newcomer,
         mailbox,

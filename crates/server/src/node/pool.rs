@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::thread::Thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -14,12 +15,12 @@ const STACK_BYTES: usize = 8 << 20;
 
 type Work = Box<dyn FnOnce(&Activity) + Send>;
 
+#[derive(Clone)]
 pub(super) struct Pool(Arc<Shared>);
 
 struct Shared {
     name: &'static str,
     state: Mutex<State>,
-    has_work: Condvar,
     has_finished: Condvar,
 }
 
@@ -30,6 +31,9 @@ struct State {
     running: Vec<Instant>,
     running_max: usize,
     threads: usize,
+    /// The last to fall asleep is the first to be woken, since its processor's cache is the warmest.
+    asleep: Vec<Thread>,
+    worked: Duration,
     /// A thread has been woken or started, and has yet to look at the queue.
     is_rousing: bool,
 }
@@ -37,7 +41,7 @@ struct State {
 impl Pool {
     pub(super) fn new(name: &'static str, running_max: usize) -> Self {
         let state = Mutex::new(State { running_max, ..State::default() });
-        Self(Arc::new(Shared { name, state, has_work: Condvar::new(), has_finished: Condvar::new() }))
+        Self(Arc::new(Shared { name, state, has_finished: Condvar::new() }))
     }
 
     pub(super) fn run(&self, work: impl FnOnce(&Activity) + Send + 'static) {
@@ -50,6 +54,11 @@ impl Pool {
         let mut state = self.0.state.lock();
         state.running_max = running_max;
         self.0.rouse(state);
+    }
+
+    /// By all its threads together.
+    pub(super) fn time_worked(&self) -> Duration {
+        self.0.state.lock().worked
     }
 
     /// Waits for whatever had been running for longer than `patience` at `now`.
@@ -71,10 +80,9 @@ impl Shared {
             return;
         }
         state.is_rousing = true;
-        if state.threads > state.running.len() {
+        if let Some(sleeper) = state.asleep.pop() {
             drop(state);
-            self.has_work.notify_one();
-            return;
+            return sleeper.unpark();
         }
         let shared = self.clone();
         match std::thread::Builder::new().name(self.name.into()).stack_size(STACK_BYTES).spawn(move || shared.serve()) {
@@ -89,12 +97,16 @@ impl Shared {
     fn serve(self: Arc<Self>) {
         let activity = Activity::default();
         watchdog::watch(activity.clone());
-        let mut state = self.state.lock();
+        let (thread, mut state) = (std::thread::current(), self.state.lock());
+        state.is_rousing = false;
         loop {
-            state.is_rousing = false;
             let has_room = state.running.len() < state.running_max;
             let Some(work) = state.queue.pop_front_if(|_| has_room) else {
-                self.has_work.wait(&mut state);
+                state.asleep.push(thread.clone());
+                while state.asleep.iter().any(|sleeper| sleeper.id() == thread.id()) {
+                    MutexGuard::unlocked(&mut state, std::thread::park);
+                }
+                state.is_rousing = false;
                 continue;
             };
             let began = Instant::now();
@@ -104,6 +116,7 @@ impl Shared {
             state = self.state.lock();
             let place = state.running.partition_point(|&other| other < began);
             state.running.remove(place);
+            state.worked += began.elapsed();
             self.has_finished.notify_one();
         }
     }

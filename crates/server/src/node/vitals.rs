@@ -52,6 +52,11 @@ pub(super) fn disk_space(path: &Path) -> Option<(u64, u64)> {
     Some((disk.f_bavail.saturating_mul(disk.f_frsize), disk.f_blocks.saturating_mul(disk.f_frsize)))
 }
 
+/// The processor time that the calling thread has used.
+pub(super) fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
 /// How much of a processor the calling thread is using, and how long it waits for one.
 pub(super) struct ProcessorShare {
     since: Instant,
@@ -65,8 +70,7 @@ impl ProcessorShare {
         // A kernel that does not count these shows no waits.
         let counts = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
         let count = |place| counts.split_whitespace().nth(place).and_then(|count| count.parse().ok()).unwrap_or(0);
-        let used = clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
-        Self { since: Instant::now(), used, queued: Duration::from_nanos(count(1)), slices: count(2) }
+        Self { since: Instant::now(), used: thread_time(), queued: Duration::from_nanos(count(1)), slices: count(2) }
     }
 
     /// Since the last call.

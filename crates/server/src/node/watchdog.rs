@@ -13,7 +13,7 @@
 //! relay, or may have failed since; but a router that can give it to a successor can hear from that successor.
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -42,7 +42,8 @@ static PERIODS_SINCE_TURN: AtomicU32 = AtomicU32::new(0);
 static WATCHED: parking_lot::Mutex<Vec<Watched>> = parking_lot::Mutex::new(Vec::new());
 
 struct Watchdog {
-    links: Arc<Mutex<Links>>,
+    /// The node's own, and those that it has lent to the `link_thread`.
+    links: [Arc<Mutex<Links>>; 2],
 }
 
 struct Watched {
@@ -61,7 +62,7 @@ struct Usage {
 }
 
 /// Watches the calling thread.
-pub(super) fn start(activity: Activity, links: Arc<Mutex<Links>>) -> std::io::Result<()> {
+pub(super) fn start(activity: Activity, links: [Arc<Mutex<Links>>; 2]) -> std::io::Result<()> {
     watch(activity);
     last_words::reserve()?;
     let watchdog = Watchdog { links };
@@ -103,7 +104,7 @@ impl Watchdog {
             threads[0].report_stall();
         }
         if crashing.is_some() {
-            if lock(&self.links).flush_blindly() {
+            if self.lock_links().map(|mut links| links.flush_blindly()) == [true; 2] {
                 last_words::note_spoken();
             }
         } else if periods >= BUSY_PERIODS {
@@ -119,10 +120,16 @@ impl Watchdog {
     }
 
     fn tell_routers(&self, message: NodeMessage) {
-        let mut links = lock(&self.links);
-        links.send_to_each(|party| party == Party::Router, &message);
-        links.send_to_each(|party| party != Party::Router, &MemberMessage::ForRouters(message));
-        links.flush_blindly();
+        for mut links in self.lock_links() {
+            links.send_to_each(|party| party == Party::Router, &message);
+            links.send_to_each(|party| party != Party::Router, &MemberMessage::ForRouters(message.clone()));
+            links.flush_blindly();
+        }
+    }
+
+    /// Both at once, so that no link is missed as it moves.
+    fn lock_links(&self) -> [MutexGuard<'_, Links>; 2] {
+        self.links.each_ref().map(|links| lock(links))
     }
 }
 

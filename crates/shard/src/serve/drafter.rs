@@ -42,6 +42,7 @@ const DRAFT_BYTES: usize = 2 << 10;
 const ROWS_MAX: u32 = 8;
 
 /// Drafts one batch of requests, on any thread.
+#[derive(Clone)]
 pub struct Drafter {
     term: Term,
     collections: Arc<CollectionsById>,
