@@ -26,12 +26,14 @@ impl Gate {
 }
 
 pub(super) type Addressed = (LinkId, NodeMessage);
+/// A message is large, and passes through several queues.
+type Held = (LinkId, Box<NodeMessage>);
 
 #[derive(Default)]
 pub(crate) struct Outbox {
-    awaiting_entry: BTreeMap<EntryNumber, Vec<(Round, Addressed)>>,
-    awaiting_round: BTreeMap<Round, Vec<Addressed>>,
-    ready: VecDeque<Addressed>,
+    awaiting_entry: BTreeMap<EntryNumber, Vec<(Round, Held)>>,
+    awaiting_round: BTreeMap<Round, Vec<Held>>,
+    ready: VecDeque<Held>,
     held: usize,
     committed: EntryNumber,
     /// The latest entry that a client is waiting for.
@@ -44,6 +46,7 @@ pub(crate) struct Outbox {
 impl Outbox {
     pub(crate) fn send(&mut self, link: LinkId, message: NodeMessage, gate: Gate) {
         self.held += 1;
+        let message = Box::new(message);
         if gate.entry <= self.committed {
             return self.pass_entry(gate.round, (link, message));
         }
@@ -53,7 +56,7 @@ impl Outbox {
         self.awaiting_entry.entry(gate.entry).or_default().push((gate.round, (link, message)));
     }
 
-    fn pass_entry(&mut self, round: Round, addressed: Addressed) {
+    fn pass_entry(&mut self, round: Round, addressed: Held) {
         if round <= self.confirmed {
             self.ready.push_back(addressed);
         } else {
@@ -62,7 +65,7 @@ impl Outbox {
     }
 
     pub(crate) fn poll(&mut self) -> Option<Addressed> {
-        self.ready.pop_front().inspect(|_| self.held -= 1)
+        self.ready.pop_front().inspect(|_| self.held -= 1).map(|(link, message)| (link, *message))
     }
 
     pub(crate) fn held(&self) -> usize {

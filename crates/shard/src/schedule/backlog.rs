@@ -11,7 +11,13 @@ use crate::txn::Transactions;
 
 impl Scheduler {
     /// Parks the request if it must wait for the thread, and otherwise gives it back.
-    pub(crate) fn defer(&mut self, env: &mut Env, log: &mut Log, txns: &mut Transactions, task: Task) -> Option<Task> {
+    pub(crate) fn defer(
+        &mut self,
+        env: &mut Env,
+        log: &mut Log,
+        txns: &mut Transactions,
+        task: Box<Task>,
+    ) -> Option<Box<Task>> {
         let waits = match queues(&task.request) {
             true => env.break_is_due() || self.waiting.has_backlog(),
             false => env.break_is_overdue(),

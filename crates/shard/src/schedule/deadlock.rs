@@ -36,10 +36,10 @@ const FEW_HOLDERS: usize = 16;
 /// A request that a review has ended the wait of.
 pub(crate) enum Reviewed {
     /// Its time has come, so it takes its chance with any backlog.
-    Due(Task),
+    Due(Box<Task>),
     /// It is to do without what it was waiting for.
-    GoesOn(Task),
-    Failed(Task, Halt),
+    GoesOn(Box<Task>),
+    Failed(Box<Task>, Halt),
 }
 
 impl Scheduler {

@@ -89,7 +89,7 @@ impl Scheduler {
     }
 
     /// The first that there is now room for, on its link or with the workers.
-    pub(crate) fn take_with_room(&mut self, txns: &mut Transactions) -> Option<Task> {
+    pub(crate) fn take_with_room(&mut self, txns: &mut Transactions) -> Option<Box<Task>> {
         let ticket = self.waiting.first_with_room()?;
         Some(self.waiting.take(txns, ticket).expect("only a parked request waits for room"))
     }
@@ -111,11 +111,11 @@ impl Scheduler {
         !self.prefetches.is_idle()
     }
 
-    pub(crate) fn take(&mut self, txns: &mut Transactions, ticket: Ticket) -> Option<Task> {
+    pub(crate) fn take(&mut self, txns: &mut Transactions, ticket: Ticket) -> Option<Box<Task>> {
         self.waiting.take(txns, ticket)
     }
 
-    pub(crate) fn take_backlogged(&mut self, txns: &mut Transactions) -> Option<Task> {
+    pub(crate) fn take_backlogged(&mut self, txns: &mut Transactions) -> Option<Box<Task>> {
         self.waiting.take_backlogged(txns)
     }
 
@@ -162,7 +162,7 @@ impl Scheduler {
     }
 
     /// Returns the request that was parked for it, with the page.
-    pub(crate) fn end_scan(&mut self, env: &Env, txns: &mut Transactions, scanned: Scanned) -> Option<Task> {
+    pub(crate) fn end_scan(&mut self, env: &Env, txns: &mut Transactions, scanned: Scanned) -> Option<Box<Task>> {
         (scanned.term == env.term()).then(|| self.waiting.workers.end(&scanned))?;
         let mut task = self.waiting.take(txns, scanned.ticket)?;
         task.scanning = Scanning::Done(scanned.found);

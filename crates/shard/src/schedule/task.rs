@@ -22,7 +22,7 @@ use crate::schedule::workers::Scanning;
 use crate::txn::Transactions;
 use crate::txn::rank::{priority_batch, rank};
 
-/// A request being served.
+/// A request being served. It is large, and is moved at every step, so it stays in a box.
 pub(crate) struct Task {
     pub(crate) link: LinkId,
     pub(crate) id: RequestId,
@@ -67,7 +67,7 @@ impl Scheduler {
         link: LinkId,
         id: RequestId,
         request: Request,
-    ) -> Task {
+    ) -> Box<Task> {
         let now = env.now();
         request.collection().into_iter().for_each(|collection| self.load.note(collection.id));
         let time = log.clock().max(now.wall);
@@ -81,7 +81,7 @@ impl Scheduler {
         });
         let rank = priority_batch.flatten().unwrap_or(rank);
         let (arrived, progress) = (now.instant, Progress::default());
-        Task {
+        Box::new(Task {
             link,
             id,
             request,
@@ -97,7 +97,7 @@ impl Scheduler {
             dropped_pages: 0,
             effort: Effort::default(),
             awaits_lock_since: None,
-        }
+        })
     }
 
     /// What the request must wait for before any of it runs.
@@ -118,7 +118,7 @@ impl Scheduler {
         log: &mut Log,
         ledger: &Ledger,
         txns: &mut Transactions,
-        mut task: Task,
+        mut task: Box<Task>,
         outcome: Result<(Reply, Safety)>,
     ) -> Result<(), StoreError> {
         task.note_run(env, &outcome);
@@ -139,13 +139,13 @@ impl Scheduler {
         let result = check_size(bytes).map_err(Failure::Error).and(result);
         let is_page = matches!(result, Ok(Reply::Page(_)));
         if is_page && !self.waiting.windows.admit_page(task.link, task.arrived, bytes, task.dropped_pages) {
-            let (progress, parks, date_check) = Default::default();
-            let task = Task { progress, parks, date_check, dropped_pages: task.dropped_pages + 1, ..task };
+            (task.progress, task.parks, task.date_check) = Default::default();
+            task.dropped_pages += 1;
             self.park(env, log, txns, task, Wait::Link(Need::LargePage));
             return Ok(());
         }
         self.waiting.windows.hold(task.link, task.id, bytes, is_page);
-        let Task { id, effort, .. } = task;
+        let Task { id, effort, .. } = *task;
         let reply = NodeMessage::Reply { id, clock: log.clock(), epoch: ledger.epoch().began(), result, effort };
         log.reply(task.link, reply, ledger.epoch().hold_back(gate));
         Ok(())

@@ -44,14 +44,14 @@ pub(crate) struct Waiting {
 }
 
 struct Parked {
-    task: Task,
+    task: Box<Task>,
     wait: Wait,
     review_at: Instant,
 }
 
 impl Waiting {
     pub(super) fn get(&self, ticket: Ticket) -> Option<(&Task, &Wait)> {
-        self.parked.get(&ticket).map(|parked| (&parked.task, &parked.wait))
+        self.parked.get(&ticket).map(|parked| (&*parked.task, &parked.wait))
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -68,7 +68,7 @@ impl Waiting {
 
     pub(crate) fn for_documents(&self) -> impl Iterator<Item = (&keys::DocumentKey, &Task)> {
         self.parked.values().filter_map(|parked| match &parked.wait {
-            Wait::ToRead(LockKey::Document(key)) | Wait::ToWrite(LockKey::Document(key)) => Some((key, &parked.task)),
+            Wait::ToRead(LockKey::Document(key)) | Wait::ToWrite(LockKey::Document(key)) => Some((key, &*parked.task)),
             _ => None,
         })
     }
@@ -82,7 +82,7 @@ impl Waiting {
         self.backlog.first().map(|&(rank, _)| rank)
     }
 
-    pub(crate) fn take_backlogged(&mut self, txns: &mut Transactions) -> Option<Task> {
+    pub(crate) fn take_backlogged(&mut self, txns: &mut Transactions) -> Option<Box<Task>> {
         let &(_, ticket) = self.backlog.first()?;
         self.take(txns, ticket)
     }
@@ -95,7 +95,7 @@ impl Waiting {
         self.reviews.first().map(|&(at, _)| at)
     }
 
-    pub(crate) fn take(&mut self, txns: &mut Transactions, ticket: Ticket) -> Option<Task> {
+    pub(crate) fn take(&mut self, txns: &mut Transactions, ticket: Ticket) -> Option<Box<Task>> {
         let Parked { task, wait, review_at, .. } = self.parked.remove(&ticket)?;
         self.reviews.remove(&(review_at, ticket));
         self.by_request.remove(&(task.link, task.id));
@@ -189,7 +189,7 @@ impl Scheduler {
         env: &mut Env,
         log: &mut Log,
         txns: &mut Transactions,
-        mut task: Task,
+        mut task: Box<Task>,
         mut wait: Wait,
     ) {
         self.report_progress(env, log, txns, &mut task);

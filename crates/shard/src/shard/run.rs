@@ -12,14 +12,14 @@ use crate::schedule::task::{self, Task};
 use crate::serve::dispatch;
 use crate::shard::Shard;
 
-pub(super) fn run_or_defer(shard: &mut Shard, store: &dyn Store, task: Task) -> Result<(), StoreError> {
+pub(super) fn run_or_defer(shard: &mut Shard, store: &dyn Store, task: Box<Task>) -> Result<(), StoreError> {
     shard
         .scheduler
         .defer(&mut shard.env, &mut shard.log, &mut shard.txns, task)
         .map_or(Ok(()), |task| run(shard, store, task))
 }
 
-pub(super) fn run(shard: &mut Shard, store: &dyn Store, mut task: Task) -> Result<(), StoreError> {
+pub(super) fn run(shard: &mut Shard, store: &dyn Store, mut task: Box<Task>) -> Result<(), StoreError> {
     if let Some(wait) = shard.scheduler.hold_back(&shard.env, &mut shard.log, &shard.data, &mut task) {
         shard.scheduler.park(&mut shard.env, &mut shard.log, &mut shard.txns, task, wait);
         return Ok(());
