@@ -107,6 +107,11 @@ impl Filter {
         self.root.conjuncts().is_empty() && self.specials.is_none()
     }
 
+    /// Whether it asks nothing of its collection, and shows each match as it is stored.
+    pub fn is_plain(&self) -> bool {
+        self.specials.is_none()
+    }
+
     pub fn collation(&self) -> Collation {
         self.collation
     }

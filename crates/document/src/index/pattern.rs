@@ -92,18 +92,28 @@ impl KeyPattern {
 
     /// The document's one key. A missing field counts as null, and an array is an error.
     pub fn shard_key(&self, document: &RawDocument) -> Result<Vec<u8>> {
-        let mut values = SmallVec::<[Value; 4]>::new();
-        for field in &self.fields {
-            let (value, _) = path::descend(document.into(), &field.path);
-            ensure!(!value.is_array(), ShardKeyNotFound, "Shard key cannot contain array values or array descendants.");
-            values.push(value);
-        }
+        let values = self.shard_key_values(document)?;
         // Finding the values is left out, so that no document's size can cost it its key.
         work::bounded(|| {
             let mut key = Vec::with_capacity(32);
             self.fields.iter().zip(values).for_each(|(field, value)| field.append(value, &mut key));
             Ok(key)
         })
+    }
+
+    /// Whether both have a shard key, and it is written alike. Keys may be equal even if they are not.
+    pub fn has_identical_shard_keys(&self, one: &RawDocument, other: &RawDocument) -> bool {
+        matches!((self.shard_key_values(one), self.shard_key_values(other)), (Ok(one), Ok(other)) if one == other)
+    }
+
+    fn shard_key_values<'a>(&self, document: &'a RawDocument) -> Result<SmallVec<[Value<'a>; 4]>> {
+        let mut values = SmallVec::new();
+        for field in &self.fields {
+            let (value, _) = path::descend(document.into(), &field.path);
+            ensure!(!value.is_array(), ShardKeyNotFound, "Shard key cannot contain array values or array descendants.");
+            values.push(value);
+        }
+        Ok(values)
     }
 
     /// The bound of a range that would start at this document.

@@ -37,6 +37,8 @@ pub(crate) struct Edit {
     pub(crate) is_replacement: bool,
     /// From `before` to `after`, if that has been worked out.
     pub(crate) delta: Option<Bytes>,
+    /// A version of its collection under which the document is known to keep its shard key.
+    pub(crate) keeps_key_under: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,6 +76,7 @@ pub(crate) struct FinishedEdit {
     pub(crate) stored: StoredEdit,
     pub(crate) before: Version,
     pub(crate) after: Option<Document>,
+    keeps_key_under: Option<u64>,
 }
 
 impl Edit {
@@ -119,7 +122,13 @@ impl Edit {
         }
         entries.sort_by(|a: &EntryChange, b| a.entry.cmp(&b.entry));
         let rows = entries.len() + rows_in(entry_bytes.total() + after.as_ref().map_or(0, Bytes::len));
-        Ok((Self { key, before, after, entries, follows_deletion: false, is_replacement: false, delta: None }, rows))
+        let keeps_key = match (&collection.shard_key, &before.body, &after) {
+            (Some(pattern), Some(old), Some(new)) => pattern.has_identical_shard_keys(trusted(old), trusted(new)),
+            _ => false,
+        };
+        let keeps_key_under = keeps_key.then_some(collection.definition.version);
+        let (follows_deletion, is_replacement, delta) = (false, false, None);
+        Ok((Self { key, before, after, entries, follows_deletion, is_replacement, delta, keeps_key_under }, rows))
     }
 
     /// Does the costly part of `finish` now.
@@ -146,7 +155,7 @@ impl Edit {
             (_, Some(after)) => VersionRow::Whole(after.clone()),
         };
         let stored = StoredEdit { key: self.key, row, is_insert: self.before.body.is_none(), entries: self.entries };
-        FinishedEdit { stored, before: self.before, after: self.after }
+        FinishedEdit { stored, before: self.before, after: self.after, keeps_key_under: self.keeps_key_under }
     }
 }
 
@@ -176,7 +185,7 @@ impl StoredEdit {
                 Some(after.ok_or_else(|| damaged(format_args!("the prepared change to {:?}", self.key)))?.into())
             }
         };
-        Ok(FinishedEdit { stored: self, before, after })
+        Ok(FinishedEdit { stored: self, before, after, keeps_key_under: None })
     }
 }
 
@@ -208,7 +217,7 @@ impl Data {
         time: Timestamp,
         secrecy: Secrecy,
     ) {
-        let FinishedEdit { stored: StoredEdit { key, row, entries, .. }, before, after } = edit;
+        let FinishedEdit { stored: StoredEdit { key, row, entries, .. }, before, after, keeps_key_under } = edit;
         // Dropping a collection or an index does not wait for prepared transactions, so their rows may have no home.
         if !self.collections.has_documents(key.collection()) {
             return;
@@ -247,6 +256,10 @@ impl Data {
             self.count_version(env, log, &key, before.body.as_ref(), after.as_ref(), time);
         }
         if let Some(collection) = self.collections.live(key.collection()) {
+            let may_change_key = keeps_key_under != Some(collection.definition.version);
+            if let Some(shard_key) = collection.required_key().filter(|_| may_change_key) {
+                relist(log, shard_key, &key, [before.body.as_ref(), after.as_ref()], time);
+            }
             observer.note_version(log, collection, &key, before.body.as_ref(), after.as_ref());
         }
         assert_eq!(log_entry, log.latest(), "a version of {key:?} was staged apart from its index entries");
@@ -274,7 +287,7 @@ impl Data {
         Ok(())
     }
 
-    /// Keeps the sizes and the listing by shard key.
+    /// Keeps the sizes.
     fn count_version(
         &mut self,
         env: &Env,
@@ -293,9 +306,6 @@ impl Data {
         }
         if let Some(tally) = tally {
             self.growth.note(key.collection(), time, tally, self.sizes.of_owned(key.collection()));
-        }
-        if let Some(shard_key) = collection.required_key() {
-            relist(log, shard_key, key, [before, after], time);
         }
     }
 }

@@ -105,6 +105,15 @@ impl Search {
         bookmark: Option<&Bookmark>,
     ) -> Result<Self> {
         let filter = collection.complete(Filter::parse(trusted(&query.filter))?.into(), &query.filter)?;
+        if let (None, None, None, true) = (&query.sort, &query.hint, bookmark, filter.is_plain())
+            && collection.orphan_ranges.twinned.is_empty()
+            && let Some(Ok(key)) = filter.equality("_id").map(|id| DocumentKey::for_id(collection.id(), id))
+        {
+            return Ok(Self {
+                planning_rows: rows_in(query.filter.len()),
+                ..Self::plain(collection, filter, Access::Point(key))
+            });
+        }
         let sort = query.parsed_sort()?;
         let [hint, min, max] = ["hint", "min", "max"].map(|name| field(trusted(query.hint.as_ref()?), name));
         let expiring = Expiry::of(query).map(|expiry| expiry.index);
@@ -228,13 +237,19 @@ impl Search {
         } else {
             Access::Point(first)
         };
-        Ok(Self {
+        let shard_key = trusted(only).get_binary("key").ok().map(|key| key.bytes.to_vec());
+        Ok(Self { shard_key, ..Self::plain(collection, filter, access) })
+    }
+
+    /// With no sort, and nothing to choose.
+    fn plain(collection: Arc<CollectionState>, filter: Arc<Filter>, access: Access) -> Self {
+        Self {
             collection,
             filter,
             planning_rows: 0,
             sort: None,
             access,
-            shard_key: trusted(only).get_binary("key").ok().map(|key| key.bytes.to_vec()),
+            shard_key: None,
             document_incarnation: None,
             twins_spoil_order: false,
             may_have_twins: false,
@@ -244,7 +259,7 @@ impl Search {
             until: None,
             only_counts: false,
             considered: Vec::new(),
-        })
+        }
     }
 
     /// As in `Page::index`.

@@ -375,6 +375,7 @@ fn depart(context: Context<'_>, document: Document, result: StatementResult, del
 pub(crate) fn changes_shard_key(collection: &CollectionState, old: &[u8], new: &[u8]) -> Result<bool, Error> {
     let Some(pattern) = &collection.shard_key else { return Ok(false) };
     Ok(pattern.paths().any(|path| path != "_id")
+        && !pattern.has_identical_shard_keys(trusted(old), trusted(new))
         && pattern.shard_key(trusted(old))? != pattern.shard_key(trusted(new))?)
 }
 

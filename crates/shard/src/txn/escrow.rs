@@ -366,6 +366,7 @@ impl Transactions {
                 after,
                 entries: Vec::new(),
                 delta: None,
+                keeps_key_under: None,
                 follows_deletion: false,
                 is_replacement: false,
             }
