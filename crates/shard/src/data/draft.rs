@@ -22,6 +22,14 @@ pub struct Drafts {
     pub(crate) statements: Vec<Draft>,
     /// A guess at their size.
     pub(crate) bytes: usize,
+    pub(crate) traits: Option<Traits>,
+}
+
+/// What the scheduler would otherwise read a request's statements for.
+#[derive(Clone, Copy)]
+pub(crate) struct Traits {
+    pub(crate) needs_date: bool,
+    pub(crate) is_all_increments: bool,
 }
 
 pub(crate) struct Draft {
@@ -29,6 +37,7 @@ pub(crate) struct Draft {
     /// Planned for the end of time.
     search: Cell<Option<Search>>,
     is_unsearched: bool,
+    /// Absent once it has made the edit, unless it is a replacement.
     update: Option<Update>,
     /// The documents on either side of the edit.
     bodies: [Option<Document>; 2],
@@ -77,7 +86,7 @@ impl Draft {
         self.update.as_ref()
     }
 
-    /// What the update makes of `old`.
+    /// What the update makes of `old`, if it is known to modify it.
     pub(crate) fn updated(&self, collection: &Arc<CollectionState>, old: &Document) -> Option<Document> {
         let [before, after] = &self.bodies;
         let is_current = is_same(before.as_ref(), Some(old)) || !Rule::CheckDraft.holds();

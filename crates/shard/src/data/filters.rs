@@ -1,10 +1,11 @@
-//! The filters of the `updateMany`s and `deleteMany`s under way, parsed once for all their statements.
+//! Parsing filters no more often than need be.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::ops::Deref;
+use std::sync::{Arc, OnceLock};
 
 use waybill_document::{Error, Filter, PatternMeter, trusted};
-use waybill_protocol::Document;
+use waybill_protocol::{Document, Rule};
 
 use crate::env::budget::rows_in;
 
@@ -14,6 +15,49 @@ const KEPT_BYTES_MAX: usize = 8 << 20;
 /// A shorter one is parsed in less time than its statement takes anyway.
 const KEPT_BYTES_MIN: usize = 512;
 
+/// A search's filter. Once a worker has found its one match, the parsed form is seldom needed again, and is far cheaper
+/// to free there than on another thread. It is parsed anew if it is needed after all.
+#[derive(Clone)]
+pub(crate) enum SearchFilter {
+    Parsed(Arc<Filter>),
+    Matched { body: Document, source: Document, parsed: OnceLock<Arc<Filter>> },
+}
+
+impl SearchFilter {
+    /// It was parsed from `source`.
+    pub(crate) fn note_match(&mut self, source: &Document, body: Document) {
+        if self.is_plain() {
+            *self = Self::Matched { body, source: source.clone(), parsed: OnceLock::new() };
+        }
+    }
+
+    /// A document is never changed in place while this holds it, so its address tells.
+    pub(crate) fn is_known_to_match(&self, document: &Document) -> bool {
+        match self {
+            Self::Parsed(filter) => filter.is_empty(),
+            Self::Matched { body, .. } => std::ptr::eq(&body[..], &document[..]) || !Rule::CheckDraft.holds(),
+        }
+    }
+
+    pub(crate) fn is_plain(&self) -> bool {
+        !matches!(self, Self::Parsed(filter) if !filter.is_plain())
+    }
+}
+
+impl Deref for SearchFilter {
+    type Target = Arc<Filter>;
+
+    fn deref(&self) -> &Arc<Filter> {
+        match self {
+            Self::Parsed(filter) => filter,
+            Self::Matched { source, parsed, .. } => {
+                parsed.get_or_init(|| Filter::parse(trusted(source)).expect("it has been parsed before").into())
+            }
+        }
+    }
+}
+
+/// The filters of the `updateMany`s and `deleteMany`s under way, parsed once for all their statements.
 /// The most recently used comes first. Each has a guess at its size.
 #[derive(Default)]
 pub(crate) struct ParsedFilters(VecDeque<(Document, Arc<Filter>, usize)>);

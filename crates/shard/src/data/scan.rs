@@ -323,7 +323,7 @@ impl Run<'_, '_, '_> {
         committed: Version,
         belongs_here: impl FnOnce(&Document) -> Result<bool>,
     ) -> Result<ControlFlow<()>> {
-        let is_known_match = std::mem::take(&mut self.is_known_match) || self.search.filter.is_empty();
+        let is_known_match = std::mem::take(&mut self.is_known_match);
         self.searched.changed_at = self.searched.changed_at.max(committed.time);
         if self.source.own.is_some_and(|own| own.shares.contains(&key)) {
             self.searched.own_share = Some(key.clone());
@@ -352,7 +352,8 @@ impl Run<'_, '_, '_> {
         let leg = self.search.legs().get(self.legs_done);
         self.searched.documents_by_id += u32::from(leg.is_none_or(|leg| leg.index.is_none()));
         let (meter, bytes) = (WorkMeter::start(), body.len());
-        let matches = (is_known_match || self.search.filter.matches(trusted(&body))?)
+        let filter = &self.search.filter;
+        let matches = (is_known_match || filter.is_known_to_match(&body) || filter.matches(trusted(&body))?)
             && belongs_here(&body)?
             && self.is_of_this_leg(&body)?;
         if let Some(sort) = self.search.sort.as_ref().filter(|_| matches && self.search.is_by_one_id()) {

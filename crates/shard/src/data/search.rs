@@ -16,6 +16,7 @@ use crate::data::collections::{CollectionState, Index};
 use crate::data::document_incarnation::DocumentIncarnationTest;
 use crate::data::documents::Documents;
 use crate::data::edit::key_of;
+use crate::data::filters::SearchFilter;
 use crate::data::holders::UniqueKey;
 use crate::data::scan::Stop;
 use crate::data::sizes::Sizes;
@@ -25,7 +26,7 @@ use crate::log::overlay::View;
 /// A query with its plan.
 pub(crate) struct Search {
     pub(crate) collection: Arc<CollectionState>,
-    pub(crate) filter: Arc<Filter>,
+    pub(crate) filter: SearchFilter,
     /// The cost of parsing and planning, if that has not been counted.
     pub(crate) planning_rows: usize,
     pub(crate) sort: Option<Sort>,
@@ -212,7 +213,7 @@ impl Search {
             only_counts: needs.only_counts,
             rivals,
             collection,
-            filter,
+            filter: SearchFilter::Parsed(filter),
             planning_rows,
             sort,
             access,
@@ -245,7 +246,7 @@ impl Search {
     fn plain(collection: Arc<CollectionState>, filter: Arc<Filter>, access: Access) -> Self {
         Self {
             collection,
-            filter,
+            filter: SearchFilter::Parsed(filter),
             planning_rows: 0,
             sort: None,
             access,
@@ -316,6 +317,9 @@ impl Search {
 
     /// As `Filter::measured`.
     pub(crate) fn measured(&self, body: Document) -> waybill_document::Result<Document> {
+        if self.filter.is_plain() {
+            return Ok(body);
+        }
         Ok(self.filter.measured(trusted(&body))?.map_or(body, |measured| measured.into_bytes().into()))
     }
 

@@ -56,7 +56,7 @@ impl DateCheck {
     }
 }
 
-fn needs_date(request: &Request) -> bool {
+pub(crate) fn needs_date(request: &Request) -> bool {
     match request {
         Request::Write(write) => write.statements.iter().any(|statement| statement.change.stores_current_date()),
         request => matches!(request, Request::Cluster(ClusterRequest::Date(_))),

@@ -5,7 +5,7 @@
 //! `Scheduler::park` asserts it.
 
 mod backlog;
-mod dating;
+pub(crate) mod dating;
 pub(crate) mod deadlock;
 mod expiry;
 mod load;

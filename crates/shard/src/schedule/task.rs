@@ -20,7 +20,7 @@ use crate::schedule::dating::DateCheck;
 use crate::schedule::prefetch::Parks;
 use crate::schedule::workers::Scanning;
 use crate::txn::Transactions;
-use crate::txn::rank::{priority_batch, rank};
+use crate::txn::rank::{is_all_increments, priority_batch, rank};
 
 /// A request being served. It is large, and is moved at every step, so it stays in a box.
 pub(crate) struct Task {
@@ -67,18 +67,22 @@ impl Scheduler {
         link: LinkId,
         id: RequestId,
         request: Request,
+        drafts: Drafts,
     ) -> Box<Task> {
         let now = env.now();
         request.collection().into_iter().for_each(|collection| self.load.note(collection.id));
         let time = log.clock().max(now.wall);
         let rank = rank(&request, time);
-        // With nobody to pass, it is not worth parsing.
-        let priority_batch = (self.waiting.len() > 0).then(|| {
-            show_activity(env, data, id, &request);
-            let priority_batch = priority_batch(&request, rank, time);
+        let parse = |request: &Request| {
+            show_activity(env, data, id, request);
+            let belongs = is_all_increments(request);
             env.config().activity.end();
-            priority_batch
-        });
+            belongs
+        };
+        let belongs = |request: &_| drafts.traits.map_or_else(|| parse(request), |it| it.is_all_increments);
+        // With nobody to pass, it is not worth parsing.
+        let priority_batch = (self.waiting.len() > 0).then(|| priority_batch(&request, rank, time, belongs));
+        let is_dateless = drafts.traits.is_some_and(|it| !it.needs_date);
         let rank = priority_batch.flatten().unwrap_or(rank);
         let (arrived, progress) = (now.instant, Progress::default());
         Box::new(Task {
@@ -91,9 +95,9 @@ impl Scheduler {
             reported: (0, arrived),
             progress,
             parks: Parks::default(),
-            drafts: Drafts::default(),
+            drafts,
             scanning: Scanning::No,
-            date_check: DateCheck::default(),
+            date_check: if is_dateless { DateCheck::Done } else { DateCheck::NotBegun },
             dropped_pages: 0,
             effort: Effort::default(),
             awaits_lock_since: None,

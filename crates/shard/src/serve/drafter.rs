@@ -16,7 +16,7 @@ use crate::base::keys::DocumentKey;
 use crate::data::Data;
 use crate::data::collections::{CollectionState, CollectionsById};
 use crate::data::documents::{Documents, Version};
-use crate::data::draft::{Draft, Drafts};
+use crate::data::draft::{Draft, Drafts, Traits};
 use crate::data::edit::{Edit, key_of};
 use crate::data::scan::Source;
 use crate::data::search::Search;
@@ -25,8 +25,10 @@ use crate::env::activity::{Activity, Requester};
 use crate::log::Log;
 use crate::log::overlay::View;
 use crate::log::staged::StagedRows;
-use crate::serve::statement::{changes_shard_key, parse_update};
+use crate::schedule::dating::needs_date;
+use crate::serve::statement::{changes_shard_key, modifies, parse_update};
 use crate::txn::context::update_context;
+use crate::txn::rank::is_all_increments;
 
 /// Later requests wait for these, so it stops after a few milliseconds' work.
 const WORK_MAX: usize = 4_000_000;
@@ -94,9 +96,11 @@ impl Drafter {
             drafting.bytes += DRAFT_BYTES;
             statements.push(draft);
         }
+        let traits = (statements.len() == count && count < STATEMENTS_MAX)
+            .then(|| Traits { needs_date: needs_date(request), is_all_increments: is_all_increments(request) });
         activity.end();
         (self.work, self.bytes) = (self.work + meter.read(), self.bytes + drafting.bytes);
-        Drafts { statements, bytes: drafting.bytes }
+        Drafts { statements, bytes: drafting.bytes, traits }
     }
 }
 
@@ -105,14 +109,12 @@ impl Drafting<'_> {
         if read.resume.is_some() || matches!(read.yields, Yield::Stored) {
             return None;
         }
-        let search = self.plan(&read.query, &read.yields)?;
+        let mut search = self.plan(&read.query, &read.yields)?;
         // Any other will come back to a worker once it has been admitted, unless its page has been kept.
         let is_sought = search.finds_one_at_most() || read.transaction.is_some();
-        if let Some(key) = search.point() {
-            self.source.documents.latest(self.source.view, key).ok();
-        } else if is_sought {
-            self.seek(&search, read.limit.unwrap_or(u64::MAX));
-        }
+        let found = is_sought.then(|| self.seek(&search, read.limit.unwrap_or(u64::MAX))).flatten();
+        // A projection consults the filter.
+        note_match(&mut search, &read.query, found.filter(|_| read.yields.projection().is_none()));
         let draft = Draft::new(self.collection.clone(), Some(search), None);
         Some(if is_sought { draft } else { draft.unsearched() })
     }
@@ -130,9 +132,11 @@ impl Drafting<'_> {
             Change::Lock { target, limit } => (target, None, *limit),
             _ => return None,
         };
-        let search = target.only.is_none().then(|| self.plan(&target.query, &Yield::Documents))??;
+        let mut search = target.only.is_none().then(|| self.plan(&target.query, &Yield::Documents))??;
         let found = self.seek(&search, limit);
-        let edit = found.zip(update.as_ref()).and_then(|(key, update)| self.update(&search, update, key));
+        let edit = found.as_ref().zip(update.as_ref()).and_then(|((key, _), update)| self.update(&search, update, key));
+        note_match(&mut search, &target.query, found.filter(|_| update.is_none() || edit.is_some()));
+        let update = update.filter(|update| edit.is_none() || update.is_replacement());
         Some(Draft::new(self.collection.clone(), Some(search), update).with_edit(edit))
     }
 
@@ -146,23 +150,23 @@ impl Drafting<'_> {
     }
 
     /// Loads its first matches, and returns the last of them.
-    fn seek(&self, search: &Search, limit: u64) -> Option<DocumentKey> {
+    fn seek(&self, search: &Search, limit: u64) -> Option<(DocumentKey, Document)> {
         let (mut last, mut found) = (None, 0);
-        let visit = &mut |key, _| {
-            (last, found) = (Some(key), found + 1);
+        let visit = &mut |key, body| {
+            (last, found) = (Some((key, body)), found + 1);
             Ok(if found < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
         };
         search.run(self.source, None, visit).ok()?;
         last
     }
 
-    fn update(&mut self, search: &Search, update: &Update, key: DocumentKey) -> Option<(Edit, usize)> {
-        let before = self.source.documents.latest(self.source.view, &key).ok()?;
+    fn update(&mut self, search: &Search, update: &Update, key: &DocumentKey) -> Option<(Edit, usize)> {
+        let before = self.source.documents.latest(self.source.view, key).ok()?;
         let old = before.body.as_ref().filter(|old| old.len() <= DOCUMENT_BYTES_MAX && !update.may_read_clock())?;
         let no_clock = update_context(Timestamp::ZERO, Timestamp::ZERO);
         let new = Document::from(update.apply(trusted(old), &search.filter, &no_clock).ok()?.into_bytes());
         let stays = !changes_shard_key(self.collection, old, &new).ok()?;
-        stays.then(|| self.edit(key, before, new))?
+        (stays && modifies(update, old, &new)).then(|| self.edit(key.clone(), before, new))?
     }
 
     fn edit(&mut self, key: DocumentKey, before: Version, after: Document) -> Option<(Edit, usize)> {
@@ -179,5 +183,11 @@ impl Drafting<'_> {
             self.bytes += body_bytes + entry_bytes;
             (edit.with_delta(), rows)
         })
+    }
+}
+
+fn note_match(search: &mut Search, query: &Query, found: Option<(DocumentKey, Document)>) {
+    if let Some((_, body)) = found.filter(|_| search.point().is_some()) {
+        search.filter.note_match(&query.filter, body);
     }
 }

@@ -102,5 +102,5 @@ fn latest_match(
         Ok(ControlFlow::Break(()))
     })?;
     env.note_effort(super::explain::effort(&search, &searched));
-    Ok(found.map(|key| (key, search.filter)))
+    Ok(found.map(|key| (key, Arc::clone(&search.filter))))
 }

@@ -1,6 +1,7 @@
 //! Running one statement, as far as the edit that it would make. Nothing is changed or locked here, so a statement
 //! that has to wait is simply run again.
 
+use std::cell::OnceCell;
 use std::ops::ControlFlow;
 
 use bson::oid::ObjectId;
@@ -66,8 +67,7 @@ fn execute_metered(
     if context.collection.has_moved_under(change, context.snapshot) {
         return Err(fail(Code::WriteConflict, "Write conflict: a range was moved after this transaction's snapshot"));
     }
-    let mut parsed = None;
-    let (target, update) = match change {
+    let target = match change {
         Change::Insert(document) | Change::InsertTwin(document) | Change::InsertUnmatched { document, .. } => {
             if let Change::InsertUnmatched { filter, .. } = change {
                 let filter = context.collection.complete(data.parse_filter(env, filter)?, filter)?;
@@ -88,11 +88,7 @@ fn execute_metered(
             let unchanged = Some(first).filter(|first| *first != edit.key);
             return Ok(Executed { result: done(true, true, None), edit: Some(edit), unchanged });
         }
-        Change::Update { target, update, .. } => match context.draft.and_then(Draft::update) {
-            Some(update) => (target, Some(update)),
-            None => (target, Some(&*parsed.insert(parse_update(update, target)?))),
-        },
-        Change::Delete { target, .. } => (target, None),
+        Change::Update { target, .. } | Change::Delete { target, .. } => target,
         Change::Lock { .. } => return Err(fail(Code::BadValue, "only a transaction can lock a document")),
         Change::Reserve(id) => return insert::reserve(env, log, data, txns, context, id),
         Change::Fail(error) => return Err(error.clone().into()),
@@ -100,28 +96,40 @@ fn execute_metered(
             return Ok(Executed { result: StatementResult::NO_MATCH, edit: None, unchanged: None });
         }
     };
+    let parsed_here = OnceCell::new();
+    let parsed = || context.draft.and_then(Draft::update).or(parsed_here.get());
+    let parse = |text| match parsed() {
+        Some(update) => Ok(update),
+        None => parse_update(text, target).map(|update| parsed_here.get_or_init(|| update)),
+    };
+    // A malformed one fails even if nothing matches. It would have no draft.
+    if let (Change::Update { update, .. }, None) = (change, context.draft) {
+        parse(update)?;
+    }
     meter.check()?;
     let (search, located) = locate(env, log, data, txns, context, target)?;
     let mut unchanged = None;
     let measured = |old: &Document, shown: &Document| -> Result<Document, Error> {
-        Ok(search
-            .filter
-            .measured_as(trusted(old), trusted(shown))?
-            .map_or_else(|| shown.clone(), |it| it.into_bytes().into()))
+        let measure = || search.filter.measured_as(trusted(old), trusted(shown));
+        let measured = if search.filter.is_plain() { None } else { measure()? };
+        Ok(measured.map_or_else(|| shown.clone(), |it| it.into_bytes().into()))
     };
-    let (result, edit) = match (located, change, update) {
+    let (result, edit) = match (located, change) {
         (Located::TooFar, ..) => (StatementResult::SearchTooLong, None),
-        (Located::Found(key, old), Change::Update { image, .. }, Some(update)) => {
+        (Located::Found(key, old), Change::Update { update, image, .. }) => {
             let before = txns.claim(env, log, data, context, &key)?;
             meter.check()?;
             let drafted = context.draft.and_then(|draft| draft.updated(context.collection, &old));
             let is_drafted = drafted.is_some();
-            let new = match drafted {
-                Some(new) => new,
-                None => update.apply(trusted(&old), &search.filter, &clock_for(env, log, update))?.into_bytes().into(),
+            let (modified, new) = match drafted {
+                Some(new) => (true, new),
+                None => {
+                    let update = parse(update)?;
+                    let new = update.apply(trusted(&old), &search.filter, &clock_for(env, log, update))?.into_bytes();
+                    (modifies(update, &old, &new), new.into())
+                }
             };
             meter.check()?;
-            let modified = new != old || update.rewrites(trusted(&old));
             let image =
                 image.map(|image| measured(&old, if image == Image::Before { &old } else { &new })).transpose()?;
             let edit = if modified {
@@ -133,7 +141,7 @@ fn execute_metered(
                     let deletion = checked_edit(env, log, data, txns, context, key, before, None)?;
                     return Ok(depart(context, new, done(true, true, image), Some(deletion)));
                 }
-                let is_replacement = update.is_replacement() && data.changes().is_recording();
+                let is_replacement = parsed().is_some_and(Update::is_replacement) && data.changes().is_recording();
                 Some(Edit { is_replacement, ..checked_edit(env, log, data, txns, context, key, before, Some(new))? })
             } else {
                 unchanged = Some(key);
@@ -147,7 +155,8 @@ fn execute_metered(
                 matches!(change, Change::Delete { image: true, .. }).then(|| measured(&old, &old)).transpose()?;
             (done(true, true, image), Some(checked_edit(env, log, data, txns, context, key, before, None)?))
         }
-        (Located::Nothing, Change::Update { upsert: Some(new_id), image, .. }, Some(update)) => {
+        (Located::Nothing, Change::Update { update, upsert: Some(new_id), image, .. }) => {
+            let update = parse(update)?;
             // A transaction's snapshot would not show the rival's document anyway.
             if context.attempt.is_none() {
                 txns.await_upserts(context.collection.id(), &search.filter)?;
@@ -173,6 +182,10 @@ fn execute_metered(
 
 pub(super) fn parse_update(update: &Document, target: &Target) -> Result<Update, Error> {
     Update::of_query(trusted(update), trusted(&target.query.filter))
+}
+
+pub(super) fn modifies(update: &Update, old: &[u8], new: &[u8]) -> bool {
+    new != old || update.rewrites(trusted(old))
 }
 
 pub(super) fn search_for(

@@ -134,8 +134,7 @@ impl Shard {
             }
             RouterMessage::Request { id, .. } if self.scheduler.waiting().contains(link, id) => {}
             RouterMessage::Request { id, request } => {
-                let mut task = self.scheduler.new_task(&self.env, &self.log, &self.data, link, id, request);
-                task.drafts = drafts;
+                let task = self.scheduler.new_task(&self.env, &self.log, &self.data, link, id, request, drafts);
                 let pressure = self.scheduler.pressure(&self.log);
                 if let Some(failure) = self.env.admission().reason_to_shed(&task.request, pressure, now.instant) {
                     self.env.counters_mut().overloaded += 1;

@@ -48,8 +48,8 @@ impl Context<'_> {
     }
 
     pub(crate) fn validate(&self, old: Option<&Document>, new: &Document, wall: Timestamp) -> Result<(), Error> {
-        let old = old.map(|old| trusted(old));
         let Some(validator) = self.validator else { return Ok(()) };
+        let old = old.map(|old| trusted(old));
         let validator = validator.at(update_context(wall, wall))?;
         if validator.allows(old, trusted(new))? {
             return Ok(());

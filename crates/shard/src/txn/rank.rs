@@ -42,15 +42,26 @@ pub(crate) fn behind(rank: Timestamp, by: Duration) -> Timestamp {
     rank.after(by / SQUEEZE)
 }
 
-/// The rank of the request's priority batch, if it belongs in one that is ahead of its `present` rank.
-pub(crate) fn priority_batch(request: &Request, present: Timestamp, now: Timestamp) -> Option<Timestamp> {
-    let Request::Write(Write { scope, statements, .. }) = request else { return None };
+/// The rank of the request's priority batch, if it belongs in one that is ahead of its `present` rank. `belongs` gives
+/// `is_all_increments`.
+pub(crate) fn priority_batch(
+    request: &Request,
+    present: Timestamp,
+    now: Timestamp,
+    belongs: impl FnOnce(&Request) -> bool,
+) -> Option<Timestamp> {
+    let Request::Write(Write { scope, .. }) = request else { return None };
     let WriteScope::Transaction { age, contended, may_share: true, .. } = scope else { return None };
     let waited_ms = now.to_unix().saturating_sub(age.to_unix()).as_millis() as u64;
     let stretch_ms = waited_ms.clamp(STRETCH_MS_MIN, STRETCH_MS_MAX).next_power_of_two();
     let rank = in_stretch(*age, stretch_ms).before(head_start(*age, *contended, now));
-    let is_all_increments = || statements.iter().all(is_increment);
-    (rank < present && statements.len() <= STATEMENTS_MAX && is_all_increments()).then_some(rank)
+    (rank < present && belongs(request)).then_some(rank)
+}
+
+/// Whether it is a transaction's, and all its statements could share their documents.
+pub(crate) fn is_all_increments(request: &Request) -> bool {
+    matches!(request, Request::Write(Write { scope: WriteScope::Transaction { may_share: true, .. }, statements, .. })
+        if statements.len() <= STATEMENTS_MAX && statements.iter().all(is_increment))
 }
 
 fn in_stretch(age: Timestamp, stretch_ms: u64) -> Timestamp {
