@@ -56,7 +56,10 @@ impl Primary {
             self.pace.note_committed(now.instant, committed.proposed, committed.operations, self.in_flight.is_empty());
             self.unapplied.push_back(committed);
         }
-        while let Some(applied) = self.unapplied.pop_front_if(|it| it.index <= replica.applied()) {
+        // All at once, since the overlay removes many rows in one pass.
+        if let Some(applied) =
+            std::iter::from_fn(|| self.unapplied.pop_front_if(|it| it.index <= replica.applied())).last()
+        {
             self.shard.handle_applied(applied.number);
         }
         if let Some(round) = self.confirming.take_if(|_| !replica.is_confirming()) {

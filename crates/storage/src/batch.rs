@@ -51,7 +51,10 @@ const HEADER_BYTES: usize = 4;
 
 impl Default for Batch {
     fn default() -> Self {
-        Self { bytes: vec![0; HEADER_BYTES] }
+        // Room for a few small updates.
+        let mut bytes = Vec::with_capacity(1 << 10);
+        bytes.resize(HEADER_BYTES, 0);
+        Self { bytes }
     }
 }
 
@@ -74,8 +77,9 @@ impl Batch {
         self.bytes.len()
     }
 
+    /// With no room to spare, since the log's cache counts only its length.
     pub fn into_entry(self) -> Bytes {
-        self.bytes.into()
+        self.bytes.into_boxed_slice().into()
     }
 
     /// The empty entry that a new primary logs has no operations and no mutations.

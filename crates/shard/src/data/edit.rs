@@ -243,13 +243,10 @@ impl Data {
         };
         log.put(Table::Documents, version_key(key.bytes(), time, kind).into(), value, secrecy);
         let log_entry = log.latest();
-        // One document may have a hundred thousand entries, and they share their values.
-        let mut values: [Option<Bytes>; 2] = Default::default();
         for EntryChange { entry, gained, .. } in entries {
             if collection.is_some_and(|held| held.index(entry.index()).is_some()) {
                 let state = if gained { IndexEntry::LiveSince(time) } else { IndexEntry::DeadSince(time) };
-                let value = values[usize::from(gained)].get_or_insert_with(|| state.encode().into());
-                log.put(Table::Indexes, entry.bytes().clone(), value.clone(), secrecy);
+                log.put_entry(&entry, state, secrecy);
             }
         }
         if collection.is_some() {

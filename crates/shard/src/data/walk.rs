@@ -171,7 +171,7 @@ pub(crate) fn relist(
     if before != after {
         for (key, state) in [(before, IndexEntry::DeadSince(time)), (after, IndexEntry::Live)] {
             if let Some(entry) = key.map(|key| EntryKey::new(IndexId::BY_SHARD_KEY, &stored_key(&key), document)) {
-                log.put(Table::Indexes, entry.bytes().clone(), state.encode().into(), Secrecy::UntilCommitted);
+                log.put_entry(&entry, state, Secrecy::UntilCommitted);
             }
         }
     }

@@ -21,10 +21,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::Serialize;
 use waybill_protocol::{Instant, Now, Rule, Timestamp};
-use waybill_storage::{Mutation, Store, StoreError, Table};
+use waybill_storage::{IndexEntry, Mutation, Store, StoreError, Table};
 
 use crate::admission::StoreLag;
 use crate::base::halt::Result;
+use crate::base::keys::EntryKey;
 use crate::base::wait::Round;
 use crate::env::Env;
 use crate::log::acknowledged::Acknowledged;
@@ -150,6 +151,10 @@ impl Log {
 
     pub(crate) fn put(&mut self, table: Table, key: Bytes, value: Bytes, secrecy: Secrecy) {
         self.overlay.put(table, key, value, secrecy)
+    }
+
+    pub(crate) fn put_entry(&mut self, entry: &EntryKey, state: IndexEntry, secrecy: Secrecy) {
+        self.overlay.put_copy(Table::Indexes, entry.bytes(), &state.encode(), secrecy)
     }
 
     pub(crate) fn put_record(&mut self, key: impl Into<Bytes>, record: &impl Serialize) {

@@ -16,7 +16,7 @@ use waybill_storage::{Batch, Mutation, Scan, Store, StoreError, Table};
 
 use crate::base::halt::decode_row;
 use crate::log::size_changes::SizeChanges;
-use crate::log::staged::{Row, RowKey, StagedRows};
+use crate::log::staged::{Row, RowKey, RowValue, StagedRows};
 use crate::log::view_rows::{Values, ViewRows};
 
 /// Counts the log entries of one term's primary, from 1.
@@ -55,7 +55,7 @@ struct Entry {
     /// Absent once it has been handed to the log.
     batch: Option<Batch>,
     closed: bool,
-    rows: Vec<(Table, RowKey)>,
+    keys: [Vec<RowKey>; Table::ALL.len()],
     sizes: SizeChanges,
     bytes: usize,
 }
@@ -63,11 +63,17 @@ struct Entry {
 impl Overlay {
     pub(crate) fn put(&mut self, table: Table, key: Bytes, value: Bytes, secrecy: Secrecy) {
         self.append(Mutation::Put { table, key: &key, value: &value });
-        self.remember(table, &key, Some(value), secrecy);
+        self.remember(table, &key, Some(RowValue::Shared(value)), secrecy);
+    }
+
+    /// For a value that nothing else will share.
+    pub(crate) fn put_copy(&mut self, table: Table, key: &[u8], value: &[u8], secrecy: Secrecy) {
+        self.append(Mutation::Put { table, key, value });
+        self.remember(table, key, Some(RowValue::copy_of(value)), secrecy);
     }
 
     pub(crate) fn put_record(&mut self, key: impl Into<Bytes>, record: &impl Serialize) {
-        self.put(Table::Records, key.into(), encode(record).into(), Secrecy::UntilCommitted);
+        self.put_copy(Table::Records, &key.into(), &encode(record), Secrecy::UntilCommitted);
     }
 
     pub(crate) fn delete_record(&mut self, key: impl Into<Bytes>) {
@@ -99,7 +105,7 @@ impl Overlay {
 
     /// Shows a row that is in the log already.
     pub(crate) fn replay(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
-        self.remember(table, key, value.map(Bytes::copy_from_slice), Secrecy::Decided);
+        self.remember(table, key, value.map(RowValue::copy_of), Secrecy::Decided);
     }
 
     pub(crate) fn count_operation(&mut self) {
@@ -120,8 +126,8 @@ impl Overlay {
         self.unapplied.back_mut().expect("just ensured")
     }
 
-    fn remember(&mut self, table: Table, key: &[u8], value: Option<Bytes>, secrecy: Secrecy) {
-        self.open_entry().rows.push((table, RowKey::from_slice(key)));
+    fn remember(&mut self, table: Table, key: &[u8], value: Option<RowValue>, secrecy: Secrecy) {
+        self.open_entry().keys[table as usize].push(RowKey::from_slice(key));
         let written_in = self.latest();
         self.rows.insert(table, RowKey::from_slice(key), Row { value, written_in, secrecy });
     }
@@ -155,15 +161,17 @@ impl Overlay {
     }
 
     pub(crate) fn handle_applied(&mut self, through: EntryNumber) {
-        while self.applied < through {
-            let entry = self.unapplied.pop_front().expect("only entries that were taken are applied");
+        let count = through.0.saturating_sub(self.applied.0) as usize;
+        let entries = self.unapplied.range(..count);
+        for entry in entries.clone() {
             assert!(entry.batch.is_none(), "entry {through:?} was applied before it was taken");
-            self.applied.0 += 1;
             self.bytes -= entry.bytes;
-            for (table, key) in entry.rows {
-                self.rows.remove(table, key, self.applied);
-            }
         }
+        for table in Table::ALL {
+            self.rows.remove(table, entries.clone().flat_map(|entry| &entry.keys[table as usize]), through);
+        }
+        self.unapplied.drain(..count);
+        self.applied = self.applied.max(through);
     }
 
     pub(crate) fn note_seen(&self, entry: EntryNumber) {

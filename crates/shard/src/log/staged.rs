@@ -4,7 +4,7 @@
 //! misses nothing that was staged before it began. Nobody holds a table's lock while reading the store.
 
 use std::collections::{BTreeMap, btree_map};
-use std::ops::Bound;
+use std::ops::{Bound, Deref};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -36,10 +36,21 @@ struct StagedTable {
 
 #[derive(Clone)]
 pub(super) struct Row {
-    pub(super) value: Option<Bytes>,
+    pub(super) value: Option<RowValue>,
     pub(super) written_in: EntryNumber,
     pub(super) secrecy: Secrecy,
 }
+
+#[derive(Clone)]
+pub(super) enum RowValue {
+    /// As an index entry's is: so many of these bytes.
+    Short(u8, [u8; SHORT_BYTES_MAX]),
+    Shared(Bytes),
+}
+
+const SHORT_BYTES_MAX: usize = 23;
+/// Seeking one row costs about as much as passing this many.
+const ROWS_PER_SEEK: usize = 4;
 
 impl StagedRows {
     pub(super) fn insert(&self, table: Table, key: RowKey, row: Row) {
@@ -49,13 +60,35 @@ impl StagedRows {
         staged.rows.insert(key, (row, staged.written));
     }
 
-    /// Unless a later entry has written it again.
-    pub(super) fn remove(&self, table: Table, key: RowKey, applied: EntryNumber) {
-        let staged = &mut *self.0[table as usize].write();
-        if let btree_map::Entry::Occupied(row) = staged.rows.entry(key)
-            && row.get().0.written_in == applied
-        {
-            staged.applied = staged.applied.max(row.remove().1);
+    /// Removes what the entries up to `applied` have written, which is all under these `keys`, unless a later one has
+    /// written it again.
+    pub(super) fn remove<'a>(
+        &self,
+        table: Table,
+        keys: impl Iterator<Item = &'a RowKey> + Clone,
+        applied: EntryNumber,
+    ) {
+        let count = keys.clone().count();
+        if count == 0 {
+            return;
+        }
+        let StagedTable { rows, applied: latest_removed, .. } = &mut *self.0[table as usize].write();
+        let mut stays = |(row, sequence): &(Row, Sequence)| {
+            if row.written_in <= applied {
+                *latest_removed = (*latest_removed).max(*sequence);
+            }
+            row.written_in > applied
+        };
+        if count * ROWS_PER_SEEK >= rows.len() {
+            *rows = std::mem::take(rows).into_iter().filter(|(_, row)| stays(row)).collect();
+            return;
+        }
+        for key in keys {
+            if let btree_map::Entry::Occupied(row) = rows.entry(RowKey::from_slice(key))
+                && !stays(row.get())
+            {
+                row.remove();
+            }
         }
     }
 
@@ -107,6 +140,26 @@ impl Row {
         match self.secrecy {
             Secrecy::UntilCommitted => self.written_in,
             Secrecy::Decided => EntryNumber::NONE,
+        }
+    }
+}
+
+impl RowValue {
+    pub(super) fn copy_of(value: &[u8]) -> Self {
+        let mut short = [0; SHORT_BYTES_MAX];
+        let Some(used) = short.get_mut(..value.len()) else { return Self::Shared(Bytes::copy_from_slice(value)) };
+        used.copy_from_slice(value);
+        Self::Short(value.len() as u8, short)
+    }
+}
+
+impl Deref for RowValue {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Short(length, bytes) => &bytes[..usize::from(*length)],
+            Self::Shared(bytes) => bytes,
         }
     }
 }
