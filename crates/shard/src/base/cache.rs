@@ -1,11 +1,12 @@
-//! A cache bounded in bytes, which evicts what was least recently used but keeps small values for longer.
+//! A cache bounded in bytes, which evicts what has not been used lately but keeps small values for longer.
 //!
 //! A miss costs about the same whatever the value's size, so a byte does more good in a small one. This approximates
-//! GreedyDual-Size: a small value goes round the queue several times before it is evicted.
+//! GreedyDual-Size: a small value goes round the queue several times before it is evicted. A use only marks its slot, as in
+//! CLOCK: moving it to the back of the queue would write to three others, each likely to be in another processor's cache.
 
 use std::hash::Hash;
 
-use hashlink::LruCache;
+use hashlink::LinkedHashMap;
 use rustc_hash::FxBuildHasher;
 
 /// A guess at what a slot, its key and their allocations cost.
@@ -17,7 +18,7 @@ const EXTRA_ROUNDS_MAX: usize = 8;
 const REPRIEVES_PER_EVICTION_MAX: usize = 64;
 
 pub(crate) struct Cache<K, V> {
-    slots: LruCache<K, Slot<V>, FxBuildHasher>,
+    slots: LinkedHashMap<K, Slot<V>, FxBuildHasher>,
     bytes: usize,
     bytes_max: usize,
 }
@@ -25,13 +26,17 @@ pub(crate) struct Cache<K, V> {
 struct Slot<V> {
     value: V,
     bytes: usize,
-    /// How often it has come to the end of the queue since it was last used.
-    rounds: u8,
+    /// How often it may yet come to the end of the queue unused.
+    rounds_left: u8,
+}
+
+fn extra_rounds(bytes: usize) -> u8 {
+    (BYTES_PER_ROUND / bytes).min(EXTRA_ROUNDS_MAX) as u8
 }
 
 impl<K: Hash + Eq, V> Cache<K, V> {
     pub(crate) fn new(bytes_max: usize) -> Self {
-        Self { slots: LruCache::with_hasher(usize::MAX, FxBuildHasher), bytes: 0, bytes_max }
+        Self { slots: LinkedHashMap::with_hasher(FxBuildHasher), bytes: 0, bytes_max }
     }
 
     /// Whether it is far from evicting anything.
@@ -41,7 +46,7 @@ impl<K: Hash + Eq, V> Cache<K, V> {
 
     /// Does not count as a use.
     pub(crate) fn peek(&self, key: &K) -> Option<&V> {
-        self.slots.peek(key).map(|slot| &slot.value)
+        self.slots.get(key).map(|slot| &slot.value)
     }
 
     pub(crate) fn get(&mut self, key: &K) -> Option<&V> {
@@ -50,7 +55,7 @@ impl<K: Hash + Eq, V> Cache<K, V> {
 
     pub(crate) fn get_mut(&mut self, key: &K) -> Option<&mut V> {
         let slot = self.slots.get_mut(key)?;
-        slot.rounds = 0;
+        slot.rounds_left = 1 + extra_rounds(slot.bytes);
         Some(&mut slot.value)
     }
 
@@ -63,7 +68,13 @@ impl<K: Hash + Eq, V> Cache<K, V> {
     pub(crate) fn insert(&mut self, key: K, value: V, value_bytes: usize) {
         let bytes = value_bytes + SLOT_BYTES;
         self.bytes += bytes;
-        self.bytes -= self.slots.insert(key, Slot { value, bytes, rounds: 0 }).map_or(0, |replaced| replaced.bytes);
+        let rounds_left = extra_rounds(bytes);
+        match self.slots.get_mut(&key) {
+            Some(slot) => {
+                self.bytes -= std::mem::replace(slot, Slot { value, bytes, rounds_left: 1 + rounds_left }).bytes
+            }
+            None => drop(self.slots.insert(key, Slot { value, bytes, rounds_left })),
+        }
         while self.bytes > self.bytes_max {
             self.evict_one();
         }
@@ -72,12 +83,12 @@ impl<K: Hash + Eq, V> Cache<K, V> {
     fn evict_one(&mut self) {
         // A value that has just been inserted must not come to the front of the queue before others have gone.
         let mut reprieves_left = REPRIEVES_PER_EVICTION_MAX.min(self.slots.len() / 4);
-        while let Some((key, mut slot)) = self.slots.remove_lru() {
-            if reprieves_left == 0 || usize::from(slot.rounds) >= (BYTES_PER_ROUND / slot.bytes).min(EXTRA_ROUNDS_MAX) {
+        while let Some((key, mut slot)) = self.slots.pop_front() {
+            if reprieves_left == 0 || slot.rounds_left == 0 {
                 self.bytes -= slot.bytes;
                 return;
             }
-            (slot.rounds, reprieves_left) = (slot.rounds + 1, reprieves_left - 1);
+            (slot.rounds_left, reprieves_left) = (slot.rounds_left - 1, reprieves_left - 1);
             self.slots.insert(key, slot);
         }
     }
