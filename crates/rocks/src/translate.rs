@@ -1,9 +1,9 @@
 //! Log entries, as one RocksDB batch.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use rust_rocksdb::WriteBatch;
+use rust_rocksdb::{ColumnFamily, WriteBatch};
 use waybill_storage::{Batch, Mutation, Rows, Scan, StoreError, Table, versions_end};
 
 use crate::database::Database;
@@ -16,25 +16,20 @@ pub(crate) fn translate(entries: &[Bytes], database: &Database, batch: &mut Writ
     let documents = families[Table::Documents as usize];
     // The versions in the batch, which a scan cannot see yet. They are sorted only if some are to be deleted.
     let (mut versions, mut sorted_versions) = (Vec::new(), BTreeSet::new());
-    // Most records are replaced or deleted within milliseconds, so only the last state of each is written.
-    let mut records = BTreeMap::new();
+    let mut unsorted = Table::ALL.map(|_| Vec::new());
     for mutation in entries.iter().flat_map(|entry| Batch::mutations(entry)) {
         match mutation? {
-            Mutation::Put { table: Table::Records, key, value } => _ = records.insert(key, Some(value)),
-            Mutation::Delete { table: Table::Records, key } => _ = records.insert(key, None),
             Mutation::Put { table, key, value } => {
                 if table == Table::Documents {
                     versions.push(key);
                 }
-                batch.put_cf(families[table as usize], key, value);
+                unsorted[table as usize].push((key, Some(value)));
             }
-            Mutation::Delete { table, key } => batch.delete_cf(families[table as usize], key),
+            Mutation::Delete { table, key } => unsorted[table as usize].push((key, None)),
             // RocksDB rejects a range that ends before it starts, where our meaning is that it is empty.
             Mutation::DeleteRange { start, end, .. } if start >= end => {}
             Mutation::DeleteRange { table, start, end } => {
-                if table == Table::Records {
-                    records.retain(|key, _| !(start..end).contains(key));
-                }
+                add_in_order(&mut unsorted[table as usize], families[table as usize], batch);
                 batch.delete_range_cf(families[table as usize], start, end);
                 // A reverse scan that leaves its own range steps over each unflushed row here, and checks its bound only at a row
                 // that the range's deletion does not cover. This gives it one at once.
@@ -44,6 +39,7 @@ pub(crate) fn translate(entries: &[Bytes], database: &Database, batch: &mut Writ
                 }
             }
             Mutation::DeleteVersions { newest } => {
+                add_in_order(&mut unsorted[Table::Documents as usize], documents, batch);
                 let end = &versions_end(document_of(newest))[..];
                 sorted_versions.extend(versions.drain(..));
                 for key in sorted_versions.range(newest..).take_while(|key| **key < end) {
@@ -57,11 +53,19 @@ pub(crate) fn translate(entries: &[Bytes], database: &Database, batch: &mut Writ
             }
         }
     }
-    for (key, value) in &records {
-        match value {
-            Some(value) => batch.put_cf(families[Table::Records as usize], key, value),
-            None => batch.delete_cf(families[Table::Records as usize], key),
+    unsorted.iter_mut().zip(families).for_each(|(rows, family)| add_in_order(rows, family, batch));
+    Ok(())
+}
+
+/// Each insertion then follows much the same path through the memtable as the one before. Many rows are replaced within
+/// milliseconds, and only the last state of each is written.
+fn add_in_order(rows: &mut Vec<(&[u8], Option<&[u8]>)>, family: &ColumnFamily, batch: &mut WriteBatch) {
+    rows.sort_by_key(|&(key, _)| key);
+    for states in rows.chunk_by(|one, other| one.0 == other.0) {
+        match states[states.len() - 1] {
+            (key, Some(value)) => batch.put_cf(family, key, value),
+            (key, None) => batch.delete_cf(family, key),
         }
     }
-    Ok(())
+    rows.clear();
 }
