@@ -107,9 +107,12 @@ STOPPED_PRIMARY = 900_001
 
 
 @pytest.fixture
-def lone():
-    """A cluster of one group, which a test may leave in any state."""
-    with Cluster.running(groups=1) as running, MongoClient(running.uri, socketTimeoutMS=60_000) as client:
+def lone(request):
+    """A cluster of one group, which a test may leave in any state. A parameter gives its settings."""
+    with (
+        Cluster.running(groups=1, settings=getattr(request, "param", None)) as running,
+        MongoClient(running.uri, socketTimeoutMS=60_000) as client,
+    ):
         running.expects_dead = {process["name"] for process in members(running)}
         running.db = client.shop
         yield running
@@ -164,6 +167,12 @@ def test_a_request_that_stops_a_primary_is_not_given_to_the_next_and_others_are(
     assert len(dead(lone)) == (fault != "spin")
     (line,) = logged(lone, "seems to have stopped a primary")
     assert "shop.things" in line and "{owner: ?, $expr: ?}" in line and "secret" not in line
+
+
+@pytest.mark.parametrize("lone", [{"workers_from_percent": 0, "worker_threads": 2}], indirect=True)
+@pytest.mark.parametrize("fault", ["abort", "spin"])
+def test_a_request_is_named_also_when_another_thread_has_the_links(lone, fault):
+    test_a_request_that_stops_a_primary_is_not_given_to_the_next_and_others_are(lone, fault, "update")
 
 
 @pytest.mark.parametrize("fault", ["abort", "spin", "overflow"])

@@ -101,6 +101,22 @@ fn messages_of_any_size_arrive_in_order_from_the_callers_own_address() {
 }
 
 #[test]
+fn a_link_loses_nothing_when_it_moves_to_another_loop_in_the_middle_of_messages() {
+    let ((mut router, mut node), mut other) = (linked(), End::node("larkspur"));
+    let messages = Vec::from_iter((0..60).map(|number| number.to_string().repeat(1 << (number % 22))));
+    messages.iter().for_each(|message| [&mut router, &mut node].into_iter().for_each(|end| end.offer(message)));
+    let started = Instant::now();
+    while [&router, &node].iter().any(|end| end.heard.len() <= messages.len()) {
+        assert!(started.elapsed() < Duration::from_secs(60), "stuck after {} events", router.heard.len());
+        node.links.move_routers_to(&mut other.links);
+        other.heard = std::mem::take(&mut node.heard);
+        std::mem::swap(&mut node, &mut other);
+        [&mut router, &mut other, &mut node].into_iter().for_each(End::turn);
+    }
+    assert!(node.heard[1..] == messages && router.heard[1..] == messages && other.heard.is_empty());
+}
+
+#[test]
 fn a_restarted_node_is_dialled_again_on_a_new_link() {
     let (mut router, node) = linked();
     let (first, address) = (router.link, node.listener.address());

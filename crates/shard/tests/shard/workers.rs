@@ -113,6 +113,25 @@ fn a_version_that_is_replaced_while_a_worker_loads_it_is_neither_cached_nor_edit
 }
 
 #[test]
+fn a_document_that_a_worker_has_matched_is_tested_again_once_it_has_changed() {
+    let mut primary = with_workers();
+    primary.write(insert(1));
+    let empty = || rawdoc! { "_id": 1, "units": 0 };
+    let restock = primary.alone(update(empty(), rawdoc! { "$inc": { "units": 5 } }));
+    let requests = [restock, primary.alone(delete(empty())), fresh(&primary, empty()).into()];
+    let drafted =
+        requests.map(|it| (primary.shard.drafter().draft(&primary.store, &Activity::default(), DRAFTED, &it), it));
+    primary.write(add(1));
+    let [restocked, deleted, read] = drafted.map(|(drafts, request)| {
+        let message = RouterMessage::Request { id: DRAFTED, request };
+        primary.shard.handle_drafted(&primary.store, primary.now, LINK, message, drafts).unwrap();
+        primary.await_answer(DRAFTED)
+    });
+    assert_eq!([restocked, deleted].map(result), [StatementResult::NO_MATCH; 2]);
+    assert!(page(read).documents.is_empty());
+}
+
+#[test]
 fn a_page_misses_no_row_that_goes_from_the_overlay_to_the_store_under_it() {
     let mut primary = with_workers();
     for id in 0..300 {

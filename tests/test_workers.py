@@ -1,0 +1,47 @@
+"""A primary calls its workers in, and lets them go, in the middle of its clients' requests."""
+
+import time
+
+from harness import Cluster, eventually
+from pymongo import MongoClient
+from test_operations import metric
+from traffic import Traffic
+
+
+def drafted(cluster):
+    return metric(cluster.process(cluster.primary("g0")), "drafted_edits_total")
+
+
+def test_messages_of_any_size_survive_as_workers_come_and_go():
+    with Cluster.running(1, settings={"workers_from_percent": 8, "worker_threads": 2}) as cluster:
+        with MongoClient(cluster.uri, retryReads=False, retryWrites=False) as client:
+            manifests, sent = client.freight.manifests, []
+
+            def insert(size):
+                sent.append({"_id": len(sent), "text": str(len(sent) % 10) * size})
+                manifests.insert_one(sent[-1])
+                assert manifests.find_one(sent[-1]["_id"]) == sent[-1]
+
+            def is_drafted(sizes):
+                before = drafted(cluster)
+                for size in sizes:
+                    insert(size)
+                return drafted(cluster) > before
+
+            def is_alone_after_a_rest():
+                time.sleep(0.3)
+                return not is_drafted([10])
+
+            for _ in range(3):
+                eventually(lambda: is_drafted([10] * 50 + [6 << 20] + [10] * 50), "workers are called in")
+                eventually(is_alone_after_a_rest, "workers are let go")
+            assert list(manifests.find(sort=[("_id", 1)])) == sent
+
+
+def test_a_primary_with_workers_hands_over_unnoticed():
+    with Cluster.running(1, settings={"workers_from_percent": 0, "worker_threads": 2}) as cluster:
+        with Traffic.running(cluster.uri, reruns_transactions=True) as traffic:
+            for _ in range(2):
+                eventually(lambda: drafted(cluster) > 0, "workers draft edits")
+                cluster.run("step-down", "g0")
+                traffic.flows()
