@@ -1,4 +1,5 @@
-//! When the cluster was last backed up, for the console and an alert. `waybill backup` says so as it ends.
+//! When the cluster was last backed up, for the console and an alert. `waybill backup` says so as it ends, and
+//! with `--follow` as it goes.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -13,18 +14,30 @@ use crate::error::Result;
 const ID: &str = "lastBackup";
 const PATIENCE: Option<Duration> = Some(Duration::from_secs(3));
 
+pub struct LastBackup {
+    /// Of either kind.
+    pub taken: Option<DateTime>,
+    /// How far a continuous one has come.
+    pub archived: Option<DateTime>,
+}
+
 impl Admin {
     /// A date in the future would hide every later lapse, so it counts as now.
-    pub async fn note_backup(&self, taken: DateTime) -> Result<()> {
-        let change = rawdoc! { "$max": { "taken": taken.min(self.date()) } };
+    pub async fn note_backup(&self, taken: DateTime, is_continuous: bool) -> Result<()> {
+        let taken = taken.min(self.date());
+        let change = match is_continuous {
+            true => rawdoc! { "$max": { "taken": taken, "archived": taken } },
+            false => rawdoc! { "$max": { "taken": taken } },
+        };
         Ok(self
             .time_limit(PATIENCE)
             .apply(pin!(self.upsert_in_catalog(Settings, rawdoc! { "_id": ID }, change)))
             .await?)
     }
 
-    pub async fn last_backup(&self) -> Result<Option<DateTime>> {
+    pub async fn last_backup(&self) -> Result<LastBackup> {
         let found = self.time_limit(PATIENCE).apply(pin!(self.read_catalog(Settings, rawdoc! { "_id": ID }))).await?;
-        Ok(found.first().and_then(|stored| trusted(stored).get_datetime("taken").ok()))
+        let date = |name| found.first().and_then(|stored| trusted(stored).get_datetime(name).ok());
+        Ok(LastBackup { taken: date("taken"), archived: date("archived") })
     }
 }

@@ -22,6 +22,7 @@ pub use self::directives::Obedience;
 use self::expiry::StoppedExpiry;
 pub use self::figures::{Extent, Measured};
 pub use self::inspect::{GroupPlan, GroupSize, Validation};
+pub use self::last_backup::LastBackup;
 pub use self::snapshot::{SnapshotListing, SnapshotPage};
 pub use self::survey::{GroupSurvey, MemberSurvey};
 use crate::access::Access;

@@ -35,6 +35,8 @@ const DOUBTING_MAX: Duration = Duration::from_secs(20);
 #[derive(Debug, Default)]
 pub struct SnapshotListing {
     pub collections: Vec<CollectionInfo>,
+    /// Those that a `$out` was filling.
+    pub temporary: Vec<CollectionInfo>,
     /// Those that are large have no definition here.
     pub views: Vec<(String, Option<View>)>,
     pub principals: Principals,
@@ -71,13 +73,14 @@ impl Operation {
             let entries = self.entries_at(time, rawdoc! {}).await?;
             let arriving = entries.iter().filter(|entry| matches!(entry.stage, Stage::Arriving(_)));
             let renamed: BTreeSet<_> = arriving.map(|entry| entry.id).collect();
-            for entry in entries.iter().filter(|entry| !entry.is_temporary) {
+            for entry in &entries {
                 match entry.stage {
                     Stage::Leaving(_) if renamed.contains(&entry.id) => {}
                     Stage::Provisional if !self.worker.had_documents(entry, time).await? => {}
                     Stage::Dropping | Stage::Dropped => {
                         listing.views.extend(entry.view_source().map(|_| (entry.namespace.clone(), entry.view())));
                     }
+                    _ if entry.is_temporary => listing.temporary.push(CollectionInfo::of(entry)?),
                     _ => listing.collections.push(CollectionInfo::of(entry)?),
                 }
             }

@@ -26,9 +26,14 @@ enum Body {
     Definition(DefinitionChange),
 }
 
-/// What a stream watches: a namespace, a database, or with an empty name the cluster.
+/// What a stream watches.
 #[derive(Clone, Debug)]
-pub struct Watched(pub String);
+pub struct Watched {
+    /// A namespace or a database. Empty for the cluster.
+    pub name: String,
+    /// Also `admin` and the `system.` collections, which a backup must not lack.
+    pub has_internal: bool,
+}
 
 /// The options of `$changeStream` that say what an event holds.
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,6 +42,8 @@ pub struct Presentation {
     pub before_change: FullDocument,
     /// `showExpandedEvents`.
     pub is_expanded: bool,
+    /// A capped collection's documents show the field that orders them, as in a backup.
+    pub has_positions: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -51,9 +58,10 @@ pub enum FullDocument {
 impl Watched {
     fn includes(&self, namespace: &str) -> bool {
         let (database, collection) = namespace.split_once('.').unwrap_or((namespace, ""));
-        let is_within = self.0 == database || self.0.is_empty() && !matches!(database, "admin" | "config" | "local");
+        let is_shown = self.has_internal || !matches!(database, "admin" | "config" | "local");
+        let is_within = self.name == database || self.name.is_empty() && is_shown;
         // A right to read a database does not reach its `system.` collections.
-        self.0 == namespace || is_within && !collection.starts_with("system.")
+        self.name == namespace || is_within && (self.has_internal || !collection.starts_with("system."))
     }
 }
 
@@ -101,7 +109,7 @@ impl Event {
 
     pub(crate) fn invalidates(&self, watched: &Watched) -> bool {
         matches!(&self.body, Body::Definition(change) if ends_a_name(change))
-            && self.namespaces().any(|it| it == watched.0)
+            && self.namespaces().any(|it| it == watched.name)
     }
 
     /// The collection and the key of the document, if this is an update.
@@ -191,7 +199,7 @@ fn show_document(
     for (name, side) in [(cstr!("fullDocument"), after), (cstr!("fullDocumentBeforeChange"), (before, record.before))] {
         match side {
             (FullDocument::Off, _) => {}
-            (_, Some(document)) if Cap::position(trusted(document)).is_some() => {
+            (_, Some(document)) if !presentation.has_positions && Cap::position(trusted(document)).is_some() => {
                 event.append(name, Cap::with_position(trusted(document), None))
             }
             (_, Some(document)) => event.append(name, trusted(document)),

@@ -130,12 +130,12 @@ impl Changes {
                 ended
             });
         }
-        if !tail.interests.contains_key(&watched.0) {
+        if !tail.interests.contains_key(&watched.name) {
             let from = Position::end_of(tail.asked_through?);
-            tail.interests.insert(watched.0.clone(), Interest { from, used });
+            tail.interests.insert(watched.name.clone(), Interest { from, used });
         }
         tail.wanted_through = time;
-        let interest = tail.interests.get_mut(&watched.0)?;
+        let interest = tail.interests.get_mut(&watched.name)?;
         interest.used = used;
         (*from >= interest.from && *from >= tail.start).then(|| tail.take(watched, from))
     }
@@ -170,7 +170,7 @@ impl Changes {
             if waiters.by_scope.is_empty() {
                 waiters.seen = count;
             }
-            waiters.by_scope.entry(watched.0.clone()).or_default().push(sender);
+            waiters.by_scope.entry(watched.name.clone()).or_default().push(sender);
         }
         self.start_chore(Chore::WakeWaiters, async |worker| {
             while worker.wake_waiters() {

@@ -12,7 +12,8 @@ use crate::client::*;
 use crate::cluster::{Cluster, Lose};
 
 fn start(watched: &str, start: StreamStart) -> impl AsyncFnOnce(Client) -> Result<Batch> + use<> {
-    let (watched, batching) = (Watched(watched.into()), Batching { size: Some(0), ..Batching::default() });
+    let (watched, batching) =
+        (Watched { name: watched.into(), has_internal: false }, Batching { size: Some(0), ..Batching::default() });
     async move |client| client.begin().await?.watch(STOCK, watched, start, Presentation::default(), &[], batching).await
 }
 

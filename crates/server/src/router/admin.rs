@@ -111,6 +111,12 @@ impl Admin {
                 self.console.control.write_metrics(&mut page);
                 let backup = self.console.history.last_backup_unix_ms().unwrap_or(0) as u64 / 1000;
                 page.gauge("last_backup_timestamp_seconds", "The time that the last backup is of; 0 if none", backup);
+                let archived = self.console.history.archived_unix_ms().unwrap_or(0) as u64 / 1000;
+                page.gauge(
+                    "archived_timestamp_seconds",
+                    "The latest time that an archive can restore; 0 if none",
+                    archived,
+                );
                 page.into_response()
             }
             ("GET", "/health" | "/healthz") if self.workers.iter().all(|worker| reach(worker).is_some()) => {

@@ -36,6 +36,8 @@ struct Day {
     /// The catalog has answered, so that no backup means none.
     knows_backup: bool,
     #[serde(skip)]
+    archived_unix_ms: Option<i64>,
+    #[serde(skip)]
     primaries: FxHashMap<GroupId, Report>,
     #[serde(skip)]
     traffic_until_ms: u64,
@@ -92,9 +94,10 @@ impl History {
                 if let Some(groups) = run_task(&worker, PATIENCE, async |worker| worker.survey().await) {
                     kept.0.lock().note(&groups, &traffic.history(), bson::DateTime::now().timestamp_millis());
                 }
-                if let Some(Ok(taken)) = run_task(&worker, PATIENCE, async |worker| worker.last_backup().await) {
+                if let Some(Ok(last)) = run_task(&worker, PATIENCE, async |worker| worker.last_backup().await) {
                     let mut day = kept.0.lock();
-                    (day.last_backup_unix_ms, day.knows_backup) = (taken.map(|taken| taken.timestamp_millis()), true);
+                    (day.last_backup_unix_ms, day.knows_backup) = (last.taken.map(|it| it.timestamp_millis()), true);
+                    day.archived_unix_ms = last.archived.map(|it| it.timestamp_millis());
                 }
             }
         })?;
@@ -103,6 +106,10 @@ impl History {
 
     pub(super) fn last_backup_unix_ms(&self) -> Option<i64> {
         self.0.lock().last_backup_unix_ms
+    }
+
+    pub(super) fn archived_unix_ms(&self) -> Option<i64> {
+        self.0.lock().archived_unix_ms
     }
 
     pub(super) fn to_json(&self) -> serde_json::Value {

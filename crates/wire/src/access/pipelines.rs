@@ -10,6 +10,7 @@ use super::Rights;
 pub(super) fn allows(user: &Rights, database: &str, collection: Option<RawBsonRef>, stages: RawBsonRef) -> bool {
     let first = documents(stages).next().and_then(|stage| stage.iter().flatten().next());
     let may_start = match (collection.and_then(|it| it.as_str()), first.map(|(name, _)| name.as_str())) {
+        (_, Some("$changeStream")) if is_for_backup(stages) && !user.may_on_cluster(Action::Backup) => false,
         (collection, Some("$changeStream")) => {
             [Action::Read, Action::Watch].into_iter().all(|action| match collection {
                 Some(collection) => user.may_use(action, database, collection),
@@ -38,4 +39,10 @@ pub(super) fn allows(user: &Rights, database: &str, collection: Option<RawBsonRe
 
 fn documents(array: RawBsonRef<'_>) -> impl Iterator<Item = &RawDocument> {
     array.as_array().into_iter().flatten().flatten().filter_map(|element| element.as_document())
+}
+
+/// Such a stream shows the `system.` collections.
+fn is_for_backup(stages: RawBsonRef) -> bool {
+    let mut options = documents(stages).take(1).flatten().flatten().filter_map(|(_, options)| options.as_document());
+    options.any(|options| waybill_document::field(options, "forBackup").is_some())
 }

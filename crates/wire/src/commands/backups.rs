@@ -24,23 +24,31 @@ pub(super) async fn hold_snapshot(call: &mut Call<'_>, operation: &mut Operation
 }
 
 /// `{noteBackup: date}` records that a backup of that time is complete, for the console and the metrics.
+/// With `continuous`, an archive has reached that time.
 pub(super) async fn note_backup(call: &mut Call<'_>) -> Result<()> {
     let taken =
         call.subject.get().as_datetime().ok_or_else(|| Error::new(Code::TypeMismatch, "noteBackup takes a date"))?;
+    let is_continuous = call.arguments.flag("continuous")?;
     call.finish_arguments()?;
-    call.worker().note_backup(taken).await
+    call.worker().note_backup(taken, is_continuous).await
 }
 
 /// `{listSnapshot: 1}` gives a cursor over the collections, views and users of the snapshot's time.
+/// `withTemporary` adds the collections that a `$out` was filling.
 pub(super) async fn list_snapshot(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let batching = listing_cursor_option(&mut call.arguments)?;
+    let with_temporary = call.arguments.flag("withTemporary")?;
     call.finish_arguments()?;
     let listing = operation.list_snapshot().await?;
     let mut entries = operation.begin_listing();
-    for listed in listing.collections {
+    let temporary = listing.temporary.into_iter().filter(|_| with_temporary).map(|it| (it, true));
+    for (listed, is_temporary) in listing.collections.into_iter().map(|it| (it, false)).chain(temporary) {
         let whole = if listed.is_abridged { operation.describe_in_snapshot(&listed.namespace).await? } else { listed };
         let mut entry = describe(&whole);
         entry.append(cstr!("identity"), operation.identity_of(whole.id)?);
+        if is_temporary {
+            entry.append(cstr!("temporary"), true);
+        }
         entries.push(entry)?;
     }
     for (name, listed) in listing.views {

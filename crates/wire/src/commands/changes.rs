@@ -29,30 +29,33 @@ pub(super) async fn watch(
     let options = stage.required(STAGE)?;
     let mut options = stage.nested(STAGE, options)?;
     let start = take_start(&mut options)?;
+    let is_for_backup = options.flag("forBackup")?;
     let presentation = Presentation {
         full_document: take_full_document(&mut options, "fullDocument")?,
         before_change: take_full_document(&mut options, "fullDocumentBeforeChange")?,
         is_expanded: options.flag("showExpandedEvents")?,
+        has_positions: is_for_backup,
     };
-    let watched = watched(call, namespace, options.flag("allChangesForCluster")?)?;
+    let name = watched_name(call, namespace, options.flag("allChangesForCluster")?)?;
+    let watched = Watched { name, has_internal: is_for_backup };
     stage.finish().and(options.finish())?;
     if call.options.read_level().is_some_and(|level| level != "majority") {
         return Err(Error::new(Code::InvalidOptions, "a change stream may only have read concern majority").into());
     }
     operation.check_reads_the_present("a change stream")?;
-    if watched.0 == namespace && operation.describe_view(namespace).await?.is_some() {
+    if watched.name == namespace && operation.describe_view(namespace).await?.is_some() {
         let message = format!("{namespace} is a view, and cannot be watched");
         return Err(Error::new(Code::CommandNotSupportedOnView, message).into());
     }
     operation.watch(namespace, watched, start, presentation, &stages[1..], batching).await
 }
 
-fn watched(call: &Call, namespace: &str, is_cluster: bool) -> Result<Watched, Error> {
+fn watched_name(call: &Call, namespace: &str, is_cluster: bool) -> Result<String, Error> {
     let has_collection = call.subject.get().as_str().is_some();
     if is_cluster && (has_collection || call.database != ADMIN_DATABASE) {
         Err(Error::new(Code::InvalidOptions, "allChangesForCluster must be run on admin, with {aggregate: 1}"))
     } else if is_cluster {
-        Ok(Watched(String::new()))
+        Ok(String::new())
     } else if [ADMIN_DATABASE, CONFIG_DATABASE, LOCAL_DATABASE].contains(&call.database)
         || namespace[call.database.len()..].starts_with(".system.")
     {
@@ -61,7 +64,7 @@ fn watched(call: &Call, namespace: &str, is_cluster: bool) -> Result<Watched, Er
             "a change stream may not be opened on an internal database or collection",
         ))
     } else {
-        Ok(Watched(if has_collection { namespace } else { call.database }.to_owned()))
+        Ok(if has_collection { namespace } else { call.database }.to_owned())
     }
 }
 

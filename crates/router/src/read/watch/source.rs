@@ -52,7 +52,7 @@ impl EventSource {
             return Ok(may_wait);
         }
         let (merge, scopes) =
-            (self.merge.get_or_insert_with(|| Merge::new(before.clone())), [self.watched.0.clone()].into());
+            (self.merge.get_or_insert_with(|| Merge::new(before.clone())), [self.watched.name.clone()].into());
         let limit = until.max(worker.now().instant + ROUND_TIME_MIN);
         let round = worker.until(limit, pin!(merge.advance(worker, &scopes, worker.floor()))).await;
         match round {
