@@ -151,3 +151,11 @@ groups:
         for: 1h
         labels: {severity: ticket}
         annotations: {summary: "Cluster {{ $labels.cluster }} has no backup from the last 36 hours"}
+
+      # The alert above takes over after 36 hours, so that an archive that was ended on purpose is forgotten.
+      - alert: WaybillArchiveLagging
+        expr: |
+          (time() - max by (cluster) (waybill_archived_timestamp_seconds * on (instance) group_left (cluster) waybill_router_info) > 60) < 37 * 3600
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "The archive of cluster {{ $labels.cluster }} is {{ $value | humanizeDuration }} behind"}

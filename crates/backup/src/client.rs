@@ -12,6 +12,7 @@ use waybill_client::{Caller, Deployment, NoServer};
 use waybill_document::Code;
 
 pub(crate) const ADMIN: &str = "admin";
+pub(crate) const HISTORY_LOST: i32 = 286;
 
 /// Less than the five minutes for which groups remember a backup's hold.
 const PATIENCE: Duration = Duration::from_secs(240);
@@ -355,6 +356,13 @@ impl Cursor {
         let namespace = cursor.get_str("ns")?;
         Ok((cursor.get_i64("id")?, namespace.split_once('.').map_or(namespace, |(_, collection)| collection)))
     }
+}
+
+/// A resume token is a byte, and then its time, in hexadecimal.
+pub(crate) fn time_of_token(token: &RawDocument) -> Result<bson::Timestamp> {
+    let digits = token.get_str("_data")?.get(2..18).context("a malformed resume token")?;
+    let time = u64::from_str_radix(digits, 16)?;
+    Ok(bson::Timestamp { time: (time >> 32) as u32, increment: time as u32 })
 }
 
 /// Whether the work may succeed if it opens its cursors again.

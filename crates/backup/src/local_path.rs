@@ -1,17 +1,22 @@
 //! The paths that these commands are given.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use anyhow::{Result, bail};
 use clap::builder::{PathBufValueParser, TypedValueParser};
 
-/// Refuses a URL. Taken as a path, `s3://bucket/monday` would be a local folder named `s3:`.
 pub(crate) fn local_path() -> impl TypedValueParser<Value = PathBuf> {
-    PathBufValueParser::new().try_map(|path| match scheme_of(&path.to_string_lossy()) {
-        Some(scheme) => Err(format!(
+    PathBufValueParser::new().try_map(|path| check_local(&path).map(|()| path))
+}
+
+/// Refuses a URL. Taken as a path, `s3://bucket/monday` would be a local folder named `s3:`.
+pub(crate) fn check_local(path: &Path) -> Result<()> {
+    if let Some(scheme) = scheme_of(&path.to_string_lossy()) {
+        bail!(
             "{scheme}:// and other URLs are not supported: give a local path, and copy to or from it with another tool"
-        )),
-        None => Ok(path),
-    })
+        );
+    }
+    Ok(())
 }
 
 /// One slash will do, since scripts that join paths often drop the other.

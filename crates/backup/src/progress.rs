@@ -32,6 +32,10 @@ impl Progress {
         }
     }
 
+    pub(crate) fn add_all(&self, documents: &[&bson::RawDocument]) {
+        self.add(documents.len() as u64, documents.iter().map(|it| it.as_bytes().len() as u64).sum());
+    }
+
     pub(crate) fn show_during<T>(&self, doing: &str, work: impl FnOnce() -> T) -> T {
         let (running, ended) = mpsc::channel::<()>();
         let (start, end) = if stderr().is_terminal() { ("\r\x1b[K", "") } else { ("", "\n") };

@@ -138,17 +138,22 @@ impl Manifest {
 
     /// Leaves only these, each of which is a namespace or `DATABASE.*`, and nothing that is the whole cluster's.
     pub(super) fn keep_only(&mut self, choices: &[String]) -> Result<()> {
-        let is_chosen = |it: &Collection, choice: &String| {
-            choice
-                .split_once('.')
-                .is_some_and(|(database, name)| database == it.database && (name == "*" || name == it.name))
-        };
+        let is_chosen = |it: &Collection, choice: &String| chooses(choice, &it.database, &it.name);
         for choice in choices {
             let is_there = self.collections.iter().any(|it| is_chosen(it, choice));
             ensure!(is_there, "the backup has no {choice}; name a collection as DATABASE.COLLECTION");
         }
         self.collections.retain(|it| choices.iter().any(|choice| is_chosen(it, choice)));
         (self.users, self.roles, self.balancer) = (Vec::new(), Vec::new(), None);
+        Ok(())
+    }
+
+    pub(super) fn rename(&mut self, old: &str, new: &str) -> Result<()> {
+        ensure!(self.collections.iter().all(|it| it.namespace() != new), "{new} would be restored twice");
+        let (database, name) = new.split_once('.').with_context(|| format!("{new} is not DATABASE.COLLECTION"))?;
+        let found = self.collections.iter_mut().find(|it| it.namespace() == old);
+        let collection = found.with_context(|| format!("{old} is not among the chosen collections"))?;
+        collection.redefine(Definition { database: database.into(), name: name.into(), ..collection.definition() });
         Ok(())
     }
 
@@ -250,6 +255,11 @@ impl Default for Selection {
     fn default() -> Self {
         Self::AllBut(BTreeSet::new())
     }
+}
+
+/// `choice` is a namespace, or `DATABASE.*`.
+pub(super) fn chooses(choice: &str, database: &str, name: &str) -> bool {
+    choice.split_once('.').is_some_and(|chosen| chosen.0 == database && ["*", name].contains(&chosen.1))
 }
 
 pub(super) fn extend(documents: Vec<RawDocumentBuf>) -> Vec<Extended> {

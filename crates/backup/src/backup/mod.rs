@@ -7,9 +7,11 @@
 //! SHA256SUMS           of all the others; written last, so that without it a backup is partial
 //! ```
 
+mod archive;
 mod checksums;
 mod comparison;
 mod file_progress;
+mod file_writer;
 mod lost_group;
 mod manifest;
 mod misfits;
@@ -17,6 +19,7 @@ mod omissions;
 mod outcomes;
 mod rehearsal;
 mod restore;
+mod snapshot;
 mod take;
 mod unique_keys;
 mod users;

@@ -2,12 +2,13 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bson::spec::BinarySubtype;
 use bson::{Binary, Bson, Document, RawArrayBuf, RawBsonRef, RawDocumentBuf, cstr, rawdoc};
 
 use super::checksums::Sums;
 use super::manifest::{DataFile, MANIFEST, Manifest};
+use super::snapshot::cluster_id;
 use super::verify::read_file;
 use crate::client::{ADMIN, Batch, Client};
 
@@ -77,8 +78,7 @@ pub(super) fn mark_erased_outcomes(client: &mut Client, sums: &Sums, manifest: &
 }
 
 fn is_of_this_cluster(client: &mut Client, manifest: &Manifest) -> Result<bool> {
-    let version = client.all("config", &rawdoc! {"find": "version"})?;
-    let cluster = version.first().context("a malformed reply")?.get_object_id("clusterId")?.to_hex();
+    let cluster = cluster_id(client)?;
     Ok(manifest.collections.iter().filter_map(|it| it.identity.as_ref()).any(|identity| identity.starts_with(&cluster)))
 }
 

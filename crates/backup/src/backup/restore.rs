@@ -16,6 +16,7 @@ use bson::rawdoc;
 use waybill_client::Deployment;
 use waybill_document::Digest;
 
+use super::archive::{Archive, Moment, fold};
 use super::checksums::Sums;
 use super::comparison::Holdings;
 use super::lost_group::Repair;
@@ -30,7 +31,7 @@ use crate::client::{ADMIN, Batch, Client, InsertMode, Target};
 use crate::definition::{Definition, STAGING, list_names};
 use crate::hex;
 use crate::key_zones::{check_zones_have_groups, list_zone_ranges};
-use crate::local_path::local_path;
+use crate::local_path::check_local;
 use crate::progress::{Progress, positive};
 use crate::threads::{Failure, share};
 
@@ -38,9 +39,19 @@ use crate::threads::{Failure, share};
 pub struct RestoreArgs {
     #[command(flatten)]
     target: Target,
-    /// What `waybill backup` made
-    #[arg(long, alias = "dir", alias = "in", value_name = "DIR", value_parser = local_path())]
+    /// What `waybill backup` made. An archive may be at s3://BUCKET/PREFIX
+    #[arg(long, alias = "dir", alias = "in", value_name = "DIR")]
     from: PathBuf,
+    /// From an archive, restore what there was when this second began, as in 2027-01-08T09:30:00Z. Or give `latest`, or a
+    /// cluster time as SECONDS,INCREMENT. It needs room in TMPDIR for twice the compressed data
+    #[arg(long, value_name = "TIME", group = "archive")]
+    to_time: Option<Moment>,
+    /// Only print the times that an archive can restore; no cluster is needed
+    #[arg(long, group = "archive")]
+    list_times: bool,
+    /// The key that the archive was encrypted with
+    #[arg(long, value_name = "FILE", requires = "archive")]
+    key_file: Option<PathBuf>,
     /// Only verify that the backup is whole and can be restored; no cluster is needed
     #[arg(long, visible_alias = "dry-run")]
     check: bool,
@@ -50,6 +61,9 @@ pub struct RestoreArgs {
     /// Restore only this DATABASE.COLLECTION, or all of DATABASE.*, and no users. May be repeated
     #[arg(long, short, value_name = "NAMESPACE", conflicts_with = "replace_users")]
     collection: Vec<String>,
+    /// Restore a chosen collection under another name, as in shop.invoices=shop.invoices_before. May be repeated
+    #[arg(long, value_name = "OLD=NEW", requires = "collection", conflicts_with = "lost_group")]
+    rename: Vec<String>,
     /// Replace collections that the cluster has already. All that was written to them since the backup is erased
     #[arg(long)]
     drop: bool,
@@ -67,7 +81,7 @@ pub struct RestoreArgs {
     mib_per_s: Option<f64>,
 }
 
-const PUBLISHING: &str = "publishing";
+pub(super) const PUBLISHING: &str = "publishing";
 /// A document that was stored may break a validator that came later, or share its `_id` with one from another group.
 pub(super) const AS_STORED: InsertMode = InsertMode { ordered: false, validated: false, restores: true };
 
@@ -100,12 +114,37 @@ struct Part<'a> {
 
 impl RestoreArgs {
     pub fn run(self) -> Result<()> {
-        let refused = || format!("the backup in {} is refused, and nothing was changed", self.from.display());
+        let refusal = format!("the backup in {} is refused, and nothing was changed", self.from.display());
+        if self.to_time.is_none() && !self.list_times {
+            check_local(&self.from).context("only --to-time and --list-times read from S3")?;
+            ensure!(
+                !Archive::is_in(&self.from),
+                "{} is an archive: give --to-time, or --list-times",
+                self.from.display()
+            );
+            return self.restore_directory(&refusal);
+        }
+        let archive = Archive::open(&self.from, self.key_file.as_deref()).context(refusal.clone())?;
+        let Some(moment) = self.to_time else {
+            println!("{}", archive.describe_times()?);
+            return Ok(());
+        };
+        let folded = tempfile::Builder::new().prefix("waybill-restore-").tempdir()?;
+        fold(&archive, moment, &self.collection, folded.path(), self.jobs).context(refusal.clone())?;
+        Self { from: folded.path().into(), ..self }.restore_directory(&refusal)
+    }
+
+    fn restore_directory(self, refusal: &str) -> Result<()> {
+        let refused = || refusal.to_owned();
         let sums = Sums::read(&self.from).with_context(refused)?;
         let mut manifest = Manifest::read(&self.from, &sums).with_context(refused)?;
         self.skip_validator.iter().try_for_each(|namespace| manifest.remove_validator(namespace))?;
         if !self.collection.is_empty() {
             manifest.keep_only(&self.collection)?;
+        }
+        for names in &self.rename {
+            let (old, new) = names.split_once('=').context("--rename takes OLD=NEW")?;
+            manifest.rename(old, new)?;
         }
         let omissions = Omissions::allowed_in(&manifest);
         if manifest.is_of_first_release() {
@@ -373,7 +412,8 @@ impl<'a> Restore<'a> {
 
     /// A choice of collections counts as another backup, since their parts are numbered otherwise.
     fn backup(&self) -> String {
-        let chosen = [&self.sums.0[MANIFEST]].into_iter().chain(&self.args.collection).cloned();
+        let chosen =
+            [&self.sums.0[MANIFEST]].into_iter().chain(&self.args.collection).chain(&self.args.rename).cloned();
         let names = chosen.reduce(|all, next| hex(digest::digest(&SHA256, (all + &next).as_bytes()).as_ref()));
         names.unwrap_or_default()[..16].to_owned()
     }

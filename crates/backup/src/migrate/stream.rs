@@ -3,9 +3,8 @@
 use anyhow::{Context, Result};
 use bson::{RawDocument, RawDocumentBuf, Timestamp, cstr, rawdoc};
 
-use crate::client::{ADMIN, Client, Cursor, code_of};
+use crate::client::{ADMIN, Client, Cursor, HISTORY_LOST, code_of, time_of_token};
 
-const HISTORY_LOST: i32 = 286;
 const WAIT_MS: i32 = 250;
 const EVENTS_MAX: i32 = 20_000;
 
@@ -57,11 +56,9 @@ impl Stream {
         &self.token
     }
 
-    /// Every event before this has been given. A token is a byte, and then its time, in hexadecimal.
+    /// Every event before this has been given.
     pub(super) fn time(&self) -> Result<Timestamp> {
-        let digits = self.token.get_str("_data")?.get(2..18).context("a malformed resume token")?;
-        let time = u64::from_str_radix(digits, 16)?;
-        Ok(Timestamp { time: (time >> 32) as u32, increment: time as u32 })
+        time_of_token(&self.token)
     }
 
     pub(super) fn close(self, source: &mut Client) {

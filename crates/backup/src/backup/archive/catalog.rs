@@ -1,0 +1,138 @@
+//! The collections and views at a time between two segments.
+//!
+//! Events say which there were, starting from the earlier segment's listing. They do not give every detail of a definition, so
+//! wherever no event comes between that time and the later listing, that listing's definition is used.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail};
+use bson::{RawDocument, RawDocumentBuf};
+use waybill_document::{Cap, IndexSpec, field};
+
+use super::chunks::each_in;
+use super::layout::{Archive, Segment, show_second};
+use super::moment::RestorePoint;
+use super::stream::{collection_of, time_of};
+use crate::backup::snapshot::{Listed, Listing};
+use crate::client::documents;
+use crate::definition::without;
+
+/// How `$out` names the collection that it fills.
+const TEMPORARY: &str = "tmp.agg_out.";
+/// A capped collection and a time series make these for themselves.
+const UNLISTED_INDEXES: [&str; 2] = [Cap::INDEX, "$time"];
+
+/// A database and a collection.
+type Name = (String, String);
+
+struct Catalog<'a> {
+    cluster: &'a str,
+    entries: BTreeMap<Name, Listed>,
+}
+
+pub(super) fn listing_at(archive: &Archive, point: &RestorePoint) -> Result<Listing> {
+    let (earlier, later) = match &point.segments[..] {
+        [.., earlier, later] if point.time < later.time => (earlier, later),
+        [.., last] => return read_listing(archive, last),
+        [] => bail!("it has no segments"),
+    };
+    let (before, after) = (read_listing(archive, earlier)?, read_listing(archive, later)?);
+    let named = |listed: Listed| ((listed.definition.database.clone(), listed.definition.name.clone()), listed);
+    let mut catalog =
+        Catalog { cluster: archive.cluster(), entries: before.collections.into_iter().map(named).collect() };
+    let (mut redefined_later, mut written_later) = (BTreeSet::new(), BTreeSet::new());
+    each_in(archive, &later.events, |event| {
+        if time_of(event)? <= point.time {
+            return catalog.apply(event);
+        }
+        let names = if field(event, "documentKey").is_some() { &mut written_later } else { &mut redefined_later };
+        names.extend(["ns", "to"].into_iter().filter_map(|place| name_in(event, place)));
+        Ok(())
+    })?;
+    for (name, listed) in after.collections.into_iter().map(named).filter(|(name, _)| !redefined_later.contains(name)) {
+        if catalog.entries.contains_key(&name) || !written_later.contains(&name) {
+            catalog.entries.insert(name, listed);
+        }
+    }
+    if before.users_and_roles != after.users_and_roles {
+        let [from, to] = [earlier, later].map(|it| show_second(it.before_unix_ms));
+        eprintln!("warning: users or roles changed between {from} and {to}. The archive has them as of {from}");
+    }
+    Ok(Listing { collections: catalog.entries.into_values().collect(), users_and_roles: before.users_and_roles })
+}
+
+pub(super) fn read_listing(archive: &Archive, segment: &Segment) -> Result<Listing> {
+    let mut entries = Vec::new();
+    each_in(archive, &segment.catalog, |entry| {
+        entries.push(entry.to_owned());
+        Ok(())
+    })?;
+    Listing::read(entries)
+}
+
+/// As its events give it. A view has none.
+pub(super) fn id_of(listed: &Listed) -> Option<u64> {
+    listed.identity.as_ref()?.split_once('.')?.1.parse().ok()
+}
+
+impl Catalog<'_> {
+    fn apply(&mut self, event: &RawDocument) -> Result<()> {
+        // Each collection of a dropped database has an event of its own.
+        let Some(name) = name_in(event, "ns") else { return Ok(()) };
+        let is_write = field(event, "documentKey").is_some();
+        if is_write && self.entries.contains_key(&name) {
+            return Ok(());
+        }
+        let mut listed = self.entries.remove(&name).unwrap_or_default();
+        let (definition, description) = (&mut listed.definition, event.get_document("operationDescription"));
+        match event.get_str("operationType")? {
+            // A collection that a transaction made has no `create`.
+            _ if is_write => {}
+            "drop" => return Ok(()),
+            "create" => {
+                definition.options = without(description?, "idIndex");
+                listed.is_temporary = name.1.starts_with(TEMPORARY);
+            }
+            "rename" => listed.is_temporary = false,
+            kind @ ("createIndexes" | "dropIndexes") => {
+                for index in documents(description?, "indexes")? {
+                    let name = index.get_str("name")?;
+                    definition.indexes.retain(|it| it.get_str("name").ok() != Some(name));
+                    if kind == "createIndexes" && !UNLISTED_INDEXES.contains(&name) {
+                        definition.indexes.push(IndexSpec::listed(index));
+                    }
+                }
+            }
+            "modify" if definition.is_view() => definition.options = description?.to_owned(),
+            "modify" => {
+                let description = description?;
+                if let Ok(changes) = description.get_document("index") {
+                    let same = definition.indexes.iter_mut().filter(|it| field(it, "name") == field(changes, "name"));
+                    same.for_each(|index| *index = merged(index, changes));
+                } else {
+                    definition.options = merged(&definition.options, description);
+                    if description.get_document("validator").is_ok_and(RawDocument::is_empty) {
+                        definition.options = without(&definition.options, "validator");
+                    }
+                }
+            }
+            "shardCollection" => definition.shard_key = Some(description?.get_document("shardKey")?.try_into()?),
+            kind => bail!("it has an event of the kind {kind}, which this version of Waybill does not know"),
+        }
+        let name = name_in(event, "to").unwrap_or(name);
+        (definition.database, definition.name) = name.clone();
+        listed.identity = collection_of(event).map(|id| format!("{}.{id}", self.cluster));
+        self.entries.insert(name, listed);
+        Ok(())
+    }
+}
+
+fn name_in(event: &RawDocument, place: &str) -> Option<Name> {
+    let names = event.get_document(place).ok()?;
+    Some((names.get_str("db").ok()?.to_owned(), names.get_str("coll").ok()?.to_owned()))
+}
+
+fn merged(old: &RawDocument, changes: &RawDocument) -> RawDocumentBuf {
+    let kept = old.iter().flatten().filter(|(name, _)| field(changes, name.as_str()).is_none());
+    kept.chain(changes.iter().flatten()).collect()
+}

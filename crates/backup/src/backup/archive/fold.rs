@@ -1,0 +1,211 @@
+//! Making an ordinary backup of one time, from a base and the changes since.
+//!
+//! Invariant: the same archive and time give the same bytes. An interrupted restore knows its backup by their sums.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use bson::{Document, RawBsonRef, RawDocument, RawDocumentBuf};
+use waybill_document::{field, key, show};
+
+use super::catalog::{self, listing_at};
+use super::chunks::{Chunk, each_in};
+use super::layout::{Archive, Base};
+use super::moment::{Moment, RestorePoint};
+use super::outcomes::OutcomeFold;
+use super::partitions::{Label, PARTITION_BYTES_MAX, Partition, Partitions};
+use super::stream::{collection_of, time_of};
+use super::update::updated;
+use crate::backup::checksums::Sums;
+use crate::backup::file_writer::{DATA, FileWriter};
+use crate::backup::manifest::{DataFile, MANIFEST, Manifest, chooses};
+use crate::backup::misfits::id_of;
+use crate::backup::outcomes::OUTCOMES;
+use crate::backup::restore::PUBLISHING;
+use crate::backup::snapshot::{Listed, Listing};
+use crate::definition::STAGING;
+use crate::directories::create_directory;
+use crate::progress::Progress;
+use crate::threads::{Failure, share};
+
+/// The kinds of record. The number of each is its collection's id.
+const DOCUMENT: u8 = 0;
+const EVENT: u8 = 1;
+
+/// Of the collections to restore, by their ids.
+type ShardKeys<'a> = BTreeMap<u64, Option<&'a Document>>;
+
+/// The documents of one collection that have one `_id`. They differ in their shard keys.
+#[derive(Default)]
+struct Twins(Vec<RawDocumentBuf>);
+
+/// `choices` are as for `--collection`. With none, it has every collection.
+pub(in crate::backup) fn fold(
+    archive: &Archive,
+    moment: Moment,
+    choices: &[String],
+    out: &Path,
+    jobs: u16,
+) -> Result<()> {
+    let point = moment.locate(archive, jobs)?;
+    let Listing { collections, users_and_roles } = listing_at(archive, &point)?;
+    let (chosen, base) = (choose(collections, choices)?, archive.base(point.segments[0].number)?);
+    let keys: ShardKeys =
+        chosen.iter().filter_map(|it| Some((catalog::id_of(it)?, it.definition.shard_key.as_ref()))).collect();
+    let (partitions, outcomes) = read_archive(archive, &point, &base, &keys, jobs)?;
+
+    create_directory(&out.join(DATA), 0o700)?;
+    let (places, progress) = (Vec::from_iter(0..partitions.len()), Progress::new(0, None));
+    let fold_one =
+        |_: &mut (), &place: &usize, _: &Failure| fold_partition(&partitions[place], place, &keys, out, &progress);
+    let folded = progress.show_during("Applying changes", || share(&places, jobs, |_| Ok(()), fold_one))?;
+    let (mut sums, mut files) = (Sums(BTreeMap::new()), BTreeMap::<_, Vec<_>>::new());
+    for (id, (file, sum)) in folded.into_iter().flatten() {
+        sums.0.insert(file.path.clone(), sum);
+        files.entry(Some(id)).or_default().push(file);
+    }
+    let mut collections = Vec::from_iter(chosen.iter().map(Listed::to_collection));
+    for (collection, listed) in collections.iter_mut().zip(&chosen) {
+        collection.files = files.remove(&catalog::id_of(listed)).unwrap_or_default();
+    }
+
+    let mut file = FileWriter::create(out, OUTCOMES.to_owned())?;
+    each_in(archive, &base.outcomes, |outcome| file.extend(&[outcome]))?;
+    outcomes.write(&mut file)?;
+    let (outcomes, sum) = file.finish()?;
+    sums.0.insert(OUTCOMES.to_owned(), sum);
+
+    let balancer = point.segments.iter().rfind(|it| it.time <= point.time).context("its base is too late")?.balancer;
+    let manifest = Manifest::new(point.time, point.date, collections, users_and_roles, outcomes, balancer);
+    sums.0.insert(MANIFEST.to_owned(), manifest.write(out)?);
+    sums.write(out)
+}
+
+/// Leaves out what a `$out` or a restore had half written.
+fn choose(mut collections: Vec<Listed>, choices: &[String]) -> Result<Vec<Listed>> {
+    let is_marker = |it: &Listed| it.definition.database == STAGING && it.definition.name.starts_with(PUBLISHING);
+    ensure!(
+        !choices.is_empty() || !collections.iter().any(is_marker),
+        "at that time another restore was putting its collections in place; give another time, or --collection"
+    );
+    collections.retain(|Listed { definition, is_temporary, .. }| {
+        let is_chosen = choices.iter().any(|choice| chooses(choice, &definition.database, &definition.name));
+        !is_temporary && definition.database != STAGING && (is_chosen || choices.is_empty())
+    });
+    Ok(collections)
+}
+
+fn read_archive(
+    archive: &Archive,
+    point: &RestorePoint,
+    base: &Base,
+    keys: &ShardKeys,
+    jobs: u16,
+) -> Result<(Vec<Partition>, OutcomeFold)> {
+    let documents = Vec::from_iter(base.documents.iter().filter(|(id, _)| keys.contains_key(id)));
+    let events = Vec::from_iter(point.segments[1..].iter().flat_map(|segment| segment.events.clone()));
+    let bytes = documents.iter().map(|(_, chunk)| chunk).chain(&events).map(|chunk| chunk.bytes).sum();
+    let (partitions, progress) = (Partitions::new(bytes, PARTITION_BYTES_MAX)?, Progress::new(bytes, None));
+    let mut outcomes = OutcomeFold::new()?;
+    let add_documents = |_: &mut (), (id, chunk): &&(u64, Chunk), _: &Failure| {
+        chunk.each(archive, |document| {
+            progress.add_all(&[document]);
+            partitions.add(&id_of(document)?, Label { kind: DOCUMENT, number: *id }, document)
+        })
+    };
+    progress.show_during("Reading the archive", || {
+        share(&documents, jobs, |_| Ok(()), add_documents)?;
+        each_in(archive, &events, |event| {
+            progress.add_all(&[event]);
+            if time_of(event)? > point.time {
+                return Ok(());
+            }
+            if let (Some(id), Ok(key)) = (collection_of(event), event.get_document("documentKey"))
+                && keys.contains_key(&id)
+            {
+                partitions.add(&id_of(key)?, Label { kind: EVENT, number: id }, event)?;
+            }
+            outcomes.add_restored(event)
+        })?;
+        point.segments.iter().try_for_each(|segment| outcomes.add_listing(archive, segment, point.time))
+    })?;
+    Ok((partitions.finish()?, outcomes))
+}
+
+/// Gives each file that it writes, with its collection's id and its sum.
+fn fold_partition(
+    partition: &Partition,
+    place: usize,
+    keys: &ShardKeys,
+    out: &Path,
+    progress: &Progress,
+) -> Result<Vec<(u64, (DataFile, String))>> {
+    let mut files = Vec::new();
+    partition.each_piece(&mut |piece| {
+        let mut collections = BTreeMap::<u64, BTreeMap<Vec<u8>, Twins>>::new();
+        piece.each_record(|Label { kind, number }, record| {
+            let key = if kind == DOCUMENT { record } else { record.get_document("documentKey")? };
+            let twins = collections.entry(number).or_default().entry(id_of(key)?).or_default();
+            if kind == DOCUMENT {
+                twins.add(record);
+                return Ok(());
+            }
+            twins
+                .apply(record, key, keys[&number])
+                .with_context(|| format!("a change to {} does not fit", show(key.into())))
+        })?;
+        for (id, documents) in collections {
+            let mut file = FileWriter::create(out, format!("{DATA}/{place}-{}.bson.zst", files.len()))?;
+            for twins in documents.values().map(Twins::sorted) {
+                file.extend(&twins)?;
+                progress.add_all(&twins);
+            }
+            files.push((id, file.finish()?));
+        }
+        Ok(())
+    })?;
+    Ok(files)
+}
+
+impl Twins {
+    fn add(&mut self, document: &RawDocument) {
+        self.0.reserve_exact(1);
+        self.0.push(document.to_owned());
+    }
+
+    fn apply(&mut self, event: &RawDocument, key: &RawDocument, shard_key: Option<&Document>) -> Result<()> {
+        // A change from before the collection was sharded lacks the shard key, but there were no twins then.
+        let is_meant =
+            |it: &RawDocumentBuf| self.0.len() == 1 || shard_key.is_some_and(|paths| has_key(it, key, paths));
+        match (event.get_str("operationType")?, self.0.iter().position(is_meant)) {
+            ("insert", _) => self.add(event.get_document("fullDocument")?),
+            ("replace", Some(place)) => self.0[place] = event.get_document("fullDocument")?.to_owned(),
+            ("update", Some(place)) => {
+                self.0[place] = updated(&self.0[place], event.get_document("updateDescription")?)?
+            }
+            ("delete", Some(place)) => _ = self.0.swap_remove(place),
+            (kind, _) => bail!("there is no such document to {kind}"),
+        }
+        Ok(())
+    }
+
+    /// Threads read a base's chunks in any order.
+    fn sorted(&self) -> Vec<&RawDocument> {
+        let mut documents = Vec::from_iter(self.0.iter().map(|it| &**it));
+        documents.sort_by_key(|it| it.as_bytes());
+        documents
+    }
+}
+
+/// A missing field counts as null, as it does in a shard key.
+fn has_key(document: &RawDocument, document_key: &RawDocument, shard_key: &Document) -> bool {
+    let encoded = |value: Option<RawBsonRef>| {
+        let mut bytes = Vec::new();
+        key::encode(value.unwrap_or(RawBsonRef::Null), &mut bytes).ok().map(|()| bytes)
+    };
+    shard_key.keys().all(|path| {
+        let found = path.split('.').try_fold(document.into(), |it: RawBsonRef, name| field(it.as_document()?, name));
+        encoded(found) == encoded(field(document_key, path))
+    })
+}

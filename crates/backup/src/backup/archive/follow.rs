@@ -1,0 +1,289 @@
+//! `waybill backup --follow`.
+//!
+//! Invariant: the cluster is told to let go of changes only once a segment has them. All that the archiver needs to carry on is
+//! in the archive, so after any failure it forgets what it was doing, and starts from the last segment there.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bson::{DateTime, RawDocumentBuf, Uuid, rawdoc};
+use waybill_client::Deployment;
+
+use super::base::{BaseCopy, Pace, Share};
+use super::chunks::{Chunk, ChunkWriter};
+use super::layout::{Archive, Segment, show_second};
+use super::outcomes::ListedOutcomes;
+use super::stream::Stream;
+use crate::backup::snapshot::{Listing, cluster_id, holding, list_outcomes, pick_time, read_balancer, wall_clock};
+use crate::client::{ADMIN, Client, HISTORY_LOST, Target, code_of};
+use crate::definition::UNAUTHORIZED;
+use crate::progress::positive;
+
+#[derive(clap::Args)]
+pub(in crate::backup) struct FollowArgs {
+    /// Keep running, and archive every change, so that `restore --to-time` can give any second
+    #[arg(long)]
+    pub(in crate::backup) follow: bool,
+    /// How often to store the latest changes
+    #[arg(long, value_name = "SECONDS", default_value = "5", value_parser = period, requires = "follow")]
+    every_s: Duration,
+    /// How often to copy all documents again. A restore reads one such copy, and the changes since
+    #[arg(long, value_name = "HOURS", default_value_t = 24.0, value_parser = positive, requires = "follow")]
+    base_every_hours: f64,
+    /// Delete what is needed only to restore times older than this [default: delete nothing]
+    #[arg(long, value_name = "DAYS", value_parser = positive, requires = "follow")]
+    keep_days: Option<f64>,
+    /// Encrypt the archive with the key in this file: 64 hexadecimal digits
+    #[arg(long, value_name = "FILE", requires = "follow")]
+    key_file: Option<PathBuf>,
+    /// Share each base among N machines, by groups. The first also archives the changes
+    #[arg(long, value_name = "K/N", default_value = "1/1", requires = "follow")]
+    part: Share,
+}
+
+/// Each try leaves chunks behind, until they are pruned. The pause doubles with each failure in a row.
+const BASE_RETRY_PAUSE: Duration = Duration::from_secs(10);
+const BASE_RETRY_PAUSE_MAX: Duration = Duration::from_secs(3600);
+
+/// A failure that trying again would not mend.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Fatal(&'static str);
+
+struct Archiver<'a> {
+    args: &'a FollowArgs,
+    pace: Pace,
+    deployment: Deployment,
+    client: Client,
+    archive: Arc<Archive>,
+    writer: String,
+    /// The segment of the latest base that is complete.
+    based: Option<Segment>,
+    base_under_way: Option<JoinHandle<Result<Segment>>>,
+    /// When the last base failed, and how long to wait.
+    base_failure: Option<(Instant, Duration)>,
+}
+
+/// What the next segment follows on from.
+#[derive(Default)]
+struct Position {
+    number: u64,
+    /// Absent at first, and after a gap. It comes with the number since which there has been none.
+    stream: Option<(Stream, u64)>,
+    catalog: Option<(Vec<RawDocumentBuf>, Vec<Chunk>)>,
+    outcomes: ListedOutcomes,
+}
+
+impl FollowArgs {
+    /// Returns only if it fails for good.
+    pub(in crate::backup) fn run(&self, target: &Target, place: &Path, pace: Pace) -> Result<()> {
+        let deployment = target.connect_patiently()?;
+        let mut client = Client::new(&deployment, 0)?;
+        let archive = Archive::open_or_create(place, self.key_file.as_deref(), &cluster_id(&mut client)?);
+        let archive = Arc::new(archive.with_context(|| format!("cannot archive to {}", place.display()))?);
+        if !self.part.is_first() {
+            self.help_with_bases(&deployment, &archive, pace);
+        }
+        let based = archive.base_numbers()?.pop().map(|number| archive.segment(number)).transpose()?;
+        eprintln!("Archiving to {}, as the consumer {}", place.display(), archive.consumer());
+        let writer = Uuid::new().to_string();
+        Archiver {
+            args: self,
+            pace,
+            deployment,
+            client,
+            archive,
+            writer,
+            based,
+            base_under_way: None,
+            base_failure: None,
+        }
+        .run()
+    }
+
+    fn help_with_bases(&self, deployment: &Deployment, archive: &Archive, pace: Pace) -> ! {
+        eprintln!("Waiting for the first machine to begin a base");
+        // One try at each, since a try leaves chunks behind. The first machine copies whatever is left.
+        let mut tried = None;
+        let mut help = || match archive.unfinished_base()? {
+            Some(number) if tried.replace(number) != Some(number) => {
+                BaseCopy::new(deployment, archive, &archive.segment(number)?, pace)?.help(self.part)
+            }
+            _ => Ok(()),
+        };
+        loop {
+            help().unwrap_or_else(|error| eprintln!("warning: cannot help with a base: {error:#}"));
+            thread::sleep(self.every_s);
+        }
+    }
+}
+
+impl Archiver<'_> {
+    fn run(mut self) -> Result<()> {
+        self.archive.unfinished_base()?.into_iter().for_each(|number| self.start_base(number));
+        let (mut position, mut is_announced) = (Some(self.find_position()?), false);
+        loop {
+            let began = Instant::now();
+            match position.take().map_or_else(|| self.find_position(), Ok).and_then(|it| self.advance(it)) {
+                Ok((next, reached)) => {
+                    if let Some(unix_ms) = reached.filter(|_| !is_announced) {
+                        eprintln!("Following: the archive has reached {}", show_second(unix_ms));
+                    }
+                    (position, is_announced) = (Some(next), reached.is_some());
+                }
+                Err(error) if error.is::<Fatal>() || code_of(&error) == Some(UNAUTHORIZED) => return Err(error),
+                Err(error) => {
+                    eprintln!("warning: the archive is falling behind: {error:#}");
+                    is_announced = false;
+                }
+            }
+            thread::sleep(self.args.every_s.saturating_sub(began.elapsed()));
+        }
+    }
+
+    fn find_position(&mut self) -> Result<Position> {
+        let Some(number) = self.archive.last_number()? else { return Ok(Position::default()) };
+        let stream = self.stream_after(&self.archive.segment(number)?)?;
+        Ok(Position { number: number + 1, stream: Some(stream), ..Position::default() })
+    }
+
+    fn stream_after(&self, segment: &Segment) -> Result<(Stream, u64)> {
+        Ok((Stream::after(Client::new(&self.deployment, 0)?, segment.time), segment.unbroken_from))
+    }
+
+    /// Adds a segment. Also gives the wall clock's time up to which that can be restored, unless it has no base yet.
+    fn advance(&mut self, mut position: Position) -> Result<(Position, Option<i64>)> {
+        let segment = match self.add_segment(&mut position) {
+            Err(error) if code_of(&error) == Some(HISTORY_LOST) => {
+                eprintln!("warning: the archive has a GAP, from its last segment until a new base: {error:#}");
+                position = Position { number: position.number, ..Position::default() };
+                self.add_segment(&mut position)?
+            }
+            segment => segment?,
+        };
+        self.client
+            .run(ADMIN, &rawdoc! {"holdChanges": self.archive.consumer(), "startAtOperationTime": segment.time})?;
+        self.collect_base();
+        let has_base = self.based.as_ref().is_some_and(|based| based.number >= segment.unbroken_from);
+        if has_base {
+            let note = rawdoc! {"noteBackup": DateTime::from_millis(segment.before_unix_ms), "continuous": true};
+            self.client.run(ADMIN, &note)?;
+        }
+        Ok((position, has_base.then_some(segment.before_unix_ms)))
+    }
+
+    fn add_segment(&mut self, position: &mut Position) -> Result<Segment> {
+        let (archive, number) = (self.archive.clone(), position.number);
+        ensure!(cluster_id(&mut self.client)? == archive.cluster(), Fatal("another cluster now has these addresses"));
+        if position.stream.is_none() {
+            self.client.run(ADMIN, &rawdoc! {"holdChanges": archive.consumer()})?;
+        }
+        let mut certain = None;
+        if self.is_base_due(position)? {
+            (position.catalog, position.outcomes) = Default::default();
+            let mut chunks = ChunkWriter::new(&archive, number);
+            list_outcomes(&mut self.client, None, |page| chunks.extend(page))?;
+            certain = Some(chunks);
+        }
+        let segment = self.gather(position)?;
+        let certain = certain.map(ChunkWriter::finish).transpose()?;
+        // An archiver that was paused for days could otherwise take a number that another has used and pruned.
+        number.checked_sub(1).map(|previous| archive.segment(previous)).transpose()?;
+        if !archive.add_segment(&segment)? {
+            ensure!(
+                archive.segment(number)?.writer == self.writer,
+                Fatal("another archiver is writing to this archive")
+            );
+            bail!("an upload that had failed has arrived after all");
+        }
+        position.number += 1;
+        if position.stream.is_none() {
+            position.stream = Some(self.stream_after(&segment)?);
+        }
+        if let Some(certain) = certain {
+            archive.begin_base(number, certain)?;
+            self.start_base(number);
+        }
+        Ok(segment)
+    }
+
+    /// Picks a time, and stores all that its segment lists.
+    fn gather(&mut self, position: &mut Position) -> Result<Segment> {
+        let (archive, client, number) = (&*self.archive, &mut self.client, position.number);
+        let (before, time, after) = (wall_clock(client)?, pick_time(client)?, wall_clock(client)?);
+        holding(&self.deployment, time, || {
+            let outcomes = position.outcomes.store_difference(client, time, ChunkWriter::new(archive, number))?;
+            let entries = Listing::fetch(client, time, true)?;
+            let catalog = match position.catalog.take().filter(|(earlier, _)| *earlier == entries) {
+                Some((_, chunks)) => chunks,
+                None => {
+                    let mut chunks = ChunkWriter::new(archive, number);
+                    entries.iter().try_for_each(|entry| chunks.extend(&[entry]))?;
+                    chunks.finish()?
+                }
+            };
+            position.catalog = Some((entries, catalog.clone()));
+            let (balancer, mut events) = (read_balancer(client)?, ChunkWriter::new(archive, number));
+            if let Some((stream, _)) = &mut position.stream {
+                stream.read_through(time, |event| events.extend(&[event]))?;
+            }
+            Ok(Segment {
+                number,
+                unbroken_from: position.stream.as_ref().map_or(number, |(_, first)| *first),
+                writer: self.writer.clone(),
+                time,
+                before_unix_ms: before.timestamp_millis(),
+                after_unix_ms: after.timestamp_millis(),
+                events: events.finish()?,
+                catalog,
+                outcomes,
+                balancer,
+            })
+        })
+    }
+
+    fn is_base_due(&mut self, position: &Position) -> Result<bool> {
+        if self.base_under_way.is_some() || self.base_failure.is_some_and(|(when, pause)| when.elapsed() < pause) {
+            return Ok(false);
+        }
+        let (Some(based), Some((_, unbroken_from))) = (&self.based, &position.stream) else { return Ok(true) };
+        let age_ms = wall_clock(&mut self.client)?.timestamp_millis().abs_diff(based.before_unix_ms);
+        Ok(based.number < *unbroken_from || age_ms as f64 >= self.args.base_every_hours * 3_600_000.0)
+    }
+
+    /// Segments go on being added meanwhile.
+    fn start_base(&mut self, number: u64) {
+        let (deployment, archive, pace) = (self.deployment.clone(), self.archive.clone(), self.pace);
+        let (own, kept_ms) = (self.args.part, self.args.keep_days.map(|days| (days * 86_400_000.0) as i64));
+        self.base_under_way = Some(thread::spawn(move || {
+            let segment = archive.segment(number)?;
+            BaseCopy::new(&deployment, &archive, &segment, pace)?.complete(own)?;
+            // By the earlier of two clocks, so that one that is wrong deletes nothing too soon.
+            let now_ms = segment.before_unix_ms.min(DateTime::now().timestamp_millis());
+            if let Some(Err(error)) = kept_ms.map(|kept_ms| archive.prune(now_ms.saturating_sub(kept_ms))) {
+                eprintln!("warning: cannot prune the archive: {error:#}");
+            }
+            Ok(segment)
+        }));
+    }
+
+    fn collect_base(&mut self) {
+        let Some(ended) = self.base_under_way.take_if(|it| it.is_finished()) else { return };
+        match ended.join().unwrap_or_else(|_| Err(anyhow!("its thread panicked"))) {
+            Ok(segment) => (self.based, self.base_failure) = (Some(segment), None),
+            Err(error) => {
+                let pause = self.base_failure.map_or(BASE_RETRY_PAUSE, |(_, last)| BASE_RETRY_PAUSE_MAX.min(2 * last));
+                eprintln!("warning: a base has failed, and another begins in {} s: {error:#}", pause.as_secs());
+                self.base_failure = Some((Instant::now(), pause));
+            }
+        }
+    }
+}
+
+fn period(text: &str) -> Result<Duration, String> {
+    let seconds = Some(positive(text)?).filter(|seconds| *seconds <= 3600.0).ok_or("it must be at most 3600")?;
+    Ok(Duration::from_secs_f64(seconds))
+}

@@ -1,0 +1,291 @@
+//! An archive's objects: their names, what they hold, and how they are compressed and encrypted.
+
+use std::collections::BTreeSet;
+use std::fmt::Write as _;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use bson::{Timestamp, Uuid};
+use data_encoding::HEXLOWER;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::chunks::Chunk;
+use super::cipher::Cipher;
+use super::store::Store;
+use crate::backup::manifest::Balancer;
+
+const HEADER: &str = "archive.json";
+const FORMAT: u32 = 1;
+const SEGMENTS: &str = "segments";
+const BASES: &str = "bases";
+const BEGUN: &str = "begun";
+const PARTS: &str = "parts";
+const DATA: &str = "data";
+
+pub(in crate::backup) struct Archive {
+    store: Store,
+    header: Header,
+    cipher: Option<Cipher>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    format: u32,
+    id: String,
+    cluster: String,
+    /// No bytes, encrypted. It tells a wrong key from damage.
+    key_check: Option<String>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Segment {
+    pub(super) number: u64,
+    /// The number from which no change is missing. That segment has no events.
+    pub(super) unbroken_from: u64,
+    /// Differs for each run of the archiver.
+    pub(super) writer: String,
+    pub(super) time: Timestamp,
+    /// A router's wall clock on either side of picking `time`, which may be far ahead of it.
+    pub(super) before_unix_ms: i64,
+    pub(super) after_unix_ms: i64,
+    /// All that are later than the previous segment's time, through `time`.
+    pub(super) events: Vec<Chunk>,
+    /// What `listSnapshot` gave.
+    pub(super) catalog: Vec<Chunk>,
+    /// How the listing of possible outcomes differs from the previous one.
+    pub(super) outcomes: Vec<Chunk>,
+    pub(super) balancer: Balancer,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Base {
+    /// Each with its collection's id.
+    pub(super) documents: Vec<(u64, Chunk)>,
+    /// What had certainly committed.
+    pub(super) outcomes: Vec<Chunk>,
+}
+
+impl Archive {
+    pub(in crate::backup) fn is_in(directory: &Path) -> bool {
+        directory.join(HEADER).exists()
+    }
+
+    pub(in crate::backup) fn open(place: &Path, key_file: Option<&Path>) -> Result<Self> {
+        Self::in_store(Store::open(place)?, key_file.map(Cipher::read).transpose()?)
+    }
+
+    pub(super) fn open_or_create(place: &Path, key_file: Option<&Path>, cluster: &str) -> Result<Self> {
+        let (cipher, store) = (key_file.map(Cipher::read).transpose()?, Store::open_to_write(place)?);
+        if store.is_empty()? {
+            let check = cipher.as_ref().map(|cipher| cipher.encrypt(HEADER, Vec::new())).transpose()?;
+            let key_check = check.map(|check| HEXLOWER.encode(&check));
+            let header = Header { format: FORMAT, id: Uuid::new().to_string(), cluster: cluster.into(), key_check };
+            store.create(HEADER, &serde_json::to_vec_pretty(&header)?)?;
+        }
+        let archive = Self::in_store(store, cipher)?;
+        ensure!(archive.header.cluster == cluster, "it is another cluster's; a restored cluster needs a new archive");
+        archive.check_refuses_overwrites()?;
+        Ok(archive)
+    }
+
+    fn in_store(store: Store, cipher: Option<Cipher>) -> Result<Self> {
+        let text =
+            store.get(HEADER)?.with_context(|| format!("it has no {HEADER}, so `backup --follow` did not make it"))?;
+        let header: Header = serde_json::from_slice(&text).with_context(|| format!("{HEADER} is damaged"))?;
+        ensure!(header.format == FORMAT, "it has format {}, and this version of Waybill reads {FORMAT}", header.format);
+        match (&header.key_check, &cipher) {
+            (Some(_), None) => bail!("it is encrypted: give --key-file"),
+            (None, Some(_)) => bail!("it is not encrypted, though --key-file was given"),
+            (Some(check), Some(cipher)) => {
+                _ = cipher
+                    .decrypt(HEADER, HEXLOWER.decode(check.as_bytes())?)
+                    .context("it was encrypted with another key")?
+            }
+            (None, None) => {}
+        }
+        Ok(Self { store, header, cipher })
+    }
+
+    /// Some stores that speak S3 ignore the condition, and two archivers would then overwrite each other's segments.
+    fn check_refuses_overwrites(&self) -> Result<()> {
+        let name = Self::new_chunk_name(0);
+        let has_overwritten = self.store.create(&name, b"first")? && self.store.create(&name, b"second")?;
+        // Its keys may be barred from deleting, on purpose.
+        _ = self.store.delete(&[name]);
+        ensure!(!has_overwritten, "its store ignores If-None-Match, which an archive needs");
+        Ok(())
+    }
+
+    pub(super) fn cluster(&self) -> &str {
+        &self.header.cluster
+    }
+
+    /// Its name as a consumer of the cluster's changes.
+    pub(super) fn consumer(&self) -> String {
+        format!("archive-{}", self.header.id)
+    }
+
+    pub(super) fn new_chunk_name(number: u64) -> String {
+        format!("{}-{}", name_in(DATA, number), Uuid::new())
+    }
+
+    /// False if something else has the name.
+    pub(super) fn create(&self, name: &str, bytes: &[u8]) -> Result<bool> {
+        let mut compressor = zstd::bulk::Compressor::new(1)?;
+        compressor.include_checksum(true)?;
+        let mut bytes = compressor.compress(bytes)?;
+        if let Some(cipher) = &self.cipher {
+            bytes = cipher.encrypt(&self.full_name(name), bytes)?;
+        }
+        self.store.create(name, &bytes)
+    }
+
+    pub(super) fn read(&self, name: &str) -> Result<Vec<u8>> {
+        let damaged = || format!("{name} is damaged");
+        let mut bytes = self.store.get(name)?.with_context(|| format!("{name} is missing"))?;
+        if let Some(cipher) = &self.cipher {
+            bytes = cipher.decrypt(&self.full_name(name), bytes).with_context(damaged)?;
+        }
+        zstd::decode_all(&bytes[..]).with_context(damaged)
+    }
+
+    fn full_name(&self, name: &str) -> String {
+        format!("{}/{name}", self.header.id)
+    }
+
+    fn read_json<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
+        serde_json::from_slice(&self.read(name)?).with_context(|| format!("{name} is damaged"))
+    }
+
+    pub(super) fn segment(&self, number: u64) -> Result<Segment> {
+        let segment: Segment = self.read_json(&name_in(SEGMENTS, number))?;
+        ensure!(segment.number == number, "segment {} is in the place of {number}", segment.number);
+        Ok(segment)
+    }
+
+    pub(super) fn base(&self, number: u64) -> Result<Base> {
+        self.read_json(&name_in(BASES, number))
+    }
+
+    /// False if another has its number.
+    pub(super) fn add_segment(&self, segment: &Segment) -> Result<bool> {
+        self.create(&name_in(SEGMENTS, segment.number), &serde_json::to_vec(segment)?)
+    }
+
+    /// `outcomes` were listed before the segment's time was picked.
+    pub(super) fn begin_base(&self, number: u64, outcomes: Vec<Chunk>) -> Result<()> {
+        self.create(&name_in(BEGUN, number), &serde_json::to_vec(&Base { documents: Vec::new(), outcomes })?).map(drop)
+    }
+
+    /// The latest that was begun, unless it is complete.
+    pub(super) fn unfinished_base(&self) -> Result<Option<u64>> {
+        let (begun, complete) = (self.numbers_in(BEGUN)?.pop(), self.base_numbers()?.pop());
+        Ok(begun.filter(|_| begun > complete))
+    }
+
+    /// If another machine's copy came first, that one is as good.
+    pub(super) fn add_part(&self, number: u64, group: &str, documents: &[(u64, Chunk)]) -> Result<()> {
+        self.create(&part_name(number, group), &serde_json::to_vec(documents)?).map(drop)
+    }
+
+    pub(super) fn groups_copied(&self, number: u64) -> Result<BTreeSet<String>> {
+        let prefix = part_name(number, "");
+        Ok(self.store.list(PARTS)?.iter().filter_map(|name| name.strip_prefix(&prefix)).map(str::to_owned).collect())
+    }
+
+    pub(super) fn complete_base(&self, number: u64, groups: BTreeSet<&str>) -> Result<()> {
+        let mut base: Base = self.read_json(&name_in(BEGUN, number))?;
+        for group in groups {
+            base.documents.append(&mut self.read_json(&part_name(number, group))?);
+        }
+        self.create(&name_in(BASES, number), &serde_json::to_vec(&base)?).map(drop)
+    }
+
+    pub(super) fn last_number(&self) -> Result<Option<u64>> {
+        Ok(self.numbers_in(SEGMENTS)?.pop())
+    }
+
+    /// In rising order.
+    pub(super) fn base_numbers(&self) -> Result<Vec<u64>> {
+        self.numbers_in(BASES)
+    }
+
+    fn numbers_in(&self, folder: &str) -> Result<Vec<u64>> {
+        let mut numbers = Vec::from_iter(self.store.list(folder)?.iter().filter_map(|name| number_of(name)));
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    /// The first and the last segment of each stretch that can be restored, the oldest first.
+    fn stretches(&self) -> Result<Vec<(Segment, Segment)>> {
+        let (bases, last) = (self.base_numbers()?, self.last_number()?.unwrap_or(0));
+        let mut stretches = Vec::<(Segment, Segment)>::new();
+        for base in bases {
+            if stretches.last().is_none_or(|(_, end)| end.number < base) {
+                let first = self.segment(base)?;
+                let end = self.last_where(&first, last, |it| it.unbroken_from <= base)?;
+                stretches.push((first, end));
+            }
+        }
+        Ok(stretches)
+    }
+
+    /// A binary search, for what holds of `first` and up to some segment, and of none after that.
+    fn last_where(&self, first: &Segment, mut last: u64, holds: impl Fn(&Segment) -> bool) -> Result<Segment> {
+        let mut found = first.clone();
+        while found.number < last {
+            match self.segment((found.number + last).div_ceil(2))? {
+                middle if holds(&middle) => found = middle,
+                middle => last = middle.number - 1,
+            }
+        }
+        Ok(found)
+    }
+
+    pub(in crate::backup) fn describe_times(&self) -> Result<String> {
+        let stretches = self.stretches()?;
+        ensure!(!stretches.is_empty(), "the archive can restore nothing until its first base is complete");
+        let mut text = "The archive can restore any time".to_owned();
+        for (first, last) in stretches {
+            let (from, to) = (show_second(first.after_unix_ms + 1000), show_second(last.before_unix_ms));
+            let [start, end] = [first.time, last.time].map(|it| format!("{},{}", it.time, it.increment));
+            write!(text, "\n  from {from} to {to} (cluster times {start} to {end})")?;
+        }
+        Ok(text)
+    }
+
+    /// Deletes what no restore to this time or a later one needs. The bases go first, so that none is left without its data.
+    pub(super) fn prune(&self, unix_ms: i64) -> Result<()> {
+        let mut first_kept = 0;
+        for number in self.base_numbers()? {
+            if self.segment(number)?.after_unix_ms >= unix_ms {
+                break;
+            }
+            first_kept = number;
+        }
+        [BASES, BEGUN, PARTS, SEGMENTS, DATA].into_iter().try_for_each(|folder| {
+            let mut names = self.store.list(folder)?;
+            names.retain(|name| number_of(name).is_some_and(|number| number < first_kept));
+            self.store.delete(&names)
+        })
+    }
+}
+
+pub(super) fn show_second(unix_ms: i64) -> String {
+    jiff::Timestamp::from_second(unix_ms.div_euclid(1000)).map(|it| it.to_string()).unwrap_or_default()
+}
+
+fn name_in(folder: &str, number: u64) -> String {
+    format!("{folder}/{number:012}")
+}
+
+fn part_name(number: u64, group: &str) -> String {
+    format!("{}-{group}", name_in(PARTS, number))
+}
+
+fn number_of(name: &str) -> Option<u64> {
+    name.split(['/', '-']).nth(1)?.parse().ok()
+}

@@ -1,0 +1,36 @@
+//! Continuous backup: an *archive* that can give the cluster as it was at any time.
+//!
+//! ```text
+//! archive.json   whose it is, and whether the rest is encrypted
+//! segments/N     one cluster time: the catalog and the outcomes then, and the changes since segment N - 1
+//! bases/N        every document at the time of segment N
+//! begun/N        such a base is being taken
+//! parts/N-GROUP  one group's share of it
+//! data/N-UUID    the documents and events that those list, in chunks
+//! ```
+//!
+//! Invariant: no object is ever overwritten, and a segment or a base is created only after all that it lists. So a crash
+//! leaves only chunks that nothing lists, and of two archivers only one can add the next segment. Nothing from a base's
+//! number on refers to a lower number, so pruning goes by numbers alone.
+//!
+//! A restore *folds* a base and the later changes into an ordinary backup, and restores that.
+
+mod base;
+mod catalog;
+mod chunks;
+mod cipher;
+mod fold;
+mod follow;
+mod layout;
+mod moment;
+mod outcomes;
+mod partitions;
+mod store;
+mod stream;
+mod update;
+
+pub(super) use base::Pace;
+pub(super) use fold::fold;
+pub(super) use follow::FollowArgs;
+pub(super) use layout::Archive;
+pub(super) use moment::Moment;

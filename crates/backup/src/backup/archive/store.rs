@@ -1,0 +1,119 @@
+//! Named objects, in a directory or under a prefix of an S3 bucket.
+
+use std::env;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::prefix::PrefixStore;
+use object_store::{BackoffConfig, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use tokio::runtime::Runtime;
+
+use crate::directories::{create_directory, sync_path_to};
+use crate::local_path::check_local;
+
+const DELETIONS_AT_ONCE: usize = 16;
+/// Archiving goes on this soon after the store is back.
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(3);
+
+pub(super) struct Store {
+    objects: Box<dyn ObjectStore>,
+    runtime: Runtime,
+}
+
+impl Store {
+    pub(super) fn open(place: &Path) -> Result<Self> {
+        let objects = match in_s3(place) {
+            Some((bucket, prefix)) => open_bucket(bucket, prefix)?,
+            None => {
+                check_local(place)?;
+                ensure!(place.is_dir(), "there is no such directory");
+                Box::new(LocalFileSystem::new_with_prefix(place)?.with_fsync(true))
+            }
+        };
+        Ok(Self {
+            objects,
+            runtime: tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?,
+        })
+    }
+
+    /// Makes the directory if need be, but never a bucket.
+    pub(super) fn open_to_write(place: &Path) -> Result<Self> {
+        if in_s3(place).is_none() {
+            check_local(place)?;
+            create_directory(place, 0o700)?;
+            sync_path_to(place)?;
+        }
+        Self::open(place)
+    }
+
+    pub(super) fn get(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        match self.runtime.block_on(async { self.objects.get(&name.into()).await?.bytes().await }) {
+            Err(Error::NotFound { .. }) => Ok(None),
+            bytes => Ok(Some(bytes.with_context(|| format!("cannot read {name}"))?.into())),
+        }
+    }
+
+    /// Durably. False if something else has the name.
+    pub(super) fn create(&self, name: &str, bytes: &[u8]) -> Result<bool> {
+        match self.runtime.block_on(self.objects.put_opts(&name.into(), bytes.to_vec().into(), PutMode::Create.into()))
+        {
+            // An upload whose reply was lost is sent again, and meets itself.
+            Err(Error::AlreadyExists { .. }) => Ok(self.get(name)?.as_deref() == Some(bytes)),
+            outcome => outcome.map(|_| true).with_context(|| format!("cannot write {name}")),
+        }
+    }
+
+    pub(super) fn is_empty(&self) -> Result<bool> {
+        Ok(self.runtime.block_on(async { self.objects.list(None).try_next().await })?.is_none())
+    }
+
+    /// In no order.
+    pub(super) fn list(&self, folder: &str) -> Result<Vec<String>> {
+        let list =
+            async { self.objects.list(Some(&folder.into())).map_ok(|it| it.location.to_string()).try_collect().await };
+        self.runtime.block_on(list).with_context(|| format!("cannot list {folder}"))
+    }
+
+    pub(super) fn delete(&self, names: &[String]) -> Result<()> {
+        let delete = async |name: &String| match self.objects.delete(&name.as_str().into()).await {
+            Err(Error::NotFound { .. }) => Ok(()),
+            outcome => outcome.with_context(|| format!("cannot delete {name}")),
+        };
+        self.runtime.block_on(stream::iter(names).map(delete).buffer_unordered(DELETIONS_AT_ONCE).try_collect())
+    }
+}
+
+/// Its bucket and its prefix.
+fn in_s3(place: &Path) -> Option<(&str, &str)> {
+    let rest = place.to_str()?.strip_prefix("s3://")?;
+    Some(rest.split_once('/').unwrap_or((rest, "")))
+}
+
+/// The keys are required, since without them the library would ask a cloud's metadata address for some.
+fn open_bucket(bucket: &str, prefix: &str) -> Result<Box<dyn ObjectStore>> {
+    let optional = |name: &str| env::var(name).ok().filter(|value| !value.is_empty());
+    let required = |name: &str| optional(name).with_context(|| format!("an archive in S3 needs the variable {name}"));
+    let endpoint = required("AWS_ENDPOINT_URL")?;
+    let is_plain = endpoint.starts_with("http://");
+    ensure!(is_plain || endpoint.starts_with("https://"), "AWS_ENDPOINT_URL must begin with https:// or http://");
+    ensure!(!bucket.is_empty(), "name a bucket, as in s3://BUCKET/PREFIX");
+    let backoff = BackoffConfig { max_backoff: RETRY_PAUSE_MAX, ..BackoffConfig::default() };
+    let mut builder = AmazonS3Builder::new()
+        .with_endpoint(endpoint)
+        .with_allow_http(is_plain)
+        .with_bucket_name(bucket)
+        .with_access_key_id(required("AWS_ACCESS_KEY_ID")?)
+        .with_secret_access_key(required("AWS_SECRET_ACCESS_KEY")?)
+        .with_retry(RetryConfig { backoff, ..RetryConfig::default() });
+    if let Some(region) = optional("AWS_REGION") {
+        builder = builder.with_region(region);
+    }
+    if let Some(token) = optional("AWS_SESSION_TOKEN") {
+        builder = builder.with_token(token);
+    }
+    Ok(Box::new(PrefixStore::new(builder.build()?, prefix)))
+}
