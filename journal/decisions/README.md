@@ -42,6 +42,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Watching a cluster](watching.md) | 2027-01-04 | current |
 | [A randomised test that looks for one order](randomised-orders.md) | 2027-01-05 | current |
 | [Change streams](change-streams.md) | 2027-01-08 | current |
+| [Continuous backup](continuous-backup.md) | 2027-01-08 | current |
 | [Control without a restart, and the last day](live-control.md) | 2027-01-08 | current |
 | [Packages, and what a build says about itself](packages.md) | 2027-01-08 | current |
 | [Preferring a zone for primaries](preferring-a-zone.md) | 2027-01-08 | current |
