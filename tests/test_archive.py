@@ -189,7 +189,7 @@ def test_a_base_has_what_an_out_had_half_written(source, target, tmp_path):
         assert everything(restored) == everything(client)
 
 
-def test_a_wrong_delete_is_undone_beside_the_live_collection(source, tmp_path):
+def test_a_wrong_delete_is_undone_beside_the_live_collection(source, target, tmp_path):
     cluster, client = source
     invoices = shard(client.shop.invoices)
     with following(cluster.uri, tmp_path):
@@ -213,6 +213,10 @@ def test_a_wrong_delete_is_undone_beside_the_live_collection(source, tmp_path):
     assert "give --to-time" in waybill("restore", "--uri", cluster.uri, "--from", tmp_path, succeeds=False)
     restore(cluster.uri, tmp_path, second, "--drop")
     assert contents(invoices) == before
+    # The restores are themselves archived.
+    with following(cluster.uri, tmp_path):
+        restore(target[0].uri, tmp_path, archived(client, tmp_path))
+    assert everything(target[1]) == everything(client)
 
 
 def test_no_status_is_false_and_no_retry_applies_twice(tmp_path):
