@@ -40,7 +40,7 @@ All are from single runs of the `quick` profile at idle priority, on a machine t
 | Loading | 285 MiB in 2.1 s | 238 MiB in 4.3 s |
 | The whole restore | 36 s | 13.5 s |
 
-Both runs passed both comparisons. In the first the cluster itself was starved, and the aim of 15 s was missed.
+Both runs passed both comparisons. In the first the cluster itself was starved, and the aim of 15 s was missed. A third, with everything on four cores, passed with ages of 5.4 and 6.3 s.
 
 An idle segment takes 0.6 KB. It took 0.18 s with no sessions, and 0.67 s with 50,000 in the ledgers, so at about 500,000 the listing would fill the 5 s (an extrapolation).
 A restarted archiver caught up with 160 MiB of inserts in 2.1 s, in 99 MiB of memory. Folding that archive took 235 MiB.
