@@ -24,7 +24,8 @@ pub enum DefinitionKind {
     Create,
     CreateIndexes,
     DropIndexes,
-    Modify,
+    /// With the `options` or the `index` that has changed, whole.
+    Modify { state: RawDocumentBuf },
     ShardCollection,
     Rename { to: String },
     Drop,
@@ -59,7 +60,7 @@ impl DefinitionKind {
             Self::Create => "create",
             Self::CreateIndexes => "createIndexes",
             Self::DropIndexes => "dropIndexes",
-            Self::Modify => "modify",
+            Self::Modify { .. } => "modify",
             Self::ShardCollection => "shardCollection",
             Self::Rename { .. } => "rename",
             Self::Drop => "drop",
@@ -69,6 +70,11 @@ impl DefinitionKind {
 }
 
 impl DefinitionChange {
+    pub fn bytes(&self) -> usize {
+        let state = if let DefinitionKind::Modify { state } = &self.kind { Some(state) } else { None };
+        self.description.iter().chain(state).map(|it| it.as_bytes().len()).sum()
+    }
+
     /// A drop shows at its last step, and a rename at its decision. Each is later than every write under the old name.
     pub fn list(record: &ChangeRecord) -> Result<Vec<Self>> {
         let (before, after) = (record.before.map(trusted), record.after.map(trusted));
@@ -97,7 +103,7 @@ impl DefinitionChange {
             (None, "dropped") if view.as_deref() != after.view() => changes.push(match (view, after.view()) {
                 (_, None) => change(DefinitionKind::Drop, None),
                 (None, Some(view)) => change(DefinitionKind::Create, Some(view.to_owned())),
-                (Some(_), Some(view)) => change(DefinitionKind::Modify, Some(view.to_owned())),
+                (Some(_), Some(view)) => change(DefinitionKind::Modify { state: rawdoc! { "options": view.to_owned() } }, Some(view.to_owned())),
             }),
             (before, "arriving") if before.is_none_or(|before| before.id != after.id) => {
                 let Arrival { from, replaced, .. } = Arrival::from_document(after.document.get_document("rename")?)?;
@@ -151,7 +157,7 @@ impl<'a> Outline<'a> {
                 if field(&before.options, "validator").is_some() && field(&self.options, "validator").is_none() {
                     changed.append(cstr!("validator"), rawdoc! {});
                 }
-                alterations.push((DefinitionKind::Modify, changed));
+                alterations.push((DefinitionKind::Modify { state: rawdoc! { "options": self.options.clone() } }, changed));
             }
             Some(_) => {}
         }
@@ -163,11 +169,12 @@ impl<'a> Outline<'a> {
             match earlier.iter().find(|old| old.id == index.id) {
                 None => alterations.push((DefinitionKind::CreateIndexes, listed(index))),
                 Some(old) if old.spec != index.spec => {
+                    let state = rawdoc! { "index": trusted(&index.spec).to_owned() };
                     let is_shown = |name: &str, value| name == "name" || field(trusted(&old.spec), name) != Some(value);
                     let fields = trusted(&index.spec).iter().flatten();
                     let index: RawDocumentBuf =
                         fields.filter(|(name, value)| is_shown(name.as_str(), *value)).collect();
-                    alterations.push((DefinitionKind::Modify, rawdoc! { "index": index }));
+                    alterations.push((DefinitionKind::Modify { state }, rawdoc! { "index": index }));
                 }
                 Some(_) => {}
             }
@@ -175,7 +182,7 @@ impl<'a> Outline<'a> {
         let was_modified =
             |before: &Self| field(before.document, "modifications") != field(self.document, "modifications");
         if alterations.is_empty() && before.is_some_and(was_modified) {
-            alterations.push((DefinitionKind::Modify, RawDocumentBuf::new()));
+            alterations.push((DefinitionKind::Modify { state: rawdoc! {} }, RawDocumentBuf::new()));
         }
         if before.is_none_or(|before| field(before.document, "shardKey").is_none())
             && field(self.document, "shardKey").is_some()

@@ -50,6 +50,10 @@ impl Position {
         Self::start_of(Timestamp(time.0.saturating_add(1)))
     }
 
+    pub fn is_of_transaction(&self) -> bool {
+        self.order.first() == Some(&2)
+    }
+
     /// Between this change and the next.
     pub fn just_after(&self) -> Self {
         Self { time: self.time, order: [&self.order[..], &[0xFF]].concat().into() }
@@ -63,6 +67,7 @@ pub struct ChangeRecord<'a> {
     pub namespace: &'a str,
     pub collection: CollectionId,
     pub date: Timestamp,
+    /// Or the write's own ID: see `Position::is_of_transaction`.
     pub transaction: Option<TransactionId>,
     pub kind: ChangeKind,
     /// The fields of the shard key, and `_id`.

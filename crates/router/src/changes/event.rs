@@ -42,8 +42,8 @@ pub struct Presentation {
     pub before_change: FullDocument,
     /// `showExpandedEvents`.
     pub is_expanded: bool,
-    /// A capped collection's documents show the field that orders them, as in a backup.
-    pub has_positions: bool,
+    /// It also shows the field that orders a capped collection, a retryable write's ID, and all of a modified definition.
+    pub is_for_backup: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -75,6 +75,7 @@ impl Event {
         }
         if !record.collection.is_system() {
             let namespace = record.namespace.to_owned();
+            let transaction = transaction.filter(|_| position.is_of_transaction());
             push(Self { position, namespace, transaction, date, body: Body::Document(row) });
             return Ok(());
         }
@@ -89,7 +90,7 @@ impl Event {
     pub(crate) fn bytes(&self) -> usize {
         let body = match &self.body {
             Body::Document(row) => row.len(),
-            Body::Definition(change) => change.description.as_ref().map_or(0, |it| it.as_bytes().len()),
+            Body::Definition(change) => change.bytes(),
         };
         size_of::<Self>() + self.position.order.len() + self.namespace.len() + body
     }
@@ -144,7 +145,10 @@ impl Event {
             }
             Body::Definition(_) => Ok(None),
             Body::Document(row) => {
-                let record: ChangeRecord = decode(row).map_err(|_| unexpected_reply())?;
+                let mut record: ChangeRecord = decode(row).map_err(|_| unexpected_reply())?;
+                if !presentation.is_for_backup {
+                    record.transaction = self.transaction;
+                }
                 let kind = match record.kind {
                     ChangeKind::Insert => "insert",
                     ChangeKind::Update => "update",
@@ -174,6 +178,9 @@ fn show_definition(mut event: RawDocumentBuf, change: &DefinitionChange, present
     if let Some(description) = change.description.as_ref().filter(|_| presentation.is_expanded) {
         event.append(cstr!("operationDescription"), description);
     }
+    if let (DefinitionKind::Modify { state }, true) = (&change.kind, presentation.is_for_backup) {
+        event.append(cstr!("stateAfterChange"), state);
+    }
     event
 }
 
@@ -199,7 +206,7 @@ fn show_document(
     for (name, side) in [(cstr!("fullDocument"), after), (cstr!("fullDocumentBeforeChange"), (before, record.before))] {
         match side {
             (FullDocument::Off, _) => {}
-            (_, Some(document)) if !presentation.has_positions && Cap::position(trusted(document)).is_some() => {
+            (_, Some(document)) if !presentation.is_for_backup && Cap::position(trusted(document)).is_some() => {
                 event.append(name, Cap::with_position(trusted(document), None))
             }
             (_, Some(document)) => event.append(name, trusted(document)),

@@ -236,7 +236,7 @@ impl Runtime {
         }
     }
 
-    pub(crate) fn date(&self) -> bson::DateTime {
+    pub fn date(&self) -> bson::DateTime {
         to_date(self.stamp())
     }
 

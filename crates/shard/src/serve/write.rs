@@ -182,7 +182,7 @@ fn run_alone(
             let time = log.tick(env);
             if let Some(edit) = edit {
                 let edit = edit.finish(env.config().deltas_max);
-                data.record_change(env, log, &edit, time, None);
+                data.record_write(env, log, &edit, time, id);
                 data.stage_edit(env, log, migrations, edit, time, Secrecy::UntilCommitted);
             }
             log.count_operation();

@@ -19,7 +19,8 @@ const BACKUP_NAME_BYTES_MAX: usize = 256;
 pub(super) async fn hold_snapshot(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     call.finish_arguments()?;
     let time = operation.hold_snapshot().await?;
-    call.reply.timestamp("atClusterTime", time);
+    let date = rawdoc! { "wallTime": call.worker().date() };
+    call.reply.timestamp("atClusterTime", time).fields(&date);
     Ok(())
 }
 

@@ -34,7 +34,7 @@ pub(super) async fn watch(
         full_document: take_full_document(&mut options, "fullDocument")?,
         before_change: take_full_document(&mut options, "fullDocumentBeforeChange")?,
         is_expanded: options.flag("showExpandedEvents")?,
-        has_positions: is_for_backup,
+        is_for_backup,
     };
     let name = watched_name(call, namespace, options.flag("allChangesForCluster")?)?;
     let watched = Watched { name, has_internal: is_for_backup };

@@ -70,7 +70,22 @@ impl Data {
         author: Option<Author>,
     ) {
         if self.changes.is_recording() {
-            self.put_change(env, log, edit, time, author);
+            self.put_change(env, log, edit, time, author.map(|it| it.id), author.map(|it| it.attempt));
+        }
+    }
+
+    /// The same, for a write outside a transaction.
+    #[inline]
+    pub(crate) fn record_write(
+        &mut self,
+        env: &mut Env,
+        log: &mut Log,
+        edit: &FinishedEdit,
+        time: Timestamp,
+        id: TransactionId,
+    ) {
+        if self.changes.is_recording() {
+            self.put_change(env, log, edit, time, Some(id), None);
         }
     }
 
@@ -80,7 +95,8 @@ impl Data {
         log: &mut Log,
         edit: &FinishedEdit,
         time: Timestamp,
-        author: Option<Author>,
+        transaction: Option<TransactionId>,
+        attempt: Option<Attempt>,
     ) {
         let (key, collection) = (&edit.stored.key, edit.stored.key.collection());
         let (live, departed) = (self.collections.live(collection), self.changes.departed.get(&collection));
@@ -103,14 +119,14 @@ impl Data {
                 namespace,
                 collection,
                 date: env.date(),
-                transaction: author.map(|author| author.id),
+                transaction,
                 kind,
                 document_key: document_key.as_bytes(),
                 description,
                 before,
                 after,
             };
-            let (attempt, deletes) = (author.map(|author| author.attempt), kind == ChangeKind::Delete);
+            let deletes = kind == ChangeKind::Delete;
             let position = Position::of_change(time, attempt, deletes, key.bytes(), env.group());
             history.note_row(put_row(log, &position, encode(&record).into()));
             env.counters_mut().changes_recorded += 1;
