@@ -2,6 +2,7 @@
 
 import contextlib
 import datetime
+import itertools
 import os
 import re
 import secrets
@@ -14,12 +15,15 @@ from unittest import mock
 import pytest
 from harness import Cluster, eventually, fails, ids, shard, status
 from pymongo import MongoClient
+from pymongo.errors import OperationFailure
 from raw import Connection
 from s3 import BUCKET, s3_server
 from test_restored_outcomes import OUTCOME_UNKNOWN, PASSWORD, bill, new_id, running
 from test_runbooks import laid_out, losing
+from test_wrong_clocks import restart_with_clock
 from tools import RAW, awkward_documents, contents, definition, finish, relay, started, wait_for, waybill
 
+BEING_RESTORED = 117
 TRANSACTION_TOO_OLD = 225
 
 
@@ -113,12 +117,16 @@ def changes_of_every_kind(client):
     shop.made.create_index("when", expireAfterSeconds=1000)
     shop.made.insert_many([{"_id": number, "k": number} for number in range(1, 30)])
     shop.create_collection("seen", viewOn="made", pipeline=[{"$match": {"k": 1}}])
-    shop.create_collection("series", timeseries={"timeField": "t"})
+    shop.create_collection("series", timeseries={"timeField": "t"}, expireAfterSeconds=10**9)
     shop.series.insert_one({"t": datetime.datetime(2027, 1, 1)})
-    shop.create_collection("ring", capped=True, size=4096)
+    shop.create_collection("ring", capped=True, size=4096, changeStreamPreAndPostImages={"enabled": True})
+    shop.ring.create_index("k", hidden=True)
+    shop.late.with_options(RAW).insert_many(awkward_documents())
     yield
     shop.command("collMod", "made", validator={}, index={"name": "when_1", "expireAfterSeconds": 2000})
     shop.command("collMod", "seen", viewOn="made", pipeline=[])
+    shop.command("collMod", "series", expireAfterSeconds="off")
+    shop.command("collMod", "ring", changeStreamPreAndPostImages={"enabled": False}, index={"name": "k_1", "hidden": False})
     shard(shop.awkward, {"b": 1})
     shop.awkward.update_one({"_id": 3, "b": 1}, {"$set": {"b": 2}})
     shard(shop.hashed).insert_many([{"_id": number, "k": number} for number in range(20)])
@@ -220,8 +228,8 @@ def test_a_wrong_delete_is_undone_beside_the_live_collection(source, target, tmp
 
 
 def test_no_status_is_false_and_no_retry_applies_twice(tmp_path):
-    def count(cluster, identity):
-        command = {"update": "counts", "updates": [{"q": {"_id": 1}, "u": {"$inc": {"n": 1}}, "upsert": True}]}
+    def count(cluster, identity, upsert=True):
+        command = {"update": "counts", "updates": [{"q": {"_id": 1}, "u": {"$inc": {"n": 1}}, "upsert": upsert}]}
         with Connection(cluster.ports[0]) as connection:
             return connection.command("shop", {**command, "lsid": identity["sessionId"], "txnNumber": identity["transactionNumber"]})
 
@@ -232,6 +240,10 @@ def test_no_status_is_false_and_no_retry_applies_twice(tmp_path):
         with following(old.uri, tmp_path):
             committed.append(bill(old, new_id(2, session), "in an earlier segment"))
             archived(client, tmp_path)
+        idle_write = new_id()
+        assert count(old, idle_write, upsert=False)["n"] == 0
+        with following(old.uri, tmp_path):
+            pass
         committed += [bill(old, new_id(700, session), "in the last segment"), bill(old, new_id(), "alone")]
         aborted = [new_id(3, session), bill(old, new_id(), "aborted", "abortTransaction")]
         assert count(old, write)["n"] == 1
@@ -241,7 +253,7 @@ def test_no_status_is_false_and_no_retry_applies_twice(tmp_path):
             later = bill(old, new_id(702, session), "in a later segment")
             archived(client, tmp_path)
 
-        for cluster, asker, unknown, gone in [(new, restored, [just_after], [later]), (old, client, [just_after, later], [])]:
+        for cluster, asker, unknown, gone in [(new, restored, [], [just_after, later]), (old, client, [just_after, later], [])]:
             restore(cluster.uri, tmp_path, moment, "--drop")
             assert asker.shop.invoices.count_documents({}) == 4 * len(committed)
             assert {status(asker, identity) for identity in committed} == {"committed"}
@@ -249,10 +261,27 @@ def test_no_status_is_false_and_no_retry_applies_twice(tmp_path):
             for identity in unknown:
                 with fails(OUTCOME_UNKNOWN):
                     status(asker, identity)
-            assert count(cluster, write).get("code") == (TRANSACTION_TOO_OLD if cluster is new else OUTCOME_UNKNOWN)
+            assert {status(asker, identity) for identity in (write, idle_write)} == {"committed"}
+            retries = [count(cluster, identity) for identity in (write, idle_write)]
+            assert [it.get("code", it.get("n")) for it in retries] == [TRANSACTION_TOO_OLD] * 2
             assert asker.shop.counts.find_one()["n"] == 1
         refusal = waybill("backup", "--uri", new.uri, "--follow", "--out", tmp_path, succeeds=False)
         assert "another cluster's" in refusal
+
+
+def test_one_routers_slow_clock_does_not_move_the_restored_second(target, tmp_path):
+    with running() as (cluster, _), cluster.router(1) as client:
+        restart_with_clock(cluster, "router-0", "-600")
+        uri = f"mongodb://127.0.0.1:{cluster.ports[0]}/"
+        with following(uri, tmp_path):
+            next_second()
+            client.shop.things.insert_one({"_id": "precious"})
+            second = next_second()
+            client.shop.things.delete_many({})
+        with following(uri, tmp_path, "--base-every-hours", 0.00001):
+            eventually(lambda: len(list((tmp_path / "bases").iterdir())) > 1, "there is a base from after the deletion")
+    restore(target[0].uri, tmp_path, second)
+    assert ids(target[1].shop.things.find()) == ["precious"]
 
 
 def test_lost_history_is_a_gap_that_no_restore_crosses(target, tmp_path):
@@ -367,6 +396,70 @@ def test_an_interrupted_restore_carries_on(source, target, tmp_path, monkeypatch
         eventually(lambda: held, "one collection is in place")
     assert "Restoring" not in restore(new.uri, archive, moment)
     assert everything(restored) == everything(client)
+
+
+@pytest.mark.parametrize("is_archive", [False, True])
+def test_machines_share_a_restore_and_each_carries_on(source, target, tmp_path, monkeypatch, is_archive):
+    (old, client), (new, restored), backup = source, target, tmp_path / "backup"
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    things = shard(client.shop.things)
+    things.insert_many({"_id": number, "bytes": os.urandom(10_000)} for number in range(2000))
+    command = ["restore", "--from", backup, "--jobs", 1]
+    with following(old.uri, backup) if is_archive else contextlib.nullcontext():
+        client.shop.others.insert_many({"_id": number} for number in range(50))
+    for _ in range(2):
+        things.update_many({"_id": {"$mod": [2, 0]}}, {"$set": {"bytes": os.urandom(10_000)}})
+    things.delete_many({"_id": {"$lt": 10}})
+    if is_archive:
+        with following(old.uri, backup):
+            command += ["--to-time", "{},{}".format(*archived(client, backup))]
+    else:
+        waybill("backup", "--uri", old.uri, "--out", backup)
+
+    def amount(doing, said):
+        return float(re.search(rf"{doing}: \d+ documents, (\S+) MiB in", said)[1])
+
+    inserts = []
+    with started(*command, "--uri", new.uri, "--part", "1/2") as first:
+        wait_for(first, "Waiting for part 2/2")
+    with relay(new, lambda name, *_: name == "insert" and (inserts.append(name) or len(inserts) > 7)) as uri:
+        with started(*command, "--uri", uri, "--part", "2/2"):
+            eventually(lambda: len(inserts) > 7, "it has loaded some")
+    assert everything(restored).keys().isdisjoint(everything(client))
+    said = waybill(*command, "--uri", new.uri, "--part", "2/2")
+    assert "Carrying on" in (rest := waybill(*command, "--uri", new.uri, "--part", "1/2"))
+    assert everything(restored) == everything(client)
+    assert all(amount("Restoring", it) < amount("Verifying", it) for it in (said, rest))
+    if is_archive:
+        assert amount("Reading the archive", said) < 0.8 * amount("Reading the archive", waybill(*command, "--check"))
+
+
+@pytest.mark.parametrize("replaces", [False, True])
+def test_no_client_sees_a_restore_half_done(source, target, tmp_path, replaces):
+    (old, client), (new, restored), names = source, target, ["a", "b", "c", "view"]
+    for database, state in [(client.shop, "new"), (restored.shop, "old")][: 1 + replaces]:
+        shard(database.b)
+        for name in names[:3]:
+            database[name].insert_one({"_id": state})
+        database.create_collection("view", viewOn="a", pipeline=[])
+    waybill("backup", "--uri", old.uri, "--out", tmp_path)
+    seen = []
+
+    def look(*_):
+        found = set()
+        for name in names:
+            try:
+                found.add(tuple(ids(restored.shop[name].find())))
+            except OperationFailure as error:
+                assert error.code == BEING_RESTORED
+                if name != "view":
+                    with fails(BEING_RESTORED):
+                        restored.shop[name].insert_one({})
+        seen.append(found)
+
+    with relay(new, lambda name, *_: name not in ("hello", "isMaster") and look()) as uri:
+        waybill("restore", "--uri", uri, "--from", tmp_path, "--jobs", 1, *["--drop"] * replaces)
+    assert [found for found, _ in itertools.groupby(seen)] == [{("old",) * replaces}, set(), {("new",)}]
 
 
 def test_the_role_backup_suffices_and_users_come_back(target, tmp_path):

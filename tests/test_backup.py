@@ -242,7 +242,9 @@ def test_a_restore_that_stopped_while_publishing_is_carried_on(source, target, o
             assert "UNFINISHED" in waybill(*restore[:2], f"mongodb://127.0.0.1:{target.ports[0]}", *restore[3:], succeeds=False)
         finally:
             router.admin.command("configureFailPoint", "failCommand", mode="off")
-    assert new.shop.list_collection_names() == ["a"] and STAGING in new.list_database_names()
+    assert contents(new.shop.a) == contents(old.shop.a) and STAGING in new.list_database_names()
+    with fails(117):
+        new.shop.b.find_one()
     waybill(*restore)
     assert contents(new.shop.b) == contents(old.shop.b) and STAGING not in new.list_database_names()
 

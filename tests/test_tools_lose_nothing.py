@@ -159,7 +159,7 @@ HARMS = {
     "a part loses its index": lambda client: last_part(client).drop_indexes(),
     "one in place is dropped": lambda client: client.shop.a.drop(),
     "one in place is emptied": lambda client: client.shop.a.delete_many({}),
-    "one in place is replaced": lambda client: client.shop.b.aggregate([{"$out": "a"}]),
+    "one in place is replaced": lambda client: client.shop.a.aggregate([{"$out": "a"}]),
 }
 
 

@@ -284,6 +284,12 @@ impl Client {
         self.write(database, command, &[])?.pop().map_or(Ok(()), |(_, refusal)| Err(refusal.into()))
     }
 
+    /// Carries out one statement of the command `update`, exactly once.
+    pub(crate) fn update(&mut self, (database, collection): (&str, &str), statement: RawDocumentBuf) -> Result<()> {
+        let command = rawdoc! {"update": collection, "updates": [statement], "writeConcern": {"w": "majority"}};
+        self.write(database, command, &[])?.pop().map_or(Ok(()), |(_, refusal)| Err(refusal.into()))
+    }
+
     fn write(
         &mut self,
         database: &str,

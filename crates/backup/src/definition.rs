@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use bson::{Bson, Document, RawDocument, RawDocumentBuf, doc, rawdoc};
 pub(crate) use waybill_catalog::STAGING_DATABASE as STAGING;
 use waybill_document::{IndexSpec, field};
+use waybill_protocol::RESTORING_OPTION;
 
 use crate::client::{ADMIN, Client, code_of, documents};
 
@@ -13,6 +14,7 @@ const LIFETIME: &str = "expireAfterSeconds";
 pub(crate) const UNAUTHORIZED: i32 = 13;
 const NAMESPACE_NOT_FOUND: i32 = 26;
 const INDEX_NOT_FOUND: i32 = 27;
+const NAMESPACE_EXISTS: i32 = 48;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Definition {
@@ -228,6 +230,20 @@ impl Definition {
             Some(found) if found.uuid == self.uuid => Ok(()),
             _ => Err(error),
         })
+    }
+
+    /// Makes every use of the name fail, until a rename replaces what it has. If it has nothing, it gets a placeholder.
+    pub(crate) fn close(&self, client: &mut Client, replaces: bool) -> Result<()> {
+        match change(client, &self.database, doc! {"create": &self.name, RESTORING_OPTION: "adding"}) {
+            Err(error) if replaces && code_of(&error) == Some(NAMESPACE_EXISTS) => {
+                change(client, &self.database, doc! {"collMod": &self.name, RESTORING_OPTION: "replacing"})
+            }
+            outcome => outcome,
+        }
+    }
+
+    pub(crate) fn is_placeholder(&self) -> bool {
+        self.options.get_str(RESTORING_OPTION).is_ok_and(|stage| stage == "adding")
     }
 
     /// Frees the name, if the cluster has a view under it. A rename replaces only a collection.

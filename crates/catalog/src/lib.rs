@@ -57,3 +57,5 @@ pub use view::{View, ViewHolders};
 
 /// Where a restore loads its collections. A cluster that has this database has an unfinished restore.
 pub const STAGING_DATABASE: &str = "waybill_unfinished_restore";
+/// The collection there that says how much has been loaded.
+pub const STAGING_PROGRESS: &str = "progress";

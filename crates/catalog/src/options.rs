@@ -4,7 +4,7 @@ use bson::{RawDocument, RawDocumentBuf};
 use waybill_document::{
     Cap, Code, Collation, Error, FilterCache, IndexSpec, Result, Validator, compare, field, trusted,
 };
-use waybill_protocol::{Document, IMAGES_OPTION, IndexId};
+use waybill_protocol::{Document, IMAGES_OPTION, IndexId, RESTORING_OPTION};
 
 use crate::fields::shared;
 use crate::packing::check_new_options;
@@ -84,11 +84,18 @@ impl CollectionEntry {
             name.as_str() == IMAGES_OPTION
                 && value.as_document().is_some_and(|it| it.get_bool("enabled").is_ok_and(|on| on))
         });
-        let others = ["collation", "capped", "size", "max", "timeseries", "clusteredIndex", "expireAfterSeconds"]
-            .into_iter()
-            .filter_map(|name| {
-                options.iter().flatten().find(|it| it.0.as_str() == name && it.1.as_str() != Some("off"))
-            });
+        let others = [
+            "collation",
+            "capped",
+            "size",
+            "max",
+            "timeseries",
+            "clusteredIndex",
+            "expireAfterSeconds",
+            RESTORING_OPTION,
+        ]
+        .into_iter()
+        .filter_map(|name| options.iter().flatten().find(|it| it.0.as_str() == name && it.1.as_str() != Some("off")));
         if field(&options, "capped").is_none() && ["size", "max"].iter().any(|name| field(&options, name).is_some()) {
             return Err(Error::new(Code::InvalidOptions, "Collection must be capped."));
         }

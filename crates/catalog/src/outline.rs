@@ -19,15 +19,19 @@ pub struct DefinitionChange {
     pub description: Option<RawDocumentBuf>,
 }
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq)]
 pub enum DefinitionKind {
     Create,
     CreateIndexes,
     DropIndexes,
     /// With the `options` or the `index` that has changed, whole.
-    Modify { state: RawDocumentBuf },
+    Modify {
+        state: RawDocumentBuf,
+    },
     ShardCollection,
-    Rename { to: String },
+    Rename {
+        to: String,
+    },
     Drop,
     DropDatabase,
 }
@@ -103,7 +107,10 @@ impl DefinitionChange {
             (None, "dropped") if view.as_deref() != after.view() => changes.push(match (view, after.view()) {
                 (_, None) => change(DefinitionKind::Drop, None),
                 (None, Some(view)) => change(DefinitionKind::Create, Some(view.to_owned())),
-                (Some(_), Some(view)) => change(DefinitionKind::Modify { state: rawdoc! { "options": view.to_owned() } }, Some(view.to_owned())),
+                (Some(_), Some(view)) => change(
+                    DefinitionKind::Modify { state: rawdoc! { "options": view.to_owned() } },
+                    Some(view.to_owned()),
+                ),
             }),
             (before, "arriving") if before.is_none_or(|before| before.id != after.id) => {
                 let Arrival { from, replaced, .. } = Arrival::from_document(after.document.get_document("rename")?)?;
@@ -157,7 +164,8 @@ impl<'a> Outline<'a> {
                 if field(&before.options, "validator").is_some() && field(&self.options, "validator").is_none() {
                     changed.append(cstr!("validator"), rawdoc! {});
                 }
-                alterations.push((DefinitionKind::Modify { state: rawdoc! { "options": self.options.clone() } }, changed));
+                alterations
+                    .push((DefinitionKind::Modify { state: rawdoc! { "options": self.options.clone() } }, changed));
             }
             Some(_) => {}
         }

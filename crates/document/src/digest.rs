@@ -12,6 +12,11 @@ pub struct Digest {
 }
 
 impl Digest {
+    /// `sum` is as it was displayed.
+    pub fn parse(documents: u64, sum: &str) -> Option<Self> {
+        Some(Self { documents, sum: u128::from_str_radix(sum, 16).ok()? })
+    }
+
     pub fn add(&mut self, document: &RawDocument) {
         self.merge(Self { documents: 1, sum: xxhash_rust::xxh3::xxh3_128(document.as_bytes()) });
     }

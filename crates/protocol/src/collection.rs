@@ -14,6 +14,9 @@ pub struct CollectionRef {
     pub version: u64,
 }
 
+/// The option of a collection that a restore is about to replace. No client may use its documents.
+pub const RESTORING_OPTION: &str = "restoring";
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Collection {
     pub id: CollectionId,

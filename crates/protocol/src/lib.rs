@@ -46,7 +46,8 @@ pub use codec::{
     encode_into, encoded_size, unknown_format,
 };
 pub use collection::{
-    Collection, CollectionRef, EntryCopy, Footprint, Index, Install, Occupancy, Placement, Probe, Survivors, Tally,
+    Collection, CollectionRef, EntryCopy, Footprint, Index, Install, Occupancy, Placement, Probe, RESTORING_OPTION,
+    Survivors, Tally,
 };
 pub use commit::{
     Decision, InDoubt, InDoubtAfterLoss, ParticipantList, PrecommitRecord, Prepare, Receipt, Stall, Vote,

@@ -18,9 +18,9 @@ use waybill_document::{KeyPattern, field, show};
 
 use super::checksums::Sums;
 use super::file_progress::FileProgress;
+use super::loading::AS_STORED;
 use super::manifest::{Collection, DataFile, Manifest};
 use super::misfits::id_of;
-use super::restore::AS_STORED;
 use super::verify::read_file;
 use crate::client::{ADMIN, Batch, Client};
 use crate::problems::Problems;

@@ -9,6 +9,7 @@ use bson::{RawDocumentBuf, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::checksums::{Summed, Sums};
+use super::share::Share;
 use crate::definition::{Definition, without};
 use crate::json;
 
@@ -155,6 +156,21 @@ impl Manifest {
         let collection = found.with_context(|| format!("{old} is not among the chosen collections"))?;
         collection.redefine(Definition { database: database.into(), name: name.into(), ..collection.definition() });
         Ok(())
+    }
+
+    /// Leaves only that share of the files.
+    pub(super) fn keep_share(&mut self, own: Share) {
+        let mut places = 0..;
+        for collection in &mut self.collections {
+            collection.files.retain(|_| places.next().is_some_and(|place| own.has(place)));
+        }
+    }
+
+    /// The same for every share of the same collections at the same time.
+    pub(super) fn outline(&self) -> Result<Vec<u8>> {
+        let collections = self.collections.iter();
+        let outlines = collections.map(|it| (it.namespace(), &it.identity, &it.options, &it.indexes, &it.shard_key));
+        Ok(serde_json::to_vec(&(self.time, Vec::from_iter(outlines)))?)
     }
 
     pub(super) fn is_of_first_release(&self) -> bool {

@@ -3,37 +3,40 @@
 //! Invariant: no collection has its real name until every collection is whole, and the staging database is there from
 //! the first change to the last. An empty collection in it names the stage:
 //!
-//! 1. `loading.RUN`. Documents go into collections of the staging database, its *parts*. Another run starts afresh.
+//! 1. `loading.RUN`. Documents go into collections of the staging database, its *parts*. Another run carries on, and
+//!    starts afresh if they then differ from the backup. Other machines help with this stage only.
 //! 2. `publishing.BACKUP.RUN.IDS`. They take their real names, users are added, and expiry starts. IDS is a digest of
 //!    the parts' ids, which a rename keeps. Another run carries on if it finds every one of them, under either name.
+//!    Every name is closed before the first is renamed, so no client sees one collection restored and then another not.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
+use std::thread::sleep;
+use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest::{self, SHA256};
 use bson::rawdoc;
 use waybill_client::Deployment;
-use waybill_document::Digest;
 
 use super::archive::{Archive, Moment, fold};
 use super::checksums::Sums;
 use super::comparison::Holdings;
+use super::loading::{Digests, FileToLoad, LoadProgress, Loader};
 use super::lost_group::Repair;
-use super::manifest::{Balancer, Collection, DataFile, MANIFEST, Manifest, plain};
+use super::manifest::{Balancer, Collection, MANIFEST, Manifest, plain};
 use super::misfits::set_misfits_aside;
 use super::omissions::Omissions;
 use super::outcomes::{mark_erased_outcomes, restore_outcomes};
 use super::rehearsal::rehearse;
+use super::share::Share;
 use super::users::{replace_role, replace_user, restore_roles, restore_users};
-use super::verify::read_file;
-use crate::client::{ADMIN, Batch, Client, InsertMode, Target};
+use crate::client::{ADMIN, Client, Target, code_of};
 use crate::definition::{Definition, STAGING, list_names};
 use crate::hex;
 use crate::key_zones::{check_zones_have_groups, list_zone_ranges};
 use crate::local_path::check_local;
 use crate::progress::{Progress, positive};
-use crate::threads::{Failure, share};
 
 #[derive(clap::Args)]
 pub struct RestoreArgs {
@@ -73,6 +76,9 @@ pub struct RestoreArgs {
     /// Restore this DATABASE.COLLECTION without its validator, such as one that only an earlier release accepted
     #[arg(long, value_name = "NAMESPACE")]
     skip_validator: Vec<String>,
+    /// Share the restore among N machines, each running the same command. The first waits for the others, and finishes it
+    #[arg(long, value_name = "K/N", default_value = "1/1", conflicts_with = "lost_group")]
+    part: Share,
     /// How many files to load at once
     #[arg(long, default_value_t = 8)]
     jobs: u16,
@@ -82,8 +88,8 @@ pub struct RestoreArgs {
 }
 
 pub(super) const PUBLISHING: &str = "publishing";
-/// A document that was stored may break a validator that came later, or share its `_id` with one from another group.
-pub(super) const AS_STORED: InsertMode = InsertMode { ordered: false, validated: false, restores: true };
+const LOADING: &str = "loading.";
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 type ZoneRanges = BTreeMap<String, Vec<bson::RawDocumentBuf>>;
 
@@ -93,8 +99,8 @@ struct Restore<'a> {
     client: Client,
     manifest: &'a Manifest,
     sums: Sums,
-    /// By namespace.
-    digests: BTreeMap<String, Digest>,
+    /// Of this machine's share.
+    digests: Digests,
 }
 
 /// A run that has loaded every part, as its marker names it.
@@ -129,8 +135,12 @@ impl RestoreArgs {
             println!("{}", archive.describe_times()?);
             return Ok(());
         };
+        ensure!(
+            self.part == Share::ALL || !matches!(moment, Moment::Latest),
+            "each machine could find another latest time: with --part, give one that --list-times shows"
+        );
         let folded = tempfile::Builder::new().prefix("waybill-restore-").tempdir()?;
-        fold(&archive, moment, &self.collection, folded.path(), self.jobs).context(refusal.clone())?;
+        fold(&archive, moment, &self.collection, self.part, folded.path(), self.jobs).context(refusal.clone())?;
         Self { from: folded.path().into(), ..self }.restore_directory(&refusal)
     }
 
@@ -147,12 +157,19 @@ impl RestoreArgs {
             manifest.rename(old, new)?;
         }
         let omissions = Omissions::allowed_in(&manifest);
+        if self.to_time.is_none() {
+            manifest.keep_share(self.part);
+        }
         if manifest.is_of_first_release() {
+            ensure!(self.part == Share::ALL, "a backup of format 1 cannot be restored with --part");
             set_misfits_aside(&self.from, &sums, &mut manifest, &omissions, self.jobs).with_context(refused)?;
         }
         let digests = rehearse(&self.from, &sums, &manifest, &omissions, self.jobs).with_context(refused)?;
         omissions.take_out_of(&mut manifest);
-        let summary = manifest.summary();
+        let mut summary = manifest.summary();
+        if self.part != Share::ALL {
+            summary += &format!(" (counting only the documents of part {})", self.part);
+        }
         if self.check {
             omissions.verdict("A restore would bring back every document, and all the rest")?;
             println!("The backup is whole: {summary}");
@@ -166,7 +183,13 @@ impl RestoreArgs {
                 .run(&self.lost_group);
         }
         let client = Client::new(&deployment, 0)?;
-        Restore { args: &self, client, deployment, manifest: &manifest, sums, digests }.run()?;
+        let restore = Restore { args: &self, client, deployment, manifest: &manifest, sums, digests };
+        if !self.part.is_first() {
+            restore.help().context("this part is UNFINISHED; run it again to finish it")?;
+            println!("Loaded {summary}. The first machine finishes the restore");
+            return Ok(());
+        }
+        restore.run()?;
         omissions.verdict("Every document and all the rest has been restored, and the restore is finished")?;
         println!("Restored {summary}");
         Ok(())
@@ -186,6 +209,30 @@ impl<'a> Restore<'a> {
             }
         };
         self.publish(&loaded).context(unfinished)
+    }
+
+    fn help(mut self) -> Result<()> {
+        eprintln!("Waiting for part 1/{} to create the collections", self.args.part.machines());
+        loop {
+            if let Some(run) = self.find_loading()? {
+                self.load_share(&run)?;
+                self.client.join_changes(STAGING)?;
+                let progress = LoadProgress::read(&mut self.client, &run)?;
+                return progress.finish(&mut self.client, self.args.part, &self.digests);
+            }
+            sleep(LOOK_EVERY);
+        }
+    }
+
+    /// The run that has created the parts for this same restore, and is filling them.
+    fn find_loading(&mut self) -> Result<Option<String>> {
+        let staged = list_names(&mut self.client, STAGING)?;
+        for run in staged.iter().filter_map(|name| name.strip_prefix(LOADING)) {
+            if LoadProgress::read(&mut self.client, run)?.has_begun(&self.plan()?) {
+                return Ok(Some(run.to_owned()));
+            }
+        }
+        Ok(None)
     }
 
     /// What an earlier run has loaded of this backup, if all of that is still there.
@@ -209,9 +256,11 @@ impl<'a> Restore<'a> {
 
     /// Fails if a part that has its real name has lost documents, unless they may have expired.
     fn recount_published(&mut self, run: &str, holdings: &Holdings) -> Result<()> {
-        for Part { real, collection, .. } in self.parts(run).filter(|part| holdings.get(&part.staged).is_none()) {
+        let digests = self.all_digests(run)?;
+        for Part { real, .. } in self.parts(run).filter(|part| holdings.get(&part.staged).is_none()) {
             if let Some(found) = holdings.get(&real).filter(|found| !found.has_expiry()) {
-                let (count, wanted) = (found.digest(&mut self.client)?.0, collection.documents());
+                let count = found.digest(&mut self.client)?.0;
+                let wanted = digests.get(&real.namespace()).map_or(0, |it| it.documents);
                 ensure!(count >= wanted, "{} has {count} of its {wanted} documents", real.namespace());
             }
         }
@@ -229,8 +278,9 @@ impl<'a> Restore<'a> {
         definitions.retain(|_| !self.args.drop);
         for same_database in definitions.chunk_by(|a, b| a.database == b.database) {
             let names = list_names(&mut self.client, &same_database[0].database)?;
-            if let Some(taken) = same_database.iter().find(|definition| names.contains(&definition.name)) {
-                bail!(
+            for taken in same_database.iter().filter(|definition| names.contains(&definition.name)) {
+                ensure!(
+                    taken.look_up(&mut self.client)?.is_none_or(|found| found.is_placeholder()),
                     "the cluster already has {}; give --drop to replace it, which erases all that was written to it since \
                      the backup. After the loss of a group, give --lost-group instead",
                     taken.namespace()
@@ -263,11 +313,27 @@ impl<'a> Restore<'a> {
     }
 
     fn load(&mut self, zone_ranges: &ZoneRanges) -> Result<Loaded> {
+        if let Some(run) = self.find_loading()? {
+            eprintln!("Carrying on with what an earlier run has loaded");
+            self.fill_parts(&run)?;
+            match self.end_loading(&run) {
+                Err(error) if code_of(&error).is_none() => {
+                    eprintln!("It must start afresh, on every machine: {error:#}")
+                }
+                loaded => return loaded,
+            }
+        }
+        let run = self.create_parts(zone_ranges)?;
+        self.fill_parts(&run)?;
+        self.end_loading(&run)
+    }
+
+    /// Gives the new run.
+    fn create_parts(&mut self, zone_ranges: &ZoneRanges) -> Result<String> {
         let run = bson::oid::ObjectId::new().to_hex();
-        let (marker, leftovers) = (in_staging(format!("loading.{run}")), list_names(&mut self.client, STAGING)?);
+        let (marker, leftovers) = (in_staging(format!("{LOADING}{run}")), list_names(&mut self.client, STAGING)?);
         marker.create(&mut self.client)?;
         leftovers.into_iter().try_for_each(|name| in_staging(name).drop(&mut self.client))?;
-        let mut files = Vec::new();
         for Part { real, staged, collection } in self.parts(&run) {
             let client = &mut self.client;
             let ranges = zone_ranges.get(&real.namespace()).map_or(&[][..], Vec::as_slice);
@@ -280,44 +346,50 @@ impl<'a> Restore<'a> {
                 .and_then(|()| if collection.no_balance { staged.turn_balancing_off(client) } else { Ok(()) })
                 .and_then(|()| if is_zoned { staged.check_in_zones(client) } else { Ok(()) })
                 .with_context(|| format!("cannot create {}", real.namespace()))?;
-            files.extend(collection.files.iter().map(|file| (real.namespace(), staged.name.clone(), file)));
         }
-        self.load_files(&files)?;
+        let plan = self.plan()?;
+        LoadProgress::read(&mut self.client, &run)?.begin(&mut self.client, &plan)?;
+        Ok(run)
+    }
+
+    fn fill_parts(&mut self, run: &str) -> Result<()> {
+        self.load_share(run)?;
+        for other in self.args.part.others() {
+            eprintln!("Waiting for part {other}");
+            while !LoadProgress::has_finished(&mut self.client, run, other)? {
+                sleep(LOOK_EVERY);
+            }
+        }
+        Ok(())
+    }
+
+    fn load_share(&mut self, run: &str) -> Result<()> {
+        let files_of = |Part { real, staged, collection }: Part<'a>| {
+            let files = collection.files.iter();
+            files.map(move |file| FileToLoad { namespace: real.namespace(), part: staged.name.clone(), file })
+        };
+        let (files, earlier) =
+            (Vec::from_iter(self.parts(run).flat_map(files_of)), LoadProgress::read(&mut self.client, run)?);
+        let Self { args, deployment, sums, .. } = self;
+        Loader { deployment, directory: &args.from, sums, jobs: args.jobs, mib_per_s: args.mib_per_s }
+            .load(&files, &earlier)
+    }
+
+    fn end_loading(&mut self, run: &str) -> Result<Loaded> {
         let staged = Holdings::list(&mut self.client, [STAGING])?;
-        let loaded = self.check_parts(&run, &staged)?;
-        self.rename(&staged, &marker, &loaded.marker()).context("another restore may have begun")?;
+        let loaded = self.check_parts(run, &staged)?;
+        let marker = staged.get(&in_staging(format!("{LOADING}{run}"))).context("another restore may have begun")?;
+        marker.rename(&mut self.client, &loaded.marker(), false).context("another restore may have begun")?;
         Ok(loaded)
     }
 
-    /// Each comes with its collection's real namespace, and its part's name.
-    fn load_files(&self, files: &[(String, String, &DataFile)]) -> Result<()> {
-        let progress = Progress::new(self.manifest.bytes(), self.args.mib_per_s);
-        let Self { args, deployment, sums, .. } = self;
-        let load = |client: &mut Client, (namespace, name, file): &(String, String, &DataFile), failure: &Failure| {
-            let mut batch = Batch::default();
-            let mut send = |batch: Batch| {
-                failure.check()?;
-                insert(client, name, &batch).map(|()| progress.add(batch.documents.len() as u64, batch.bytes()))
-            };
-            let read = read_file(&args.from, sums, file, |document| {
-                if !batch.has_room_for(&document) {
-                    send(std::mem::take(&mut batch))?;
-                }
-                batch.push(document);
-                Ok(())
-            });
-            read.and_then(|()| send(batch)).with_context(|| format!("cannot load {namespace}"))
-        };
-        let connect = |number| {
-            let mut client = Client::new(deployment, number)?;
-            client.join_changes(STAGING).map(|()| client)
-        };
-        progress.show_during("Restoring", || share(files, args.jobs, connect, load)).map(drop)
+    fn all_digests(&mut self, run: &str) -> Result<Digests> {
+        LoadProgress::read(&mut self.client, run)?.complete_digests(self.digests.clone())
     }
 
     /// Fails unless each part is there as the backup has it, under one name or the other.
     fn check_parts(&mut self, run: &str, holdings: &Holdings) -> Result<Loaded> {
-        let mut ids = digest::Context::new(&SHA256);
+        let (mut ids, digests) = (digest::Context::new(&SHA256), self.all_digests(run)?);
         for Part { real, staged, .. } in self.parts(run) {
             let mut check = || {
                 let Some(found) = holdings.get(&staged) else {
@@ -325,7 +397,7 @@ impl<'a> Restore<'a> {
                     return holdings.check_but_for_expiry(&real);
                 };
                 let (count, digest) = found.digest(&mut self.client)?;
-                let wanted = self.digests.get(&real.namespace()).copied().unwrap_or_default();
+                let wanted = digests.get(&real.namespace()).copied().unwrap_or_default();
                 ensure!(count == wanted.documents, "it has {count} documents, not {}", wanted.documents);
                 ensure!(digest == wanted.to_string(), "its documents differ");
                 holdings.check(&staged)
@@ -346,21 +418,11 @@ impl<'a> Restore<'a> {
         )
         .context("cannot restore the outcomes of transactions")?;
         let (definitions, staging) = (self.definitions(), self.holdings()?);
-        let replaces = self.args.drop && definitions.iter().any(|definition| staging.get(definition).is_some());
+        let mut present = definitions.iter().filter_map(|definition| staging.get(definition));
+        let replaces = self.args.drop && present.any(|found| !found.is_placeholder());
         self.mark_erased_if(replaces)?;
-        for Part { real, staged, .. } in self.parts(&loaded.run).filter(|part| staging.get(&part.staged).is_some()) {
-            let what = || format!("cannot put {} in place", real.namespace());
-            if self.args.drop {
-                real.drop_if_view(&mut self.client).with_context(what)?;
-            }
-            self.rename(&staging, &staged, &real).with_context(what)?;
-        }
-        let views = || definitions.iter().filter(|definition| definition.is_view());
-        views().filter(|_| self.args.drop).try_for_each(|view| view.drop(&mut self.client))?;
+        self.put_in_place(&loaded.run, &staging)?;
         self.mark_erased_if(replaces)?;
-        for view in views() {
-            view.create_as_it_was(&mut self.client).with_context(|| format!("cannot create {}", view.namespace()))?;
-        }
         definitions.iter().try_for_each(|definition| definition.start_expiry(&mut self.client))?;
         if let Some(Balancer { stopped, range_mib }) = self.manifest.balancer {
             self.client.change(ADMIN, &rawdoc! {"restoreBalancer": 1, "stopped": stopped, "chunkSize": range_mib})?;
@@ -386,8 +448,29 @@ impl<'a> Restore<'a> {
         marked.context("cannot mark the transactions that the restore erases")
     }
 
-    fn rename(&mut self, staging: &Holdings, from: &Definition, to: &Definition) -> Result<()> {
-        staging.get(from).context("it is missing")?.rename(&mut self.client, to, self.args.drop)
+    fn put_in_place(&mut self, run: &str, holdings: &Holdings) -> Result<()> {
+        let left = Vec::from_iter(self.parts(run).filter_map(|part| Some((holdings.get(&part.staged)?, part.real))));
+        let (definitions, client, replaces) = (self.definitions(), &mut self.client, self.args.drop);
+        let what = |real: &Definition| format!("cannot put {} in place", real.namespace());
+        // One rename is atomic by itself.
+        let closes = definitions.len() > 1
+            || left.iter().flat_map(|(_, real)| holdings.get(real)).any(Definition::is_placeholder);
+        for (_, real) in &left {
+            if replaces {
+                real.drop_if_view(client).with_context(|| what(real))?;
+            }
+            if closes {
+                real.close(client, replaces).with_context(|| what(real))?;
+            }
+        }
+        for view in definitions.iter().filter(|it| it.is_view() && holdings.check(it).is_err()) {
+            if replaces {
+                view.drop(client)?;
+            }
+            view.create_as_it_was(client).with_context(|| format!("cannot create {}", view.namespace()))?;
+        }
+        left.iter()
+            .try_for_each(|(part, real)| part.rename(client, real, replaces || closes).with_context(|| what(real)))
     }
 
     /// Of the staging database, and of every database in the backup.
@@ -410,6 +493,14 @@ impl<'a> Restore<'a> {
         self.manifest.collections.iter().map(|collection| collection.definition()).collect()
     }
 
+    /// The same on all the machines of one restore.
+    fn plan(&mut self) -> Result<String> {
+        let mut outline = self.manifest.outline()?;
+        outline.extend(self.zone_ranges()?.values().flatten().flat_map(|range| range.as_bytes()));
+        let outline = digest::digest(&SHA256, &outline);
+        Ok(format!("{}/{}", hex(&outline.as_ref()[..16]), self.args.part.machines()))
+    }
+
     /// A choice of collections counts as another backup, since their parts are numbered otherwise.
     fn backup(&self) -> String {
         let chosen =
@@ -428,14 +519,6 @@ impl Loaded {
     fn marker(&self) -> Definition {
         in_staging(format!("{PUBLISHING}.{}.{}.{}", self.backup, self.run, self.ids))
     }
-}
-
-fn insert(client: &mut Client, collection: &str, batch: &Batch) -> Result<()> {
-    if batch.documents.is_empty() {
-        return Ok(());
-    }
-    let refusals = client.insert((STAGING, collection), batch, AS_STORED)?;
-    refusals.into_iter().next().map_or(Ok(()), |(_, refusal)| Err(refusal.into()))
 }
 
 fn in_staging(name: String) -> Definition {

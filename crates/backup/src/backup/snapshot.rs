@@ -7,10 +7,11 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bson::{Document, RawBsonRef, RawDocument, RawDocumentBuf, Timestamp, cstr, rawdoc};
 use waybill_client::Deployment;
+use waybill_protocol::RESTORING_OPTION;
 
 use super::manifest::{Balancer, Collection, extend};
 use crate::client::{ADMIN, Client, documents};
-use crate::definition::Definition;
+use crate::definition::{Definition, without};
 
 const RENEW_EVERY: Duration = Duration::from_secs(2);
 const LISTING_ATTEMPTS: u32 = 3;
@@ -82,7 +83,9 @@ impl Listed {
 
     /// It has no files yet.
     pub(super) fn to_collection(&self) -> Collection {
-        let mut collection = Collection::new(self.definition.clone(), self.boundaries.clone());
+        let options = without(&self.definition.options, RESTORING_OPTION);
+        let mut collection =
+            Collection::new(Definition { options, ..self.definition.clone() }, self.boundaries.clone());
         collection.identity.clone_from(&self.identity);
         (collection.zone_ranges, collection.no_balance) = (extend(self.zone_ranges.clone()), self.no_balance);
         collection
@@ -148,14 +151,15 @@ pub(super) fn cluster_id(client: &mut Client) -> Result<String> {
     Ok(version.first().context("a malformed reply")?.get_object_id("clusterId")?.to_hex())
 }
 
-/// A router's.
-pub(super) fn wall_clock(client: &mut Client) -> Result<bson::DateTime> {
+/// A router's own, which is all that format 29's tell.
+fn wall_clock(client: &mut Client) -> Result<bson::DateTime> {
     Ok(client.run(ADMIN, &rawdoc! {"hello": 1})?.get_datetime("localTime")?)
 }
 
-/// One that covers every write so far.
-pub(super) fn pick_time(client: &mut Client) -> Result<Timestamp> {
-    Ok(client.run_when_there_is_room(ADMIN, &rawdoc! {"holdSnapshot": 1})?.get_timestamp("atClusterTime")?)
+/// One that covers every write so far, and the cluster's date just afterwards.
+pub(super) fn pick_time(client: &mut Client) -> Result<(Timestamp, bson::DateTime)> {
+    let reply = client.run_when_there_is_room(ADMIN, &rawdoc! {"holdSnapshot": 1})?;
+    Ok((reply.get_timestamp("atClusterTime")?, reply.get_datetime("wallTime").or_else(|_| wall_clock(client))?))
 }
 
 /// Renews the hold on `time` for as long as `work` takes. Should that fail, so do the reads, with their own error.

@@ -16,7 +16,7 @@ use super::manifest::{Collection, MANIFEST, Manifest};
 use super::omissions::Omissions;
 use super::outcomes::OUTCOMES;
 use super::rehearsal::rehearse;
-use super::snapshot::{Listed, Listing, holding, list_outcomes, pick_time, read_balancer, wall_clock};
+use super::snapshot::{Listed, Listing, holding, list_outcomes, pick_time, read_balancer};
 use super::verify::verify_contents;
 use crate::client::{ADMIN, Client, Target, code_of};
 use crate::definition::{Definition, STAGING};
@@ -92,11 +92,10 @@ impl BackupArgs {
         let mut outcomes = FileWriter::create(&self.out, OUTCOMES.to_owned())?;
         let mut read_all = || {
             list_outcomes(&mut client, None, |page| outcomes.extend(page))?;
-            let time = pick_time(&mut client)?;
+            let (time, date) = pick_time(&mut client)?;
             holding(deployment, time, || {
                 // At once, since whatever commits between the two listings is left in doubt.
                 list_outcomes(&mut client, Some(time), |page| outcomes.extend(page))?;
-                let date = wall_clock(&mut client)?;
                 let Listing { collections, users_and_roles } =
                     Listing::read(Listing::fetch(&mut client, time, false)?)?;
                 let is_restoring = collections.iter().any(|listed| listed.definition.database == STAGING);

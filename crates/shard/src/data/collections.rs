@@ -7,11 +7,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waybill_document::{
     Candidate, Cap, Code, Contents, Error, Filter, FilterCache, IndexKeys, IndexSpec, KeyPattern, Validator, WorkMeter,
-    trusted,
+    field, trusted,
 };
 use waybill_protocol::{
-    Collection, CollectionId, CollectionRef, Failure, GlobalIndex, GroupId, IndexId, NameFilter, NameHash, SessionId,
-    Survivors, Timestamp,
+    Collection, CollectionId, CollectionRef, Failure, GlobalIndex, GroupId, IndexId, NameFilter, NameHash,
+    RESTORING_OPTION, SessionId, Survivors, Timestamp,
 };
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
 
@@ -48,6 +48,7 @@ pub(crate) struct CollectionState {
     pub(crate) indexes: Vec<Index>,
     pub(crate) orphan_ranges: OrphanRanges,
     pub(crate) cap: Option<Cap>,
+    is_restoring: bool,
     pub(crate) validator: Option<Arc<Validator>>,
     /// The entry with the latest change that a plan or an answer could rest on. Whoever is routed here waits for it.
     pub(crate) written_in: EntryNumber,
@@ -112,6 +113,7 @@ impl CollectionState {
         let validator = Validator::stored(&definition.options, filters)?.map(Arc::new);
         Ok(Self {
             cap: Cap::of_options(trusted(&definition.options))?,
+            is_restoring: field(trusted(&definition.options), RESTORING_OPTION).is_some(),
             name: NameHash::of(&definition.namespace),
             definition,
             shard_key: shard_key.map(Arc::new),
@@ -312,8 +314,21 @@ impl Collections {
         CollectionState::new(definition, Vec::new(), &self.filters).map(Arc::new)
     }
 
-    /// The collection that a request names, if its router and this group agree on the version.
+    /// As `agreed`, for a request that uses its documents.
     pub(crate) fn routed(&self, log: &Log, wanted: CollectionRef) -> Result<Arc<CollectionState>, Failure> {
+        let held = self.agreed(log, wanted)?;
+        if held.is_restoring {
+            let message = format!(
+                "{} is being restored, and cannot be used until `waybill restore` has finished",
+                held.definition.namespace
+            );
+            return Err(Failure::Error(Error::new(Code::ConflictingOperationInProgress, message)));
+        }
+        Ok(held)
+    }
+
+    /// The collection that a request names, if its router and this group agree on the version.
+    pub(crate) fn agreed(&self, log: &Log, wanted: CollectionRef) -> Result<Arc<CollectionState>, Failure> {
         match self.known(wanted.id) {
             Some(held) if held.definition.dropped || held.definition.version_in(self.group) > wanted.version => {
                 Err(Failure::StaleRouting)

@@ -69,7 +69,7 @@ pub(crate) fn list_by_key(
     resume: Option<&Bytes>,
     arrived: Timestamp,
 ) -> Result<Transferred> {
-    let held = data.collections().routed(log, collection)?;
+    let held = data.collections().agreed(log, collection)?;
     let Some(key) = held.required_key() else { return Ok(Transferred::Listed { busy: false, resume: None }) };
     // A transaction that was prepared before the key was announced may still commit. If such writes are too many to
     // check without a break, it waits until they are documents, which it can list in slices.

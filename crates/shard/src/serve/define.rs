@@ -63,13 +63,13 @@ pub(super) fn serve_definition(
             (Reply::Footprint(data.measure(env, log, store, *id)?), Safety::Fresh)
         }
         DefinitionRequest::TallyNow(request::TallyNow(collection)) => {
-            let id = data.collections().routed(log, *collection)?.id();
+            let id = data.collections().agreed(log, *collection)?.id();
             data.keep_growth(env, log);
             txns.await_whole_commits(env, id, *progress.arrival_time.get_or_insert(log.clock()))?;
             (Reply::Footprint(data.measure(env, log, store, id)?), Safety::Fresh)
         }
         DefinitionRequest::TallyAt(request::TallyAt { collection, time }) => {
-            let id = data.collections().routed(log, *collection)?.id();
+            let id = data.collections().agreed(log, *collection)?.id();
             log.read_at(env, *time);
             txns.await_whole_commits(env, id, *time)?;
             let footprint = Footprint { tally: data.tally_at(env, id, *time)?, ..data.measure(env, log, store, id)? };

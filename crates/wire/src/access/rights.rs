@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::ops::Deref;
 
 use waybill_catalog::Action::{self, *};
-use waybill_catalog::User;
+use waybill_catalog::{STAGING_DATABASE, STAGING_PROGRESS, User};
 use waybill_router::{Grounds, Right};
 
 use crate::commands::CONFIG_DATABASE;
@@ -24,6 +24,10 @@ impl Rights<'_> {
 
     /// MongoDB keeps users in a `system.` collection. Waybill does not, but such names stay closed to ordinary roles.
     pub(crate) fn may_use(&self, action: Action, database: &str, collection: &str) -> bool {
+        if (action, database, collection) == (Read, STAGING_DATABASE, STAGING_PROGRESS) && self.may_on_cluster(Restore)
+        {
+            return true;
+        }
         let is_reserved = collection.starts_with("system.") && !matches!(collection, "system.js" | "system.views");
         let looks = matches!(action, Read | Watch | ListIndexes | CollStats | IndexStats);
         (self.may(action, database) || self.has(Right::OnData(action, database.to_owned(), collection.to_owned())))

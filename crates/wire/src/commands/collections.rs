@@ -6,7 +6,7 @@ use waybill_catalog::Action;
 use waybill_document::{
     Code, Collation, Error, Filter, IndexSpec, Validator, WORK_MAX, WorkMeter, compare, field, trusted,
 };
-use waybill_protocol::{Document, IMAGES_OPTION};
+use waybill_protocol::{Document, IMAGES_OPTION, RESTORING_OPTION};
 use waybill_router::{CollectionInfo, IndexChoice, Listing, Modification, Operation, Result, View, ViewChange};
 
 use super::reads::{collation, listing_cursor_option};
@@ -202,6 +202,12 @@ fn take_options(arguments: &mut Arguments, is_change: bool) -> Result<Document, 
         if is_enabled || is_change {
             options.append(<&CStr>::try_from(IMAGES_OPTION)?, rawdoc! { "enabled": is_enabled });
         }
+    }
+    match arguments.optional::<&str>(RESTORING_OPTION)? {
+        Some("off") if !is_change => {}
+        Some(stage @ ("adding" | "replacing" | "off")) => options.append(<&CStr>::try_from(RESTORING_OPTION)?, stage),
+        Some(_) => return Err(Error::new(Code::BadValue, "'restoring' must be \"adding\", \"replacing\" or \"off\"")),
+        None => {}
     }
     Ok(options.into_bytes().into())
 }

@@ -4,16 +4,16 @@
 //! any machine may, and one that starts again copies only those that are missing.
 
 use std::collections::BTreeSet;
-use std::str::FromStr;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use waybill_client::Deployment;
 
+use super::buckets::{BucketWriter, hash_of_id};
 use super::catalog::{id_of, read_listing};
-use super::chunks::ChunkWriter;
 use super::layout::{Archive, Segment};
+use crate::backup::share::Share;
 use crate::backup::snapshot::{Listed, holding};
 use crate::client::Client;
 use crate::progress::Progress;
@@ -27,14 +27,6 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 pub(in crate::backup) struct Pace {
     pub(in crate::backup) jobs: u16,
     pub(in crate::backup) mib_per_s: Option<f64>,
-}
-
-/// Which groups one machine copies.
-#[derive(Clone, Copy)]
-pub(super) struct Share {
-    /// From 0.
-    place: usize,
-    machines: usize,
 }
 
 pub(super) struct BaseCopy<'a> {
@@ -77,9 +69,10 @@ impl<'a> BaseCopy<'a> {
         self.collections.iter().flat_map(|listed| &listed.groups).map(String::as_str).collect()
     }
 
-    fn missing(&self, Share { place, machines }: Share) -> Result<Vec<&str>> {
+    fn missing(&self, own: Share) -> Result<Vec<&str>> {
         let copied = self.archive.groups_copied(self.segment.number)?;
-        Ok(self.groups().into_iter().skip(place).step_by(machines).filter(|group| !copied.contains(*group)).collect())
+        let groups = self.groups().into_iter().enumerate();
+        Ok(groups.filter(|(place, group)| own.has(*place) && !copied.contains(*group)).map(|(_, it)| it).collect())
     }
 
     fn copy_missing(&self, own: Share) -> Result<()> {
@@ -96,9 +89,9 @@ impl<'a> BaseCopy<'a> {
     fn copy_part(&self, client: &mut Client, group: &str, progress: &Progress, failure: &Failure) -> Result<()> {
         let mut documents = Vec::new();
         for listed in self.collections.iter().filter(|listed| listed.groups.iter().any(|it| it == group)) {
-            let mut chunks = ChunkWriter::new(self.archive, self.segment.number);
+            let mut chunks = BucketWriter::new(self.archive, self.segment.number);
             listed.read_from(client, group, self.segment.time, |page| {
-                chunks.extend(page)?;
+                page.iter().try_for_each(|document| chunks.add(hash_of_id(document)?, document))?;
                 progress.add_all(page);
                 failure.check()
             })?;
@@ -106,26 +99,5 @@ impl<'a> BaseCopy<'a> {
             documents.extend(chunks.finish()?.into_iter().map(|chunk| (id, chunk)));
         }
         self.archive.add_part(self.segment.number, group, &documents)
-    }
-}
-
-impl Share {
-    const ALL: Self = Self { place: 0, machines: 1 };
-
-    pub(super) fn is_first(self) -> bool {
-        self.place == 0
-    }
-}
-
-impl FromStr for Share {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text.split_once('/').map(|(number, machines)| (number.parse::<usize>(), machines.parse())) {
-            Some((Ok(number), Ok(machines))) if (1..=machines).contains(&number) => {
-                Ok(Self { place: number - 1, machines })
-            }
-            _ => Err("it must be K/N, with K from 1 to N"),
-        }
     }
 }

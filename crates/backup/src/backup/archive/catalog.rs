@@ -1,12 +1,12 @@
 //! The collections and views at a time between two segments.
 //!
-//! Events say which there were, starting from the earlier segment's listing. They do not give every detail of a definition, so
+//! Events say which there were, starting from the earlier segment's listing. They do not say where its ranges are, so
 //! wherever no event comes between that time and the later listing, that listing's definition is used.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
-use bson::{RawDocument, RawDocumentBuf};
+use bson::{RawDocument, RawDocumentBuf, Timestamp};
 use waybill_document::{Cap, IndexSpec, field};
 
 use super::chunks::each_in;
@@ -41,14 +41,22 @@ pub(super) fn listing_at(archive: &Archive, point: &RestorePoint) -> Result<List
     let mut catalog =
         Catalog { cluster: archive.cluster(), entries: before.collections.into_iter().map(named).collect() };
     let (mut redefined_later, mut written_later) = (BTreeSet::new(), BTreeSet::new());
-    each_in(archive, &later.events, |event| {
-        if time_of(event)? <= point.time {
-            return catalog.apply(event);
+    let mut late_creations = BTreeSet::new();
+    for (time, event) in defining_events(archive, later)? {
+        let (id, name) = (collection_of(&event), name_in(&event, "ns"));
+        // A transaction's collection is described only after its first writes, by events that have one time.
+        let is_there =
+            name.and_then(|name| catalog.entries.get(&name)).is_some_and(|it| id.is_some() && id_of(it) == id);
+        if is_there && event.get_str("operationType")? == "create" {
+            late_creations.insert((time, id));
         }
-        let names = if field(event, "documentKey").is_some() { &mut written_later } else { &mut redefined_later };
-        names.extend(["ns", "to"].into_iter().filter_map(|place| name_in(event, place)));
-        Ok(())
-    })?;
+        if time <= point.time || late_creations.contains(&(time, id)) {
+            catalog.apply(&event)?;
+        } else {
+            let names = if field(&event, "documentKey").is_some() { &mut written_later } else { &mut redefined_later };
+            names.extend(["ns", "to"].into_iter().filter_map(|place| name_in(&event, place)));
+        }
+    }
     for (name, listed) in after.collections.into_iter().map(named).filter(|(name, _)| !redefined_later.contains(name)) {
         if catalog.entries.contains_key(&name) || !written_later.contains(&name) {
             catalog.entries.insert(name, listed);
@@ -59,6 +67,23 @@ pub(super) fn listing_at(archive: &Archive, point: &RestorePoint) -> Result<List
         eprintln!("warning: users or roles changed between {from} and {to}. The archive has them as of {from}");
     }
     Ok(Listing { collections: catalog.entries.into_values().collect(), users_and_roles: before.users_and_roles })
+}
+
+/// The changes of definitions, and the first write to each collection, in order.
+fn defining_events(archive: &Archive, segment: &Segment) -> Result<Vec<(Timestamp, RawDocumentBuf)>> {
+    let (mut events, mut first_writes) = (Vec::new(), BTreeMap::<_, (Timestamp, _)>::new());
+    each_in(archive, &segment.events, |event| {
+        let (time, id) = (time_of(event)?, collection_of(event));
+        if field(event, "documentKey").is_none() {
+            events.push((time, event.to_owned()));
+        } else if first_writes.get(&id).is_none_or(|(first, _)| time < *first) {
+            first_writes.insert(id, (time, event.to_owned()));
+        }
+        Ok(())
+    })?;
+    events.extend(first_writes.into_values());
+    events.sort_by_key(|(time, _)| *time);
+    Ok(events)
 }
 
 pub(super) fn read_listing(archive: &Archive, segment: &Segment) -> Result<Listing> {
@@ -103,17 +128,14 @@ impl Catalog<'_> {
                     }
                 }
             }
-            "modify" if definition.is_view() => definition.options = description?.to_owned(),
             "modify" => {
-                let description = description?;
-                if let Ok(changes) = description.get_document("index") {
-                    let same = definition.indexes.iter_mut().filter(|it| field(it, "name") == field(changes, "name"));
-                    same.for_each(|index| *index = merged(index, changes));
-                } else {
-                    definition.options = merged(&definition.options, description);
-                    if description.get_document("validator").is_ok_and(RawDocument::is_empty) {
-                        definition.options = without(&definition.options, "validator");
-                    }
+                let state = event.get_document("stateAfterChange")?;
+                if let Ok(options) = state.get_document("options") {
+                    definition.options = options.to_owned();
+                }
+                if let Ok(changed) = state.get_document("index") {
+                    let same = definition.indexes.iter_mut().filter(|it| field(it, "name") == field(changed, "name"));
+                    same.for_each(|index| *index = IndexSpec::listed(changed));
                 }
             }
             "shardCollection" => definition.shard_key = Some(description?.get_document("shardKey")?.try_into()?),
@@ -130,9 +152,4 @@ impl Catalog<'_> {
 fn name_in(event: &RawDocument, place: &str) -> Option<Name> {
     let names = event.get_document(place).ok()?;
     Some((names.get_str("db").ok()?.to_owned(), names.get_str("coll").ok()?.to_owned()))
-}
-
-fn merged(old: &RawDocument, changes: &RawDocument) -> RawDocumentBuf {
-    let kept = old.iter().flatten().filter(|(name, _)| field(changes, name.as_str()).is_none());
-    kept.chain(changes.iter().flatten()).collect()
 }

@@ -1,15 +1,18 @@
 //! A series of documents, cut into objects that are small enough to hold in memory and to upload in one request.
 
+use std::ops::RangeInclusive;
+
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
 use bson::RawDocument;
 use serde::{Deserialize, Serialize};
 
 use super::Archive;
+use super::buckets::ALL_BUCKETS;
 use crate::hex;
 
 /// One document may take a chunk past this.
-const CHUNK_BYTES: usize = 16 << 20;
+pub(super) const CHUNK_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -18,7 +21,11 @@ pub(super) struct Chunk {
     /// This and the sum are from before compression.
     pub(super) bytes: u64,
     sha256: String,
+    pub(super) buckets: RangeInclusive<usize>,
 }
+
+/// A chunk's bytes, which have been checked.
+pub(super) struct Fetched(Vec<u8>);
 
 pub(super) struct ChunkWriter<'a> {
     archive: &'a Archive,
@@ -29,10 +36,23 @@ pub(super) struct ChunkWriter<'a> {
 }
 
 impl Chunk {
-    pub(super) fn each(&self, archive: &Archive, mut visit: impl FnMut(&RawDocument) -> Result<()>) -> Result<()> {
+    /// `number` is that of the segment or the base that will list it.
+    pub(super) fn store(archive: &Archive, number: u64, buckets: RangeInclusive<usize>, bytes: &[u8]) -> Result<Self> {
+        let name = Archive::new_chunk_name(number);
+        ensure!(archive.create(&name, bytes)?, "{name} exists already");
+        Ok(Self { name, bytes: bytes.len() as u64, sha256: sha256(bytes), buckets })
+    }
+
+    pub(super) fn fetch(&self, archive: &Archive) -> Result<Fetched> {
         let bytes = archive.read(&self.name)?;
         ensure!(sha256(&bytes) == self.sha256, "{} is damaged: its checksum is wrong", self.name);
-        let mut rest = &bytes[..];
+        Ok(Fetched(bytes))
+    }
+}
+
+impl Fetched {
+    pub(super) fn each(&self, mut visit: impl FnMut(&RawDocument) -> Result<()>) -> Result<()> {
+        let mut rest = &self.0[..];
         while let Some(&length) = rest.first_chunk() {
             let document = rest.split_off(..u32::from_le_bytes(length) as usize).context("a document is cut short")?;
             visit(RawDocument::from_bytes(document)?)?;
@@ -46,7 +66,7 @@ pub(super) fn each_in(
     chunks: &[Chunk],
     mut visit: impl FnMut(&RawDocument) -> Result<()>,
 ) -> Result<()> {
-    chunks.iter().try_for_each(|chunk| chunk.each(archive, &mut visit))
+    chunks.iter().try_for_each(|chunk| chunk.fetch(archive)?.each(&mut visit))
 }
 
 impl<'a> ChunkWriter<'a> {
@@ -72,9 +92,7 @@ impl<'a> ChunkWriter<'a> {
     }
 
     fn store(&mut self) -> Result<()> {
-        let name = Archive::new_chunk_name(self.number);
-        ensure!(self.archive.create(&name, &self.pending)?, "{name} exists already");
-        self.stored.push(Chunk { name, bytes: self.pending.len() as u64, sha256: sha256(&self.pending) });
+        self.stored.push(Chunk::store(self.archive, self.number, ALL_BUCKETS, &self.pending)?);
         self.pending.clear();
         Ok(())
     }

@@ -9,11 +9,12 @@ use anyhow::{Context, Result, bail, ensure};
 use bson::{Document, RawBsonRef, RawDocument, RawDocumentBuf};
 use waybill_document::{field, key, show};
 
+use super::buckets::{each_in_order, hash_of_id, hashes_in};
 use super::catalog::{self, listing_at};
-use super::chunks::{Chunk, each_in};
-use super::layout::{Archive, Base};
+use super::chunks::Chunk;
+use super::layout::Archive;
 use super::moment::{Moment, RestorePoint};
-use super::outcomes::OutcomeFold;
+use super::outcomes::write_outcomes;
 use super::partitions::{Label, PARTITION_BYTES_MAX, Partition, Partitions};
 use super::stream::{collection_of, time_of};
 use super::update::updated;
@@ -23,6 +24,7 @@ use crate::backup::manifest::{DataFile, MANIFEST, Manifest, chooses};
 use crate::backup::misfits::id_of;
 use crate::backup::outcomes::OUTCOMES;
 use crate::backup::restore::PUBLISHING;
+use crate::backup::share::Share;
 use crate::backup::snapshot::{Listed, Listing};
 use crate::definition::STAGING;
 use crate::directories::create_directory;
@@ -40,20 +42,21 @@ type ShardKeys<'a> = BTreeMap<u64, Option<&'a Document>>;
 #[derive(Default)]
 struct Twins(Vec<RawDocumentBuf>);
 
-/// `choices` are as for `--collection`. With none, it has every collection.
+/// `choices` are as for `--collection`. With none, it has every collection. It has only this share of their documents.
 pub(in crate::backup) fn fold(
     archive: &Archive,
     moment: Moment,
     choices: &[String],
+    own: Share,
     out: &Path,
     jobs: u16,
 ) -> Result<()> {
     let point = moment.locate(archive, jobs)?;
     let Listing { collections, users_and_roles } = listing_at(archive, &point)?;
-    let (chosen, base) = (choose(collections, choices)?, archive.base(point.segments[0].number)?);
+    let chosen = choose(collections, choices)?;
     let keys: ShardKeys =
         chosen.iter().filter_map(|it| Some((catalog::id_of(it)?, it.definition.shard_key.as_ref()))).collect();
-    let (partitions, outcomes) = read_archive(archive, &point, &base, &keys, jobs)?;
+    let partitions = read_archive(archive, &point, &keys, own, jobs)?;
 
     create_directory(&out.join(DATA), 0o700)?;
     let (places, progress) = (Vec::from_iter(0..partitions.len()), Progress::new(0, None));
@@ -71,8 +74,7 @@ pub(in crate::backup) fn fold(
     }
 
     let mut file = FileWriter::create(out, OUTCOMES.to_owned())?;
-    each_in(archive, &base.outcomes, |outcome| file.extend(&[outcome]))?;
-    outcomes.write(&mut file)?;
+    write_outcomes(archive, &point, &mut file)?;
     let (outcomes, sum) = file.finish()?;
     sums.0.insert(OUTCOMES.to_owned(), sum);
 
@@ -99,38 +101,39 @@ fn choose(mut collections: Vec<Listed>, choices: &[String]) -> Result<Vec<Listed
 fn read_archive(
     archive: &Archive,
     point: &RestorePoint,
-    base: &Base,
     keys: &ShardKeys,
+    own: Share,
     jobs: u16,
-) -> Result<(Vec<Partition>, OutcomeFold)> {
-    let documents = Vec::from_iter(base.documents.iter().filter(|(id, _)| keys.contains_key(id)));
-    let events = Vec::from_iter(point.segments[1..].iter().flat_map(|segment| segment.events.clone()));
-    let bytes = documents.iter().map(|(_, chunk)| chunk).chain(&events).map(|chunk| chunk.bytes).sum();
+) -> Result<Vec<Partition>> {
+    let mut documents = archive.base(point.segments[0].number)?;
+    documents.retain(|(id, chunk)| keys.contains_key(id) && own.has_any_of(hashes_in(chunk)));
+    let events = point.segments[1..].iter().flat_map(|segment| &segment.events);
+    let events = Vec::from_iter(events.filter(|chunk| own.has_any_of(hashes_in(chunk))));
+    let bytes = documents.iter().map(|(_, chunk)| chunk).chain(events.iter().copied()).map(|chunk| chunk.bytes).sum();
     let (partitions, progress) = (Partitions::new(bytes, PARTITION_BYTES_MAX)?, Progress::new(bytes, None));
-    let mut outcomes = OutcomeFold::new()?;
-    let add_documents = |_: &mut (), (id, chunk): &&(u64, Chunk), _: &Failure| {
-        chunk.each(archive, |document| {
+    let add = |key: &RawDocument, label, record: &RawDocument| {
+        let hash = hash_of_id(key)?;
+        if own.has_any_of(hash..=hash) { partitions.add(hash, label, record) } else { Ok(()) }
+    };
+    let add_documents = |_: &mut (), (id, chunk): &(u64, Chunk), _: &Failure| {
+        chunk.fetch(archive)?.each(|document| {
             progress.add_all(&[document]);
-            partitions.add(&id_of(document)?, Label { kind: DOCUMENT, number: *id }, document)
+            add(document, Label { kind: DOCUMENT, number: *id }, document)
         })
     };
     progress.show_during("Reading the archive", || {
         share(&documents, jobs, |_| Ok(()), add_documents)?;
-        each_in(archive, &events, |event| {
+        each_in_order(archive, &events, jobs, |event| {
             progress.add_all(&[event]);
-            if time_of(event)? > point.time {
-                return Ok(());
+            match (collection_of(event), event.get_document("documentKey")) {
+                (Some(id), Ok(key)) if keys.contains_key(&id) && time_of(event)? <= point.time => {
+                    add(key, Label { kind: EVENT, number: id }, event)
+                }
+                _ => Ok(()),
             }
-            if let (Some(id), Ok(key)) = (collection_of(event), event.get_document("documentKey"))
-                && keys.contains_key(&id)
-            {
-                partitions.add(&id_of(key)?, Label { kind: EVENT, number: id }, event)?;
-            }
-            outcomes.add_restored(event)
-        })?;
-        point.segments.iter().try_for_each(|segment| outcomes.add_listing(archive, segment, point.time))
+        })
     })?;
-    Ok((partitions.finish()?, outcomes))
+    partitions.finish()
 }
 
 /// Gives each file that it writes, with its collection's id and its sum.

@@ -12,12 +12,13 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bson::{DateTime, RawDocumentBuf, Uuid, rawdoc};
 use waybill_client::Deployment;
 
-use super::base::{BaseCopy, Pace, Share};
+use super::base::{BaseCopy, Pace};
 use super::chunks::{Chunk, ChunkWriter};
 use super::layout::{Archive, Segment, show_second};
 use super::outcomes::ListedOutcomes;
-use super::stream::Stream;
-use crate::backup::snapshot::{Listing, cluster_id, holding, list_outcomes, pick_time, read_balancer, wall_clock};
+use super::stream::ChangeCopier;
+use crate::backup::share::Share;
+use crate::backup::snapshot::{Listing, cluster_id, holding, pick_time, read_balancer};
 use crate::client::{ADMIN, Client, HISTORY_LOST, Target, code_of};
 use crate::definition::UNAUTHORIZED;
 use crate::progress::positive;
@@ -47,6 +48,8 @@ pub(in crate::backup) struct FollowArgs {
 /// Each try leaves chunks behind, until they are pruned. The pause doubles with each failure in a row.
 const BASE_RETRY_PAUSE: Duration = Duration::from_secs(10);
 const BASE_RETRY_PAUSE_MAX: Duration = Duration::from_secs(3600);
+/// Listing the outcomes that are certain gets no more than one part in this many of the time.
+const CERTAIN_LISTING_SHARE: u32 = 10;
 
 /// A failure that trying again would not mend.
 #[derive(Debug, thiserror::Error)]
@@ -58,6 +61,7 @@ struct Archiver<'a> {
     pace: Pace,
     deployment: Deployment,
     client: Client,
+    changes: ChangeCopier,
     archive: Arc<Archive>,
     writer: String,
     /// The segment of the latest base that is complete.
@@ -71,10 +75,12 @@ struct Archiver<'a> {
 #[derive(Default)]
 struct Position {
     number: u64,
-    /// Absent at first, and after a gap. It comes with the number since which there has been none.
-    stream: Option<(Stream, u64)>,
+    /// Absent at first, and after a gap.
+    previous: Option<Segment>,
     catalog: Option<(Vec<RawDocumentBuf>, Vec<Chunk>)>,
-    outcomes: ListedOutcomes,
+    possible: ListedOutcomes,
+    certain: ListedOutcomes,
+    certain_due: Option<Instant>,
 }
 
 impl FollowArgs {
@@ -93,6 +99,7 @@ impl FollowArgs {
         Archiver {
             args: self,
             pace,
+            changes: ChangeCopier::new(deployment.clone(), pace.jobs),
             deployment,
             client,
             archive,
@@ -146,12 +153,7 @@ impl Archiver<'_> {
 
     fn find_position(&mut self) -> Result<Position> {
         let Some(number) = self.archive.last_number()? else { return Ok(Position::default()) };
-        let stream = self.stream_after(&self.archive.segment(number)?)?;
-        Ok(Position { number: number + 1, stream: Some(stream), ..Position::default() })
-    }
-
-    fn stream_after(&self, segment: &Segment) -> Result<(Stream, u64)> {
-        Ok((Stream::after(Client::new(&self.deployment, 0)?, segment.time), segment.unbroken_from))
+        Ok(Position { number: number + 1, previous: Some(self.archive.segment(number)?), ..Position::default() })
     }
 
     /// Adds a segment. Also gives the wall clock's time up to which that can be restored, unless it has no base yet.
@@ -178,18 +180,14 @@ impl Archiver<'_> {
     fn add_segment(&mut self, position: &mut Position) -> Result<Segment> {
         let (archive, number) = (self.archive.clone(), position.number);
         ensure!(cluster_id(&mut self.client)? == archive.cluster(), Fatal("another cluster now has these addresses"));
-        if position.stream.is_none() {
+        if position.previous.is_none() {
             self.client.run(ADMIN, &rawdoc! {"holdChanges": archive.consumer()})?;
         }
-        let mut certain = None;
-        if self.is_base_due(position)? {
-            (position.catalog, position.outcomes) = Default::default();
-            let mut chunks = ChunkWriter::new(&archive, number);
-            list_outcomes(&mut self.client, None, |page| chunks.extend(page))?;
-            certain = Some(chunks);
+        let is_base_due = self.is_base_due(position);
+        if is_base_due {
+            *position = Position { number, previous: position.previous.take(), ..Position::default() };
         }
         let segment = self.gather(position)?;
-        let certain = certain.map(ChunkWriter::finish).transpose()?;
         // An archiver that was paused for days could otherwise take a number that another has used and pruned.
         number.checked_sub(1).map(|previous| archive.segment(previous)).transpose()?;
         if !archive.add_segment(&segment)? {
@@ -199,12 +197,9 @@ impl Archiver<'_> {
             );
             bail!("an upload that had failed has arrived after all");
         }
-        position.number += 1;
-        if position.stream.is_none() {
-            position.stream = Some(self.stream_after(&segment)?);
-        }
-        if let Some(certain) = certain {
-            archive.begin_base(number, certain)?;
+        (position.number, position.previous) = (number + 1, Some(segment.clone()));
+        if is_base_due {
+            archive.begin_base(number)?;
             self.start_base(number);
         }
         Ok(segment)
@@ -213,9 +208,16 @@ impl Archiver<'_> {
     /// Picks a time, and stores all that its segment lists.
     fn gather(&mut self, position: &mut Position) -> Result<Segment> {
         let (archive, client, number) = (&*self.archive, &mut self.client, position.number);
-        let (before, time, after) = (wall_clock(client)?, pick_time(client)?, wall_clock(client)?);
+        let (mut certain, began) = (None, Instant::now());
+        if position.certain_due <= Some(began) {
+            certain = Some(position.certain.store_difference(client, None, ChunkWriter::new(archive, number))?);
+            position.certain_due = Some(began + CERTAIN_LISTING_SHARE * began.elapsed());
+        }
+        let (began, (time, date)) = (Instant::now(), pick_time(client)?);
+        // If one clock is wrong, a restore refuses some seconds, and does not take one for another.
+        let ([own, clusters], picking) = ([DateTime::now(), date].map(DateTime::timestamp_millis), began.elapsed());
         holding(&self.deployment, time, || {
-            let outcomes = position.outcomes.store_difference(client, time, ChunkWriter::new(archive, number))?;
+            let possible = position.possible.store_difference(client, Some(time), ChunkWriter::new(archive, number))?;
             let entries = Listing::fetch(client, time, true)?;
             let catalog = match position.catalog.take().filter(|(earlier, _)| *earlier == entries) {
                 Some((_, chunks)) => chunks,
@@ -226,32 +228,31 @@ impl Archiver<'_> {
                 }
             };
             position.catalog = Some((entries, catalog.clone()));
-            let (balancer, mut events) = (read_balancer(client)?, ChunkWriter::new(archive, number));
-            if let Some((stream, _)) = &mut position.stream {
-                stream.read_through(time, |event| events.extend(&[event]))?;
-            }
+            let balancer = read_balancer(client)?;
+            let events = position.previous.as_ref().map(|it| self.changes.copy(client, archive, number, it.time, time));
             Ok(Segment {
                 number,
-                unbroken_from: position.stream.as_ref().map_or(number, |(_, first)| *first),
+                unbroken_from: position.previous.as_ref().map_or(number, |it| it.unbroken_from),
                 writer: self.writer.clone(),
                 time,
-                before_unix_ms: before.timestamp_millis(),
-                after_unix_ms: after.timestamp_millis(),
-                events: events.finish()?,
+                before_unix_ms: own.min(clusters) - picking.as_millis() as i64 - 1,
+                after_unix_ms: own.max(clusters),
+                events: events.transpose()?.unwrap_or_default(),
                 catalog,
-                outcomes,
+                possible,
+                certain,
                 balancer,
             })
         })
     }
 
-    fn is_base_due(&mut self, position: &Position) -> Result<bool> {
+    fn is_base_due(&self, position: &Position) -> bool {
         if self.base_under_way.is_some() || self.base_failure.is_some_and(|(when, pause)| when.elapsed() < pause) {
-            return Ok(false);
+            return false;
         }
-        let (Some(based), Some((_, unbroken_from))) = (&self.based, &position.stream) else { return Ok(true) };
-        let age_ms = wall_clock(&mut self.client)?.timestamp_millis().abs_diff(based.before_unix_ms);
-        Ok(based.number < *unbroken_from || age_ms as f64 >= self.args.base_every_hours * 3_600_000.0)
+        let (Some(based), Some(previous)) = (&self.based, &position.previous) else { return true };
+        let age_ms = previous.before_unix_ms.abs_diff(based.before_unix_ms);
+        based.number < previous.unbroken_from || age_ms as f64 >= self.args.base_every_hours * 3_600_000.0
     }
 
     /// Segments go on being added meanwhile.

@@ -47,7 +47,7 @@ pub(super) struct Segment {
     /// Differs for each run of the archiver.
     pub(super) writer: String,
     pub(super) time: Timestamp,
-    /// A router's wall clock on either side of picking `time`, which may be far ahead of it.
+    /// The date on either side of picking `time`, which may be far ahead of it. Both the archiver's clock and a router's are between.
     pub(super) before_unix_ms: i64,
     pub(super) after_unix_ms: i64,
     /// All that are later than the previous segment's time, through `time`.
@@ -55,18 +55,14 @@ pub(super) struct Segment {
     /// What `listSnapshot` gave.
     pub(super) catalog: Vec<Chunk>,
     /// How the listing of possible outcomes differs from the previous one.
-    pub(super) outcomes: Vec<Chunk>,
+    pub(super) possible: Vec<Chunk>,
+    /// Likewise, if those that were certain were listed before `time` was picked. They always are for a base.
+    pub(super) certain: Option<Vec<Chunk>>,
     pub(super) balancer: Balancer,
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(super) struct Base {
-    /// Each with its collection's id.
-    pub(super) documents: Vec<(u64, Chunk)>,
-    /// What had certainly committed.
-    pub(super) outcomes: Vec<Chunk>,
-}
+/// Each chunk of documents, with its collection's id.
+pub(super) type Base = Vec<(u64, Chunk)>;
 
 impl Archive {
     pub(in crate::backup) fn is_in(directory: &Path) -> bool {
@@ -175,9 +171,8 @@ impl Archive {
         self.create(&name_in(SEGMENTS, segment.number), &serde_json::to_vec(segment)?)
     }
 
-    /// `outcomes` were listed before the segment's time was picked.
-    pub(super) fn begin_base(&self, number: u64, outcomes: Vec<Chunk>) -> Result<()> {
-        self.create(&name_in(BEGUN, number), &serde_json::to_vec(&Base { documents: Vec::new(), outcomes })?).map(drop)
+    pub(super) fn begin_base(&self, number: u64) -> Result<()> {
+        self.create(&name_in(BEGUN, number), &[]).map(drop)
     }
 
     /// The latest that was begun, unless it is complete.
@@ -197,9 +192,9 @@ impl Archive {
     }
 
     pub(super) fn complete_base(&self, number: u64, groups: BTreeSet<&str>) -> Result<()> {
-        let mut base: Base = self.read_json(&name_in(BEGUN, number))?;
+        let mut base = Base::new();
         for group in groups {
-            base.documents.append(&mut self.read_json(&part_name(number, group))?);
+            base.append(&mut self.read_json(&part_name(number, group))?);
         }
         self.create(&name_in(BASES, number), &serde_json::to_vec(&base)?).map(drop)
     }

@@ -16,6 +16,7 @@
 //! A restore *folds* a base and the later changes into an ordinary backup, and restores that.
 
 mod base;
+mod buckets;
 mod catalog;
 mod chunks;
 mod cipher;

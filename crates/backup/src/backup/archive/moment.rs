@@ -2,7 +2,7 @@
 
 use std::str::FromStr;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use bson::{DateTime, Timestamp};
 
 use super::chunks::each_in;
@@ -69,6 +69,7 @@ impl Moment {
         while time == newest.time && !self.is_reached_by(&newest) {
             match later.next().transpose()? {
                 Some(next) if next.unbroken_from == newest.unbroken_from => {
+                    ensure!(newest.time < next.time, "segment {} is earlier than the one before it", next.number);
                     time = self.last_time_in(archive, &next)?;
                     segments.push(std::mem::replace(&mut newest, next));
                 }

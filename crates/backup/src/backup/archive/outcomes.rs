@@ -3,20 +3,23 @@
 //! Invariant: all whose writes are restored is at least *possible*, so that it is never called aborted or run again. Only what is
 //! known to be restored is *certain*.
 //!
-//! Events cannot show the first, since those of a retryable write do not name it. So each segment lists what may have committed
-//! by its time, and a restore takes the first listing that is not earlier than its own time. What is certain is what was before
-//! the base, and the transactions of the restored events.
+//! Events cannot show the first, since a write may change nothing, or be carried out under another ID. So each segment lists what
+//! may have committed by its time, and a restore takes the first listing that is not earlier than its own time, without the
+//! transactions whose events are later. What is certain is the last such listing, and the IDs whose events are all restored.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anyhow::{Context, Result};
 use bson::spec::BinarySubtype;
 use bson::{RawArrayBuf, RawBinaryRef, RawDocument, RawDocumentBuf, Timestamp, cstr, rawdoc};
+use waybill_document::field;
 use waybill_protocol::SessionId;
 
 use super::chunks::{Chunk, ChunkWriter, each_in, sha256};
-use super::layout::{Archive, Segment};
-use super::partitions::{Label, PARTITION_BYTES_MAX, Partition, Partitions};
+use super::layout::Archive;
+use super::moment::RestorePoint;
+use super::partitions::{Label, PARTITION_BYTES_MAX, Partition, Partitions, hash_of};
+use super::stream::time_of;
 use crate::backup::file_writer::FileWriter;
 use crate::backup::snapshot::list_outcomes;
 use crate::client::{Client, documents};
@@ -29,28 +32,28 @@ const GONE: &bson::raw::CStr = cstr!("gone");
 /// The kinds of record. The first is from a listing that is not later than the restored time.
 const LISTED: u8 = 0;
 const LISTED_LATER: u8 = 1;
-const COMMITTED: u8 = 2;
+/// These are of events, and have the number of the ID.
+const RESTORED: u8 = 2;
+const WRITTEN_LATER: u8 = 3;
+/// A transaction's last. Unlike a retryable write, it has no part that could be earlier.
+const COMMITTED_LATER: u8 = 4;
+
+type Ids = BTreeSet<(SessionId, u64)>;
 
 /// The `_id`s in the last listing. Each ends in a digest of its document.
 #[derive(Default)]
 pub(super) struct ListedOutcomes(HashSet<Box<str>>);
 
-/// Listings and commits, grouped by session.
-pub(super) struct OutcomeFold {
-    records: Partitions,
-    /// A transaction's events come together.
-    last_commit: Option<(SessionId, u64)>,
-}
-
 impl ListedOutcomes {
+    /// Of those that are possible at this time or, with none, of those that are certain.
     pub(super) fn store_difference(
         &mut self,
         client: &mut Client,
-        time: Timestamp,
+        time: Option<Timestamp>,
         mut chunks: ChunkWriter,
     ) -> Result<Vec<Chunk>> {
         let mut earlier = std::mem::take(&mut self.0);
-        list_outcomes(client, Some(time), |page| {
+        list_outcomes(client, time, |page| {
             for outcome in page {
                 let id = outcome.get_str("_id")?;
                 if self.0.insert(id.into()) && !earlier.remove(id) {
@@ -64,37 +67,48 @@ impl ListedOutcomes {
     }
 }
 
-impl OutcomeFold {
-    pub(super) fn new() -> Result<Self> {
-        Ok(Self { records: Partitions::new(0, PARTITION_BYTES_MAX)?, last_commit: None })
-    }
-
-    /// For each segment in turn. `time` is the one being restored.
-    pub(super) fn add_listing(&mut self, archive: &Archive, segment: &Segment, time: Timestamp) -> Result<()> {
-        let label = Label { kind: if segment.time <= time { LISTED } else { LISTED_LATER }, number: 0 };
-        each_in(archive, &segment.outcomes, |outcome| self.records.add(prefix_of(outcome)?.as_bytes(), label, outcome))
-    }
-
-    pub(super) fn add_restored(&mut self, event: &RawDocument) -> Result<()> {
-        let Ok(lsid) = event.get_document("lsid") else { return Ok(()) };
-        let (session, number) = (session_in(lsid, "id")?, event.get_i64("txnNumber")?.cast_unsigned());
-        if self.last_commit.replace((session, number)) == Some((session, number)) {
-            return Ok(());
+/// As a backup of that time would have them.
+pub(super) fn write_outcomes(archive: &Archive, point: &RestorePoint, file: &mut FileWriter) -> Result<()> {
+    let (certain, rest) = (Partitions::new(0, PARTITION_BYTES_MAX)?, Partitions::new(0, PARTITION_BYTES_MAX)?);
+    let add_listing = |records: &Partitions, kind, chunks| {
+        each_in(archive, chunks, |it| records.add(hash_of(prefix_of(it)?.as_bytes()), Label { kind, number: 0 }, it))
+    };
+    // The places of the last two. A commit may be missing from the first that follows its events.
+    let mut certain_listings = [0, 0];
+    for (place, segment) in point.segments.iter().enumerate() {
+        let is_later = segment.time > point.time;
+        add_listing(&rest, if is_later { LISTED_LATER } else { LISTED }, &segment.possible)?;
+        if let Some(chunks) = segment.certain.as_ref().filter(|_| !is_later) {
+            add_listing(&certain, LISTED, chunks)?;
+            certain_listings = [certain_listings[1], place];
         }
-        let prefix = format!("s.{}", hex(&session.with_tag(0).0));
-        self.records.add(prefix.as_bytes(), Label { kind: COMMITTED, number }, lsid)
     }
+    for segment in &point.segments[certain_listings[0]..] {
+        each_in(archive, &segment.events, |event| add_event(&rest, event, point.time))?;
+    }
+    let mut partitions = certain.finish()?.into_iter().chain(rest.finish()?);
+    partitions.try_for_each(|it| it.each_piece(&mut |piece| write_piece(piece, file)))
+}
 
-    pub(super) fn write(self, file: &mut FileWriter) -> Result<()> {
-        self.records.finish()?.iter().try_for_each(|it| it.each_piece(&mut |piece| write_piece(piece, file)))
-    }
+fn add_event(records: &Partitions, event: &RawDocument, restored_time: Timestamp) -> Result<()> {
+    let Ok(lsid) = event.get_document("lsid") else { return Ok(()) };
+    let kind = match event.get_bool("lastInTransaction") {
+        _ if time_of(event)? <= restored_time => RESTORED,
+        Ok(true) => COMMITTED_LATER,
+        _ => WRITTEN_LATER,
+    };
+    let prefix = format!("s.{}", hex(&session_in(lsid, "id")?.with_tag(0).0));
+    records.add(hash_of(prefix.as_bytes()), Label { kind, number: event.get_i64("txnNumber")?.cast_unsigned() }, lsid)
 }
 
 fn write_piece(piece: &Partition, file: &mut FileWriter) -> Result<()> {
-    let (mut listing, mut commits) = (BTreeMap::new(), BTreeSet::new());
+    let (mut listing, [mut restored, mut written_later, mut committed_later]) =
+        (BTreeMap::new(), <[Ids; 3]>::default());
     piece.each_record(|Label { kind, number }, record| {
         match (kind, record.get_bool(GONE.as_str()).is_ok()) {
-            (COMMITTED, _) => _ = commits.insert((session_in(record, "id")?, number)),
+            (RESTORED, _) => _ = restored.insert((session_in(record, "id")?, number)),
+            (WRITTEN_LATER, _) => _ = written_later.insert((session_in(record, "id")?, number)),
+            (COMMITTED_LATER, _) => _ = committed_later.insert((session_in(record, "id")?, number)),
             (LISTED, true) => _ = listing.remove(record.get_str("_id")?),
             (_, true) => {}
             (_, false) => {
@@ -110,33 +124,52 @@ fn write_piece(piece: &Partition, file: &mut FileWriter) -> Result<()> {
         }
         Ok(())
     })?;
+    let (whole, absent) = (&(&restored - &written_later) - &committed_later, &committed_later - &restored);
     for outcome in listing.values() {
-        file.extend(&[outcome])?;
-        // What a restore brought names its backup, and says nothing of this cluster's events.
-        if outcome.get_str("backup").is_err() && outcome.get_str("erasedBy").is_err() {
-            let blocks = documents(outcome, "blocks").unwrap_or_default().into_iter();
-            let certain: RawArrayBuf =
-                blocks.filter_map(|it| committed_part(it, &commits).transpose()).collect::<Result<_>>()?;
-            if !certain.is_empty() {
-                file.extend(&[&restated(outcome, true, certain)?])?;
+        let blocks = documents(outcome, "blocks").unwrap_or_default();
+        // What a restore brought, and a loss watermark, say nothing of this cluster's events.
+        if ["backup", "erasedBy", "lost"].iter().any(|name| field(outcome, name).is_some()) {
+            file.extend(&[outcome])?;
+            continue;
+        }
+        let (mut possible, mut certain, mut has_shrunk) = (RawArrayBuf::new(), RawArrayBuf::new(), false);
+        for block in blocks {
+            let (bits, written) =
+                (block.get_binary("bits")?.bytes, block.get_binary("written").map_or(&[][..], |it| it.bytes));
+            let (mut kept, mut sure) = (bits.to_vec(), vec![0; bits.len()]);
+            for (byte, bit) in places_of(&absent, block)? {
+                kept[byte] &= !bit | written.get(byte).unwrap_or(&0);
             }
+            for (byte, bit) in places_of(&whole, block)? {
+                sure[byte] |= bits[byte] & bit;
+            }
+            has_shrunk |= kept != bits;
+            possible.push(with_bits(block, &kept));
+            if sure.iter().any(|&byte| byte != 0) {
+                certain.push(with_bits(block, &sure));
+            }
+        }
+        let shrunk = has_shrunk.then(|| restated(outcome, false, possible)).transpose()?;
+        file.extend(&[shrunk.as_ref().unwrap_or(outcome)])?;
+        if !certain.is_empty() {
+            file.extend(&[&restated(outcome, true, certain)?])?;
         }
     }
     Ok(())
 }
 
-/// A block has a bit for each of a session's numbers from `first` on. This leaves those that are among `commits`, if any is.
-fn committed_part(block: &RawDocument, commits: &BTreeSet<(SessionId, u64)>) -> Result<Option<RawDocumentBuf>> {
+/// A block has a bit for each of a session's numbers from `first` on. This gives the byte and the bit of each that is among `ids`.
+fn places_of<'a>(ids: &'a Ids, block: &RawDocument) -> Result<impl Iterator<Item = (usize, u8)> + use<'a>> {
     let (session, first) = (session_in(block, "session")?, block.get_i64("first")?.cast_unsigned());
-    let possible = block.get_binary("bits")?.bytes;
-    let mut bits = vec![0; possible.len()];
-    for (_, number) in commits.range((session, first)..(session, first.saturating_add(8 * possible.len() as u64))) {
-        let place = (number - first) as usize;
-        bits[place / 8] |= possible[place / 8] & 1 << (place % 8);
-    }
-    let mut part = without(block, "bits");
-    part.append(cstr!("bits"), RawBinaryRef { subtype: BinarySubtype::Generic, bytes: &bits });
-    Ok(bits.iter().any(|&byte| byte != 0).then_some(part))
+    let end = first.saturating_add(8 * block.get_binary("bits")?.bytes.len() as u64);
+    let places = ids.range((session, first)..(session, end)).map(move |(_, number)| (number - first) as usize);
+    Ok(places.map(|place| (place / 8, 1 << (place % 8))))
+}
+
+fn with_bits(block: &RawDocument, bits: &[u8]) -> RawDocumentBuf {
+    let mut other = without(block, "bits");
+    other.append(cstr!("bits"), RawBinaryRef { subtype: BinarySubtype::Generic, bytes: bits });
+    other
 }
 
 /// Another document about the same session, with an `_id` of its own.

@@ -42,6 +42,11 @@ pub(super) struct Partition {
     has_several_hashes: bool,
 }
 
+/// Archives are laid out by it, so it must never change.
+pub(super) fn hash_of(key: &[u8]) -> u64 {
+    HASH.checksum(key)
+}
+
 impl Partitions {
     pub(super) fn new(bytes_expected: u64, bytes_max: u64) -> Result<Self> {
         let begin = |_| {
@@ -53,11 +58,7 @@ impl Partitions {
         Ok(Self { parts: (0..width).map(begin).collect::<Result<_>>()?, bytes_max })
     }
 
-    pub(super) fn add(&self, key: &[u8], label: Label, document: &RawDocument) -> Result<()> {
-        self.add_hashed(HASH.checksum(key), label, document)
-    }
-
-    fn add_hashed(&self, hash: u64, label: Label, document: &RawDocument) -> Result<()> {
+    pub(super) fn add(&self, hash: u64, label: Label, document: &RawDocument) -> Result<()> {
         let width = self.parts.len() as u64;
         // The remainder is used up here, and the quotient is left for dividing the partition again.
         let (mut part, hash) = (self.parts[(hash % width) as usize].lock(), hash / width);
@@ -91,7 +92,7 @@ impl Partition {
             return visit(self);
         }
         let pieces = Partitions::new(self.bytes, self.bytes_max)?;
-        self.each_hashed(|hash, label, document| pieces.add_hashed(hash, label, document))?;
+        self.each_hashed(|hash, label, document| pieces.add(hash, label, document))?;
         pieces.finish()?.into_iter().try_for_each(|piece| piece.each_piece(visit))
     }
 
@@ -134,7 +135,9 @@ mod tests {
         let (partitions, mut added) = (Partitions::new(0, BYTES_MAX).unwrap(), BTreeMap::<u64, Vec<i32>>::new());
         for place in 0..6000 {
             let number = if place % 3 == 0 { 0 } else { place as u64 % 1000 };
-            partitions.add(&number.to_be_bytes(), Label { kind: 0, number }, &rawdoc! {"place": place}).unwrap();
+            partitions
+                .add(hash_of(&number.to_be_bytes()), Label { kind: 0, number }, &rawdoc! {"place": place})
+                .unwrap();
             added.entry(number).or_default().push(place);
         }
         let mut check = |piece: &Partition| {

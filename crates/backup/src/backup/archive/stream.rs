@@ -1,55 +1,88 @@
-//! Every change in the cluster, in order and each once, whichever routers fail.
+//! Every change in the cluster between two times, in order and each once, whichever routers fail.
+//!
+//! One cursor is served by one thread of one router. So when there is much, the time is cut into slices, and each gets its own.
 
-use std::collections::VecDeque;
 use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bson::{RawDocument, RawDocumentBuf, Timestamp, cstr, rawdoc};
+use waybill_client::Deployment;
 
+use super::Archive;
+use super::buckets::{BucketWriter, hash_of_id};
+use super::chunks::Chunk;
 use crate::client::{ADMIN, Client, Cursor, may_restart, time_of_token};
 use crate::definition::count_in;
+use crate::threads::share;
 
 const WAIT_MS: i32 = 100;
 const REOPEN_PAUSE: Duration = Duration::from_millis(100);
-const EVENTS_MAX: i32 = 20_000;
+/// Up to this many are read in vain past the end of each slice.
+const EVENTS_MAX: i32 = 2000;
+const SLICE_BYTES_MIN: u64 = 16 << 20;
 
-pub(super) struct Stream {
-    /// Its own, since a cursor stays with one router.
-    client: Client,
+pub(super) struct ChangeCopier {
+    deployment: Deployment,
+    jobs: u16,
+    /// As much as the last copy took.
+    bytes_expected: u64,
+}
+
+struct Slice<'a> {
+    client: &'a mut Client,
     cursor: Option<Cursor>,
     /// Only later events are given.
     start: Timestamp,
+    end: Timestamp,
     token: Option<RawDocumentBuf>,
     /// The fields so far of an event that was too large for one reply.
     unfinished: RawDocumentBuf,
-    received: VecDeque<RawDocumentBuf>,
 }
 
-impl Stream {
-    pub(super) fn after(client: Client, start: Timestamp) -> Self {
-        Self { client, cursor: None, start, token: None, unfinished: RawDocumentBuf::new(), received: VecDeque::new() }
+impl ChangeCopier {
+    pub(super) fn new(deployment: Deployment, jobs: u16) -> Self {
+        Self { deployment, jobs, bytes_expected: u64::MAX }
     }
 
-    /// Passes on all that it has not yet given, through this time. They lack their resume tokens.
-    pub(super) fn read_through(
+    /// Stores the events that are later than `start`, through `end`, for the segment of this number.
+    pub(super) fn copy(
         &mut self,
+        client: &mut Client,
+        archive: &Archive,
+        number: u64,
+        start: Timestamp,
         end: Timestamp,
-        mut visit: impl FnMut(&RawDocument) -> Result<()>,
-    ) -> Result<()> {
-        loop {
-            while let Some(event) = self.received.front() {
-                match time_of(event)? {
-                    time if time > end => return Ok(()),
-                    time if time > self.start => visit(event)?,
-                    _ => {}
-                }
-                self.received.pop_front();
-            }
-            if self.token.as_deref().map(time_of_token).transpose()? > Some(end) {
-                return Ok(());
-            }
-            match self.receive() {
+    ) -> Result<Vec<Chunk>> {
+        let count = (self.bytes_expected / SLICE_BYTES_MIN).min(self.jobs.into()).max(1) as usize;
+        let [first, last] = [start, end].map(|time| Duration::new(time.time.into(), time.increment.min(999_999_999)));
+        let boundary = |place: usize| {
+            let time = first + last.saturating_sub(first) * place as u32 / count as u32;
+            let time = Timestamp { time: time.as_secs() as u32, increment: time.subsec_nanos() };
+            if place == count { end } else { time.max(start) }
+        };
+        let copy_slice = |client: &mut Client, place: usize| {
+            let mut chunks = BucketWriter::new(archive, number);
+            let (start, end, unfinished) = (boundary(place), boundary(place + 1), RawDocumentBuf::new());
+            Slice { client, cursor: None, start, end, token: None, unfinished }
+                .read(|event| chunks.add(event.get_document("documentKey").map_or(Ok(0), hash_of_id)?, event))?;
+            chunks.finish()
+        };
+        let (places, connect) = (Vec::from_iter(0..count), |number| Client::new(&self.deployment, number));
+        let chunks = match count {
+            1 => copy_slice(client, 0)?,
+            _ => share(&places, self.jobs, connect, |client, &place, _| copy_slice(client, place))?.concat(),
+        };
+        self.bytes_expected = chunks.iter().map(|chunk| chunk.bytes).sum();
+        Ok(chunks)
+    }
+}
+
+impl Slice<'_> {
+    /// The events lack their resume tokens.
+    fn read(mut self, mut visit: impl FnMut(&RawDocument) -> Result<()>) -> Result<()> {
+        while self.token.as_deref().map(time_of_token).transpose()? <= Some(self.end) {
+            match self.receive(&mut visit) {
                 Err(error) if may_restart(&error) => {
                     self.cursor = None;
                     sleep(REOPEN_PAUSE);
@@ -57,13 +90,14 @@ impl Stream {
                 outcome => outcome.context("cannot follow the cluster's changes")?,
             }
         }
+        Ok(())
     }
 
-    fn receive(&mut self) -> Result<()> {
+    fn receive(&mut self, visit: &mut impl FnMut(&RawDocument) -> Result<()>) -> Result<()> {
         let cursor = self.cursor.take().map_or_else(|| self.open(), Ok)?;
         let cursor = self.cursor.insert(cursor);
         let options = rawdoc! {"batchSize": EVENTS_MAX, "maxTimeMS": WAIT_MS};
-        for fragment in cursor.next(&mut self.client, &options)?.context("the change stream has ended")? {
+        for fragment in cursor.next(self.client, &options)?.context("the change stream has ended")? {
             for field in fragment {
                 let (name, value) = field?;
                 if !matches!(name.as_str(), "_id" | "splitEvent") {
@@ -75,7 +109,11 @@ impl Stream {
                 Err(_) => true,
             };
             if is_whole {
-                self.received.push_back(std::mem::take(&mut self.unfinished));
+                let event = std::mem::take(&mut self.unfinished);
+                let time = time_of(&event)?;
+                if self.start < time && time <= self.end {
+                    visit(&event)?;
+                }
             }
         }
         self.token = Some(cursor.resume_token().context("a reply has no token to resume from")?.to_owned());
@@ -97,9 +135,9 @@ impl Stream {
     }
 }
 
-impl Drop for Stream {
+impl Drop for Slice<'_> {
     fn drop(&mut self) {
-        self.cursor.take().into_iter().for_each(|cursor| cursor.close(&mut self.client));
+        self.cursor.take().into_iter().for_each(|cursor| cursor.close(self.client));
     }
 }
 

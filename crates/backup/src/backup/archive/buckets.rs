@@ -1,0 +1,114 @@
+//! Storing documents and their changes by the hashes of their `_id`s, so that each machine of a restore reads only its own.
+//!
+//! Invariant: the chunks that cover one *bucket* of hashes are listed in the order of their records.
+
+use std::ops::RangeInclusive;
+use std::sync::OnceLock;
+
+use anyhow::Result;
+use bson::RawDocument;
+
+use super::Archive;
+use super::chunks::{CHUNK_BYTES, Chunk};
+use super::partitions::hash_of;
+use crate::backup::misfits::id_of;
+use crate::threads::share;
+
+const BUCKET_BITS: u32 = 5;
+const BUCKETS: usize = 1 << BUCKET_BITS;
+pub(super) const ALL_BUCKETS: RangeInclusive<usize> = 0..=BUCKETS - 1;
+/// The fullest bucket then has about twice its share, or `SHARED_CHUNK_BYTES`.
+const PENDING_BYTES_MAX: usize = 64 << 20;
+/// Neighbours share a chunk until it is this large.
+const SHARED_CHUNK_BYTES: usize = 4 << 20;
+const UPLOADS_AT_ONCE: u16 = 4;
+
+pub(super) struct BucketWriter<'a> {
+    archive: &'a Archive,
+    /// Of the segment or the base that will list them.
+    number: u64,
+    pending: [Vec<u8>; BUCKETS],
+    pending_bytes: usize,
+    stored: Vec<Chunk>,
+}
+
+/// Lets the chunks that follow go on, however this one ends.
+struct Turn<'a>(&'a OnceLock<()>);
+
+/// Of a document, or of an event's `documentKey`.
+pub(super) fn hash_of_id(document: &RawDocument) -> Result<u64> {
+    Ok(hash_of(&id_of(document)?))
+}
+
+pub(super) fn hashes_in(chunk: &Chunk) -> RangeInclusive<u64> {
+    let first_in = |bucket: &usize| (*bucket as u64) << (u64::BITS - BUCKET_BITS);
+    first_in(chunk.buckets.start())..=first_in(chunk.buckets.end()) | u64::MAX >> BUCKET_BITS
+}
+
+impl<'a> BucketWriter<'a> {
+    pub(super) fn new(archive: &'a Archive, number: u64) -> Self {
+        Self { archive, number, pending: Default::default(), pending_bytes: 0, stored: Vec::new() }
+    }
+
+    pub(super) fn add(&mut self, hash: u64, record: &RawDocument) -> Result<()> {
+        let mut bucket = (hash >> (u64::BITS - BUCKET_BITS)) as usize;
+        self.pending[bucket].extend(record.as_bytes());
+        self.pending_bytes += record.as_bytes().len();
+        if self.pending_bytes >= PENDING_BYTES_MAX || self.pending[bucket].len() >= CHUNK_BYTES {
+            bucket = ALL_BUCKETS.max_by_key(|&it| self.pending[it].len()).unwrap_or(bucket);
+            let bytes = std::mem::take(&mut self.pending[bucket]);
+            self.pending_bytes -= bytes.len();
+            self.stored.push(Chunk::store(self.archive, self.number, bucket..=bucket, &bytes)?);
+        }
+        Ok(())
+    }
+
+    pub(super) fn finish(mut self) -> Result<Vec<Chunk>> {
+        let (mut runs, mut first, mut bytes) = (Vec::new(), 0, 0);
+        for bucket in ALL_BUCKETS {
+            bytes += self.pending[bucket].len();
+            if bytes >= SHARED_CHUNK_BYTES || bytes > 0 && bucket == BUCKETS - 1 {
+                runs.push(first..=bucket);
+                (first, bytes) = (bucket + 1, 0);
+            }
+        }
+        let store = |run: &RangeInclusive<usize>| {
+            Chunk::store(self.archive, self.number, run.clone(), &self.pending[run.clone()].concat())
+        };
+        self.stored.extend(share(&runs, UPLOADS_AT_ONCE, |_| Ok(()), |(), run, _| store(run))?);
+        Ok(self.stored)
+    }
+}
+
+/// Reads many chunks at once, but visits each bucket's records in their order.
+pub(super) fn each_in_order(
+    archive: &Archive,
+    chunks: &[&Chunk],
+    jobs: u16,
+    visit: impl Fn(&RawDocument) -> Result<()> + Sync,
+) -> Result<()> {
+    let (ended, failure) = (vec![OnceLock::new(); chunks.len()], OnceLock::new());
+    let (mut latest, mut turns) = ([None; BUCKETS], Vec::new());
+    for (chunk, end) in chunks.iter().zip(&ended) {
+        let earlier = Vec::from_iter(latest[chunk.buckets.clone()].iter_mut().filter_map(|it| it.replace(end)));
+        turns.push((chunk, earlier, end));
+    }
+    // No job fails as far as `share` knows, or it could leave out one that another is waiting for.
+    let read = |(): &mut (), (chunk, earlier, end): &(&&Chunk, Vec<&OnceLock<()>>, _), _: &_| {
+        let _turn = Turn(*end);
+        if failure.get().is_none() {
+            let fetched = chunk.fetch(archive);
+            earlier.iter().for_each(|end| _ = end.wait());
+            fetched.and_then(|records| records.each(&visit)).unwrap_or_else(|error| _ = failure.set(error));
+        }
+        Ok(())
+    };
+    share(&turns, jobs, |_| Ok(()), read)?;
+    failure.into_inner().map_or(Ok(()), Err)
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        _ = self.0.set(());
+    }
+}
