@@ -157,6 +157,8 @@ def test_each_time_comes_back_byte_for_byte(source, target, tmp_path, in_one_seg
     client.admin.command("split", "shop.twins", middle={"at.site": 5})
     for site, group in [(0, "g0"), (9, "g1")]:
         client.admin.command("moveChunk", "shop.twins", find={"at.site": site}, to=group)
+    owners = client.config.chunks.find({"min": {"at.site": 5}})
+    assert [chunk["shard"] for chunk in owners] == ["g1"]
     client.shop.twins.insert_many([{"_id": 1, "at": {"site": 9}}, {"_id": 1}])
     with following(old.uri, tmp_path) as archiver:
         if in_one_segment:

@@ -9,6 +9,9 @@ use super::config;
 use crate::call::{Call, check_database, writable};
 use crate::writer::Writer;
 
+/// No stored document is deeper.
+const PATH_DEPTH_MAX: usize = 180;
+
 /// How a range is moved, in MongoDB. None of them changes where it ends up.
 const MOVE_TUNING: &[&str] = &["_secondaryThrottle", "secondaryThrottle", "forceJumbo"];
 
@@ -90,11 +93,31 @@ pub(super) async fn split(call: &mut Call<'_>, operation: &mut Operation) -> Res
 
 fn chosen_range(call: &mut Call<'_>) -> Result<RangeChoice> {
     let bounds = call.arguments.optional::<Vec<Document>>("bounds")?.map(<[Document; 2]>::try_from);
-    match (call.arguments.optional("find")?, bounds) {
-        (Some(key), None) => Ok(RangeChoice::Holding(key)),
+    match (call.arguments.optional::<&bson::RawDocument>("find")?, bounds) {
+        (Some(query), None) => {
+            let fields = Vec::from_iter(query.iter().flatten().map(|(path, value)| (path.as_str(), value)));
+            Ok(RangeChoice::Holding(nested(&fields, PATH_DEPTH_MAX)?.into_bytes().into()))
+        }
         (None, Some(Ok([min, max]))) => Ok(RangeChoice::Bounds { min, max: Some(max) }),
         _ => Err(Error::new(Code::BadValue, "name a range by either 'find' or a pair of 'bounds'").into()),
     }
+}
+
+/// The document that has these values at these paths, which may have dots, as a query's do.
+fn nested(fields: &[(&str, RawBsonRef)], depth_left: usize) -> Result<RawDocumentBuf, Error> {
+    let depth_left =
+        depth_left.checked_sub(1).ok_or_else(|| Error::new(Code::BadValue, "a path in 'find' is too long"))?;
+    let (mut document, mut within) = (RawDocumentBuf::new(), std::collections::BTreeMap::<_, Vec<_>>::new());
+    for &(path, value) in fields {
+        match path.split_once('.') {
+            Some((name, rest)) => within.entry(name).or_default().push((rest, value)),
+            None => document.append(bson::raw::CString::try_from(path)?, value),
+        }
+    }
+    for (name, fields) in within {
+        document.append(bson::raw::CString::try_from(name)?, nested(&fields, depth_left)?);
+    }
+    Ok(document)
 }
 
 pub(super) async fn move_chunk(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
