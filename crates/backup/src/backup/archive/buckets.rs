@@ -94,8 +94,8 @@ pub(super) fn each_in_order(
         turns.push((chunk, earlier, end));
     }
     // No job fails as far as `share` knows, or it could leave out one that another is waiting for.
-    let read = |(): &mut (), (chunk, earlier, end): &(&&Chunk, Vec<&OnceLock<()>>, _), _: &_| {
-        let _turn = Turn(*end);
+    let read = |(): &mut (), (chunk, earlier, end): &(&&Chunk, Vec<&OnceLock<()>>, &OnceLock<()>), _: &_| {
+        let _turn = Turn(end);
         if failure.get().is_none() {
             let fetched = chunk.fetch(archive);
             earlier.iter().for_each(|end| _ = end.wait());
