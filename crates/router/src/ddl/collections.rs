@@ -126,7 +126,7 @@ impl Ddl {
     ) -> Result<Option<CollectionEntry>, Cause> {
         let namespace = &dropped.namespace;
         self.finish_drops_of(database_of(namespace)).await?;
-        self.admit_new_collection(namespace).await?;
+        self.admit_new_name(namespace).await?;
         let groups = self.active_groups().await?;
         let id = self.new_collection_id().await?;
         // A late copy of a write to the dropped collection would come to this one.
@@ -136,6 +136,7 @@ impl Ddl {
             _ => self.choose_group(groups, id).await,
         };
         let mut entry = prepare(CollectionEntry::new(namespace, id, group, Some(dropped)))?;
+        self.admit_import(&entry).await?;
         if dropped.was_view() {
             entry.placed_at = entry.placed_at.max(self.tick());
         }

@@ -4,8 +4,11 @@
 //! both begun at one moment can both pass. That spares every new database a lock, and they then work as any others do.
 
 use bson::{cstr, rawdoc};
-use waybill_catalog::{ADMIN_DATABASE, LOCAL_DATABASE, SystemCollection, check_unreserved, database_of, next_spelling};
-use waybill_document::{Code, trusted};
+use waybill_catalog::{
+    ADMIN_DATABASE, CollectionEntry, LOCAL_DATABASE, SystemCollection, check_unreserved, database_of, next_spelling,
+};
+use waybill_document::{Code, field, trusted};
+use waybill_protocol::RESTORING_OPTION;
 
 use super::Ddl;
 use super::describe::{in_use, within};
@@ -14,18 +17,21 @@ use crate::error::Cause;
 const MONGODB_DATABASES: [&str; 3] = [ADMIN_DATABASE, "config", LOCAL_DATABASE];
 
 impl Ddl {
-    /// For a collection that is being made. An import may bring a reserved name back, but its database is the operator's
-    /// choice, and so may be mistyped.
-    pub(super) async fn admit_new_collection(&self, namespace: &str) -> Result<(), Cause> {
-        if !self.is_tool() {
-            check_unreserved(namespace)?;
+    /// For a new collection or view, or the target of a rename. A tool may bring any name back.
+    pub(super) async fn admit_new_name(&self, namespace: &str) -> Result<(), Cause> {
+        if self.is_tool() {
+            return Ok(());
         }
+        check_unreserved(namespace)?;
         Box::pin(self.check_spelling(database_of(namespace))).await
     }
 
-    /// For a new view, or the target of a rename. Those are how a restore puts everything in place.
-    pub(super) async fn admit_new_name(&self, namespace: &str) -> Result<(), Cause> {
-        if self.is_tool() { Ok(()) } else { self.admit_new_collection(namespace).await }
+    /// An import's database is the operator's choice, and so may be mistyped. That of a restore's placeholder is the backup's.
+    pub(super) async fn admit_import(&self, new: &CollectionEntry) -> Result<(), Cause> {
+        if !self.is_tool() || field(trusted(&new.options), RESTORING_OPTION).is_some() {
+            return Ok(());
+        }
+        Box::pin(self.check_spelling(database_of(&new.namespace))).await
     }
 
     async fn check_spelling(&self, database: &str) -> Result<(), Cause> {
