@@ -7,6 +7,8 @@ import pytest
 from bson import Int64, MaxKey, MinKey
 from harness import Cluster, eventually, fails, locate, shard
 from pymongo import MongoClient, WriteConcern
+from test_archive import archived, following, now
+from test_archive import restore as restore_to_time
 from tools import waybill
 
 pytestmark = pytest.mark.waybill_only
@@ -133,6 +135,23 @@ def test_zones_outlive_a_rename_and_a_restore(cluster, client, parcels, tmp_path
         waybill(*restore, *options)
         assert (owners(kept), kept.count_documents({}), list(client.config.tags.find())) == ({"g2"}, 2 * COUNT, tags)
         assert status(kept)["noBalance"]
+
+
+def test_zones_come_back_from_an_archive_though_no_event_tells_of_them(cluster, client, request, tmp_path):
+    with following(cluster.uri, tmp_path):
+        pass
+    parcels = request.getfixturevalue("parcels")
+    client.freight.other.insert_one({})
+    moment, tags = now(client), list(client.config.tags.find())
+    parcels.rename("kept")
+    set_no_balance(client.freight.kept, True)
+    with following(cluster.uri, tmp_path):
+        archived(client, tmp_path)
+    client.drop_database("freight")
+    restore_to_time(cluster.uri, tmp_path, moment)
+    assert (owners(parcels), parcels.count_documents({}), list(client.config.tags.find())) == ({"g1"}, 2 * COUNT, tags)
+    restore_to_time(cluster.uri, tmp_path, "latest", "--drop")
+    assert owners(client.freight.kept) == {"g1"} and status(client.freight.kept)["noBalance"]
 
 
 def test_a_retry_outside_the_zone_gets_its_first_answer(client, parcels):

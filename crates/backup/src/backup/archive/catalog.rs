@@ -57,6 +57,16 @@ pub(super) fn listing_at(archive: &Archive, point: &RestorePoint) -> Result<List
             names.extend(["ns", "to"].into_iter().filter_map(|place| name_in(&event, place)));
         }
     }
+    // No event tells of zones, and documents must stay in them though their collection was renamed or given an index.
+    let zoned = after.collections.iter().filter(|it| !it.zone_ranges.is_empty());
+    let zoned = BTreeMap::from_iter(zoned.map(|it| (&it.identity, it)));
+    for listed in catalog.entries.values_mut() {
+        if let Some(later) =
+            zoned.get(&listed.identity).filter(|it| it.definition.shard_key == listed.definition.shard_key)
+        {
+            listed.zone_ranges.clone_from(&later.zone_ranges);
+        }
+    }
     for (name, listed) in after.collections.into_iter().map(named).filter(|(name, _)| !redefined_later.contains(name)) {
         if catalog.entries.contains_key(&name) || !written_later.contains(&name) {
             catalog.entries.insert(name, listed);
