@@ -4,7 +4,8 @@
 //! classic write skew, which an application prevents by incrementing a shared document. Commit times are the highest of
 //! several groups' prepare times, so they arrive in any order.
 //!
-//! With `other_writers`, the first transaction has the counter to itself, and the last is a write outside any transaction.
+//! With `other_writers`, the first transaction has the counter to itself, and the last is a write outside any transaction. The
+//! first one's commit time comes before its decision, which may still be to abort.
 
 use stateright::{Model, Property};
 
@@ -30,6 +31,8 @@ pub(crate) enum Rule {
     ReadersWaitForPrepared,
     FollowEitherOutcome,
     FollowersPrepareLater,
+    FollowersPrepareAbove,
+    FollowersApplyLater,
     LoneWriteSparesShares,
     LoneWriteWaitsForPrepared,
 }
@@ -40,6 +43,10 @@ enum Stage {
     /// It has read its flag, locked the other, and been told that its increment matched.
     Open,
     Prepared(u8),
+    Precommitted {
+        prepared_at: u8,
+        time: u8,
+    },
     Decided(u8),
     Applied(u8),
     Aborted,
@@ -68,7 +75,7 @@ pub(crate) enum Action {
 impl Stage {
     fn earliest_commit(self) -> Option<u8> {
         match self {
-            Stage::Prepared(time) | Stage::Decided(time) => Some(time),
+            Stage::Prepared(time) | Stage::Precommitted { prepared_at: time, .. } | Stage::Decided(time) => Some(time),
             _ => None,
         }
     }
@@ -133,11 +140,7 @@ impl Escrow {
                 (!exclusive.is_pending()).then(|| self.write_alone(state))?
             }
             Stage::Unstarted if exclusive == Stage::Open => None,
-            Stage::Open
-                if transaction != EXCLUSIVE && exclusive.is_pending() && self.holds(Rule::FollowersPrepareLater) =>
-            {
-                None
-            }
+            Stage::Open if matches!(exclusive, Stage::Prepared(_)) && self.holds(Rule::FollowersPrepareLater) => None,
             Stage::Unstarted => {
                 let counts = |it: usize| it != EXCLUSIVE || self.holds(Rule::FollowEitherOutcome);
                 let pending = (0..state.stages.len()).filter(|&it| state.stages[it].is_pending() && counts(it));
@@ -151,6 +154,11 @@ impl Escrow {
             Stage::Open => {
                 let flag_is_free =
                     state.rival(transaction).is_none_or(|it| matches!(it, Stage::Unstarted | Stage::Aborted));
+                if let Stage::Precommitted { time, .. } = exclusive
+                    && self.holds(Rule::FollowersPrepareAbove)
+                {
+                    state.clock = state.clock.max(time);
+                }
                 state.clock += 1;
                 Some(if flag_is_free || !self.holds(Rule::PinReads) {
                     Stage::Prepared(state.clock)
@@ -161,9 +169,15 @@ impl Escrow {
             Stage::Decided(time) => {
                 let earlier =
                     |it: usize| state.stages[it].earliest_commit().is_some_and(|at| (at, it) < (time, transaction));
-                let in_turn = !(0..state.stages.len()).any(earlier) || !self.holds(Rule::ApplyInCommitOrder);
+                let mut increments = usize::from(self.other_writers)..state.stages.len();
+                let in_turn = !(increments.any(earlier) && self.holds(Rule::ApplyInCommitOrder)
+                    || exclusive.is_pending() && self.holds(Rule::FollowersApplyLater));
                 state.versions.push((time, state.latest() + AMOUNTS[transaction]));
                 in_turn.then_some(Stage::Applied(time))
+            }
+            Stage::Precommitted { time, .. } => {
+                state.clock = state.clock.max(time);
+                Some(Stage::Decided(time))
             }
             Stage::Prepared(_) | Stage::Applied(_) | Stage::Aborted => None,
         }
@@ -201,7 +215,11 @@ impl Model for Escrow {
             (Action::Step(transaction), _) => state.stages[transaction] = self.step(&mut state, transaction)?,
             (Action::Commit { transaction, lead }, _) => {
                 let Stage::Prepared(time) = state.stages[transaction] else { return None };
-                (state.stages[transaction], state.clock) = (Stage::Decided(time + lead), state.clock.max(time + lead));
+                state.stages[transaction] = Stage::Precommitted { prepared_at: time, time: time + lead };
+                // Nothing acts on an increment's pre-commit.
+                if !self.other_writers || transaction != EXCLUSIVE {
+                    state.stages[transaction] = self.step(&mut state, transaction)?;
+                }
             }
             (Action::Abort(transaction), _) => state.stages[transaction] = Stage::Aborted,
             (Action::Read, None) => state.read = Some((state.clock, None)),
@@ -235,7 +253,7 @@ impl Model for Escrow {
             }),
             Property::sometimes("two transactions overlap as far as they may", |model: &Self, state: &State| {
                 let decided = state.stages.iter().filter(|stage| matches!(stage, Stage::Decided(_))).count();
-                let is_followed = matches!(state.stages[..], [Stage::Decided(_), _, Stage::Open, _]);
+                let is_followed = matches!(state.stages[..], [Stage::Precommitted { .. }, _, Stage::Decided(_), _]);
                 if model.other_writers { is_followed } else { decided > 1 }
             }),
         ]
@@ -259,6 +277,8 @@ fn each_rule_is_needed() {
     for rule in [
         Rule::FollowEitherOutcome,
         Rule::FollowersPrepareLater,
+        Rule::FollowersPrepareAbove,
+        Rule::FollowersApplyLater,
         Rule::LoneWriteSparesShares,
         Rule::LoneWriteWaitsForPrepared,
     ] {

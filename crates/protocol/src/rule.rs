@@ -94,6 +94,12 @@ pub enum Rule {
     HonourLeases,
     /// An increment that follows a prepared write holds whether or not that commits.
     FollowEitherOutcome,
+    /// It is prepared above that write's commit time.
+    PrepareAboveFollowed,
+    /// It becomes a version only once that write has been decided.
+    ApplyAfterFollowed,
+    /// A read waits for it if the document could match after either outcome of that write.
+    MatchEitherOutcome,
     /// A statement that is sent again at a later snapshot is answered only once the move there has been checked.
     CheckAhead,
     /// A write goes ahead of pending increments only if they all hold on its result.
@@ -231,7 +237,7 @@ pub enum Rule {
 }
 
 impl Rule {
-    /// These matter once a group has been lost for good, or in a rival's rare races, which the router's tests stage and the simulator does not.
+    /// These matter once a group has been lost for good, or in rare races, which the router's tests stage and the simulator does not.
     pub const FOR_LOSSES: &[Rule] = &[
         Rule::PrecommitCommit,
         Rule::AbortNotPrecommitted,
@@ -251,6 +257,7 @@ impl Rule {
         Rule::PollAllIfPassed,
         Rule::AnchorMustVote,
         Rule::RecordAnchored,
+        Rule::MatchEitherOutcome,
     ];
 
     /// These matter only in a cluster that has key zones.
@@ -301,6 +308,8 @@ impl Rule {
         Rule::DropStaleCopies,
         Rule::HonourLeases,
         Rule::FollowEitherOutcome,
+        Rule::PrepareAboveFollowed,
+        Rule::ApplyAfterFollowed,
         Rule::CheckAhead,
         Rule::SpareShares,
         Rule::AbortOnlyOnRefusal,

@@ -56,6 +56,8 @@ fn catch(rule: Rule) -> Option<String> {
         Rule::SpareShares
         | Rule::EscrowGuards
         | Rule::FollowEitherOutcome
+        | Rule::PrepareAboveFollowed
+        | Rule::ApplyAfterFollowed
         | Rule::PinReads
         | Rule::IncrementsInOrder => {
             return catch_by_seed(rule, COUNTER_SEEDS);

@@ -42,6 +42,7 @@ fn switching_off_any_rule_for_losses_is_caught() {
             Rule::AnchorMustVote => crate::anchors::a_rival_stops_a_commit_whose_anchor_does_not_vote,
             Rule::PollAllIfPassed => crate::anchors::a_rival_stops_a_commit_after_the_next_number_has_begun,
             Rule::RecordAnchored => crate::anchors::a_commit_that_only_its_lost_anchor_knew_of_is_not_called_aborted,
+            Rule::MatchEitherOutcome => a_read_waits_for_a_match_that_a_write_and_its_follower_make_together,
             _ => panic!("{rule:?} has no story"),
         };
         Rule::switch_off(Some(rule));
@@ -159,6 +160,48 @@ fn a_successors_refusal_is_not_reported_for_a_commit() {
     accept_loss_of(&mut cluster, G2);
     cluster.heal();
     assert_eq!((cluster.finish(committing), cluster.counts()), (Ok(()), vec![1, 1]));
+}
+
+/// The first transaction labels site 0 and sets its count to 10. Only G0 has its pre-commit. The second adds 1, and is acknowledged.
+fn with_follower_of_a_precommitted_write() -> Cluster {
+    let mut cluster = Cluster::with_stock();
+    let label = update(rawdoc! { "site": 0, "_id": 0 }, rawdoc! { "$set": { "count": 10, "label": 1 } }, false, false);
+    cluster.write_in(0, id(1), vec![label, add(2, 1)]).unwrap();
+    cluster.write_in(1, id(2), vec![add(1, 1)]).unwrap();
+    cluster.set_clock_ahead(G2, Duration::from_secs(5));
+    hold_up(&mut cluster, |to, it| to == G2 && matches!(it, Request::Commit(CommitRequest::Precommit(_))));
+    cluster.start(0, async |it| it.worker.commit_transaction(id(1), None, None).await);
+    cluster.pass(10);
+    cluster.write_in(1, id(2), vec![add(0, 1)]).unwrap();
+    cluster.commit(1, id(2), None).unwrap();
+    cluster
+}
+
+#[test]
+fn a_read_waits_for_a_match_that_a_write_and_its_follower_make_together() {
+    for elects in [false, true] {
+        let mut cluster = with_follower_of_a_precommitted_write();
+        elects.then(|| cluster.elect(G0));
+        let read = cluster.start(2, async |it| it.find(find(rawdoc! { "site": 0, "count": 11, "label": 1 })).await);
+        cluster.pass(500);
+        cluster.heal();
+        assert_eq!(cluster.finish(read).unwrap().len(), 1);
+        assert_eq!(cluster.counts(), [11, 1, 1]);
+    }
+}
+
+#[test]
+fn a_follower_shows_nothing_of_its_write_and_outlives_any_group() {
+    for (lost, counts) in [(G0, [1, 0]), (G1, [11, 1]), (G2, [11, 1])] {
+        let mut cluster = with_follower_of_a_precommitted_write();
+        let read = cluster.start(2, async |it| it.find(find(rawdoc! { "site": 0 })).await);
+        cluster.pass(500);
+        assert!(!read.is_done());
+        lose(&mut cluster, &[lost]);
+        assert_eq!(cluster.counts(), counts);
+        assert_eq!(cluster.status(2, id(2)), Status::Committed);
+        cluster.pass_until(Cluster::is_quiet);
+    }
 }
 
 /// Rewrites the group's prepare as format 29 would have stored it, with a group to abort last and a foothold.

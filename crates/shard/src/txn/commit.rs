@@ -155,7 +155,10 @@ impl Transactions {
         {
             let edit = match write {
                 PreparedWrite::Edit(edit) => Some(edit),
-                PreparedWrite::Share(key) if self.escrow.previous(&key, attempt, commit_time).is_some() => {
+                PreparedWrite::Share(key)
+                    if self.escrow.previous(&key, attempt, commit_time).is_some()
+                        || self.is_behind_write(&key, attempt) =>
+                {
                     passed_over.push(key);
                     None
                 }

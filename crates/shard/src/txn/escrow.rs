@@ -8,7 +8,8 @@
 //! - Increments become versions in order of commit time. A decision that arrives out of turn waits, still prepared,
 //!   for every increment that might commit before it. If that takes long, its other writes go ahead; see `prepared`.
 //! - An increment may *follow* a prepared transaction that has the document to itself, if it holds on either outcome. Its
-//!   transaction goes on with its statements, and is prepared here only after that one is decided.
+//!   transaction goes on with its statements. It is prepared here once that one's commit time is known, and above it; and it
+//!   becomes a version only after that one is decided. Nobody is shown anything of a write that a loss could still abort.
 //! - A write outside a transaction may go ahead of increments that are not yet prepared, if they all hold on its result.
 //!
 //! Nothing goes through all of a document's shares. A backlog can bring thousands, and would then never be worked off.
@@ -20,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeFrom;
 
 use waybill_document::{Code, Error, Filter, KeyPattern, check_stored, field, trusted};
-use waybill_protocol::{Attempt, CollectionId, Document, Rule, Timestamp};
+use waybill_protocol::{Attempt, CollectionId, Document, PrecommitRecord, Rule, Timestamp};
 use waybill_storage::{Store, StoreError};
 
 use crate::base::halt::{Result, conflict, damaged, fail};
@@ -58,6 +59,8 @@ pub(crate) struct Pool {
     roles: Roles,
     /// Some version since the pool began. They differ only in the fields that change.
     body: Document,
+    /// If `body` is the work of a write that was still undecided: the version that it replaces.
+    body_if_aborted: Option<Document>,
     shares: BTreeMap<Attempt, Share>,
     totals: Totals,
     /// Those of them that are prepared, in that order. Everyone who waits for the document asks for the first.
@@ -88,7 +91,8 @@ impl Share {
 impl Pool {
     /// Whether the document could match, whatever the increments make of it. It errs towards yes.
     pub(crate) fn may_match(&self, filter: &Filter) -> Result<bool, Error> {
-        filter.may_match(trusted(&self.body), &|path| self.roles.may_change(path))
+        let may_match = |body: &Document| filter.may_match(trusted(body), &|path| self.roles.may_change(path));
+        Ok(may_match(&self.body)? || self.body_if_aborted.as_ref().map_or(Ok(false), may_match)?)
     }
 
     pub(crate) fn may_change(&self, key: &KeyPattern) -> bool {
@@ -112,6 +116,13 @@ impl Pool {
 
     pub(crate) fn was_prepared_by(&self, time: Timestamp) -> bool {
         self.prepared.first().is_some_and(|&(prepared_at, _)| prepared_at <= time)
+    }
+
+    fn set_bodies(&mut self, latest: Document, followed: Option<Document>) {
+        (self.body, self.body_if_aborted) = match followed.filter(|_| Rule::MatchEitherOutcome.holds()) {
+            Some(followed) => (followed, Some(latest)),
+            None => (latest, None),
+        };
     }
 
     fn insert(&mut self, attempt: Attempt, share: Share) {
@@ -197,13 +208,14 @@ impl Escrow {
         increment: Increment,
         prepared_at: Timestamp,
         body: Document,
+        followed_body: Option<Document>,
     ) -> Result<(), StoreError> {
-        let unwritten_bytes = share_bytes(&key, &increment, &body);
+        let unwritten_bytes = share_bytes(&key, &increment, followed_body.as_ref().unwrap_or(&body));
         let pool = self.pools.entry(key).or_default();
         let terms = increment.terms(&mut pool.roles).filter(|_| increment.apply(&body).is_ok());
         let terms =
             terms.filter(|_| !pool.shares.contains_key(&attempt)).ok_or_else(|| damaged("a prepared increment"))?;
-        pool.body = body;
+        pool.set_bodies(body, followed_body);
         let (prepared_at, holds_at) = (Some(prepared_at), (prepared_at, prepared_at..));
         pool.insert(attempt, Share { increment, terms, prepared_at, holds_at, commits_at: None, unwritten_bytes });
         self.unwritten_bytes += unwritten_bytes;
@@ -260,26 +272,52 @@ impl Transactions {
         Ok(())
     }
 
-    /// An increment is prepared only once the write that it follows has been decided, since it must commit later.
+    /// An increment is prepared only once the write that it follows has its commit time, since it must commit later.
     /// Returns false if that is taking too long: the transaction's other groups may have prepared it already.
     pub(crate) fn await_followed(
         &mut self,
         env: &mut Env,
-        log: &Log,
+        log: &mut Log,
         data: &mut Data,
         store: &dyn Store,
         attempt: Attempt,
     ) -> Result<bool> {
         for key in self.open.get(attempt).into_iter().flat_map(|open| &open.writes.shares) {
             let lock = LockKey::Document(key.clone());
+            let mut followed_body = None;
             if self.locks.is_follower(&lock, attempt) {
-                env.counters_mut().votes_behind_writes += 1;
-                return if self.is_stuck(env, &lock) { Ok(false) } else { Err(Wait::ToRead(lock).into()) };
+                if self.is_stuck(env, &lock) {
+                    return Ok(false);
+                }
+                let (Some(time), Some(body)) = (self.precommit_time_of_holder(&lock), self.prepared.prepared_body(key))
+                else {
+                    env.counters_mut().votes_behind_writes += 1;
+                    return Err(Wait::ToRead(lock).into());
+                };
+                if Rule::PrepareAboveFollowed.holds() {
+                    log.observe(time);
+                }
+                followed_body = Some(body.clone());
             }
-            let body = data.latest(log.view(store), key)?.body;
-            self.escrow.pools.get_mut(key).into_iter().zip(body).for_each(|(pool, body)| pool.body = body);
+            if let Some((pool, latest)) = self.escrow.pools.get_mut(key).zip(data.latest(log.view(store), key)?.body) {
+                pool.set_bodies(latest, followed_body);
+            }
         }
         Ok(true)
+    }
+
+    /// Of a transaction that has the lock to itself. Whatever is lost, it commits then or not at all.
+    pub(super) fn precommit_time_of_holder(&self, lock: &LockKey) -> Option<Timestamp> {
+        let holder = self.locks.holders(lock).first().filter(|_| self.locks.is_held_alone(lock))?;
+        match self.prepared.get(*holder)?.precommit_record {
+            PrecommitRecord::At(time) => Some(time),
+            PrecommitRecord::Absent | PrecommitRecord::Untimed => None,
+        }
+    }
+
+    /// Whether the write that its increment follows has yet to be decided.
+    pub(super) fn is_behind_write(&self, key: &DocumentKey, attempt: Attempt) -> bool {
+        self.locks.is_follower(&LockKey::Document(key.clone()), attempt) && Rule::ApplyAfterFollowed.holds()
     }
 
     fn rank_of(&self, attempt: Attempt) -> Timestamp {
@@ -335,7 +373,10 @@ impl Transactions {
                 env.counters_mut().increments_out_of_turn += 1;
                 Err(Wait::ToRead(LockKey::Turn(previous)))
             }
-            None => Ok(()),
+            None => match shares.iter().find(|key| self.is_behind_write(key, attempt)) {
+                Some(key) => Err(Wait::ToRead(LockKey::Document(key.clone()))),
+                None => Ok(()),
+            },
         }
     }
 
@@ -434,7 +475,8 @@ impl Transactions {
             self.hotspots.note(&key, |heat| &mut heat.shares);
         }
         let bytes = share_bytes(&key, &increment, &body);
-        (pool.roles, pool.body) = (roles, body);
+        pool.roles = roles;
+        pool.set_bodies(body, followed_body.cloned());
         pool.insert(
             attempt,
             Share { increment, terms, prepared_at: None, holds_at, commits_at: None, unwritten_bytes: 0 },

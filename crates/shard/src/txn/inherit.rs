@@ -48,8 +48,14 @@ impl Transactions {
             }
             (Holding::Share(key, increment), Some(body)) => {
                 let prepared_at = self.prepared.get(attempt).map_or(Timestamp::ZERO, |prepared| prepared.prepared_at);
-                self.escrow.inherit(key.clone(), attempt, increment, prepared_at, body.clone())?;
-                self.inherit_lock(env, attempt, LockKey::Document(key.clone()), Mode::Increment)?;
+                let (lock, followed_body) =
+                    (LockKey::Document(key.clone()), self.prepared.prepared_body(&key).cloned());
+                // Records come in order of time, so any write that it follows has been taken up.
+                if self.precommit_time_of_holder(&lock).is_some() {
+                    self.locks.note_prepared(&lock);
+                }
+                self.escrow.inherit(key.clone(), attempt, increment, prepared_at, body.clone(), followed_body)?;
+                self.inherit_lock(env, attempt, lock, Mode::Increment)?;
                 self.prepared.add_share(attempt, key);
                 env.counters_mut().inherited_increments += 1;
             }

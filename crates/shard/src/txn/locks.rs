@@ -136,7 +136,9 @@ impl Locks {
 
     /// Whether `acquire` may be called, whoever is waiting.
     pub(crate) fn admits(&self, key: &LockKey, mode: Mode, holder: Attempt) -> bool {
-        self.by_key.get(key).is_none_or(|lock| lock.holders.contains(&holder) || lock.is_compatible(mode))
+        self.by_key.get(key).is_none_or(|lock| {
+            lock.holders.contains(&holder) || lock.is_compatible(mode) || lock.is_prepared && mode == Mode::Increment
+        })
     }
 
     /// Keeps a writer's place until the holders have gone, if it is first in line and the last of them has just been
@@ -149,11 +151,16 @@ impl Locks {
     ) -> bool {
         let Some(lock) = self.by_key.get_mut(key).filter(|lock| lock.mode != Mode::Pin) else { return false };
         let is_first = lock.kept_for.is_none()
-            && lock.followers.is_empty()
-            && lock.holders.0.len() <= HOLDERS_FOR_NOTICE_MAX
+            && lock.holders.0.len() + lock.followers.0.len() <= HOLDERS_FOR_NOTICE_MAX
             && lock.writers.keys().next().is_none_or(|&(waiter, _)| rank <= waiter);
         let is_kept = is_first
-            && lock.holders.0.iter().rev().try_fold(false, |any, &holder| Some(any | is_just_prepared(holder)?))
+            && lock
+                .holders
+                .0
+                .iter()
+                .chain(&lock.followers.0)
+                .rev()
+                .try_fold(false, |any, &holder| Some(any | is_just_prepared(holder)?))
                 == Some(true);
         if is_kept {
             lock.kept_for = Some(rank);
@@ -181,10 +188,10 @@ impl Locks {
             let Some(lock) = self.by_key.get_mut(&key) else { continue };
             lock.holders.remove(holder);
             lock.followers.remove(holder);
-            lock.kept_for.take_if(|_| lock.holders.is_empty());
             if lock.holders.is_empty() && std::mem::take(&mut lock.is_prepared) {
                 (lock.holders, lock.mode) = (std::mem::take(&mut lock.followers), Mode::Increment);
             }
+            lock.kept_for.take_if(|_| lock.holders.is_empty());
             self.woken_readers.extend(lock.readers.drain(..));
             if !lock.writers.is_empty() {
                 self.released.push_back(key);
@@ -212,6 +219,13 @@ impl Locks {
 
     pub(crate) fn is_follower(&self, key: &LockKey, attempt: Attempt) -> bool {
         self.by_key.get(key).is_some_and(|lock| lock.followers.contains(&attempt))
+    }
+
+    /// Their votes wait among the readers.
+    pub(crate) fn wake_followers(&mut self, key: &LockKey) {
+        if self.by_key.get(key).is_some_and(|lock| !lock.followers.is_empty()) {
+            self.wake_readers(key);
+        }
     }
 
     pub(crate) fn wake_readers(&mut self, key: &LockKey) {

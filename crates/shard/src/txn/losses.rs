@@ -104,6 +104,9 @@ impl Transactions {
     ) {
         if self.losses.row.in_doubt_after_loss.get(&attempt).map_or(lost.is_empty(), |known| known.lost == *lost) {
             self.prepared.precommit(log, attempt, precommit_record);
+            for lock in self.prepared.get(attempt).into_iter().flat_map(|prepared| &prepared.locks) {
+                self.locks.wake_followers(lock);
+            }
         }
     }
 

@@ -45,7 +45,9 @@ impl Transactions {
 
     pub(super) fn first_prepared_holder(&self, key: &LockKey) -> Option<&PreparedTransaction> {
         let first_sharer = match key {
-            LockKey::Document(document) => self.escrow.pool(document).and_then(|pool| pool.first_prepared()),
+            LockKey::Document(document) if !self.locks.is_held_alone(key) => {
+                self.escrow.pool(document).and_then(|pool| pool.first_prepared())
+            }
             _ => None,
         };
         let holder = first_sharer.or(self.locks.holders(key).first().copied());
