@@ -42,7 +42,7 @@ pub use digest::Digest;
 pub use error::{Code, Error, Result};
 pub use expression::may_be_random;
 pub use faults::{arm_fail_point, is_panic_survivable, survive_panics};
-pub use filter::{Filter, FilterCache, KeptFilter};
+pub use filter::{Equalities, FieldDigest, Filter, FilterCache, KeptFilter};
 pub use index::{
     Candidate, Contents, Cover, FirstOfEach, IndexKeys, IndexSpec, KeyPattern, KeyRange, Needs, Plan, Rings, Sample,
     Union, plan, plan_again, plan_for, stored_key,

@@ -3,6 +3,7 @@
 //! A path can lead to many values, since it fans out at each array, and a test holds if any of them passes. Negation
 //! applies to that whole answer, which is why `$ne` is "not `$eq`" and no test of its own.
 
+mod digest;
 mod kept;
 mod operators;
 mod parse;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 
 use bson::{RawBsonRef, RawDocument, RawDocumentBuf};
 
+pub use self::digest::{Equalities, FieldDigest};
 pub use self::kept::{FilterCache, KeptFilter};
 use self::test::Tally;
 pub(crate) use self::{

@@ -124,7 +124,11 @@ impl Roles {
     }
 
     pub(crate) fn may_change(&self, path: &str) -> bool {
-        self.0.iter().any(|(name, role)| *role != Role::Fixed && name == root(path))
+        self.changing().any(|name| name == root(path))
+    }
+
+    pub(crate) fn changing(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().filter(|(_, role)| *role != Role::Fixed).map(|(name, _)| name.as_str())
     }
 
     /// Whether another write leaves alone the fields that filters test, and grows the document no more than an

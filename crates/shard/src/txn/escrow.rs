@@ -17,10 +17,11 @@
 //! Sharing is tried when a statement would otherwise wait or conflict, and from the start on a document where that has
 //! lately happened several times. A quiet document never pays for it.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeFrom;
 
-use waybill_document::{Code, Error, Filter, KeyPattern, check_stored, field, trusted};
+use waybill_document::{Code, Equalities, Error, FieldDigest, Filter, KeyPattern, check_stored, field, trusted};
 use waybill_protocol::{Attempt, CollectionId, Document, PrecommitRecord, Rule, Timestamp};
 use waybill_storage::{Store, StoreError};
 
@@ -61,6 +62,7 @@ pub(crate) struct Pool {
     body: Document,
     /// If `body` is the work of a write that was still undecided: the version that it replaces.
     body_if_aborted: Option<Document>,
+    digest: OnceCell<FieldDigest>,
     shares: BTreeMap<Attempt, Share>,
     totals: Totals,
     /// Those of them that are prepared, in that order. Everyone who waits for the document asks for the first.
@@ -99,6 +101,16 @@ impl Pool {
         key.paths().any(|path| self.roles.may_change(path))
     }
 
+    /// As `may_match`, but far quicker and less exact.
+    pub(crate) fn may_have(&self, equalities: &Equalities) -> bool {
+        let make = || {
+            let mut digest = FieldDigest::of(self.body_if_aborted.iter().chain([&self.body]).map(|body| trusted(body)));
+            self.roles.changing().for_each(|name| digest.add_unknown(name));
+            digest
+        };
+        equalities.is_empty() || self.digest.get_or_init(make).may_match(equalities)
+    }
+
     /// Whether every increment would still match, and hold, after this edit.
     pub(crate) fn tolerates(&self, edit: &Edit) -> bool {
         let (Some(before), Some(after)) = (&edit.before.body, &edit.after) else { return false };
@@ -118,7 +130,9 @@ impl Pool {
         self.prepared.first().is_some_and(|&(prepared_at, _)| prepared_at <= time)
     }
 
+    /// It must follow any change of `roles`.
     fn set_bodies(&mut self, latest: Document, followed: Option<Document>) {
+        self.digest.take();
         (self.body, self.body_if_aborted) = match followed.filter(|_| Rule::MatchEitherOutcome.holds()) {
             Some(followed) => (followed, Some(latest)),
             None => (latest, None),

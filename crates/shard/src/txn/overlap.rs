@@ -1,9 +1,9 @@
 //! Which prepared writes a read must wait for.
 
-use std::cell::Cell;
+use std::cell::{Cell, LazyCell};
 use std::time::Duration;
 
-use waybill_document::{WorkMeter, trusted};
+use waybill_document::{Equalities, WorkMeter, trusted};
 use waybill_protocol::{CollectionId, Document, Rule, Timestamp};
 
 use crate::base::keys::DocumentKey;
@@ -46,15 +46,19 @@ impl Transactions {
                 let meter = WorkMeter::start();
                 let may_match =
                     |body: &Document| meter.check().and_then(|()| search.filter.matches(trusted(body))).unwrap_or(true);
-                let edits = self.prepared.edits_in(search.collection.id());
-                let mut edits = edits.filter(|&(edit, prepared_at)| in_reach(&edit.stored.key) && prepared_at <= time);
-                let found = edits.find(|(edit, _)| edit.before.body.iter().chain(&edit.after).any(may_match));
+                let equalities = LazyCell::new(|| Equalities::of(&search.filter));
+                let mut edits =
+                    self.prepared.screened_edits_in(search.collection.id()).filter(|(edit, prepared_at, may_have)| {
+                        in_reach(&edit.stored.key) && *prepared_at <= time && may_have(&equalities)
+                    });
+                let found = edits.find(|(edit, ..)| edit.before.body.iter().chain(&edit.after).any(may_match));
                 let pools = self.escrow.pools_in(search.collection.id());
-                let mut pools = pools.filter(|(key, pool)| in_reach(key) && pool.was_prepared_by(time));
+                let mut pools = pools
+                    .filter(|(key, pool)| in_reach(key) && pool.was_prepared_by(time) && pool.may_have(&equalities));
                 let mut shared = || {
                     pools.find(|(_, pool)| meter.check().and_then(|()| pool.may_match(&search.filter)).unwrap_or(true))
                 };
-                let found = found.map(|(edit, _)| &edit.stored.key).or_else(|| shared().map(|(key, _)| key));
+                let found = found.map(|(edit, ..)| &edit.stored.key).or_else(|| shared().map(|(key, _)| key));
                 env.charge(keys_passed.get() / KEYS_PER_ROW);
                 found
             }

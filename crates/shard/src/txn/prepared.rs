@@ -15,10 +15,12 @@
 //! Nothing here aborts a prepared transaction on a timer: it may have been committed. Nor is an outcome dropped on
 //! one: another participant may still need the commit time.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+use waybill_document::{Equalities, FieldDigest, trusted};
 use waybill_protocol::{
     Attempt, CollectionId, Instant, ParticipantList, PrecommitRecord, Receipt, Rule, Timestamp, TransactionId,
 };
@@ -167,7 +169,7 @@ pub(crate) struct PreparedTransactions {
     by_attempt: FxHashMap<Attempt, PreparedTransaction>,
     by_id: FxHashMap<TransactionId, Attempt>,
     /// The edits of those that are prepared, until they are staged, each with its prepare time.
-    edits: BTreeMap<DocumentKey, (FinishedEdit, Timestamp)>,
+    edits: BTreeMap<DocumentKey, (FinishedEdit, Timestamp, OnceCell<FieldDigest>)>,
     /// What those will add to the store.
     unwritten_bytes: usize,
     /// The retryable statements that prepared transactions are carrying out.
@@ -233,7 +235,7 @@ impl PreparedTransactions {
     }
 
     pub(crate) fn edit_of(&self, key: &DocumentKey) -> Option<Timestamp> {
-        self.edits.get(key).map(|&(_, prepared_at)| prepared_at)
+        self.edits.get(key).map(|&(_, prepared_at, _)| prepared_at)
     }
 
     /// Whether the commit that holds this document has written it, and has slices still to come.
@@ -243,7 +245,18 @@ impl PreparedTransactions {
     }
 
     pub(crate) fn edits_in(&self, collection: CollectionId) -> impl Iterator<Item = (&FinishedEdit, Timestamp)> {
-        keys::in_collection(&self.edits, collection).map(|(_, (edit, prepared_at))| (edit, *prepared_at))
+        keys::in_collection(&self.edits, collection).map(|(_, (edit, prepared_at, _))| (edit, *prepared_at))
+    }
+
+    /// As `edits_in`, each with a quick test of whether it could have such values, before or after.
+    pub(super) fn screened_edits_in(
+        &self,
+        collection: CollectionId,
+    ) -> impl Iterator<Item = (&FinishedEdit, Timestamp, impl Fn(&Equalities) -> bool)> {
+        keys::in_collection(&self.edits, collection).map(|(_, (edit, prepared_at, digest))| {
+            let make = || FieldDigest::of(edit.before.body.iter().chain(&edit.after).map(|body| trusted(body)));
+            (edit, *prepared_at, move |it: &Equalities| it.is_empty() || digest.get_or_init(make).may_match(it))
+        })
     }
 
     /// The lock to wait on, if a prepared transaction is carrying out any statement of this retryable write.
@@ -278,7 +291,7 @@ impl PreparedTransactions {
     pub(crate) fn add_edit(&mut self, attempt: Attempt, edit: FinishedEdit) {
         let prepared_at = self.held(attempt).prepared_at;
         self.unwritten_bytes += edit.stored.bytes();
-        self.edits.insert(edit.stored.key.clone(), (edit, prepared_at));
+        self.edits.insert(edit.stored.key.clone(), (edit, prepared_at, OnceCell::new()));
     }
 
     pub(crate) fn add_share(&mut self, attempt: Attempt, key: DocumentKey) {
@@ -299,7 +312,7 @@ impl PreparedTransactions {
                 return Some(PreparedWrite::Share(prepared.shares.remove(0)));
             }
             // A successor has none for a collection whose documents are gone.
-            if let Some((edit, _)) = self.edits.remove(&key) {
+            if let Some((edit, ..)) = self.edits.remove(&key) {
                 self.unwritten_bytes -= edit.stored.bytes();
                 return Some(PreparedWrite::Edit(edit));
             }
