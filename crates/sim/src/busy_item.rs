@@ -50,13 +50,14 @@ pub enum Zones {
 }
 
 impl BusyItem {
-    /// Moves arrive at random, at this rate, and wait for one of the clients. Each client has a router beside it, and all
+    /// Moves arrive at random, at this rate, each of any of the items, and wait for one of the clients. Each client has a router beside it, and all
     /// else is `round_trip` apart, except within the routers' zone. If it `loses_zone`, the nodes there lose power half way through,
     /// and the routers stand for those of another zone.
     pub fn measure(
         moves_per_second: f64,
         round_trip: Duration,
         clients: i32,
+        items: i32,
         zones: Zones,
         loses_zone: bool,
     ) -> Result<Self, Violation> {
@@ -66,7 +67,7 @@ impl BusyItem {
         let has_zones = shape.has_zones || zones != Zones::Flat;
         let mut world = World::new(Shape { has_zones, ..shape }, dice.fork(), false)?;
         world.register_groups(GROUPS)?;
-        let installer = world.spawn(world.patient_lock_predictor(), |driver| set_up(driver, clients));
+        let installer = world.spawn(world.patient_lock_predictor(), |driver| set_up(driver, clients, items));
         world.finish(&[installer], seconds(60), "creating the collections")?;
 
         let zone: Vec<_> = (0..world.nodes.len()).step_by(3).map(Process::Node).collect();
@@ -86,10 +87,11 @@ impl BusyItem {
         due.extend((0..WARM_UP_MOVES).map(|_| world.now() + dice.span(Duration::ZERO..=WARM_UP)));
         due.sort_by(|a, b| b.cmp(a));
         let record = Rc::new(RefCell::new(Self { due, span: (start, start), ..Self::default() }));
-        let spawn = |client| world.spawn(world.patient_lock_predictor(), |driver| work(driver, client, record.clone()));
+        let spawn =
+            |client| world.spawn(world.patient_lock_predictor(), |driver| work(driver, client, items, record.clone()));
         let clients: Vec<_> = (0..clients).map(spawn).collect();
         for _ in 0..(COUNTS_PER_SECOND * COUNT_PAUSE.as_secs_f64()) as usize {
-            world.spawn(world.patient_lock_predictor(), |driver| count_stock(driver, start + DURATION));
+            world.spawn(world.patient_lock_predictor(), |driver| count_stock(driver, items, start + DURATION));
         }
         if loses_zone {
             world.run_for(start + DURATION / 2 - world.now())?;
@@ -120,7 +122,7 @@ impl fmt::Display for BusyItem {
     }
 }
 
-async fn set_up(mut driver: Driver, clients: i32) -> Result<(), Violation> {
+async fn set_up(mut driver: Driver, clients: i32, items: i32) -> Result<(), Violation> {
     let mut commands = Vec::new();
     for (collection, key) in [("stock", doc! {"site": 1}), ("papers", doc! {"_id": "hashed"})] {
         commands.push((ADMIN, doc! {"shardCollection": format!("{DATABASE}.{collection}"), "key": key}));
@@ -128,8 +130,9 @@ async fn set_up(mut driver: Driver, clients: i32) -> Result<(), Violation> {
     commands.extend(place_sites(&format!("{DATABASE}.stock"), GROUPS).into_iter().map(|command| (ADMIN, command)));
     let index = doc! {"key": {"site": 1, "item": 1}, "name": "shelf", "unique": true};
     commands.push((DATABASE, doc! {"createIndexes": "stock", "indexes": [index]}));
-    let stock: Vec<_> =
-        (0..WAREHOUSES).map(|site| doc! {"_id": site, "site": site, "item": 0, "units": 1_000_000}).collect();
+    let stock: Vec<_> = (0..WAREHOUSES * items)
+        .map(|id| doc! {"_id": id, "site": id % WAREHOUSES, "item": id / WAREHOUSES, "units": 1_000_000})
+        .collect();
     let papers: Vec<_> = (0..PAPERS_PER_CLIENT * clients).map(|id| doc! {"_id": id, "revision": 0}).collect();
     commands.push((DATABASE, doc! {"insert": "stock", "documents": stock}));
     commands.push((DATABASE, doc! {"insert": "papers", "documents": papers}));
@@ -146,13 +149,13 @@ async fn prefer_first_zone(mut driver: Driver) -> Result<(), Violation> {
     Ok(())
 }
 
-async fn work(mut driver: Driver, client: i32, record: Rc<RefCell<BusyItem>>) -> Result<(), Violation> {
+async fn work(mut driver: Driver, client: i32, items: i32, record: Rc<RefCell<BusyItem>>) -> Result<(), Violation> {
     let next = || record.borrow_mut().due.pop();
     // A client that took the same papers at once would wait for its own last move.
     let mut papers = (0..PAPERS_PER_CLIENT).step_by(3).map(|place| client * PAPERS_PER_CLIENT + place).cycle();
     while let Some((due, first_paper)) = next().zip(papers.next()) {
         driver.port.sleep(due.saturating_sub(driver.port.now())).await;
-        let commands = draw_move(&mut driver.dice, first_paper);
+        let commands = draw_move(&mut driver.dice, first_paper, items);
         let mut reruns = 0;
         while !attempt(&mut driver, &commands).await? {
             reruns += 1;
@@ -166,11 +169,11 @@ async fn work(mut driver: Driver, client: i32, record: Rc<RefCell<BusyItem>>) ->
     Ok(())
 }
 
-async fn count_stock(mut driver: Driver, until: Duration) -> Result<(), Violation> {
+async fn count_stock(mut driver: Driver, items: i32, until: Duration) -> Result<(), Violation> {
     while driver.port.now() < until {
         let (pause, site) = (driver.dice.span(Duration::ZERO..=2 * COUNT_PAUSE), driver.dice.within(0..WAREHOUSES));
         driver.port.sleep(pause).await;
-        let count = doc! {"q": {"site": site, "item": 0}, "u": {"$inc": {"counts": 1}}};
+        let count = doc! {"q": {"site": site, "item": driver.dice.within(0..items)}, "u": {"$inc": {"counts": 1}}};
         driver.call(DATABASE, doc! {"update": "stock", "updates": [count]}).await?;
     }
     Ok(())
@@ -187,14 +190,15 @@ async fn attempt(driver: &mut Driver, commands: &[Document]) -> Result<bool, Vio
 }
 
 /// Its pallet, invoice and shipment are the papers from `first_paper` on.
-fn draw_move(dice: &mut Dice, first_paper: i32) -> Vec<Document> {
+fn draw_move(dice: &mut Dice, first_paper: i32, items: i32) -> Vec<Document> {
+    let item = dice.within(0..items);
     let statements = dice.pick(&[3, 3, 3, 4, 4, 4, 4, 4, 5, 5, 5, 5, 5, 6, 6, 6, 6, 7, 7, 7]);
     let from = dice.within(0..WAREHOUSES);
     let to = (from + dice.within(1..WAREHOUSES)) % WAREHOUSES;
     let revise = |id| doc! {"update": "papers", "updates": [{"q": {"_id": id}, "u": {"$inc": {"revision": 1}}}]};
-    let recount = |site, units| doc! {"q": {"site": site, "item": 0}, "u": {"$set": {"units": units}}};
-    let mut take = doc! {"q": {"site": from, "item": 0, "units": {"$gte": 1}}, "u": {"$inc": {"units": -1}}};
-    let mut put = doc! {"q": {"site": to, "item": 0}, "u": {"$inc": {"units": 1}}};
+    let recount = |site, units| doc! {"q": {"site": site, "item": item}, "u": {"$set": {"units": units}}};
+    let mut take = doc! {"q": {"site": from, "item": item, "units": {"$gte": 1}}, "u": {"$inc": {"units": -1}}};
+    let mut put = doc! {"q": {"site": to, "item": item}, "u": {"$inc": {"units": 1}}};
 
     let mut commands = Vec::new();
     commands.extend((statements >= 5).then(|| doc! {"find": "papers", "filter": {"_id": first_paper}, "limit": 1}));
@@ -203,9 +207,9 @@ fn draw_move(dice: &mut Dice, first_paper: i32) -> Vec<Document> {
         take = recount(from, dice.within(1_000_000..2_000_000));
         if dice.chance(0.5) {
             put = recount(to, dice.within(1_000_000..2_000_000));
-            commands.push(doc! {"find": "stock", "filter": {"site": {"$in": [from, to]}, "item": 0}});
+            commands.push(doc! {"find": "stock", "filter": {"site": {"$in": [from, to]}, "item": item}});
         } else {
-            commands.push(doc! {"find": "stock", "filter": {"site": from, "item": 0}, "limit": 1});
+            commands.push(doc! {"find": "stock", "filter": {"site": from, "item": item}, "limit": 1});
         }
     }
     let is_batched = statements == 3 || statements < 7 && dice.chance(1.0 / 3.0);

@@ -31,6 +31,9 @@ struct Arguments {
     /// The most moves that may be under way at once in that.
     #[arg(long, default_value_t = 200)]
     clients: i32,
+    /// How many items share those moves.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(i32).range(1..=2000))]
+    items: i32,
     /// Where the routers and the primaries are in that.
     #[arg(long, default_value = "flat")]
     zones: Zones,
@@ -48,6 +51,7 @@ fn main() -> ExitCode {
                 rate,
                 Duration::from_micros(arguments.round_trip_us),
                 arguments.clients,
+                arguments.items,
                 arguments.zones,
                 arguments.lose_zone,
             );
