@@ -7,8 +7,6 @@
 //! The exception is for a write outside a transaction that has long been losing its document to one holder after
 //! another.
 
-use std::time::Duration;
-
 use waybill_document::Code;
 use waybill_protocol::{AbortReason, Attempt, CommitRequest, Instant, NodeMessage, Request, Stall, request};
 
@@ -21,16 +19,12 @@ use crate::schedule::Scheduler;
 use crate::schedule::task::Task;
 use crate::schedule::waiting::writer;
 use crate::txn::Transactions;
+use crate::txn::patience::SUSPECT_OUTAGE;
 use crate::txn::rank::wounds_from;
 use crate::txn::read_locks::is_read_lock;
-use crate::txn::stalls::SUSPECT_OUTAGE;
 
-/// An older waiter may wound one that has been stalled for this long. Most stalls are behind a transaction that is
-/// about to commit, and on a busy document each needless wound brings a rerun that is older still, and wounds in its
-/// turn.
-const WOUND_AFTER: Duration = Duration::from_millis(5);
 /// If more than this share a lock, only the first writers in line look for one to wound. They have the best ranks, and
-/// after `SUSPECT_OUTAGE` any waiter will do, so no deadlock outlasts that.
+/// after `Patience::longest` any waiter will do, so no deadlock outlasts that.
 const FEW_HOLDERS: usize = 16;
 
 /// A request that a review has ended the wait of.
@@ -94,7 +88,9 @@ impl Scheduler {
         env.charge(1 + holders.len() / KEYS_PER_ROW);
         let others = holders.iter().filter(|&&holder| waiter.is_none_or(|(attempt, _)| attempt != holder));
         let stalls = others.clone().filter_map(|&holder| Some(txns.open().get(holder)?.stall));
-        let woundable_at = stalls.filter(|(stall, _)| *stall == Stall::Waiting).map(|(_, since)| since + WOUND_AFTER);
+        let woundable_at = stalls
+            .filter(|(stall, _)| *stall == Stall::Waiting)
+            .map(|(_, since)| since + txns.patience().before_wounding(env.now().instant));
         let review_at = env.now().instant + waited.clamp(SUSPECT_OUTAGE / 10, SUSPECT_OUTAGE);
         let review_at = woundable_at.filter(|&at| at > env.now().instant).fold(review_at, Instant::min);
         let others: Vec<_> = others.map(|&holder| (holder, grounds_to_wound(env, txns, holder, key, task))).collect();
@@ -151,12 +147,13 @@ fn grounds_to_wound(
         true => (age, attempt) < (open.age, holder),
         false => (waiter.rank, attempt) < (open.rank, holder),
     };
+    let (now, patience) = (env.now().instant, txns.patience());
     match open.stall {
         _ if wounds_from(&waiter.request).is_some_and(|from| from <= open.age) => Some(AbortReason::WoundedByWrite),
         (Stall::Running, _) => None,
         (Stall::Stranded, _) => Some(AbortReason::WoundedStranded),
-        (Stall::Waiting, since) if env.now().instant - since < WOUND_AFTER => None,
+        (Stall::Waiting, since) if now - since < patience.before_wounding(now) => None,
         (Stall::Waiting, _) if writer(&waiter.request).is_some_and(precedes) => Some(AbortReason::Deadlock),
-        (Stall::Waiting, since) => (env.now().instant - since >= SUSPECT_OUTAGE).then_some(AbortReason::WoundedWaiting),
+        (Stall::Waiting, since) => (now - since >= patience.longest(now)).then_some(AbortReason::WoundedWaiting),
     }
 }

@@ -16,8 +16,8 @@ use crate::schedule::task::Task;
 use crate::schedule::windows::Windows;
 use crate::schedule::workers::Workers;
 use crate::txn::Transactions;
+use crate::txn::patience::SUSPECT_OUTAGE;
 use crate::txn::rank::{is_all_increments, priority_batch};
-use crate::txn::stalls::SUSPECT_OUTAGE;
 
 /// A transaction that has waited this long for a lock counts as stalled, and its read locks give way.
 const SUSPECT_DEADLOCK: Duration = Duration::from_millis(1);

@@ -97,13 +97,16 @@ impl Transactions {
     /// that knows of a further loss may be aborting it, because none of the groups that are left had pre-committed it.
     pub(crate) fn precommit(
         &mut self,
+        env: &Env,
         log: &mut Log,
         attempt: Attempt,
         lost: &BTreeSet<GroupId>,
         precommit_record: PrecommitRecord,
     ) {
         if self.losses.row.in_doubt_after_loss.get(&attempt).map_or(lost.is_empty(), |known| known.lost == *lost) {
-            self.prepared.precommit(log, attempt, precommit_record);
+            if let Some(held_since) = self.prepared.precommit(log, attempt, precommit_record) {
+                self.patience.note_voting_time(env.now().instant - held_since, env.now().instant);
+            }
             for lock in self.prepared.get(attempt).into_iter().flat_map(|prepared| &prepared.locks) {
                 self.locks.wake_followers(lock);
             }

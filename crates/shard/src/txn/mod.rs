@@ -20,6 +20,7 @@ mod losses;
 pub(crate) mod one_round;
 pub(crate) mod open;
 mod overlap;
+pub(crate) mod patience;
 mod pinned_keys;
 mod prepared;
 pub(crate) mod rank;
@@ -50,6 +51,7 @@ use crate::txn::leases::Leases;
 use crate::txn::locks::Locks;
 use crate::txn::losses::Losses;
 use crate::txn::open::OpenTransactions;
+use crate::txn::patience::Patience;
 use crate::txn::prepared::PreparedTransactions;
 use crate::txn::replaced::Closing;
 use crate::txn::right_of_way::RightsOfWay;
@@ -62,6 +64,7 @@ pub(crate) struct Transactions {
     locks: Locks,
     escrow: Escrow,
     leases: Leases,
+    patience: Patience,
     rights_of_way: RightsOfWay,
     pending_upserts: PendingUpserts,
     closing: Closing,
@@ -113,6 +116,10 @@ impl Transactions {
 
     pub(crate) fn leases(&self) -> &Leases {
         &self.leases
+    }
+
+    pub(crate) fn patience(&self) -> &Patience {
+        &self.patience
     }
 
     pub(crate) fn losses(&self) -> &Losses {

@@ -326,15 +326,21 @@ impl PreparedTransactions {
         prepared.shares.splice(..0, shares);
     }
 
-    pub(crate) fn precommit(&mut self, log: &mut Log, attempt: Attempt, precommit_record: PrecommitRecord) {
+    /// If this is news, it returns since when the attempt has been held.
+    pub(crate) fn precommit(
+        &mut self,
+        log: &mut Log,
+        attempt: Attempt,
+        precommit_record: PrecommitRecord,
+    ) -> Option<Instant> {
         let is_news = |prepared: &&mut PreparedTransaction| {
             prepared.is_undecided() && prepared.precommit_record < precommit_record
         };
-        if let Some(prepared) = self.by_attempt.get_mut(&attempt).filter(is_news) {
-            prepared.precommit_record = precommit_record;
-            log.append_record(&keys::precommitted(prepared.prepared_at), &precommit_record);
-            log.count_operation();
-        }
+        let prepared = self.by_attempt.get_mut(&attempt).filter(is_news)?;
+        prepared.precommit_record = precommit_record;
+        log.append_record(&keys::precommitted(prepared.prepared_at), &precommit_record);
+        log.count_operation();
+        Some(prepared.held_since)
     }
 
     /// Ends one slice of a commit, unless it has nothing left to write. Returns whether it did.

@@ -5,8 +5,6 @@
 //! other, and a later write checks afresh that the document is unchanged. So the lock may be skipped, or may lapse,
 //! and it does rather than fail a transaction that only reads, or keep a writer waiting for one.
 
-use std::time::Duration;
-
 use waybill_protocol::{Attempt, Change, CollectionId, Document, Instant, Request, Stall, Timestamp};
 
 use crate::base::halt::{Result, conflict};
@@ -20,11 +18,6 @@ use crate::env::budget::KEYS_PER_ROW;
 use crate::log::Log;
 use crate::txn::Transactions;
 use crate::txn::locks::Mode;
-
-/// How long a reader has to make its write, once another wants the document.
-const TIME_TO_WRITE: Duration = Duration::from_millis(100);
-/// A read does not wait behind a transaction whose client has been quiet for this long.
-const IDLE_HOLDER: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(crate) struct ReadLocks {
@@ -121,10 +114,11 @@ impl Transactions {
         }
     }
 
+    /// A read does not wait behind a transaction whose client has gone quiet.
     pub(crate) fn has_idle_holder(&self, env: &mut Env, lock: &LockKey) -> bool {
         env.charge(self.locks.holders(lock).len() / KEYS_PER_ROW);
         let mut holders = self.locks.holders(lock).iter().filter_map(|&holder| self.open.get(holder));
-        holders.any(|open| env.now().instant - open.answered >= IDLE_HOLDER)
+        holders.any(|open| env.now().instant - open.answered >= 2 * self.patience.longest(env.now().instant))
     }
 
     /// Frees a wanted lock that its holder has only read under, if its time is up or it would otherwise be wounded. One
@@ -142,8 +136,9 @@ impl Transactions {
     ) -> bool {
         let (LockKey::Document(key), Some(open)) = (lock, self.open.get(holder)) else { return false };
         let gives_way = open.stall.0 != Stall::Running && rank.is_some_and(|rank| rank < open.rank);
+        let time_to_write = self.patience.longest(env.now().instant);
         let lapses = |held: &ReadLock| {
-            held.key == *key && (at_once || gives_way || env.now().instant - held.taken >= TIME_TO_WRITE)
+            held.key == *key && (at_once || gives_way || env.now().instant - held.taken >= time_to_write)
         };
         let Some(place) = open.read_locks.held.iter().position(lapses) else { return false };
         let is_free = self.end_lease_if_expired(env, log, holder);

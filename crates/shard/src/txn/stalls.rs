@@ -1,17 +1,11 @@
 //! What transactions know of the waits for their locks. Who is wounded for one is up to `schedule::deadlock`.
 
-use std::time::Duration;
-
 use waybill_protocol::{Attempt, Stall, Timestamp};
 
 use crate::base::wait::{LockKey, Ticket};
 use crate::env::Env;
 use crate::txn::prepared::PreparedTransaction;
 use crate::txn::{Transactions, Waiters};
-
-/// After this long any waiter may. It is probably behind a transaction that needs an electing group, and the queue
-/// that forms behind it would spread that outage to healthy groups.
-pub(crate) const SUSPECT_OUTAGE: Duration = Duration::from_millis(100);
 
 impl Transactions {
     /// As its router reports. It may outlast a wait here, if the transaction has sent to several groups at once.
@@ -40,7 +34,7 @@ impl Transactions {
     /// Whether a transaction has held this lock prepared for so long that one of its groups is probably electing.
     pub(crate) fn is_stuck(&self, env: &Env, key: &LockKey) -> bool {
         self.first_prepared_holder(key)
-            .is_some_and(|prepared| env.now().instant - prepared.held_since >= SUSPECT_OUTAGE)
+            .is_some_and(|prepared| env.now().instant - prepared.held_since >= self.patience.longest(env.now().instant))
     }
 
     pub(super) fn first_prepared_holder(&self, key: &LockKey) -> Option<&PreparedTransaction> {

@@ -275,6 +275,35 @@ fn a_vote_does_not_wait_out_an_election_behind_the_write_that_it_follows() {
 }
 
 #[test]
+fn a_slow_holder_is_spared_only_while_votes_are_slow_too() {
+    for (voting_ms, quiet_ms, is_spared) in [(1, 0, false), (150, 0, true), (150, 1000, false)] {
+        let (mut primary, []) = contenders();
+        let mut votes = Vec::new();
+        for id in 10..70 {
+            let mut transaction = primary.begin();
+            primary.write_in(&mut transaction, Change::Insert(bytes(rawdoc! { "_id": id })));
+            let (attempt, time) = prepare(&mut primary, &transaction);
+            primary.pass(voting_ms);
+            let (id, precommit_record) = (transaction.participation.id, PrecommitRecord::At(time));
+            votes.push(primary.call(request::Precommit { id, attempt, lost: [].into(), precommit_record, time }));
+        }
+        assert!(votes.iter().all(Result::is_ok));
+        primary.pass(quiet_ms);
+        let (mut holder, mut younger) = (primary.begin(), primary.begin());
+        primary.write_in(&mut holder, take(1));
+        primary.tell(RouterMessage::Stalled { attempt: holder.participation.attempt, stall: Stall::Waiting });
+        let write = primary.send_in(&mut younger, take(1), true);
+        primary.pass(400);
+        assert_eq!(primary.answer(write).is_none(), is_spared);
+        if is_spared {
+            primary.tell(RouterMessage::Stalled { attempt: holder.participation.attempt, stall: Stall::Stranded });
+            primary.pass(3);
+            assert!(primary.answer(write).is_some());
+        }
+    }
+}
+
+#[test]
 fn a_lone_write_passes_open_increments_only_if_their_guards_survive_it() {
     let (mut primary, [mut sharer]) = contenders();
     share(&mut primary, &mut sharer, take(7));
