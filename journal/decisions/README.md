@@ -46,8 +46,8 @@ The problem, the options that were tried, and why one was chosen.
 | [Control without a restart, and the last day](live-control.md) | 2027-01-08 | current |
 | [Packages, and what a build says about itself](packages.md) | 2027-01-08 | current |
 | [Preferring a zone for primaries](preferring-a-zone.md) | 2027-01-08 | current |
-| [Rolling upgrades: one cluster version, and gates](rolling-upgrades.md) | 2027-01-08 | current |
 | [Restoring at scale](restoring-at-scale.md) | 2027-01-08 | current |
+| [Rolling upgrades: one cluster version, and gates](rolling-upgrades.md) | 2027-01-08 | current |
 | [Statistics by query shape](query-statistics.md) | 2027-01-08 | current |
 | [Windows, percentiles and the other stages of reports](reports.md) | 2027-01-08 | current |
 
@@ -188,6 +188,8 @@ The problem, the options that were tried, and why one was chosen.
 | [Why each request ends](why-each-request-ends.md) | 2027-01-05 | current |
 | [Anchors: a commit that waits only for its own groups](anchors.md) | 2027-01-08 | current |
 | [Epochs: what a lost group had promised](epochs.md) | 2027-01-08 | current |
+| [Handing a busy document on sooner](handing-on-sooner.md) | 2027-01-08 | current |
+| [Patience that grows when commits are slow](patience.md) | 2027-01-08 | current |
 | [Ratifying every commit across groups](ratify-every-commit.md) | 2027-01-08 | current |
 | [Reserving numbers, so that a single write takes one round](reservations.md) | 2027-01-08 | current |
 | [Room for small writes beside a crowd on a large document](headroom.md) | 2027-01-08 | current |

@@ -45,7 +45,7 @@ The rival is the commit "router: try a commit of one round", which the next remo
 It cannot ship: [a lost refusal copies a document](ratify-every-commit.md).
 
 **Handing a document on sooner** was not built. The idea was to release it when the pre-commit arrives, and hold back the next holder's vote. But a holder that needs it alone *reads* it, and its client would have seen a commit
-that the loss of that one group could still abort, which the guarantees forbid. To hold back that reply gives up the gain. An increment, which is shown nothing, [already follows a prepared write](busiest-item.md).
+that the loss of that one group could still abort, which the guarantees forbid. To hold back that reply gives up the gain. An increment, which is shown nothing, [already follows a prepared write](busiest-item.md), and [now votes sooner](handing-on-sooner.md).
 
 ## After a loss
 
