@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 use waybill_document::{
     Candidate, Code, Contents, Cover, Filter, IndexSpec, KeyRange, Needs, Plan, Rings, Sample, Sort, Union, encode_id,
     field, plan_again, plan_for, trusted,
@@ -64,7 +64,7 @@ pub(super) enum Access {
     Point(DocumentKey),
     /// One leg, or one for each branch of the union.
     Ranges {
-        legs: SmallVec<[Leg; 1]>,
+        legs: Vec<Leg>,
         union: Option<Union>,
         hints_id: bool,
     },
@@ -184,7 +184,7 @@ impl Search {
                 let is_natural =
                     |hint: bson::RawBsonRef| hint.as_document().is_some_and(|it| field(it, "$natural").is_some());
                 let hints_id = plan.index.is_none() && hint.is_some_and(|hint| !is_natural(hint));
-                let alone = |plan| Access::Ranges { legs: smallvec![leg(plan, may_cover)], union: None, hints_id };
+                let alone = |plan| Access::Ranges { legs: vec![leg(plan, may_cover)], union: None, hints_id };
                 let may_unite = hint.is_none() && !plan.is_small && bookmark.is_none_or(|it| it.is_union);
                 let union = may_unite.then(|| Union::plan(&filter, sort.as_ref(), &candidates, &plan)).flatten();
                 let prefers_union = !plan.narrowed || bookmark.is_some();
@@ -234,7 +234,7 @@ impl Search {
         let first = key_of(&collection, only)?;
         let access = if collection.orphan_ranges.twinned.may_contain(first.encoded_id()) {
             let leg = Leg { plan: Plan::of_id(first.encoded_id().to_vec()), index: None, cover: None };
-            Access::Ranges { legs: smallvec![leg], union: None, hints_id: false }
+            Access::Ranges { legs: vec![leg], union: None, hints_id: false }
         } else {
             Access::Point(first)
         };
@@ -333,7 +333,7 @@ impl Search {
     pub(super) fn over(&self, ranges: Vec<KeyRange>) -> Self {
         let Leg { plan, index, .. } = &self.legs()[0];
         let leg = Leg { plan: plan.over(ranges), index: index.clone(), cover: None };
-        self.through(Access::Ranges { legs: smallvec![leg], union: None, hints_id: false })
+        self.through(Access::Ranges { legs: vec![leg], union: None, hints_id: false })
     }
 
     pub(super) fn through(&self, access: Access) -> Self {
