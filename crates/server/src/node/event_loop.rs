@@ -259,7 +259,7 @@ impl EventLoop {
                     let mailbox = self.mailbox.clone();
                     self.core.store_mut().prefetch(misses, move || mailbox.post(Mail::Prefetched(id)));
                 }
-                Effect::Scan(job) => self.workers.scan(&self.core, job),
+                Effect::Scan(job) => self.link_thread.run(self.workers.scan(&self.core, job)),
                 Effect::BackupScan(job) => self.workers.scan_as_backup(&self.core, job),
                 Effect::ToRouter { link, message } => self.link_thread.send(&mut links, link, message),
                 Effect::ToPeer(message) => {

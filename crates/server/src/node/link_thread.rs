@@ -35,7 +35,10 @@ pub(super) struct LinkThread {
     has_links: bool,
     /// Of this turn.
     replies: Vec<(LinkId, NodeMessage)>,
+    calls: Vec<Call>,
 }
+
+type Call = Box<dyn FnOnce() + Send>;
 
 struct Shared {
     links: Arc<Mutex<Links>>,
@@ -47,6 +50,7 @@ struct Shared {
 struct Orders {
     replies: Vec<Vec<(LinkId, NodeMessage)>>,
     reply_bytes: usize,
+    calls: Vec<Call>,
     batches_taken: u64,
     hand_over: Option<HandOver>,
 }
@@ -60,7 +64,7 @@ impl LinkThread {
         let shared = Arc::new(Shared { links, orders: Default::default(), is_behind: false.into() });
         let served = shared.clone();
         process::spawn("links", move || served.serve(poll, wake))?;
-        Ok(Self { shared, waker, has_links: false, replies: Vec::new() })
+        Ok(Self { shared, waker, has_links: false, replies: Vec::new(), calls: Vec::new() })
     }
 
     /// For what need not keep its order. Lock the node's own links first.
@@ -97,14 +101,20 @@ impl LinkThread {
         if self.has_links { self.replies.push((link, message)) } else { send(own, link, &message) }
     }
 
+    /// For a call that wakes another thread, which costs as much as serving a request.
+    pub(super) fn run(&mut self, call: impl FnOnce() + Send + 'static) {
+        if self.has_links { self.calls.push(Box::new(call)) } else { call() }
+    }
+
     pub(super) fn flush(&mut self) {
-        if self.replies.is_empty() {
+        if self.replies.is_empty() && self.calls.is_empty() {
             return;
         }
         let bytes: usize = self.replies.iter().map(|(_, message)| encoded_size(message)).sum();
         let (replies, mut orders) = (self.replies.drain(..).collect(), self.shared.orders.lock());
         orders.replies.push(replies);
         orders.reply_bytes += bytes;
+        orders.calls.append(&mut self.calls);
         let has_room = orders.reply_bytes <= QUEUED_BYTES_MAX;
         drop(orders);
         if !has_room {
@@ -128,6 +138,8 @@ impl Shared {
         crate::avoid_disk_interrupts();
         let (mut events, mut scratch, mut batches) = (Events::with_capacity(1024), vec![0; SCRATCH_BYTES], 0);
         loop {
+            let calls = std::mem::take(&mut self.orders.lock().calls);
+            calls.into_iter().for_each(|call| call());
             let (began, mut links) = (Instant::now(), lock(&self.links));
             for event in &events {
                 if let Source::Link(id) = event.token().into() {

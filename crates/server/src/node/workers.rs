@@ -85,12 +85,15 @@ impl Workers {
     }
 
     /// A store is replaced only after its primary has stepped down, and then nobody waits for the page.
-    pub(super) fn scan(&self, core: &Core, job: ScanJob) {
+    /// Call the result, on any thread, to start it.
+    pub(super) fn scan(&self, core: &Core, job: ScanJob) -> impl FnOnce() + Send + use<> {
         let (store, mailbox) = (core.store().shared(), self.mailbox.clone());
-        let pool = if job.is_long() { &self.long } else { &self.short };
-        pool.run(move |activity| {
-            store.read(|store| store.map(|store| mailbox.post(Mail::Scanned(job.run(store, activity)))));
-        });
+        let pool = if job.is_long() { self.long.clone() } else { self.short.clone() };
+        move || {
+            pool.run(move |activity| {
+                store.read(|store| store.map(|store| mailbox.post(Mail::Scanned(job.run(store, activity)))));
+            })
+        }
     }
 
     pub(super) fn scan_as_backup(&self, core: &Core, job: BackupScan) {
