@@ -4,14 +4,12 @@
 //! into that library: with libfaketime, which the fault tests use, that crashes before `main`.
 #![allow(unsafe_code)]
 
-mod thread_cache;
-
 use std::ffi::c_void;
 
 use libmimalloc_sys::{mi_free, mi_malloc};
 
 #[global_allocator]
-static ALLOCATOR: thread_cache::Cached = thread_cache::Cached;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 // C++ lets a program replace these two. Its array, sized and non-throwing forms call them, and its aligned forms pair
 // only with each other.
