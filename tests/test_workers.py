@@ -1,11 +1,16 @@
 """A primary calls its workers in, and lets them go, in the middle of its clients' requests."""
 
+import os
+import signal
 import time
 
 from harness import Cluster, eventually
 from pymongo import MongoClient
+from test_bench import bench
 from test_operations import metric
 from traffic import Traffic
+
+ALWAYS = {"workers_from_percent": 0, "worker_threads": 2}
 
 
 def drafted(cluster):
@@ -39,9 +44,27 @@ def test_messages_of_any_size_survive_as_workers_come_and_go():
 
 
 def test_a_primary_with_workers_hands_over_unnoticed():
-    with Cluster.running(1, settings={"workers_from_percent": 0, "worker_threads": 2}) as cluster:
+    with Cluster.running(1, settings=ALWAYS) as cluster:
         with Traffic.running(cluster.uri, reruns_transactions=True) as traffic:
             for _ in range(2):
                 eventually(lambda: drafted(cluster) > 0, "workers draft edits")
                 cluster.run("step-down", "g0")
                 traffic.flows()
+
+
+def test_the_main_job_audits_clean_when_primaries_with_workers_are_killed_and_paused():
+    with Cluster.running(2, settings=ALWAYS) as cluster, MongoClient(cluster.uri) as client:
+        with bench(cluster.uri, client.freight, "--rate", 0, "--clients", 16, "--seconds", 1000) as running:
+            running.wait_for("move p99")
+            with cluster.killed(cluster.primary("g0")):
+                eventually(lambda: drafted(cluster) > 0, "the successor's workers draft edits")
+            paused = cluster.process(cluster.primary("g0"))
+            os.kill(paused["pid"], signal.SIGSTOP)
+            try:
+                eventually(lambda: cluster.primary("g0") != paused["name"], "another member leads")
+            finally:
+                os.kill(paused["pid"], signal.SIGCONT)
+            eventually(lambda: drafted(cluster) > 0, "its workers draft edits")
+            running.process.send_signal(signal.SIGINT)
+            report = running.finish(0)
+    assert report["wrong_answers"] == 0 and report["audit"]["documents"] > 500
