@@ -2,7 +2,7 @@
 //!
 //! A command touches only its own connection's record, so threads contend for nothing until someone looks.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::future::{Future, poll_fn};
 use std::pin::Pin;
@@ -53,6 +53,7 @@ pub(crate) struct Activity {
     pub(crate) application: Mutex<Option<String>>,
     running: Mutex<Option<InProgress>>,
     is_killed: AtomicBool,
+    commands: AtomicU64,
     counts: [AtomicU64; COUNTERS.len()],
 }
 
@@ -70,7 +71,6 @@ pub(crate) struct InProgress {
 #[derive(Default)]
 pub(crate) struct Tracker {
     pub(crate) activity: Arc<Activity>,
-    commands: Cell<u64>,
     task: OnceCell<Waker>,
 }
 
@@ -147,9 +147,9 @@ impl Connection {
         // A driver's monitor asks to be kept waiting, and a login is nobody else's business. What is recorded may be
         // written to the catalog, which an unauthenticated client must not be able to cause.
         if !matches!(command.kind, Kind::Handshake | Kind::Login) && !self.is_unauthenticated_client() {
-            tracker.commands.set(tracker.commands.get() + 1);
+            let number = tracker.activity.commands.fetch_add(1, Relaxed) + 1;
             let (started, account) = (self.host.worker.now().instant, self.login.borrow().account.clone());
-            let running = InProgress { number: tracker.commands.get(), command, body: body.clone(), started, account };
+            let running = InProgress { number, command, body: body.clone(), started, account };
             *lock(&tracker.activity.running) = Some(running);
         }
         Tracked(tracker, command)
@@ -157,6 +157,10 @@ impl Connection {
 }
 
 impl Tracker {
+    pub(crate) fn of(activity: Arc<Activity>) -> Self {
+        Self { activity, task: OnceCell::new() }
+    }
+
     pub(crate) fn count(&self, counter: &str, more: usize) {
         if let Some(place) = COUNTERS.iter().position(|name| *name == counter) {
             // Only this thread writes it.

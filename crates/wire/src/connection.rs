@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::net::IpAddr;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::{Poll, Waker};
 
 use bytes::Bytes;
@@ -14,7 +15,7 @@ use waybill_protocol::Timestamp;
 use waybill_router::{CostMeter, CursorId, ReplyMemory};
 
 use crate::access::Login;
-use crate::activity::Tracker;
+use crate::activity::{Activity, Tracker};
 use crate::dispatch::{self, Answer};
 use crate::finished::{Outcome, Running};
 use crate::frame::{self, MESSAGE_BYTES_MAX, Malformed};
@@ -59,6 +60,17 @@ pub(crate) struct Connection {
     last_reply_id: Cell<i32>,
 }
 
+/// All that a connection keeps from one command to the next. It may go to another thread.
+pub struct Detached {
+    serial: u64,
+    address: IpAddr,
+    activity: Arc<Activity>,
+    time_shown: Cell<Timestamp>,
+    login: RefCell<Login>,
+    pinned: RefCell<Option<Pinned>>,
+    last_reply_id: Cell<i32>,
+}
+
 #[derive(Default)]
 struct Inbox {
     frames: VecDeque<Bytes>,
@@ -92,6 +104,38 @@ impl Connection {
             owes_reply,
             last_reply_id,
         }
+    }
+
+    pub(crate) fn detach(self) -> Detached {
+        assert!(self.is_idle(), "connection {} would lose a command", self.serial);
+        // Every field is named, so that a new one cannot be left behind unnoticed.
+        let Self {
+            serial,
+            address,
+            tracker,
+            time_shown,
+            login,
+            pinned,
+            last_reply_id,
+            host: _,
+            id: _,
+            reply_memory: _,
+            outcome: _,
+            cost: _,
+            shape_key: _,
+            cursor: _,
+            is_working: _,
+            is_watching: _,
+            inbox: _,
+            owes_reply: _,
+        } = self;
+        Detached { serial, address, activity: tracker.activity, time_shown, login, pinned, last_reply_id }
+    }
+
+    pub(crate) fn attach(host: Rc<Host>, id: ConnectionId, detached: Detached) -> Self {
+        let Detached { serial, address, activity, time_shown, login, pinned, last_reply_id } = detached;
+        let tracker = Tracker::of(activity);
+        Self { tracker, time_shown, login, pinned, last_reply_id, ..Self::new(host, id, serial, address) }
     }
 
     /// Whether there is room for more.

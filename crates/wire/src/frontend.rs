@@ -14,7 +14,7 @@ use waybill_router::{ReplyMemory, TaskId, Worker};
 
 use crate::access::{LoginAttempt, LoginThrottle, Ration};
 use crate::activity::{Activities, Review, lock};
-use crate::connection::Connection;
+use crate::connection::{Connection, Detached};
 use crate::fail_point::FailPoints;
 use crate::finished::Finished;
 use crate::frame::Malformed;
@@ -133,6 +133,21 @@ impl Frontend {
         let serial = self.host.shared.connections_opened.fetch_add(1, Ordering::Relaxed) + 1;
         let connection = Rc::new(Connection::new(self.host.clone(), id, serial, address));
         self.host.shared.activities.open(&connection);
+        self.serve(id, connection);
+    }
+
+    /// Takes out a connection that `is_idle`, for another frontend of the same `Service` to `attach`.
+    pub fn detach(&mut self, id: ConnectionId) -> Detached {
+        let (connection, task) = self.connections.remove(&id).expect("only an open connection is detached");
+        self.host.worker.cancel(task);
+        Rc::into_inner(connection).expect("only its task shared it").detach()
+    }
+
+    pub fn attach(&mut self, id: ConnectionId, detached: Detached) {
+        self.serve(id, Rc::new(Connection::attach(self.host.clone(), id, detached)));
+    }
+
+    fn serve(&mut self, id: ConnectionId, connection: Rc<Connection>) {
         let task = self.host.worker.spawn(connection.clone().serve());
         let earlier = self.connections.insert(id, (connection, task));
         assert!(earlier.is_none(), "{id:?} was opened twice");

@@ -32,6 +32,7 @@ mod writer;
 
 pub use access::LoginAttempt;
 pub use audit::{AuditRecord, Category};
+pub use connection::Detached;
 pub use finished::{Finished, Outcome};
 pub use frame::{MESSAGE_BYTES_MAX, Malformed, frame_length, unpacked_length};
 pub use frontend::{ConnectionId, Effect, Frontend, Machine, Service, Unsent};

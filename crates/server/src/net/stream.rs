@@ -54,8 +54,17 @@ impl Stream {
 
     /// The new poll reports whatever the socket is ready for, so no event is lost on the way.
     pub(crate) fn change_poll(&mut self, old: &Registry, new: &Registry, token: Token) -> io::Result<()> {
-        old.deregister(&mut self.socket)?;
-        new.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
+        self.deregister(old)?;
+        self.register_again(new, token)
+    }
+
+    pub(crate) fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        registry.deregister(&mut self.socket)
+    }
+
+    /// After `deregister`.
+    pub(crate) fn register_again(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
     }
 
     pub(crate) fn with_tls(self, tls: Option<Box<Session>>) -> Self {

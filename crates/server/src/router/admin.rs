@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
 use serde::{Deserialize, Serialize};
 use waybill_router::{Reach, Router};
 
+use super::Workers;
 use super::audit::AuditLog;
 use super::console::Console;
 use super::visits::{Mail, visit};
@@ -38,16 +38,14 @@ pub(super) struct Admin {
     pub router: Router,
     pub service: waybill_wire::Service,
     pub links: LinkMetrics,
-    /// Of each worker.
-    pub connections: Vec<Gauge>,
-    pub workers: Vec<Mailbox<Mail>>,
+    pub workers: Workers,
     pub console: Console,
     pub audit: Arc<AuditLog>,
 }
 
 impl Admin {
     pub(super) fn respond(&self, request: &Request<'_>) -> Response {
-        let connections = self.connections.iter().map(Gauge::get).sum();
+        let connections = self.workers.connections.get();
         let stats = self.router.stats();
         match (request.method, request.path) {
             (_, "/status" | "/metrics") if !request.is_monitor => Response::not_a_monitor(),
@@ -61,6 +59,16 @@ impl Admin {
             ("GET", "/metrics") => {
                 let mut page = Page::new(&self.links);
                 page.gauge("connections", "Connected clients", connections as u64);
+                page.gauge(
+                    "threads_started",
+                    "Threads that it has needed, of router_threads",
+                    self.workers.loads.started() as u64,
+                );
+                page.counter(
+                    "connections_moved",
+                    "Clients passed from one thread to another",
+                    self.workers.moves.get(),
+                );
                 page.gauge("sessions", "Sessions that this router remembers", stats.sessions);
                 page.gauge("open_transactions", "Transactions that have not ended", stats.open_transactions);
                 page.gauge("open_cursors", "Cursors with more to return", stats.open_cursors);
@@ -119,7 +127,7 @@ impl Admin {
                 );
                 page.into_response()
             }
-            ("GET", "/health" | "/healthz") if self.workers.iter().all(|worker| reach(worker).is_some()) => {
+            ("GET", "/health" | "/healthz") if self.workers.started().iter().all(|worker| reach(worker).is_some()) => {
                 Response::text("200 OK", "alive")
             }
             ("GET", "/health" | "/healthz") => Response::text("503 Service Unavailable", "a worker thread is stuck"),

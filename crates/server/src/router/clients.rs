@@ -9,15 +9,20 @@ use bytes::Bytes;
 use mio::Registry;
 use mio::event::Event;
 use mio::net::TcpStream;
-use prometheus_client::metrics::gauge::Gauge;
 use rustc_hash::FxHashMap;
 use socket2::{SockRef, TcpKeepalive};
-use waybill_wire::{ConnectionId, Effect, Frontend, MESSAGE_BYTES_MAX, Refusal, frame_length, unpacked_length};
+use waybill_router::ReplyMemory;
+use waybill_wire::{
+    ConnectionId, Detached, Effect, Frontend, MESSAGE_BYTES_MAX, Refusal, frame_length, unpacked_length,
+};
 
+use super::Workers;
 use super::allowance::{Allowance, Usage};
+use super::balance::{Balance, RequestCounts};
 use super::burdens::Burdens;
 use super::door::Admission;
 use super::unauthenticated_clients::UnauthenticatedClient;
+use super::visits::Mail;
 use crate::net::{self, Certificates, Complaints, Source, Stream};
 
 /// Requests that were read earlier can still add replies. No driver lets them pile up like this.
@@ -32,8 +37,8 @@ pub(super) struct Clients {
     last_id: u64,
     /// Those with something to read or write, or that have failed.
     ready: Vec<ConnectionId>,
-    /// Raised by the thread that accepts, and lowered here.
-    connections: Gauge,
+    workers: Workers,
+    balance: Balance,
     tls: Option<Certificates>,
     allowance: Allowance,
     burdens: Burdens,
@@ -58,12 +63,46 @@ struct Client {
     has_asked: bool,
     /// What is still to come of a message that has been refused unread.
     skipped_bytes: usize,
+    /// Absent until this worker has read from it, so that no client is passed on for ever.
+    requests: Option<RequestCounts>,
+}
+
+/// A client on its way from one worker to another.
+pub(super) struct MovedClient {
+    client: Client,
+    connection: Detached,
 }
 
 impl Clients {
-    pub(super) fn new(connections: Gauge, tls: Option<Certificates>, allowance: Allowance, workers: usize) -> Self {
+    pub(super) fn new(workers: Workers, own: usize, tls: Option<Certificates>, allowance: Allowance) -> Self {
         let (clients, ready, complaints) = Default::default();
-        Self { clients, last_id: 0, ready, connections, tls, allowance, burdens: Burdens::new(workers), complaints }
+        let balance = Balance::new(workers.loads.clone(), own, Instant::now());
+        let burdens = Burdens::new(workers.mailboxes.len());
+        Self { clients, last_id: 0, ready, workers, balance, tls, allowance, burdens, complaints }
+    }
+
+    pub(super) fn note_turn(&mut self, began: Instant) {
+        self.balance.note_turn(began, Instant::now());
+    }
+
+    pub(super) fn take_over(&mut self, moved: MovedClient, registry: &Registry, frontend: &mut Frontend) {
+        self.last_id += 1;
+        let (id, mut client) = (ConnectionId(self.last_id), Client { requests: None, ..moved.client });
+        if let Err(error) = client.stream.register_again(registry, Source::Client(id.0).into()) {
+            client.failure = Some(error);
+        }
+        client.settle(id, &mut self.ready, &mut self.allowance);
+        self.clients.insert(id, client);
+        frontend.attach(id, moved.connection);
+    }
+
+    fn pass_on(&mut self, id: ConnectionId, to: usize, registry: &Registry, frontend: &mut Frontend) {
+        let mut client = self.clients.remove(&id).expect("it was about to be read");
+        client.failure = client.stream.deregister(registry).err();
+        self.burdens.release(id);
+        self.workers.moves.inc();
+        let moved = MovedClient { client, connection: frontend.detach(id) };
+        self.workers.mailboxes[to].post(Mail::MovedClient(Box::new(moved)));
     }
 
     pub(super) fn adopt(
@@ -103,12 +142,13 @@ impl Clients {
                         unanswered_bytes: 0,
                         has_asked: false,
                         skipped_bytes,
+                        requests: None,
                     },
                 );
                 frontend.handle_opened(id, address);
             }
             Err(error) => {
-                self.connections.dec();
+                self.workers.connections.dec();
                 tracing::warn!(%error, "cannot take a client");
             }
         }
@@ -122,8 +162,8 @@ impl Clients {
         }
     }
 
-    /// Reads each ready client once, and closes those that have failed.
-    pub(super) fn receive(&mut self, now: Instant, frontend: &mut Frontend, scratch: &mut [u8]) {
+    /// Reads each ready client once, or passes it to another worker, and closes those that have failed.
+    pub(super) fn receive(&mut self, now: Instant, registry: &Registry, frontend: &mut Frontend, scratch: &mut [u8]) {
         if self.allowance.advance(now) {
             self.review(frontend);
         }
@@ -132,6 +172,13 @@ impl Clients {
             let id = self.ready[index];
             let Some(client) = self.clients.get_mut(&id) else { continue };
             client.is_ready = false;
+            let holds_nothing = client.failure.is_none() && !client.is_paused && client.stream.held_bytes() == 0;
+            let may_move = || holds_nothing && frontend.is_idle(id) && !frontend.is_unauthenticated_client(id);
+            if let Some(to) = client.requests.as_mut().and_then(|it| self.balance.take_destination(it, may_move)) {
+                self.pass_on(id, to, registry, frontend);
+                continue;
+            }
+            self.balance.note_request(client.requests.get_or_insert_default());
             match client.receive(id, frontend, scratch) {
                 Ok(()) => {
                     self.burdens.note(id, client.unanswered_bytes, 0);
@@ -147,7 +194,7 @@ impl Clients {
                     self.allowance.record(&mut client.usage, 0);
                     self.burdens.release(id);
                     self.clients.remove(&id);
-                    self.connections.dec();
+                    self.workers.connections.dec();
                     frontend.handle_closed(id);
                 }
             }

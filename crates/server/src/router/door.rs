@@ -7,18 +7,17 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
-use prometheus_client::metrics::gauge::Gauge;
 use waybill_router::Router;
 use waybill_wire::Refusal;
 
+use super::Workers;
 use super::unauthenticated_clients::{UnauthenticatedClient, UnauthenticatedClients};
 use super::visits::Mail;
-use crate::mailbox::Mailbox;
 use crate::net::{self, Complaints, Listener};
 use crate::{Settings, process};
 
-/// A worker batches only its own clients' requests, so the second is used only past this many clients, the third past
-/// four times as many, and the fourth past nine times.
+/// New clients go to a second worker past this many, to a third past four times as many, and so on. That shares out the
+/// handshakes of a crowd. `balance` then moves them to where they are best served.
 const CLIENTS_OF_A_LONE_WORKER: i64 = 32;
 /// So many may be waiting to be told why they are refused. Any more are just closed.
 const TURNED_AWAY_MAX: i64 = 64;
@@ -26,12 +25,6 @@ const TURNED_AWAY_STAY_MAX: Duration = Duration::from_secs(2);
 
 /// A client that is let in counts as an unauthenticated client, if logins are required.
 pub(super) type Admission = Result<Option<UnauthenticatedClient>, Refusal>;
-
-#[derive(Clone)]
-pub(super) struct WorkerThread {
-    pub mailbox: Mailbox<Mail>,
-    pub connections: Gauge,
-}
 
 /// How many descriptors from this one on may be used for clients, and how many after those are kept from them.
 pub(super) fn spare_descriptors(descriptor: RawFd) -> (i64, i64) {
@@ -56,23 +49,24 @@ impl Told {
     }
 }
 
-/// Gives each new client to the worker that has fewest, of those in use.
+/// Gives new clients to the workers in turn.
 pub(super) fn deal(
     mut poll: Poll,
     mut listener: Listener,
     router: &Router,
-    workers: &[WorkerThread],
+    workers: &Workers,
     settings: &Settings,
 ) -> ! {
     let mut events = Events::with_capacity(1);
     let (mut complaints, unauthenticated_clients) =
         (Complaints::default(), UnauthenticatedClients::new(settings.connections_max));
     let mut told = Told { since: Instant::now(), count: 0 };
+    let mut turn = 0;
     loop {
         net::wait(&mut poll, &mut events, &[listener.retry_at()]);
         let now = Instant::now();
         while let Some(socket) = listener.accept(now) {
-            let clients: i64 = workers.iter().map(|worker| worker.connections.get()).sum();
+            let clients = workers.connections.get();
             let (seats, (descriptors, reserve)) =
                 (settings.connections_max as i64 - clients, spare_descriptors(socket.as_raw_fd()));
             let address = socket.peer_addr().ok().map(|peer| peer.ip().to_canonical());
@@ -95,11 +89,10 @@ pub(super) fn deal(
             // Those that are turned away take room too, until they have been told why.
             let may_stay = !matches!(admission, Err(Refusal::TooManyUnauthenticatedClients)) || told.allows(now);
             if may_stay && seats > -TURNED_AWAY_MAX && descriptors > -TURNED_AWAY_MAX.min(reserve / 4) {
-                let in_use = (clients / CLIENTS_OF_A_LONE_WORKER).isqrt() as usize + 1;
-                let worker = workers.iter().take(in_use).min_by_key(|worker| worker.connections.get());
-                let worker = worker.expect("there is a worker");
-                worker.connections.inc();
-                worker.mailbox.post(Mail::Client(socket, admission));
+                let wanted = (clients / CLIENTS_OF_A_LONE_WORKER).isqrt() as usize + 1;
+                turn = (turn + 1) % wanted.min(workers.loads.ready(now));
+                workers.connections.inc();
+                workers.mailboxes[turn].post(Mail::Client(socket, admission));
             }
         }
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use waybill_router::Router;
 use waybill_wire::{Leaving, Service};
 
-use super::WorkerThread;
+use super::Workers;
 use super::visits::Mail;
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
@@ -18,7 +18,7 @@ const CLOSING: Duration = Duration::from_secs(2);
 pub(super) struct Drain {
     pub router: Router,
     pub service: Service,
-    pub workers: Vec<WorkerThread>,
+    pub workers: Workers,
 }
 
 impl Drain {
@@ -39,7 +39,7 @@ impl Drain {
 
     fn await_quiet(&self, deadline: Instant, quiet: Duration, minds_cursors: bool) -> bool {
         let mut busy_at = Instant::now();
-        while self.workers.iter().any(|worker| worker.connections.get() > 0) {
+        while self.workers.connections.get() > 0 {
             let (stats, now) = (self.router.stats(), Instant::now());
             if self.poll_activity()
                 || stats.open_transactions > 0
@@ -57,10 +57,11 @@ impl Drain {
 
     fn poll_activity(&self) -> bool {
         let (reply, answers) = mpsc::channel();
-        for worker in &self.workers {
+        let asked = self.workers.started();
+        for worker in asked {
             let reply = reply.clone();
-            worker.mailbox.post(Mail::Visit(Box::new(move |_, frontend| _ = reply.send(frontend.poll_activity()))));
+            worker.post(Mail::Visit(Box::new(move |_, frontend| _ = reply.send(frontend.poll_activity()))));
         }
-        self.workers.iter().any(|_| answers.recv_timeout(QUIET).unwrap_or(true))
+        asked.iter().any(|_| answers.recv_timeout(QUIET).unwrap_or(true))
     }
 }

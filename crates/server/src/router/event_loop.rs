@@ -50,12 +50,13 @@ impl EventLoop {
             let (instant, now) = self.clocks.read();
             self.note(&events);
             let now = self.read_links(instant, now, &mut scratch);
-            self.clients.receive(instant, &mut self.frontend, &mut scratch);
+            self.clients.receive(instant, self.poll.registry(), &mut self.frontend, &mut scratch);
             self.core.run(now);
             // Nodes first, so that they work while the replies to clients are written.
             self.send_to_nodes(instant);
             self.clients.send(&mut self.frontend);
             meter.record(&mut self.frontend, self.clocks);
+            self.clients.note_turn(instant);
 
             let core_deadline = self.core.poll_timeout().and_then(|deadline| self.clocks.to_machine(deadline));
             let deadlines = [core_deadline, self.links.deadline(instant), self.clients.has_work().then_some(instant)];
@@ -73,6 +74,9 @@ impl EventLoop {
                         match mail {
                             Mail::Client(socket, admission) => {
                                 self.clients.adopt(socket, admission, self.poll.registry(), &mut self.frontend)
+                            }
+                            Mail::MovedClient(moved) => {
+                                self.clients.take_over(*moved, self.poll.registry(), &mut self.frontend)
                             }
                             Mail::Visit(visit) => visit(&self.core, &self.frontend),
                         }

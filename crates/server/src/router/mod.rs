@@ -1,9 +1,10 @@
 //! A router's process. The main thread accepts clients and deals them out. Each worker thread owns its clients and
-//! its own link to every node, so a request never crosses threads.
+//! its own link to every node, so a request never crosses threads. Between requests a client may; see `balance`.
 
 mod admin;
 mod allowance;
 mod audit;
+mod balance;
 mod burdens;
 mod clients;
 mod console;
@@ -21,9 +22,10 @@ mod visits;
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mio::Poll;
+use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use waybill_document::Resources;
 use waybill_router::{AccessConfig, Config, Router, Tuning};
@@ -41,9 +43,9 @@ use crate::{Settings, http};
 use admin::Admin;
 use allowance::Allowance;
 use audit::AuditLog;
+use balance::Loads;
 use clients::Clients;
 use console::Console;
-use door::WorkerThread;
 use drain::Drain;
 use event_loop::EventLoop;
 use history::History;
@@ -51,9 +53,26 @@ use scratch::TemporaryFiles;
 use steward::Steward;
 use surroundings::Surroundings;
 use traffic::Traffic;
+use visits::Mail;
 
 /// What one sort or group may hold before it goes to the disk, as in MongoDB.
 const STAGE_BYTES_MAX: usize = 100 << 20;
+
+/// The threads that serve clients, as any thread sees them.
+#[derive(Clone)]
+struct Workers {
+    mailboxes: Vec<Mailbox<Mail>>,
+    loads: Loads,
+    /// Raised by the thread that accepts, and lowered by the one that closes.
+    connections: Gauge,
+    moves: Counter,
+}
+
+impl Workers {
+    fn started(&self) -> &[Mailbox<Mail>] {
+        &self.mailboxes[..self.loads.started()]
+    }
+}
 
 pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<()> {
     process::prepare(settings)?;
@@ -114,24 +133,24 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
     let traffic = Traffic::start()?;
     traffic.slow_log.set_threshold_ms(settings.slow_command_ms);
     let allowance = Allowance::new(settings);
-    let mut workers = Vec::new();
-    for number in 0..settings.router_threads {
-        let poll = Poll::new()?;
-        let (mailbox, inbox) = Mailbox::register(poll.registry())?;
+    let polls = (0..settings.router_threads).map(|_| Poll::new()).collect::<Result<Vec<_>, _>>()?;
+    let (mailboxes, inboxes): (_, Vec<_>) =
+        polls.iter().map(|poll| Mailbox::register(poll.registry())).collect::<Result<_, _>>()?;
+    let loads = Loads::new(settings.router_threads, Instant::now());
+    let workers = Workers { mailboxes, loads, connections: Gauge::default(), moves: Counter::default() };
+    for (number, (poll, inbox)) in polls.into_iter().zip(inboxes).enumerate() {
         let links = Links::new(&config.cluster, Party::Router, own_ip, poll.registry().try_clone()?, links.clone())
             .with_tls(link_tls.clone());
-        let (router, service, connections) = (router.clone(), service.clone(), Gauge::default());
-        workers.push(WorkerThread { mailbox, connections: connections.clone() });
-        let clients = Clients::new(connections, client_tls.clone(), allowance.clone(), settings.router_threads);
+        let (router, service, loads) = (router.clone(), service.clone(), workers.loads.clone());
+        let clients = Clients::new(workers.clone(), number, client_tls.clone(), allowance.clone());
         let meter = traffic.meter();
         process::spawn(&format!("worker-{number}"), move || {
+            loads.await_start(number);
             EventLoop::new(&router, &service, clocks, poll, links, inbox, clients).run(meter)
         })?;
     }
 
-    let connections = workers.iter().map(|worker| worker.connections.clone()).collect();
-    let mailboxes: Vec<_> = workers.iter().map(|worker| worker.mailbox.clone()).collect();
-    let (cluster, worker) = (config.cluster.clone(), mailboxes[0].clone());
+    let (cluster, worker) = (config.cluster.clone(), workers.mailboxes[0].clone());
     Steward {
         address,
         control: control.clone(),
@@ -153,15 +172,8 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         logins,
     };
     let drain = Drain { router: router.clone(), service: service.clone(), workers: workers.clone() };
-    let admin = Admin {
-        router: router.clone(),
-        service,
-        links,
-        connections,
-        workers: mailboxes,
-        console,
-        audit: audit.clone(),
-    };
+    let admin =
+        Admin { router: router.clone(), service, links, workers: workers.clone(), console, audit: audit.clone() };
     http::serve(config.http, settings, control.certificates(), move |request| admin.respond(&request))?;
     // Whatever the drain leaves, the groups settle once the links close.
     process::on_termination(move |signal| {

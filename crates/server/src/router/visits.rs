@@ -1,4 +1,4 @@
-//! How the HTTP endpoint's threads have something done on a worker's.
+//! How other threads have something done on a worker's.
 
 use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
@@ -7,11 +7,14 @@ use mio::net::TcpStream;
 use waybill_router::Worker;
 use waybill_wire::Frontend;
 
+use super::clients::MovedClient;
 use super::door::Admission;
 use crate::mailbox::Mailbox;
 
 pub(super) enum Mail {
     Client(TcpStream, Admission),
+    /// From another worker.
+    MovedClient(Box<MovedClient>),
     Visit(Visit),
 }
 
