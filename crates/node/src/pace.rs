@@ -20,15 +20,8 @@ const CROWDED_OPERATIONS: u32 = 4;
 /// Disks and networks that commit faster than this have room for every entry, and a timer is too coarse to help.
 const UNHURRIED_COMMIT: Duration = Duration::from_micros(700);
 
-/// A trial's switches: the least gap after an entry before one that may gather, a pressing one, and a check.
-static TRIAL: std::sync::LazyLock<[Duration; 3]> = std::sync::LazyLock::new(|| {
-    ["GAP", "ALL", "CHECK"].map(|name| Duration::from_micros(std::env::var(name).map_or(0, |it| it.parse().unwrap())))
-});
-
 #[derive(Default)]
 pub(crate) struct Pace {
-    last_entry: Instant,
-    held_until: Option<Instant>,
     next_entry: Option<Instant>,
     next_hurried: Instant,
     /// The last entry took longer than `GAP_MAX` to commit.
@@ -38,7 +31,6 @@ pub(crate) struct Pace {
 impl Pace {
     pub(crate) fn note_proposed(&mut self, now: Instant, was_hurried: bool) {
         self.next_entry = Some(now + GAP_MAX);
-        (self.last_entry, self.held_until) = (now, None);
         if was_hurried {
             let unused_since = Instant(now.0.saturating_sub(HURRIED_GAP * HURRIED_BURST));
             self.next_hurried = self.next_hurried.clamp(unused_since, now) + HURRIED_GAP;
@@ -65,18 +57,6 @@ impl Pace {
     pub(crate) fn may_propose(&mut self, now: Instant) -> bool {
         self.next_entry.take_if(|next| *next <= now);
         self.next_entry.is_none()
-    }
-
-    /// Whether to hold the next entry, and the next check.
-    pub(crate) fn holds(&mut self, now: Instant, presses_entry: bool, presses_check: bool) -> [bool; 2] {
-        let ends = [TRIAL[usize::from(presses_entry)], if presses_check { Duration::ZERO } else { TRIAL[2] }]
-            .map(|gap| self.last_entry + gap);
-        self.held_until = ends.into_iter().filter(|end| now < *end).min();
-        ends.map(|end| now < end)
-    }
-
-    pub(crate) fn held_until(&self) -> Option<Instant> {
-        self.held_until.filter(|_| self.next_entry.is_none())
     }
 
     /// Whether an entry would confirm the lead about as soon as a check of its own.

@@ -77,13 +77,7 @@ impl Primary {
         if is_hurried {
             self.pace.hurry(self.in_flight.len());
         }
-        let [holds_entry, holds_check] = self.pace.holds(
-            now.instant,
-            self.shard.is_next_entry_pressing(),
-            self.shard.is_next_confirmation_pressing(),
-        );
         if self.pace.may_propose(now.instant)
-            && (is_hurried || !holds_entry)
             && replica.may_propose()
             && let Some((number, entry)) = self.shard.take_entry(now)
         {
@@ -96,19 +90,13 @@ impl Primary {
             self.pace.note_proposed(proposed, is_hurried);
         }
         // While entries flow briskly, a check waits for the next of them and costs no messages of its own.
-        if self.confirming.is_none() && !holds_check && !(self.pace.is_brisk() && self.pace.poll_timeout().is_some()) {
+        if self.confirming.is_none() && !(self.pace.is_brisk() && self.pace.poll_timeout().is_some()) {
             self.confirming = self.shard.take_confirmation().inspect(|_| replica.confirm());
         }
         Ok(())
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Instant> {
-        self.shard
-            .poll_timeout()
-            .into_iter()
-            .chain(self.pace.poll_timeout())
-            .chain(self.pace.held_until())
-            .chain(self.departure.poll_timeout())
-            .min()
+        self.shard.poll_timeout().into_iter().chain(self.pace.poll_timeout()).chain(self.departure.poll_timeout()).min()
     }
 }

@@ -53,14 +53,3 @@ pub(crate) fn backlog_rank(request: &Request, now: Instant) -> Instant {
     };
     if is_urgent { now } else { now + HEAD_START }
 }
-
-/// Whether a busy group may keep its reply a little, to share an entry or a check of the lead with others.
-pub(crate) fn may_gather(request: &Request) -> bool {
-    match request {
-        Request::Read(read) => read.transaction.is_none() && read.time.is_fresh(),
-        Request::Write(write) => {
-            matches!(write.scope, WriteScope::Alone { .. }) && write.statements.len() <= SHORT_BATCH
-        }
-        _ => false,
-    }
-}

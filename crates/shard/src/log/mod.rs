@@ -129,15 +129,6 @@ impl Log {
         self.overlay.take_entry().inspect(|&(entry, _)| self.acknowledged.note_proposal(entry, self.timeline.clock()))
     }
 
-    /// So is one that is full.
-    pub(crate) fn is_next_entry_pressing(&self) -> bool {
-        self.overlay.next_to_take().is_some_and(|next| self.outbox.is_pressing(next) || next < self.overlay.latest())
-    }
-
-    pub(crate) fn is_next_round_pressing(&self) -> bool {
-        self.outbox.is_next_round_pressing()
-    }
-
     pub(crate) fn holds_up_others(&self) -> bool {
         self.overlay.next_to_take().is_some_and(|next| next <= self.contended_entry)
     }

@@ -17,15 +17,9 @@ pub(crate) struct Gate {
     pub(super) round: Round,
     /// No client is waiting, so the entry may linger until other traffic carries it.
     pub(super) patient: bool,
-    /// Its client holds no lock, so a busy group may keep it a little, to share an entry or a round.
-    pub(super) may_gather: bool,
 }
 
 impl Gate {
-    pub(crate) fn gathering_if(self, may_gather: bool) -> Self {
-        Self { may_gather, ..self }
-    }
-
     pub(crate) fn not_before(self, entry: EntryNumber) -> Self {
         Self { entry: self.entry.max(entry), ..self }
     }
@@ -44,9 +38,6 @@ pub(crate) struct Outbox {
     committed: EntryNumber,
     /// The latest entry that a client is waiting for.
     urgent: EntryNumber,
-    /// The latest that are awaited by a reply which may not gather.
-    pressing_entry: EntryNumber,
-    pressing_round: Round,
     started: Round,
     confirmed: Round,
     round_wanted: bool,
@@ -56,15 +47,10 @@ impl Outbox {
     pub(crate) fn send(&mut self, link: LinkId, message: NodeMessage, gate: Gate) {
         self.held += 1;
         let message = Box::new(message);
-        if !gate.may_gather && !gate.patient {
-            self.pressing_round = self.pressing_round.max(gate.round);
-        }
         if gate.entry <= self.committed {
             return self.pass_entry(gate.round, (link, message));
         }
-        if gate.may_gather {
-            self.urgent = self.urgent.max(gate.entry);
-        } else if !gate.patient {
+        if !gate.patient {
             self.hurry(gate.entry);
         }
         self.awaiting_entry.entry(gate.entry).or_default().push((gate.round, (link, message)));
@@ -88,15 +74,6 @@ impl Outbox {
 
     pub(crate) fn hurry(&mut self, entry: EntryNumber) {
         self.urgent = self.urgent.max(entry);
-        self.pressing_entry = self.pressing_entry.max(entry);
-    }
-
-    pub(crate) fn is_pressing(&self, entry: EntryNumber) -> bool {
-        entry <= self.pressing_entry
-    }
-
-    pub(crate) fn is_next_round_pressing(&self) -> bool {
-        self.pressing_round > self.started
     }
 
     pub(crate) fn is_urgent(&self, entry: EntryNumber) -> bool {

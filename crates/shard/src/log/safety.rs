@@ -40,7 +40,7 @@ impl Log {
         };
         let round =
             if checks_lead && Rule::ConfirmLeadership.holds() { self.outbox.request_round() } else { Round::default() };
-        Gate { entry, round, patient: matches!(safety, Safety::Unhurried { .. }), may_gather: false }
+        Gate { entry, round, patient: matches!(safety, Safety::Unhurried { .. }) }
     }
 
     pub(crate) fn reply(&mut self, link: LinkId, reply: NodeMessage, gate: Gate) {

@@ -6,7 +6,6 @@ use waybill_protocol::{
 };
 use waybill_storage::StoreError;
 
-use crate::admission::demand::may_gather;
 use crate::base::halt::{Halt, Result};
 use crate::base::wait::{Need, Progress, Wait};
 use crate::data::Data;
@@ -139,7 +138,7 @@ impl Scheduler {
                 return Ok(());
             }
         };
-        let gate = log.gate(safety).gathering_if(may_gather(&task.request));
+        let gate = log.gate(safety);
         let bytes = encoded_size(&result);
         let result = check_size(bytes).map_err(Failure::Error).and(result);
         let is_page = matches!(result, Ok(Reply::Page(_)));

@@ -259,16 +259,6 @@ impl Shard {
         self.log.take_entry(now)
     }
 
-    /// Whether anything waits for it but reads and writes outside transactions.
-    pub fn is_next_entry_pressing(&self) -> bool {
-        self.log.is_next_entry_pressing()
-    }
-
-    /// Likewise.
-    pub fn is_next_confirmation_pressing(&self) -> bool {
-        self.log.is_next_round_pressing()
-    }
-
     /// Whether a busy document stays locked for as long as the next entry waits.
     pub fn holds_up_others(&self) -> bool {
         self.log.holds_up_others()
