@@ -85,7 +85,7 @@ impl Default for Settings {
             worker_threads: (cores / 2).min(8),
             workers_from_percent: 85,
             // Only as many are used as the load needs.
-            router_threads: (cores / 2).clamp(1, 16),
+            router_threads: cores.min(16),
             connections_max: 65_536,
             query_memory_mib: 1024,
             query_disk_mib: 8192,
@@ -133,7 +133,7 @@ move_mib_per_s       the pace of moving ranges into or out of a group that has t
 election_timeout_ms  silence after which a backup stands for election [1000]
 worker_threads       the most threads that help a busy primary, and again for its long reads [half the cores, up to 8]
 workers_from_percent  how busy a primary's thread must be before they help with ordinary requests; 0 for always [85]
-router_threads       the most threads that serve a router's clients; it uses as few as the load needs [half the cores, from 1 to 16]
+router_threads       the most threads that serve a router's clients; it uses as few as the load needs [one for each core, up to 16]
 connections_max      clients of one router [65536]
 query_memory_mib     a router's memory for all its sorts, pipelines, cursors and unsent results [1024]
 query_disk_mib       a router's disk, under TMPDIR, for the sorts and groups that do not fit there [8192]

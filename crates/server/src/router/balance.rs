@@ -1,7 +1,7 @@
 //! Which of a router's threads serve its clients.
 //!
 //! A thread batches only its own clients' requests, and pays for every sleep. So a few busy threads cost the router and
-//! its groups less than many idle ones. Clients therefore gather on the first threads, and one that is nearly full
+//! its groups less than many idle ones. Clients therefore gather on the first threads, and one that is full
 //! passes some of its own on. journal/decisions/threads-follow-the-load.md has the measurements.
 //!
 //! A *load* is the part of its time that a thread spends working.
@@ -13,13 +13,15 @@ use parking_lot::{Condvar, Mutex};
 
 /// A burst doubles the threads in use this often.
 const WINDOW: Duration = Duration::from_millis(25);
-const FULL: f64 = 0.85;
-/// A thread gives up all its clients if that would fill no earlier one beyond this.
-const PACKED: f64 = 0.85;
+/// A thread that never sleeps may still have room, since its batches grow. It is full only if its clients also queue,
+/// which turns of this length show.
+const LONG_TURN: Duration = Duration::from_millis(2);
+const BUSY: f64 = 0.9;
 /// A smaller difference is not worth evening out.
 const IMBALANCE_MIN: f64 = 0.25;
-/// How long a peak takes to fade to half, so that clients do not go back and forth.
-const PEAK_HALF_LIFE: Duration = Duration::from_secs(2);
+const MEAN_HALF_LIFE: Duration = Duration::from_millis(500);
+/// No thread gives up its clients for this long after any has had to share its own, or they would go back and forth.
+const HOLD_DOWN: Duration = Duration::from_secs(2);
 /// A thread gets no clients until it has had this long to make its links.
 const WARM_UP: Duration = Duration::from_millis(300);
 
@@ -34,12 +36,13 @@ struct Threads {
     /// Those that have been started. The rest have no links, and so cost the groups nothing.
     started: Vec<Load>,
     count_max: usize,
+    gather_from: Instant,
 }
 
 #[derive(Clone, Copy)]
 struct Load {
     latest: f64,
-    peak: f64,
+    mean: f64,
     ready_at: Instant,
 }
 
@@ -50,6 +53,8 @@ pub(super) struct Balance {
     window: u64,
     window_began: Instant,
     worked: Duration,
+    /// The part of that in which clients were queueing.
+    worked_behind: Duration,
     requests: u32,
     surplus: Option<Surplus>,
 }
@@ -71,7 +76,10 @@ pub(super) struct RequestCounts {
 impl Loads {
     pub(super) fn new(count_max: usize, now: Instant) -> Self {
         let started = vec![Load::idle(now); count_max.div_ceil(4).max(2).min(count_max)];
-        Self { threads: Arc::new(Mutex::new(Threads { started, count_max })), more_started: Arc::default() }
+        Self {
+            threads: Arc::new(Mutex::new(Threads { started, count_max, gather_from: now })),
+            more_started: Arc::default(),
+        }
     }
 
     /// How many of the first threads may be given clients.
@@ -90,41 +98,52 @@ impl Loads {
 
 impl Load {
     fn idle(ready_at: Instant) -> Self {
-        Self { latest: 0.0, peak: 0.0, ready_at }
+        Self { latest: 0.0, mean: 0.0, ready_at }
     }
 }
 
 impl Threads {
     /// A thread to pass clients to, and what part of its requests.
-    fn plan(&mut self, own: usize, now: Instant) -> Option<(usize, f64)> {
-        let Load { latest, peak, .. } = self.started[own];
-        let (to, part) = if latest > FULL {
+    fn plan(&mut self, own: usize, has_queue: bool, now: Instant) -> Option<(usize, f64)> {
+        let Load { latest, mean, .. } = self.started[own];
+        let (to, part) = if latest > BUSY && has_queue {
+            self.gather_from = now + HOLD_DOWN;
             let has_room = |other: &Load| other.ready_at <= now && other.latest < latest - IMBALANCE_MIN;
             let to = self.started.iter().position(has_room)?;
             let wanted = (2 * (to + 1)).clamp(self.started.len(), self.count_max);
             self.started.resize(wanted, Load::idle(now + WARM_UP));
             (to, (latest - self.started[to].latest) / 2.0 / latest)
         } else {
-            let rooms = || self.started[..own].iter().map(|other| (PACKED - other.peak).max(0.0));
-            let roomiest = || rooms().enumerate().max_by(|a, b| a.1.total_cmp(&b.1));
-            match rooms().position(|room| room > peak) {
+            let rooms = || self.started[..own].iter().map(|other| (BUSY - other.mean).max(0.0));
+            if now < self.gather_from || rooms().sum::<f64>() <= mean {
+                return None;
+            }
+            match rooms().position(|room| room > mean) {
                 Some(to) => (to, f64::INFINITY),
-                None => roomiest().filter(|_| rooms().sum::<f64>() > peak).map(|(to, room)| (to, room / peak))?,
+                None => rooms().map(|room| room / mean).enumerate().max_by(|a, b| a.1.total_cmp(&b.1))?,
             }
         };
         // Or several threads would count on the same room.
         self.started[to].latest += latest * part.min(1.0);
+        if now >= self.gather_from {
+            self.started[to].mean += mean * part.min(1.0);
+            self.started[own].mean -= mean * part.min(1.0);
+        }
         Some((to, part))
     }
 }
 
 impl Balance {
     pub(super) fn new(loads: Loads, own: usize, now: Instant) -> Self {
-        Self { loads, own, window: 0, window_began: now, worked: Duration::ZERO, requests: 0, surplus: None }
+        let (worked, worked_behind) = Default::default();
+        Self { loads, own, window: 0, window_began: now, worked, worked_behind, requests: 0, surplus: None }
     }
 
     pub(super) fn note_turn(&mut self, began: Instant, now: Instant) {
         self.worked += now - began;
+        if now - began >= LONG_TURN {
+            self.worked_behind += now - began;
+        }
         let span = now - self.window_began;
         if span < WINDOW {
             return;
@@ -132,9 +151,10 @@ impl Balance {
         let mut threads = self.loads.threads.lock();
         let (started, load) = (threads.started.len(), &mut threads.started[self.own]);
         load.latest = self.worked.div_duration_f64(span);
-        load.peak = load.latest.max(load.peak / span.div_duration_f64(PEAK_HALF_LIFE).exp2());
+        load.mean = load.latest + (load.mean - load.latest) / span.div_duration_f64(MEAN_HALF_LIFE).exp2();
         let surplus = |(to, part)| Surplus { to, requests: part * f64::from(self.requests.max(1)) };
-        self.surplus = threads.plan(self.own, now).map(surplus);
+        self.surplus =
+            threads.plan(self.own, 2 * std::mem::take(&mut self.worked_behind) > self.worked, now).map(surplus);
         (self.window, self.window_began, self.worked, self.requests) = (self.window + 1, now, Duration::ZERO, 0);
         if threads.started.len() > started {
             self.loads.more_started.notify_all();
@@ -221,7 +241,7 @@ mod tests {
     #[test]
     fn threads_follow_the_load_up_and_down_and_then_leave_their_clients_alone() {
         let mut model = Model::new(1000);
-        for (load, windows, threads) in [(0.5, 4, 1..=1), (2.4, 8, 3..=4), (8.0, 60, 10..=14), (1.0, 400, 2..=2)] {
+        for (load, windows, threads) in [(0.5, 8, 1..=1), (2.4, 8, 3..=4), (8.0, 60, 9..=14), (1.0, 400, 2..=2)] {
             model.run(windows, load);
             assert!(threads.contains(&model.in_use()), "{} threads for a load of {load}", model.in_use());
             model.run(400, load);
@@ -234,7 +254,7 @@ mod tests {
         let mut model = Model::new(3);
         model.run(10, 0.1);
         assert_eq!(model.in_use(), 1);
-        model.run(10, 3.0);
+        model.run(30, 3.0);
         assert_eq!((model.in_use(), model.run(100, 3.0)), (3, 0));
     }
 }
