@@ -262,6 +262,9 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
     match command.handler {
         Handler::Direct(handler) => audited(Change::of(command, call), handler(call)).await,
         Handler::Operation(handler) => {
+            if !matches!(context.mode, Mode::Transaction { start: false, .. }) {
+                call.connection.host.admission.await_turn(call.connection.tenant()).await;
+            }
             if let (Some(session), Mode::Transaction { number, .. }) = (context.session, context.mode) {
                 pace_new_session(call.connection, session).await?;
                 if let Some(pinned) = &mut *call.connection.pinned.borrow_mut() {

@@ -14,6 +14,7 @@ use waybill_router::{ReplyMemory, TaskId, Worker};
 
 use crate::access::{LoginAttempt, LoginThrottle, Ration};
 use crate::activity::{Activities, Review, lock};
+use crate::admission::Admission;
 use crate::connection::{Connection, Detached};
 use crate::fail_point::FailPoints;
 use crate::finished::Finished;
@@ -100,6 +101,7 @@ pub(crate) struct Shared {
 pub(crate) struct Host {
     pub(crate) worker: Worker,
     pub(crate) shared: Arc<Shared>,
+    pub(crate) admission: Admission,
     pub(crate) effects: RefCell<Vec<Effect>>,
     /// A command other than `hello` has begun since `poll_activity`.
     pub(crate) has_worked: Cell<bool>,
@@ -119,6 +121,7 @@ impl Frontend {
         let host = Host {
             worker,
             shared: service.0.clone(),
+            admission: Admission::default(),
             effects: RefCell::default(),
             has_worked: Cell::default(),
             finished: RefCell::default(),
@@ -220,9 +223,10 @@ impl Frontend {
         Some(ended)
     }
 
-    /// `apply` may call this frontend.
+    /// Ends a turn. `apply` may call this frontend.
     pub fn drain_effects(&mut self, mut apply: impl FnMut(&mut Self, Effect)) {
         self.review();
+        self.host.admission.end_turn();
         let mut effects = self.host.effects.take();
         effects.drain(..).for_each(|effect| apply(self, effect));
         // Only tasks add effects, and none has run since. The buffer goes back for the sake of its capacity.

@@ -6,6 +6,7 @@
 
 mod access;
 mod activity;
+mod admission;
 mod arguments;
 mod audit;
 mod call;

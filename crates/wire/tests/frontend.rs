@@ -124,6 +124,34 @@ fn a_client_that_runs_ahead_is_paused_and_answered_in_order() {
 }
 
 #[test]
+fn a_flood_of_new_commands_holds_up_neither_open_transactions_nor_another_tenant() {
+    const FLOOD: u64 = 2000;
+    let mut rig = Rig::new();
+    // Each fails as soon as it starts, and so needs no group.
+    let new = rawdoc! { "find": "c", "unknown": 1, "$db": "d" };
+    let mut continuing = rawdoc! { "find": "c", "txnNumber": 1_i64, "autocommit": false, "$db": "d" };
+    continuing.append(bson::cstr!("lsid"), rawdoc! { "id": bson::Binary::from_uuid(bson::Uuid::from_bytes([7; 16])) });
+    let flood = std::iter::repeat_n((1, &new), FLOOD as usize);
+    for (id, (host, body)) in (10..).map(ConnectionId).zip(flood.chain([(2, &new), (1, &continuing)])) {
+        rig.frontend.handle_opened(id, [10, 0, 0, host].into());
+        assert!(rig.frontend.handle_frame(id, message(0, body).into()));
+    }
+    let turn = |rig: &mut Rig| {
+        rig.worker.run(rig.now);
+        Vec::from_iter(rig.effects().into_iter().map(|effect| match effect {
+            Effect::Send { connection, .. } => connection.0 - 10,
+            other => panic!("{other:?}"),
+        }))
+    };
+    let first = turn(&mut rig);
+    assert!(first.len() < 500 && rig.worker.knows_session(waybill_protocol::SessionId([7; 16])));
+    let second = turn(&mut rig);
+    assert!(second.len() < 500 && second.contains(&FLOOD));
+    let all = first.into_iter().chain(second).chain((0..20).flat_map(|_| turn(&mut rig)));
+    assert!(all.filter(|&client| client < FLOOD).eq(0..FLOOD));
+}
+
+#[test]
 fn frames_that_come_together_take_turns_with_other_clients() {
     let (mut rig, other) = (Rig::new(), ConnectionId(2));
     rig.frontend.handle_opened(other, std::net::Ipv4Addr::LOCALHOST.into());
