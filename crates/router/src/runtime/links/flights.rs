@@ -12,7 +12,8 @@ const LAST: RequestId = RequestId(u64::MAX);
 
 #[derive(Default)]
 pub(super) struct Flights {
-    by_id: FxHashMap<RequestId, Flight>,
+    /// Boxed, or the table would stay megabytes wide after a backlog, and each request would land on cold memory.
+    by_id: FxHashMap<RequestId, Box<Flight>>,
     by_group: BTreeSet<(GroupId, RequestId)>,
     /// Those of transactions that hold locks elsewhere.
     writes: BTreeSet<(Attempt, RequestId)>,
@@ -21,14 +22,14 @@ pub(super) struct Flights {
 }
 
 impl Flights {
-    pub(super) fn insert(&mut self, id: RequestId, flight: Flight) {
+    pub(super) fn insert(&mut self, id: RequestId, flight: Box<Flight>) {
         self.by_group.insert((flight.group, id));
         self.writes.extend(flight.writer().map(|attempt| (attempt, id)));
         let earlier = self.by_id.insert(id, flight);
         assert!(earlier.is_none(), "two requests have the number {id}");
     }
 
-    pub(super) fn remove(&mut self, id: RequestId) -> Option<Flight> {
+    pub(super) fn remove(&mut self, id: RequestId) -> Option<Box<Flight>> {
         let flight = self.by_id.remove(&id)?;
         self.by_group.remove(&(flight.group, id));
         self.suspects.remove(&(flight.group, id));
@@ -55,15 +56,15 @@ impl Flights {
     }
 
     pub(super) fn get(&self, id: RequestId) -> Option<&Flight> {
-        self.by_id.get(&id)
+        self.by_id.get(&id).map(Box::as_ref)
     }
 
     pub(super) fn get_mut(&mut self, id: RequestId) -> Option<&mut Flight> {
-        self.by_id.get_mut(&id)
+        self.by_id.get_mut(&id).map(Box::as_mut)
     }
 
     /// For the sweep, and not for anything that a message sets off.
-    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = (&RequestId, &mut Flight)> {
+    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = (&RequestId, &mut Box<Flight>)> {
         self.by_id.iter_mut()
     }
 

@@ -139,7 +139,7 @@ impl Links {
         self.last_id.0 += 1;
         let id = self.last_id;
         let bytes = encoded_size(&request);
-        let flight = Flight {
+        let flight = Box::new(Flight {
             group,
             message: RouterMessage::Request { id, request },
             bytes,
@@ -157,7 +157,7 @@ impl Links {
             was_sent: false,
             resends: 0,
             effort: Effort::default(),
-        };
+        });
         self.sweep_by(flight.due());
         self.flights.insert(id, flight);
         self.outbox.push(Outgoing::Request(id));
@@ -174,16 +174,16 @@ impl Links {
             *waiting = Some(waker.clone());
             return Poll::Pending;
         }
-        match self.flights.remove(id) {
-            Some(Flight {
+        match *self.flights.remove(id).expect("no request is polled after it has ended") {
+            Flight {
                 waiter: Waiter::Answered(result),
                 message: RouterMessage::Request { request, .. },
                 was_sent,
                 resends,
                 effort,
                 ..
-            }) => Poll::Ready(Answer { request, result, was_sent, resends, effort }),
-            _ => unreachable!("request {id} was polled after it ended"),
+            } => Poll::Ready(Answer { request, result, was_sent, resends, effort }),
+            _ => unreachable!("request {id} was polled after it was detached"),
         }
     }
 
@@ -200,7 +200,8 @@ impl Links {
     }
 
     pub(crate) fn cancel(&mut self, id: RequestId) {
-        if let Some(flight @ Flight { waiter: Waiter::Waiting(_), .. }) = self.flights.remove(id)
+        if let Some(flight) = self.flights.remove(id)
+            && matches!(flight.waiter, Waiter::Waiting(_))
             && flight.is_statement()
         {
             self.tell(flight.group, RouterMessage::Cancel { id });
