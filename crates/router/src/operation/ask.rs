@@ -12,13 +12,13 @@ use waybill_protocol::{
 use super::Operation;
 use crate::error::{Cause, Fault, RECEIPT_MAY_BE_LOST, unexpected_reply};
 use crate::routing::{Repair, WayOut};
-use crate::runtime::{Answer, Call, reply_to};
+use crate::runtime::{Answer, Call, rarely, reply_to};
 
 impl Operation {
     pub(crate) async fn ask_read(&self, route: &Arc<Route>, group: GroupId, read: Read) -> Result<Page, Fault> {
         let (_, mut page) = self.ask(route, group, read).await?;
         if self.worker.may_be_successor_since(group, route.entry().id, page.time) {
-            Box::pin(self.worker.check_listed_at(group, page.time)).await?;
+            rarely(|| self.worker.check_listed_at(group, page.time)).await?;
         }
         // A successor has seen none of the changes from before its time, and only the page's own has been checked.
         if self.worker.may_be_successor_since(group, route.entry().id, page.unchanged_since) {
@@ -82,7 +82,7 @@ impl Operation {
     ) -> Result<(Request, Q::Reply), Fault> {
         let (request, reply) = match self.call_by(route, group, request.into()).await? {
             Answer { request, result: Ok(reply), .. } => (request, reply),
-            answer => Box::pin(self.ask_again(route.clone(), group, answer)).await?,
+            answer => rarely(|| self.ask_again(route.clone(), group, answer)).await?,
         };
         Ok((request, reply_to::<Q>(reply)?))
     }
@@ -153,7 +153,7 @@ impl Operation {
         }
         let mut answer = loop {
             if group_incarnations.has_successors()
-                && !Box::pin(self.check_for_successor(entry, group, is_write)).await?
+                && !rarely(|| self.check_for_successor(entry, group, is_write)).await?
             {
                 let (resends, effort) = Default::default();
                 return Ok(Answer { request, result: Err(Failure::StaleRouting), was_sent: false, resends, effort });
@@ -177,7 +177,7 @@ impl Operation {
         // Anything but a write may have gone on to a successor that the router has heard of only since.
         if !is_write
             && group_incarnations.is_unconfirmed(group, entry)
-            && !Box::pin(self.worker.confirm_route(entry)).await?
+            && !rarely(|| self.worker.confirm_route(entry)).await?
         {
             if !matches!(answer.result, Err(Failure::UnknownCollection | Failure::StaleRouting)) {
                 return Err(replaced_meanwhile());

@@ -8,6 +8,7 @@ use waybill_protocol::Timestamp;
 use super::{Operation, Scope};
 use crate::error::Cause;
 use crate::routing::{check_not_view, is_served, is_view, replaced};
+use crate::runtime::rarely;
 
 impl Operation {
     /// The route to plan by, if the collection exists; with `create`, it always does.
@@ -16,21 +17,21 @@ impl Operation {
             Some(route) => Some(route),
             None => {
                 let stage = if self.transaction().is_some() { Stage::Provisional } else { Stage::Ready };
-                Box::pin(self.worker.fetch_route(namespace, create.then_some(stage), None)).await?
+                rarely(|| self.worker.fetch_route(namespace, create.then_some(stage), None)).await?
             }
         };
         if let Some(route) = &route {
             self.check_history(namespace, route.entry().placed_at)?;
             if !is_served(route) {
                 self.met_view = is_view(route).then(|| route.clone());
-                Box::pin(self.check_view(route.entry())).await?;
+                rarely(|| self.check_view(route.entry())).await?;
             }
             if let Scope::Transaction(transaction) = &mut self.scope {
                 // It could read from before a move, but not write.
                 transaction.start_no_earlier_than(self.worker.epochs().current(), route.entry().moved_at());
             }
         } else if matches!(self.scope, Scope::Snapshot(Some(_)) | Scope::Transaction(_)) {
-            let forgotten = Box::pin(self.worker.forgotten()).await?;
+            let forgotten = rarely(|| self.worker.forgotten()).await?;
             self.check_history(namespace, forgotten.placed_at)?;
         }
         let route = route.filter(|route| is_served(route));

@@ -15,6 +15,7 @@ use super::results::{Found, Results, shared};
 use super::scan::{Scan, ScanPlan};
 use crate::error::{Cause, Fault, Result};
 use crate::operation::{Operation, Scope};
+use crate::runtime::rarely;
 
 #[derive(Clone, Debug)]
 pub struct Find {
@@ -72,7 +73,7 @@ impl Operation {
             let found = match self.found(namespace, measured, Saving::None, batching.first_size(), Inherits::Yes).await
             {
                 Err(cause) if cause.code == Code::CommandNotSupportedOnView => {
-                    return Box::pin(self.find_in_view(namespace, &find, batching)).await;
+                    return rarely(|| self.find_in_view(namespace, &find, batching)).await;
                 }
                 found => found?,
             };
@@ -173,7 +174,7 @@ impl Operation {
         let plan = ScanPlan { query, yields, limit: limit.map(|limit| limit.saturating_add(skip)), first_page };
         let beyond = match skip {
             ..SKIP_IN_GROUP_MIN => None,
-            _ => Box::pin(self.scan_beyond(namespace, &plan, skip, inherits)).await?,
+            _ => rarely(|| self.scan_beyond(namespace, &plan, skip, inherits)).await?,
         };
         let (scan, unskipped) =
             if beyond.is_some() { (beyond, 0) } else { (self.scan(namespace, plan, inherits).await?, skip) };
@@ -181,7 +182,7 @@ impl Operation {
         if let Some(query) = scan.as_ref().filter(|_| !is_partial).and_then(Scan::query_for_twins) {
             drop(scan);
             let find = Find { query, projection: asked, skip, limit };
-            return Box::pin(self.found(namespace, find, Saving::None, first_batch, inherits)).await;
+            return rarely(|| self.found(namespace, find, Saving::None, first_batch, inherits)).await;
         }
         if let (Some(kept), Some(asked), Some(scan)) = (&mut projection, &asked, &scan)
             && scan.query().filter.len() != unbound_bytes

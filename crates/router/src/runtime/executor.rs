@@ -82,6 +82,13 @@ struct Signal {
     ready: Arc<Mutex<VecDeque<usize>>>,
 }
 
+/// Boxes the future of a path that is seldom taken. `Box::pin` would build it on its caller's stack, whose every poll
+/// would then have to probe tens of kilobytes of that.
+#[inline(never)]
+pub(crate) fn rarely<F: Future>(start: impl FnOnce() -> F) -> Pin<Box<F>> {
+    Box::pin(start())
+}
+
 impl Executor {
     pub(crate) fn spawn(&self, task: Task) -> TaskId {
         let mut slots = self.slots.borrow_mut();

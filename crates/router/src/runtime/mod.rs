@@ -38,6 +38,7 @@ use self::clock::SharedClock;
 pub(crate) use self::driver::Driver;
 use self::executor::Executor;
 pub use self::executor::TaskId;
+pub(crate) use self::executor::rarely;
 pub(crate) use self::group::Introduction;
 use self::inspections::Inspections;
 pub use self::inspections::Reach;

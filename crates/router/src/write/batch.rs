@@ -14,6 +14,7 @@ use super::send::{Round, RunResult};
 use crate::error::{Cause, Fault, Result, is_transient, unexpected_reply};
 use crate::operation::{Operation, Scope, perform_noted};
 use crate::routing::Repair;
+use crate::runtime::rarely;
 use crate::transaction::Transaction;
 
 const MISSES_AT_ONCE: usize = 256;
@@ -92,14 +93,14 @@ impl Operation {
             if let Some(id) = self.loss_watermark().await? {
                 let number = batch.first_number + index as u32;
                 let numbers = number..number + batch.run_from(index) as u32;
-                let receipts = Box::pin(self.recall_after_loss(namespace, id, numbers)).await?;
-                Box::pin(self.take_recalled(&mut batch, index, id, receipts)).await?;
+                let receipts = rarely(|| self.recall_after_loss(namespace, id, numbers)).await?;
+                rarely(|| self.take_recalled(&mut batch, index, id, receipts)).await?;
                 continue;
             }
             let repeated = self.id_if_repeated(&batch, index, id);
             let route = match (self.route(namespace, create && repeated.is_none()).await, repeated) {
                 (Err(cause), Some(id)) if cause.code == Code::CommandNotSupportedOnView => {
-                    Box::pin(self.replay_or_create(namespace, &mut batch, index, id, false)).await?;
+                    rarely(|| self.replay_or_create(namespace, &mut batch, index, id, false)).await?;
                     continue;
                 }
                 (route, _) => route?,
@@ -111,7 +112,7 @@ impl Operation {
                 Some(route) => {
                     let is_another = |earlier: &Arc<Route>| earlier.entry().id != route.entry().id;
                     if self.worker.permit().is_some() && routed_by.as_ref().is_none_or(is_another) {
-                        Box::pin(self.worker.check_permit()).await?;
+                        rarely(|| self.worker.check_permit()).await?;
                     }
                     if routed_by.as_ref().is_none_or(is_another) {
                         self.refuse_replay().await?;
@@ -131,10 +132,10 @@ impl Operation {
                     routed_by = Some(route);
                 }
                 None if create && let Some(id) = repeated => {
-                    Box::pin(self.replay_or_create(namespace, &mut batch, index, id, true)).await?;
+                    rarely(|| self.replay_or_create(namespace, &mut batch, index, id, true)).await?;
                 }
                 None if let Some(id) = repeated => {
-                    Box::pin(self.miss_for_good(namespace, &mut batch, index, id)).await?;
+                    rarely(|| self.miss_for_good(namespace, &mut batch, index, id)).await?;
                 }
                 None => {
                     if pacer.is_due() {
@@ -150,7 +151,7 @@ impl Operation {
             batch.check_duplicates(route)?;
         }
         if self.transaction().is_some_and(Transaction::lacks_voter) {
-            Box::pin(self.name_witnesses(routed_by, batch.writes.last())).await?;
+            rarely(|| self.name_witnesses(routed_by, batch.writes.last())).await?;
         }
 
         self.haul = batch.haul;
@@ -238,7 +239,7 @@ impl Operation {
         let one_group = !batch.order.may_span_groups(false);
         let is_unposted = batch.writes.len() > 1 && batch.order.first_unsent() >= batch.posted_until;
         if one_group && is_unposted && !route.global_indexes().is_empty() {
-            Box::pin(self.post_ahead(batch, route)).await?;
+            rarely(|| self.post_ahead(batch, route)).await?;
         }
         let (mut round, mut pacer) = (Round::default(), self.worker.pacer());
         let (mut expects_departure, mut upserts) = (batch.writes.len() == 1, 0);
@@ -325,7 +326,7 @@ impl Operation {
                 // No group is asked, so none can say that the key belonged to a collection which has been dropped.
                 Err(cause) if (is_key_unfit || cause.code == Code::ShardKeyNotFound) && !batch.route_checked => {
                     batch.route_checked = true;
-                    Box::pin(self.worker.refresh_route(route)).await?;
+                    rarely(|| self.worker.refresh_route(route)).await?;
                     break;
                 }
                 Err(cause) if !batch.order.is_strict() || round.is_empty() => {
@@ -334,8 +335,8 @@ impl Operation {
                     continue;
                 }
                 _ if !round.is_empty() => break,
-                Ok(Path::Many) => Box::pin(self.write_many(route, write, &mut done)).await,
-                _ => Box::pin(self.search_and_write(route, write, repeated, number)).await.map(Some),
+                Ok(Path::Many) => rarely(|| self.write_many(route, write, &mut done)).await,
+                _ => rarely(|| self.search_and_write(route, write, repeated, number)).await.map(Some),
             };
             match result {
                 Err(Fault::Moved) | Ok(None) => {}

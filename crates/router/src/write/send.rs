@@ -17,6 +17,7 @@ use super::current::{changed_search, is_costly_to_check, unlocked};
 use super::post::inserted;
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::operation::{Operation, Scope};
+use crate::runtime::rarely;
 use crate::transaction::{Company, rests_on_its_lock};
 
 const ROUND_STATEMENTS_MAX: usize = 1000;
@@ -169,7 +170,7 @@ impl Operation {
             // A read that locks has its own copy of the snapshot.
             let may_move = round.ahead.is_none() && !statements().all(|it| matches!(it.change, Change::Lock { .. }));
             if may_move && (is_costly_to_check(statements()) || self.may_be_far_behind(&groups)) {
-                Box::pin(self.try_to_catch_up(route, &groups)).await?;
+                rarely(|| self.try_to_catch_up(route, &groups)).await?;
             }
         }
         if let Scope::Transaction(transaction) = &mut self.scope {
@@ -182,7 +183,7 @@ impl Operation {
         let needed: SmallVec<[_; 1]> = round.runs.iter().map(|(_, run)| inserted(route, run, &meter)).collect();
         let mut postings = needed.concat();
         if self.transaction().is_none() && !postings.is_empty() && Rule::PostBeforeInserting.holds() {
-            let posted = Box::pin(self.poster.post(self, route, std::mem::take(&mut postings))).await;
+            let posted = rarely(|| self.poster.post(self, route, std::mem::take(&mut postings))).await;
             if Fault::unless_moved(posted)?.is_none() {
                 return Ok(round.runs.into_iter().map(|(group, run)| RunResult::unsent(group, &run)).collect());
             }
@@ -219,7 +220,7 @@ impl Operation {
             let mut reply = RunReply { group, numbers, notice: None, written: None, statements: Vec::new() };
             let written = match this.ask_leading_primary(route, group, write).await {
                 Ok((write, written)) if this.transaction().is_none() && !written.unposted.is_empty() => {
-                    Box::pin(this.post_and_go_on(route, group, write, written)).await
+                    rarely(|| this.post_and_go_on(route, group, write, written)).await
                 }
                 Ok((write, written)) if !is_notice(&written) || unanswered.get() == 1 => {
                     reply.statements = write.statements;
@@ -228,7 +229,7 @@ impl Operation {
                 // Its place would be gone by the time that the other groups had answered.
                 Ok((mut write, notice)) => {
                     number_after(&mut write, reply.notice.insert(notice));
-                    Box::pin(this.ask_write(route, group, write)).await.map(|(write, written)| {
+                    rarely(|| this.ask_write(route, group, write)).await.map(|(write, written)| {
                         reply.statements = write.statements;
                         written
                     })
@@ -261,7 +262,7 @@ impl Operation {
         let unposted: Vec<_> = unposted.flat_map(|written| std::mem::take(&mut written.unposted)).collect();
         if !unposted.is_empty() {
             has_posted = true;
-            Box::pin(self.post_in_transaction(route, unposted)).await?;
+            rarely(|| self.post_in_transaction(route, unposted)).await?;
         }
         if let (true, Scope::Transaction(transaction)) = (has_posted, &mut self.scope) {
             transaction.posted_at = self.worker.floor();
@@ -281,7 +282,7 @@ impl Operation {
             let time = self.worker.tick().max(self.transaction().ok_or_else(unexpected_reply)?.snapshot);
             let mut round = Round { ahead: Some(Ahead { time, answered: Groups::new() }), ..Round::default() };
             round.push(*group, statement, 0);
-            return Box::pin(self.send_round(route, round, id, ordered)).await;
+            return rarely(|| self.send_round(route, round, id, ordered)).await;
         }
         if !only_locks {
             let written = || answers.iter().filter_map(|answer| Some((answer.group, answer.written.as_ref()?)));
@@ -306,14 +307,14 @@ impl Operation {
                 results.filter_map(|(statement, result)| unlocked(*group, &statement.change, result))
             });
             let results: Vec<_> = results.collect();
-            if !results.is_empty() && !Box::pin(self.are_current(route, &results)).await? {
+            if !results.is_empty() && !rarely(|| self.are_current(route, &results)).await? {
                 // Any other has had some effect, or would now run after the statements that followed it.
                 let has_missed = |it: &RunReply| it.written.iter().all(|it| it.results == [StatementResult::NO_MATCH]);
                 let missed = answers.pop().filter(|it| is_alone && has_missed(it)).ok_or_else(changed_search)?;
                 Box::pin(self.catch_up(&[missed.group])).await?;
                 let mut round = Round::default();
                 missed.statements.into_iter().for_each(|statement| round.push(missed.group, statement, 0));
-                return Box::pin(self.send_round(route, round, id, ordered)).await;
+                return rarely(|| self.send_round(route, round, id, ordered)).await;
             }
         }
         // After this round's own move, which they hold at, and before any other.
@@ -335,7 +336,7 @@ impl Operation {
         };
         let mut runs: SmallVec<[_; 1]> = answers.into_iter().map(run).collect();
         if runs.iter().any(|run| run.has_departure) {
-            Box::pin(self.deliver(route, &mut runs)).await?;
+            rarely(|| self.deliver(route, &mut runs)).await?;
         }
         Ok(runs)
     }
