@@ -25,8 +25,9 @@ const SUSPECT_DEADLOCK: Duration = Duration::from_millis(1);
 /// Well within the silence after which a router suspects an outage.
 const REPORT_PROGRESS_EVERY: Duration = Duration::from_millis(5);
 
-/// Beyond this, a request that is parked gives up its drafts.
-const DRAFT_BYTES_MAX: usize = 32 << 20;
+/// Beyond this, a request that is parked gives up its drafts, and then costs the thread more just when it is behind. So
+/// there is room for one from each of 10,000 connections.
+const DRAFT_BYTES_MAX: usize = 128 << 20;
 
 const NEVER: Instant = Instant(Duration::MAX);
 
