@@ -11,12 +11,15 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
-/// A burst doubles the threads in use this often.
+/// A burst gets another thread this often.
 const WINDOW: Duration = Duration::from_millis(25);
-/// A thread that never sleeps may still have room, since its batches grow. It is full only if its clients also queue,
-/// which turns of this length show.
+/// A busy thread may still have room, since its batches grow. It is full if its clients also queue, which turns of this
+/// length show, or if it stays busy for `BUSY_TIME_MAX`.
 const LONG_TURN: Duration = Duration::from_millis(2);
-const BUSY: f64 = 0.9;
+const BUSY_TIME_MAX: Duration = Duration::from_millis(200);
+const BUSY: f64 = 0.94;
+/// A thread gives up its clients if that would fill no earlier one beyond this.
+const PACKED: f64 = 0.8;
 /// A smaller difference is not worth evening out.
 const IMBALANCE_MIN: f64 = 0.25;
 const MEAN_HALF_LIFE: Duration = Duration::from_millis(500);
@@ -52,6 +55,8 @@ pub(super) struct Balance {
     own: usize,
     window: u64,
     window_began: Instant,
+    /// The end of the last window in which it was not busy.
+    rested_at: Instant,
     worked: Duration,
     /// The part of that in which clients were queueing.
     worked_behind: Duration,
@@ -97,46 +102,59 @@ impl Loads {
 }
 
 impl Load {
+    fn expected(&self) -> f64 {
+        self.latest.max(self.mean)
+    }
+
     fn idle(ready_at: Instant) -> Self {
         Self { latest: 0.0, mean: 0.0, ready_at }
     }
 }
 
 impl Threads {
-    /// A thread to pass clients to, and what part of its requests.
-    fn plan(&mut self, own: usize, has_queue: bool, now: Instant) -> Option<(usize, f64)> {
-        let Load { latest, mean, .. } = self.started[own];
-        let (to, part) = if latest > BUSY && has_queue {
-            self.gather_from = now + HOLD_DOWN;
-            let has_room = |other: &Load| other.ready_at <= now && other.latest < latest - IMBALANCE_MIN;
-            let to = self.started.iter().position(has_room)?;
-            let wanted = (2 * (to + 1)).clamp(self.started.len(), self.count_max);
-            self.started.resize(wanted, Load::idle(now + WARM_UP));
-            (to, (latest - self.started[to].latest) / 2.0 / latest)
-        } else {
-            let rooms = || self.started[..own].iter().map(|other| (BUSY - other.mean).max(0.0));
-            if now < self.gather_from || rooms().sum::<f64>() <= mean {
-                return None;
-            }
-            match rooms().position(|room| room > mean) {
-                Some(to) => (to, f64::INFINITY),
-                None => rooms().map(|room| room / mean).enumerate().max_by(|a, b| a.1.total_cmp(&b.1))?,
-            }
-        };
-        // Or several threads would count on the same room.
-        self.started[to].latest += latest * part.min(1.0);
-        if now >= self.gather_from {
-            self.started[to].mean += mean * part.min(1.0);
-            self.started[own].mean -= mean * part.min(1.0);
+    fn ready(&self, now: Instant) -> usize {
+        self.started.partition_point(|load| load.ready_at <= now)
+    }
+
+    /// For a thread that is full: another to pass clients to, and what part of its requests.
+    fn spread(&mut self, own: usize, now: Instant) -> Option<(usize, f64)> {
+        self.gather_from = now + HOLD_DOWN;
+        let latest = self.started[own].latest;
+        let has_room = |other: &Load| other.ready_at <= now && other.latest < latest - IMBALANCE_MIN;
+        let to = self.started.iter().position(has_room);
+        let in_use = to.map_or_else(|| self.ready(now), |to| to + 1);
+        self.started.resize((2 * in_use).clamp(self.started.len(), self.count_max), Load::idle(now + WARM_UP));
+        to.map(|to| (to, (latest - self.started[to].latest) / 2.0 / latest))
+    }
+
+    /// Likewise, if the earlier threads have room for all of its clients.
+    fn gather(&self, own: usize, now: Instant) -> Option<(usize, f64)> {
+        let load = self.started[own].expected();
+        let rooms = || self.started[..own].iter().map(|other| (PACKED - other.expected()).max(0.0));
+        if now < self.gather_from || rooms().sum::<f64>() <= load {
+            return None;
         }
-        Some((to, part))
+        match rooms().position(|room| room > load) {
+            Some(to) => Some((to, f64::INFINITY)),
+            None => rooms().map(|room| room / load).enumerate().max_by(|a, b| a.1.total_cmp(&b.1)),
+        }
     }
 }
 
 impl Balance {
     pub(super) fn new(loads: Loads, own: usize, now: Instant) -> Self {
         let (worked, worked_behind) = Default::default();
-        Self { loads, own, window: 0, window_began: now, worked, worked_behind, requests: 0, surplus: None }
+        Self {
+            loads,
+            own,
+            window: 0,
+            window_began: now,
+            rested_at: now,
+            worked,
+            worked_behind,
+            requests: 0,
+            surplus: None,
+        }
     }
 
     pub(super) fn note_turn(&mut self, began: Instant, now: Instant) {
@@ -153,8 +171,12 @@ impl Balance {
         load.latest = self.worked.div_duration_f64(span);
         load.mean = load.latest + (load.mean - load.latest) / span.div_duration_f64(MEAN_HALF_LIFE).exp2();
         let surplus = |(to, part)| Surplus { to, requests: part * f64::from(self.requests.max(1)) };
-        self.surplus =
-            threads.plan(self.own, 2 * std::mem::take(&mut self.worked_behind) > self.worked, now).map(surplus);
+        if load.latest <= BUSY {
+            self.rested_at = now;
+        }
+        let has_queue = 2 * std::mem::take(&mut self.worked_behind) > self.worked;
+        let is_full = load.latest > BUSY && (has_queue || now - self.rested_at >= BUSY_TIME_MAX);
+        self.surplus = if is_full { threads.spread(self.own, now) } else { threads.gather(self.own, now) }.map(surplus);
         (self.window, self.window_began, self.worked, self.requests) = (self.window + 1, now, Duration::ZERO, 0);
         if threads.started.len() > started {
             self.loads.more_started.notify_all();
@@ -247,6 +269,13 @@ mod tests {
             model.run(400, load);
             assert_eq!(model.run(200, load), 0, "at a load of {load}");
         }
+    }
+
+    #[test]
+    fn more_threads_start_if_all_are_full_from_the_outset() {
+        let mut model = Model::new(1000);
+        model.run(60, 8.0);
+        assert!(model.in_use() > 8);
     }
 
     #[test]

@@ -11,7 +11,6 @@ use mio::event::Event;
 use mio::net::TcpStream;
 use rustc_hash::FxHashMap;
 use socket2::{SockRef, TcpKeepalive};
-use waybill_router::ReplyMemory;
 use waybill_wire::{
     ConnectionId, Detached, Effect, Frontend, MESSAGE_BYTES_MAX, Refusal, frame_length, unpacked_length,
 };
