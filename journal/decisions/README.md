@@ -135,6 +135,9 @@ The problem, the options that were tried, and why one was chosen.
 | [The load generator has its own client](load-generator.md) | 2027-01-04 | current |
 | [Threads and sockets](threads.md) | 2027-01-04 | current |
 | [Where the 8% went, and six ways to a cheaper write](fewer-wake-ups.md) | 2027-01-04 | current |
+| [A router's threads follow its load](threads-follow-the-load.md) | 2027-01-08 | current |
+| [Admission control in primaries and routers](admission-control.md) | 2027-01-08 | current |
+| [Holding a group's entries apart: rejected](holding-entries-apart.md) | 2027-01-08 | current |
 | [Workers draft, and one thread decides](workers.md) | 2027-01-08 | current |
 
 ## Storage
