@@ -31,4 +31,4 @@ A model of the rule found two faults. Threads reserved room on each other, and o
 ## Smaller changes
 
 `Box::pin` builds a future on the stack first. So the rare paths of the functions that every command polls gave those frames of 40 to 90 KB, each page of which is probed at every poll.
-They are now built out of line. A request in flight, which takes 1.2 KB, is boxed.
+Building most of them out of line took the sum of the hot frames from 739 KB to 524. A request in flight, which takes 1.2 KB, is boxed.

@@ -243,8 +243,8 @@ impl Operation {
         let mut answers: SmallVec<[_; 1]> = match (requests.len(), &ahead) {
             // Nothing can see a transaction's documents yet, so they need not wait for their entries.
             _ if has_posted => {
-                let posting = this.post_in_transaction(route, postings);
-                Box::pin(try_join(try_join_all(&mut requests), posting)).await?.0.into()
+                let posting = || this.post_in_transaction(route, postings);
+                rarely(|| try_join(try_join_all(&mut requests), posting())).await?.0.into()
             }
             (_, Some(Ahead { time, answered })) => {
                 // If it fails, so will the check that is then made as usual.
@@ -296,7 +296,7 @@ impl Operation {
                     ));
                 }
                 if !(is_checked && company.ahead_at == Some(time)) {
-                    Box::pin(self.check_refresh(time, &[group])).await?;
+                    rarely(|| self.check_refresh(time, std::slice::from_ref(&group))).await?;
                 }
                 self.move_snapshot(time);
             }
@@ -311,7 +311,7 @@ impl Operation {
                 // Any other has had some effect, or would now run after the statements that followed it.
                 let has_missed = |it: &RunReply| it.written.iter().all(|it| it.results == [StatementResult::NO_MATCH]);
                 let missed = answers.pop().filter(|it| is_alone && has_missed(it)).ok_or_else(changed_search)?;
-                Box::pin(self.catch_up(&[missed.group])).await?;
+                rarely(|| self.catch_up(std::slice::from_ref(&missed.group))).await?;
                 let mut round = Round::default();
                 missed.statements.into_iter().for_each(|statement| round.push(missed.group, statement, 0));
                 return rarely(|| self.send_round(route, round, id, ordered)).await;
