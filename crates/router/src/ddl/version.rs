@@ -119,7 +119,7 @@ impl Ddl {
         self.tell_members(group, &RouterMessage::RequireFormat(version));
         if self.check_members(group, version).await? < version {
             let name = GroupEntry::name_of(group);
-            return Err(refusal(format!(
+            return Err(unreachable(format!(
                 "a member of {name} has not marked its directory; see its log, and repeat this"
             )));
         }
@@ -133,8 +133,9 @@ impl Ddl {
         let mut required = Vec::new();
         for ((_, address), report) in members.iter().zip(reports) {
             let member = format!("{address} of {}", GroupEntry::name_of(group));
-            let report = report
-                .ok_or_else(|| refusal(format!("{member} does not answer; start it or replace it, and repeat this")))?;
+            let report = report.ok_or_else(|| {
+                unreachable(format!("{member} does not answer; start it or replace it, and repeat this"))
+            })?;
             let format = |name| trusted(&report).get_i64(name).map(|it| it as u32);
             if format("newest_format")? < version {
                 return Err(refusal(format!("{member} does not speak format {version}; upgrade it first")));
@@ -155,4 +156,8 @@ impl Ddl {
 
 fn refusal(message: String) -> Cause {
     Cause::new(Code::IllegalOperation, message)
+}
+
+fn unreachable(message: String) -> Cause {
+    Cause::new(Code::HostUnreachable, message)
 }

@@ -344,7 +344,10 @@ impl Reply {
             Some(code) if is_in_yard => yard_refusals(command).contains(&code),
             Some(Code::NoSuchTransaction | Code::TransactionTooOld) => sent("txnNumber"),
             Some(Code::DuplicateKey) => subject == Collection::Items.name(),
-            Some(Code::IllegalOperation) => sent("finalizeUpgrade") || sent("acceptDataLoss"),
+            Some(Code::IllegalOperation) => {
+                let message = self.0.as_ref().and_then(|body| body.get_str("errmsg").ok()).unwrap_or_default();
+                sent("finalizeUpgrade") || sent("addShard") && message.contains("does not speak format")
+            }
             Some(Code::ShardNotFound) => sent("finalizeUpgrade") || sent("clusterVersion"),
             Some(Code::CursorNotFound) => sent("getMore"),
             Some(Code::MaxTimeMSExpired) => sent("maxTimeMS"),
