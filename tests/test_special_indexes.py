@@ -143,6 +143,22 @@ def test_a_wildcard_index_serves_any_path(collection):
     assert collection.count_documents({"of.colour": None}) == 200
 
 
+@pytest.mark.parametrize("direction", [1, -1])
+def test_a_wildcard_index_sorts_by_a_path_without_arrays(client, collection, direction):
+    collection.insert_many({"_id": -n, "of": {"kg": n}, "of.kg": 300 - n} for n in range(300))
+    collection.create_index([("$**", 1)])
+
+    def page(**options):
+        return collection.find({"of.kg": {"$gte": 10}}, sort=[("of.kg", direction)], **options)
+
+    due = [-n for n in range(10, 300)][::direction]
+    assert ids(page(batch_size=7)) == due and ids(page(limit=3)) == due[:3] and examined(page(limit=3)) < 30
+    with client.start_session() as session, session.start_transaction():
+        collection.insert_one({"_id": 1, "of": [{"kg": 1}, {"kg": 999}]}, session=session)
+        assert ids(page(limit=3, session=session)) == [1, *due[:2]]
+    assert ids(page(batch_size=7)) == [1, *due] and ids(page(limit=3)) == [1, *due[:2]]
+
+
 def test_a_transaction_searches_its_own_writes(client, collection):
     for key in [("at", "2dsphere"), ("note", "text"), ("$**", 1)]:
         collection.create_index([key])

@@ -225,7 +225,16 @@ def wildcards():
     indexes = [everything, everything, {"key": {"a.$**": 1}}, {"key": {"k": 1, "b.$**": -1}}]
     indexes += [{**everything, "wildcardProjection": {"a.b": flag, "c": flag}} for flag in (0, 1)]
     data = {"collections": commands.collections(), "indexes": [{"name": "all", **choice(indexes)}]}
-    return data, lambda main: choice([commands.find, commands.unsorted_find, commands.count, commands.delete])(main)
+
+    def page(main):
+        path = choice(["k", *values.NAMES, "a.b"])
+        filter, sort = {path: {choice(["$gte", "$lt"]): small()}}, {path: choice([1, -1])}
+        # Documents may tie, so only the least or the greatest numbers are compared.
+        stages = [{"$match": filter}, {"$sort": sort}, {"$match": {path.split(".")[0]: {"$not": {"$type": "array"}}, path: {"$not": {"$type": "array"}}}}]
+        stages += [{"$limit": randint(1, 4)}, {"$project": {"_id": 0, "x": f"${path}"}}]
+        return {"command": {"aggregate": "main", "pipeline": stages, "cursor": {}}, "loose": True}
+
+    return data, lambda main: choice([page, commands.find, commands.unsorted_find, commands.count, commands.delete])(main)
 
 
 def capped():

@@ -36,6 +36,8 @@ pub(crate) struct Search {
     pub(crate) document_incarnation: Option<DocumentIncarnationTest>,
     /// The plan's order takes an `_id` for unique, and in this group it is not.
     twins_spoil_order: bool,
+    /// See `try_wildcard_order`.
+    has_wildcard_order: bool,
     /// As in `Page`.
     pub(crate) may_have_twins: bool,
     /// Other ways to the same matches, until `race` has chosen among them.
@@ -86,6 +88,7 @@ pub(crate) struct Bookmark {
     until: Option<Vec<u8>>,
     index: Option<IndexId>,
     twins_spoil_order: bool,
+    has_wildcard_order: bool,
     pub(super) stop: Stop,
     /// The cost so far.
     pub(crate) rows: usize,
@@ -206,7 +209,8 @@ impl Search {
         };
         drop((candidates, usable));
         let planning_rows = rows_in(query.filter.len());
-        let search = Self {
+        let mut search = Self {
+            has_wildcard_order: false,
             documents_in_all: 0,
             sample: needs.sample.filter(|_| filter.is_empty() && query.hint.is_none()),
             until,
@@ -226,7 +230,48 @@ impl Search {
         if bookmark.is_some_and(|bookmark| bookmark.index != search.index()) {
             return Err(killed());
         }
+        if bookmark.is_some_and(|bookmark| bookmark.has_wildcard_order) {
+            search.order_by_wildcard();
+            search.skip_wildcard_arrays();
+        }
         Ok(search)
+    }
+
+    /// Before its first page. A wildcard index does not know which paths have arrays, so this looks for their entries.
+    /// A transaction's own writes have none, so it is not for one that has written.
+    pub(crate) fn try_wildcard_order(&mut self, view: View<'_>) -> Result<()> {
+        let ([leg @ Leg { plan, index: Some(index), .. }], Some(sort)) = (self.legs(), &self.sort) else {
+            return Ok(());
+        };
+        let Some(arrays) = plan.wildcard_arrays(&index.spec, sort).filter(|_| self.union().is_none()) else {
+            return Ok(());
+        };
+        let (table, prefix) = self.rows_of(leg);
+        for range in arrays {
+            let (start, end) = (&[&prefix, &range.start[..]].concat(), &[&prefix, &range.end[..]].concat());
+            if view.scan(waybill_storage::Scan { table, start, end, reverse: false, one_document: false }).advance()? {
+                return Ok(());
+            }
+        }
+        self.order_by_wildcard();
+        Ok(())
+    }
+
+    /// Its own transaction may have written some since the first page, and they would come out of order.
+    fn skip_wildcard_arrays(&mut self) {
+        if let (Access::Ranges { legs, .. }, Some(sort)) = (&mut self.access, &self.sort)
+            && let [Leg { plan, index: Some(index), .. }] = &mut legs[..]
+        {
+            let arrays = plan.wildcard_arrays(&index.spec, sort).map_or(0, <[_]>::len);
+            plan.ranges.truncate(plan.ranges.len() - arrays);
+        }
+    }
+
+    fn order_by_wildcard(&mut self) {
+        if let (Access::Ranges { legs, .. }, Some(sort)) = (&mut self.access, &self.sort) {
+            legs.iter_mut().for_each(|leg| leg.plan.order_by_wildcard(sort));
+            self.has_wildcard_order = true;
+        }
     }
 
     /// Tests one document against the filter; see `Target::only`.
@@ -253,6 +298,7 @@ impl Search {
             shard_key: None,
             document_incarnation: None,
             twins_spoil_order: false,
+            has_wildcard_order: false,
             may_have_twins: false,
             rivals: Vec::new(),
             documents_in_all: 0,
@@ -369,6 +415,7 @@ impl Search {
             is_union: self.union().is_some(),
             index: self.index(),
             twins_spoil_order: self.twins_spoil_order,
+            has_wildcard_order: self.has_wildcard_order,
             stop,
             rows,
         }

@@ -289,6 +289,9 @@ pub(super) fn page(
 ) -> Result<PageRead> {
     let time = source.time;
     let mut cost = if begins_query(read) { search.race(source, read.limit)? } else { 0 };
+    if begins_query(read) && read.transaction.is_none() {
+        search.try_wildcard_order(source.view)?;
+    }
     let search = &*search;
     let ordered = search.is_ordered();
     let mut page = Page {

@@ -4,9 +4,9 @@
 
 use super::{Tails, exact, joined};
 use crate::{
-    Projection, Result,
+    Projection, Result, Sort,
     filter::{Condition, Test},
-    index::{Field, KeyRange, bounds},
+    index::{Field, IndexSpec, KeyRange, Order, Plan, bounds},
     key,
     metadata::Measure,
     path,
@@ -98,6 +98,28 @@ impl Wildcard {
     }
 }
 
+impl Plan {
+    /// For a scan of a wildcard index by the path that it is sorted by: the ranges that hold the items of arrays. If those are empty,
+    /// the others are in order. Strings are not, since they may be too long to be stored whole.
+    pub fn wildcard_arrays(&self, spec: &IndexSpec, sort: &Sort) -> Option<&[KeyRange]> {
+        let [field] = &sort.fields[..] else { return None };
+        spec.special().filter(|it| matches!(it.kind, super::Kind::Wildcard(_)) && it.leading.is_empty())?;
+        let [alone, in_array] = [false, true].map(|is_in_array| start(&field.path, is_in_array));
+        let short = [Kind::Int, Kind::Date, Kind::ObjectId].map(key::first_bytes).map(|kind| KeyRange {
+            start: [&alone[..], &[kind.start]].concat(),
+            end: [&alone[..], &[kind.end]].concat(),
+        });
+        let (others, arrays) = self.ranges.split_at(self.ranges.partition_point(|range| range.start < in_array));
+        let is_short = |range: &KeyRange| short.iter().any(|kind| kind.start <= range.start && range.end <= kind.end);
+        (!others.is_empty() && others.iter().all(is_short)).then_some(arrays)
+    }
+
+    /// Once `wildcard_arrays` have been found empty.
+    pub fn order_by_wildcard(&mut self, sort: &Sort) {
+        (self.ordered, self.reverse) = (true, sort.fields.iter().any(|field| field.order == Order::Descending));
+    }
+}
+
 impl PartialEq for Wildcard {
     fn eq(&self, other: &Self) -> bool {
         (&self.listed, self.covers_listed) == (&other.listed, other.covers_listed)
@@ -114,7 +136,8 @@ fn start(path: &str, is_in_array: bool) -> Vec<u8> {
 /// `path` has a dot before each name.
 fn each_leaf(container: Value, path: &mut String, is_in_array: bool, visit: &mut dyn FnMut(&str, bool, Value)) {
     let length = path.len();
-    for element in container.elements() {
+    // No filter can name a field that has a dot, and its key would pass for that of a path.
+    for element in container.elements().filter(|element| !element.name.contains(&b'.')) {
         if container.is_document() {
             path.extend([".", element.key()]);
         }
