@@ -19,7 +19,7 @@ from xml.etree import ElementTree
 import pymongo
 from harness import ROOT, Cluster
 
-PASSES_MIN = 1619
+PASSES_MIN = 1620
 # Of the tests that run and need none of the features that Waybill leaves out.
 SHARE_MIN = 0.97
 FILES = """

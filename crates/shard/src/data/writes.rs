@@ -20,9 +20,18 @@ pub(crate) struct Writes {
     /// key, which no edit shows any more, so it holds every range there.
     pub(crate) undone: Vec<DocumentKey>,
     pub(crate) bytes: usize,
+    /// The part of `bytes` that is large new documents.
+    bulk_bytes: usize,
 }
 
+const BULK_DOCUMENT_BYTES: usize = 256 << 10;
+
 impl Writes {
+    /// What counts towards a transaction's limit. A large insert counts half: it has few rows for its size, and no version before it.
+    pub(crate) fn weight(&self) -> usize {
+        self.bytes - self.bulk_bytes / 2
+    }
+
     /// Those of this first place that it has edited, in order. The store and its listing may know nothing of them.
     pub(crate) fn numbered_places(&self, first: &DocumentKey) -> Vec<DocumentKey> {
         self.numbered_edits(first).map(|edit| edit.key.clone()).collect()
@@ -54,7 +63,13 @@ impl Writes {
         };
         let gained = edit.entries.iter().filter(|change| change.gained && self.entries.insert(change.entry.clone()));
         self.bytes += gained.map(entry_size).sum::<usize>();
-        self.bytes += size(&edit);
-        self.bytes -= self.edits.insert(edit.key.clone(), edit).as_ref().map_or(0, size);
+        let bulk = |edit: &Edit| match (&edit.before.body, &edit.after) {
+            (None, Some(new)) if new.len() >= BULK_DOCUMENT_BYTES => new.len(),
+            _ => 0,
+        };
+        (self.bytes, self.bulk_bytes) = (self.bytes + size(&edit), self.bulk_bytes + bulk(&edit));
+        if let Some(last) = self.edits.insert(edit.key.clone(), edit) {
+            (self.bytes, self.bulk_bytes) = (self.bytes - size(&last), self.bulk_bytes - bulk(&last));
+        }
     }
 }

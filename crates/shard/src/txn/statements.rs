@@ -136,7 +136,7 @@ impl Transactions {
             _ => 0,
         };
         let in_reply = if departed(&result) > 0 { open.partial.iter().map(departed).sum() } else { 0 };
-        if open.writes.bytes.max(in_reply) > env.config().transaction_bytes_max {
+        if open.writes.weight().max(in_reply) > env.config().transaction_bytes_max {
             let message = format!(
                 "A transaction may write at most {} MiB in one group",
                 env.config().transaction_bytes_max >> 20
