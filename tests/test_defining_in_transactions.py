@@ -1,9 +1,10 @@
 """`create` and `createIndexes` as statements of a transaction."""
 
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import fails, ids
+from harness import WAYBILL, Cluster, eventually, fails, ids, shard
 from pymongo import MongoClient
 
 RULE = {"n": {"$gt": 0}}
@@ -101,3 +102,24 @@ def test_a_change_stream_shows_only_what_committed(client, db):
         events = [next(stream) for _ in range(4)]
     assert [event["operationType"] for event in events] == ["create", "createIndexes", "createIndexes", "insert"]
     assert [index["name"] for event in events[1:3] for index in event["operationDescription"]["indexes"]] == ["n_1", "note_text"]
+
+
+def test_a_prepared_definition_outlives_its_primary_and_reaches_a_backup(tmp_path):
+    with Cluster.running(groups=2) as cluster, cluster.router(0) as client, client.start_session() as session, ThreadPoolExecutor() as pool:
+        db, hold = client.freight, lambda mode: client.admin.command("configureFailPoint", "holdAfterVotes", mode=mode)
+        orders = shard(db.create_collection("orders", clusteredIndex={"key": {"_id": 1}, "unique": True, "name": "by id"}))
+        session.start_transaction()
+        define(db, session)
+        orders.insert_many([{"_id": key} for key in range(20)], session=session)
+        hold("alwaysOn")
+        commit = pool.submit(session.commit_transaction)
+        eventually(lambda: sum(bool(process.get("prepared")) for process in cluster.processes()) == 6, "both groups have voted")
+        with cluster.killed(cluster.primary("g0")), cluster.killed(cluster.primary("g1")):
+            hold("off")
+            commit.result()
+        subprocess.run([WAYBILL, "backup", "--uri", cluster.uri, "--out", tmp_path / "backup"], check=True)
+    with Cluster.running(groups=1) as cluster, cluster.router(0) as client:
+        subprocess.run([WAYBILL, "restore", "--uri", cluster.uri, "--from", tmp_path / "backup"], check=True)
+        pallets, orders = client.freight.pallets, client.freight.orders
+        assert pallets.options()["validator"] == RULE and set(pallets.index_information()) == {"_id_", "n_1", "note_text"}
+        assert (pallets.count_documents({}), orders.count_documents({}), list(orders.index_information())) == (0, 20, ["by id"])
