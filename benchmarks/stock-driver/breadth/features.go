@@ -67,14 +67,14 @@ func loadFeatures(db *mongo.Database) {
 	fill(db.Collection("sites"), sites(), site)
 	run(db, parse(`{"create": "readings", %s}`, series))
 	run(db, parse(`{"create": "events", %s}`, capped))
-	fillInOrder(db.Collection("readings"), *documents, reading)
-	fillInOrder(db.Collection("events"), 5000, reading)
+	fillInOrder(db.Collection("readings"), *documents)
+	fillInOrder(db.Collection("events"), 5000)
 }
 
-func fillInOrder(collection *mongo.Collection, count int, document func(*rand.Rand, int) bson.D) {
+func fillInOrder(collection *mongo.Collection, count int) {
 	r, batch := dice("readings", 0), []bson.D{}
 	for id := range count {
-		if batch = append(batch, document(r, id)); len(batch) == 1000 || id == count-1 {
+		if batch = append(batch, reading(r, id)); len(batch) == 1000 || id == count-1 {
 			must(collection.InsertMany(ctx, batch))
 			batch = nil
 		}
@@ -177,7 +177,7 @@ var featureMixes = []mix{
 	indexing("collated", true), indexing("geo", true), indexing("text", true), indexing("wildcard", true),
 	{"capped_insert", false, func(db *mongo.Database) work {
 		run(db, parse(`{"create": "events", %s}`, capped))
-		return work{1, func(int) []bson.Raw { fillInOrder(db.Collection("events"), 10_000, reading); return nil }}
+		return work{1, func(int) []bson.Raw { fillInOrder(db.Collection("events"), 10_000); return nil }}
 	}},
 	// Two clients answer each other through tailable cursors.
 	{"capped_tail", false, func(db *mongo.Database) work {
@@ -197,11 +197,12 @@ var featureMixes = []mix{
 			return nil
 		}}
 	}},
-	// MongoDB keeps no order among a measurement's other fields, so each has only one.
+	// MongoDB does not keep the order of a measurement's fields, so the answer comes from a view.
 	{"series_insert", false, func(db *mongo.Database) work {
-		run(db, parse(`{"create": "readings", %s}`, series))
+		run(db, parse(`{"create": "uncompared.readings", %s}`, series))
+		run(db, parse(`{"create": "rows", "viewOn": "uncompared.readings", "pipeline": [{"$project": {"row": ["$at", "$truck", "$degrees"]}}]}`))
 		return work{1, func(int) []bson.Raw {
-			fillInOrder(db.Collection("readings"), 20_000, func(r *rand.Rand, id int) bson.D { return reading(r, id)[:3] })
+			fillInOrder(db.Collection("uncompared.readings"), 20_000)
 			return nil
 		}}
 	}},

@@ -33,7 +33,7 @@ func (kind mix) measure(client *mongo.Client) result {
 	began, seen := time.Now(), make([][]bson.Raw, work.clients)
 	together(work.clients, work.clients, func(number int) { seen[number] = work.client(number) })
 	outcome := result{Name: kind.name, IsRead: kind.isRead, Ms: time.Since(began).Seconds() * 1000, Answers: []uint64{0}}
-	for _, name := range must(db.ListCollectionNames(ctx, doc("name", doc("$not", bson.Regex{Pattern: `^system\.`})))) {
+	for _, name := range must(db.ListCollectionNames(ctx, doc("name", doc("$not", bson.Regex{Pattern: `^(system|uncompared)\.`})))) {
 		outcome.Answers[0] += digest(drain(db.Collection(name).Find(ctx, doc())), sameSet)
 	}
 	if kind.isRead {
