@@ -27,4 +27,8 @@ The simulator does not send these statements.
 ## The rest of pymongo's suite
 
 `clusteredIndex` only names the index by which every collection is stored. An exhaust cursor's next batch waits until the last has left the router.
+One test inserts 48 MiB in a transaction. Doubling the limit of 32 would also double the rows of a large commit, so only new documents of 256 KiB or more count for half.
+Across two groups, on a shared machine, commits of 31, 48 and 63 MiB took 0.30, 0.29 and 0.42 s, and held another client's write for 0.15, 0.26 and 0.34 s (0.71, 0.40 and 0.50 on a cold cluster).
+There was no election. With 63 MiB prepared, a killed primary's successor took a write after 0.22 s, and the transaction committed whole.
+
 Three tests need an `_id` of 8 MiB, and one needs two measurements with one `_id`. Documents are stored under their `_id`, so both take another kind of key, which was not built.

@@ -59,4 +59,17 @@ Median ms, from `python -m benchmarks.special_indexes`, on a shared and busy mac
 | best 10 for two common words | 3.43 | 5.65 | 250.99 | 320.60 |
 | a wildcard path | 0.38 | 0.53 | 0.84 | 0.93 |
 
+`breadth/features.go` later timed 36 kinds of work with these features, reports, capped collections and time series, on 40,000 documents. The machine was busy: between two runs MongoDB's own times moved by up to four times.
+
+| Time over MongoDB's | One group and a replica set: first run | Second | Two groups and two shards |
+|---|--:|--:|--:|
+| Geometric mean | 0.86 | 1.18 | 0.61 |
+| A sorted page by a wildcard path | 5.02 (10.3 ms) | 1.34 (0.76 ms) | 0.49 |
+| A scan of a capped collection | 1.70 (5.6 ms) | 6.41 (6.2 ms) | 1.12 |
+| The nearest ten | 1.96 | 2.59 | 0.79 |
+| A sort by a collation | 1.84 | 2.50 | 1.41 |
+
+Between those runs a wildcard index began to give a sort. Tracking which paths have had arrays would be state without a bound, so a first page seeks the path's array entries, and is ordered if there are none.
+The profiles of the other three are flat. A capped scan fetches each document through the index of positions.
+
 So it is near the hard peer, and mostly behind it. The profiles are flat. What is left: counting a word from its entries alone, and building an index from sorted runs.

@@ -23,6 +23,9 @@ Marks, greetings and reports belong to the server, so the simulator has its own,
 | `PassOnVersion`: a group that joins is raised | 70000019 |
 | `ReplicateVersion`: the version's entry cannot roll back once it is reported | 70000226 |
 
+Of the first 600 seeds, 70000513 failed: `addShard` called a silent member `IllegalOperation`, which tells a client not to try again. It is now `HostUnreachable`.
+The drill passed with these fixes: 150 held commits, no failure, no wrong answer, and a longest pause of 229 ms.
+
 ## Only read
 
 - An old router can get a request to a marked primary through a wiped backup, in the one turn before that hears of the mark. No reply gets back, and the request is of a form that the primary must take anyway.
