@@ -113,6 +113,11 @@ def changes_of_every_kind(client):
     shop["system.js"].insert_one({"_id": "f"})
     with client.start_session() as session:
         session.with_transaction(lambda _: shop.implicit.insert_one({"_id": 1, "k": 1}, session=session))
+        with session.start_transaction():
+            shop.command("create", "empty", clusteredIndex={"key": {"_id": 1}, "unique": True, "name": "by id"}, session=session)
+            shop.command("create", "defined", collation={"locale": "en", "strength": 2}, session=session)
+            shop.defined.create_index("k", unique=True, session=session)
+            shop.defined.insert_one({"_id": "a", "k": 1}, session=session)
     shop.create_collection("made", validator={"k": {"$gt": 0}}, collation={"locale": "en", "strength": 2})
     shop.made.create_index("when", expireAfterSeconds=1000)
     shop.made.insert_many([{"_id": number, "k": number} for number in range(1, 30)])
