@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from browser import chromium, count, text
 from harness import WAYBILL, Cluster, eventually, fails, locate, shard, transaction_id
+from tools import started
 
 pytestmark = pytest.mark.waybill_only
 
@@ -124,6 +125,12 @@ def test_it_shows_each_node_and_the_age_of_the_last_backup(watched, page, tmp_pa
     eventually(lambda: page.find_element("id", "backup").text == "No backup on record", "it has asked the catalog")
     subprocess.run([WAYBILL, "backup", "--uri", watched.uri, "--out", tmp_path], check=True, timeout=120)
     eventually(lambda: re.fullmatch(r"Last backup \d+ s ago", text(page, "#backup")), "the backup is shown")
+
+
+def test_it_shows_how_far_the_archive_is_behind(watched, page, tmp_path):
+    assert not page.find_element("id", "archive").is_displayed()
+    with started("backup", "--uri", watched.uri, "--follow", "--out", tmp_path):
+        eventually(lambda: re.fullmatch(r"Archive \d+ s behind", page.find_element("id", "archive").text), "its lag is shown")
 
 
 def test_it_tells_afterwards_of_a_full_disk(watched, page):

@@ -35,7 +35,6 @@ struct Day {
     last_backup_unix_ms: Option<i64>,
     /// The catalog has answered, so that no backup means none.
     knows_backup: bool,
-    #[serde(skip)]
     archived_unix_ms: Option<i64>,
     #[serde(skip)]
     primaries: FxHashMap<GroupId, Report>,
