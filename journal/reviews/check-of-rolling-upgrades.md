@@ -24,7 +24,8 @@ Marks, greetings and reports belong to the server, so the simulator has its own,
 | `ReplicateVersion`: the version's entry cannot roll back once it is reported | 70000226 |
 
 Of the first 600 seeds, 70000513 failed: `addShard` called a silent member `IllegalOperation`, which tells a client not to try again. It is now `HostUnreachable`.
-The drill passed with these fixes: 150 held commits, no failure, no wrong answer, and a longest pause of 229 ms.
+Of the next, 70001212 failed: finalising gave `NoSuchTransaction` if a group was removed meanwhile. The catalog now answers for that group.
+The drill passed with all but that last fix: 150 held commits, no failure, no wrong answer, and a longest pause of 229 ms.
 
 ## Only read
 

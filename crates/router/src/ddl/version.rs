@@ -117,7 +117,7 @@ impl Ddl {
 
     async fn mark_members(&self, group: GroupId, version: u32) -> Result<(), Cause> {
         self.tell_members(group, &RouterMessage::RequireFormat(version));
-        if self.check_members(group, version).await? < version {
+        if self.check_members(group, version).await? < version && !self.directory().is_removed(group) {
             let name = GroupEntry::name_of(group);
             return Err(unreachable(format!(
                 "a member of {name} has not marked its directory; see its log, and repeat this"

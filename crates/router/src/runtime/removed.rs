@@ -39,8 +39,8 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
                 ..*id
             })));
         }
-        Request::Cluster(ClusterRequest::Restores(request::Restores(count))) => {
-            return StandIn::Catalog(Request::from(request::Restores(*count)));
+        Request::Cluster(ClusterRequest::Restores(_) | ClusterRequest::RaiseVersion(_)) => {
+            return StandIn::Catalog(request.clone());
         }
         // It may have closed while a transaction that had only read was open there.
         Request::Read(_)

@@ -348,7 +348,6 @@ impl Reply {
                 let message = self.0.as_ref().and_then(|body| body.get_str("errmsg").ok()).unwrap_or_default();
                 sent("finalizeUpgrade") || sent("addShard") && message.contains("does not speak format")
             }
-            Some(Code::ShardNotFound) => sent("finalizeUpgrade") || sent("clusterVersion"),
             Some(Code::CursorNotFound) => sent("getMore"),
             Some(Code::MaxTimeMSExpired) => sent("maxTimeMS"),
             // The collection was dropped before it could be rearranged.
