@@ -15,6 +15,10 @@ pub(crate) struct Upgrade {
 impl Upgrade {
     pub(crate) fn start(world: &mut World) -> Self {
         world.begin_upgrade();
+        Self::finalize(world)
+    }
+
+    fn finalize(world: &mut World) -> Self {
         let operator = world.spawn(habits(world), async |mut driver| {
             insist(&mut driver, doc! {"finalizeUpgrade": i64::from(NEXT_FORMAT)}).await.map(drop)
         });
@@ -59,8 +63,10 @@ mod tests {
     fn a_lost_groups_successor_is_listed_only_once_it_is_marked() -> Result<(), Violation> {
         let mut world = World::new(Shape::new(2, 1), Dice::new(0), false)?;
         world.register_groups(2)?;
-        Upgrade::start(&mut world).check(&mut world)?;
+        world.processes().into_iter().try_for_each(|process| world.change_build(process, true))?;
+        Upgrade::finalize(&mut world).check(&mut world)?;
         world.form_again(0)?;
+        world.run_for(seconds(5))?;
         let members = World::addresses(GroupId(0)).join(",");
         for has_next_build in [false, true] {
             World::members(0).try_for_each(|node| world.change_build(Process::Node(node), has_next_build))?;

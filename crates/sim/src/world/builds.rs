@@ -67,7 +67,7 @@ impl World {
     }
 
     pub(crate) fn change_build(&mut self, process: Process, has_next_build: bool) -> Result<(), Violation> {
-        self.machine(process).has_next_build = has_next_build;
+        (self.is_upgrading, self.machine(process).has_next_build) = (true, has_next_build);
         let is_running = match process {
             Process::Node(node) => self.nodes[node].is_running(),
             Process::Router(router) => self.routers[router].is_running(),
