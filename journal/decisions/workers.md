@@ -17,7 +17,7 @@ The overlay's rows and the cache of documents went behind locks, so that any thr
 - **A page** is read after its read has been admitted. Later pages take 8,000 rows, and sixteen may be under way. They run on one thread instead of
   `worker_threads` while the deciding thread spends a tenth of its time waiting for a processor.
 
-A turn with fewer than 16 messages hands nothing over, and no thread is started until it is needed. A job that lasts a second stops the deciding thread too,
+A turn with fewer than 16 messages handed nothing over ([they now wait until the thread is full](work-per-request.md)), and no thread is started until it is needed. A job that lasts a second stops the deciding thread too,
 and the watchdog names its request, so a request that hangs or crashes a worker ends as it did before.
 
 ## Options that were weighed, and not built

@@ -75,5 +75,5 @@ fn requests_by_id_allocate_little() {
         let read = primary.read_request(query(filter(id)), ReadTime::Fresh { floor: Timestamp::ZERO }, None);
         Read { limit: Some(1), ..read }.into()
     });
-    assert!(insert <= 45 && scan <= 60 && read <= 15, "an insert makes {insert}, an update {scan}, a read {read}");
+    assert!(insert <= 45 && scan <= 50 && read <= 15, "an insert makes {insert}, an update {scan}, a read {read}");
 }
