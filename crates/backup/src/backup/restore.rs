@@ -30,6 +30,7 @@ use super::omissions::Omissions;
 use super::outcomes::{mark_erased_outcomes, restore_outcomes};
 use super::rehearsal::rehearse;
 use super::share::Share;
+use super::snapshot::digest_by_group;
 use super::users::{replace_role, replace_user, restore_roles, restore_users};
 use crate::client::{ADMIN, Client, Target, code_of};
 use crate::definition::{Definition, STAGING, list_names};
@@ -89,6 +90,8 @@ pub struct RestoreArgs {
 
 pub(super) const PUBLISHING: &str = "publishing";
 const LOADING: &str = "loading.";
+/// One command reads this much sooner than a client for each group can connect.
+const SMALL_PART_BYTES: u64 = 8 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 type ZoneRanges = BTreeMap<String, Vec<bson::RawDocumentBuf>>;
@@ -390,13 +393,19 @@ impl<'a> Restore<'a> {
     /// Fails unless each part is there as the backup has it, under one name or the other.
     fn check_parts(&mut self, run: &str, holdings: &Holdings) -> Result<Loaded> {
         let (mut ids, digests) = (digest::Context::new(&SHA256), self.all_digests(run)?);
-        for Part { real, staged, .. } in self.parts(run) {
+        for Part { real, staged, collection } in self.parts(run) {
             let mut check = || {
                 let Some(found) = holdings.get(&staged) else {
                     // It has its real name, so its documents may have begun to expire.
                     return holdings.check_but_for_expiry(&real);
                 };
-                let (count, digest) = found.digest(&mut self.client)?;
+                let bytes = collection.files.iter().map(|file| file.bytes).sum::<u64>();
+                let (count, digest) = if bytes * self.args.part.machines() as u64 <= SMALL_PART_BYTES {
+                    found.digest(&mut self.client)?
+                } else {
+                    digest_by_group(&self.deployment, &mut self.client, found)
+                        .map(|it| (it.documents, it.to_string()))?
+                };
                 let wanted = digests.get(&real.namespace()).copied().unwrap_or_default();
                 ensure!(count == wanted.documents, "it has {count} documents, not {}", wanted.documents);
                 ensure!(digest == wanted.to_string(), "its documents differ");

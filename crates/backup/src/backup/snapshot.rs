@@ -6,12 +6,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bson::{Document, RawBsonRef, RawDocument, RawDocumentBuf, Timestamp, cstr, rawdoc};
+use parking_lot::Mutex;
 use waybill_client::Deployment;
+use waybill_document::Digest;
 use waybill_protocol::RESTORING_OPTION;
 
 use super::manifest::{Balancer, Collection, extend};
 use crate::client::{ADMIN, Client, documents};
-use crate::definition::{Definition, without};
+use crate::definition::{Definition, count_in, without};
+use crate::threads::{Failure, share};
 
 const RENEW_EVERY: Duration = Duration::from_secs(2);
 const LISTING_ATTEMPTS: u32 = 3;
@@ -116,17 +119,45 @@ pub(super) fn list_outcomes(
     each_page(client, ADMIN, &command, visit)
 }
 
-/// Sends the command until it has no more to give.
+/// Each group's documents pass through a router's thread of their own.
+pub(super) fn digest_by_group(deployment: &Deployment, client: &mut Client, collection: &Definition) -> Result<Digest> {
+    let (database, name) = (collection.database.as_str(), collection.name.as_str());
+    let plan = client.run(database, &rawdoc! {"digestSnapshot": name})?;
+    let (time, groups) = (plan.get_timestamp("atClusterTime")?, plan.get_array("groups")?);
+    let groups = Vec::from_iter(groups.into_iter().flatten().filter_map(RawBsonRef::as_str));
+    let digest = Mutex::new(Digest::default());
+    let add_group = |client: &mut Client, group: &&str, failure: &Failure| {
+        let command = rawdoc! {"digestSnapshot": name, "group": *group, "readConcern": at(time)};
+        each_reply(client, database, &command, |reply| {
+            let some = Digest::parse(count_in(reply, "n")?, reply.get_str("digest")?).context("a malformed reply")?;
+            digest.lock().merge(some);
+            failure.check()
+        })
+    };
+    share(&groups, u16::MAX, |number| Client::new(deployment, number), add_group)?;
+    Ok(digest.into_inner())
+}
+
 fn each_page(
     client: &mut Client,
     database: &str,
     first: &RawDocument,
     mut visit: impl FnMut(&[&RawDocument]) -> Result<()>,
 ) -> Result<()> {
+    each_reply(client, database, first, |reply| visit(&documents(reply, "documents")?))
+}
+
+/// Sends the command until it has no more to give.
+fn each_reply(
+    client: &mut Client,
+    database: &str,
+    first: &RawDocument,
+    mut visit: impl FnMut(&RawDocument) -> Result<()>,
+) -> Result<()> {
     let mut next = Some(first.to_owned());
     while let Some(command) = next {
         let reply = client.run(database, &command)?;
-        visit(&documents(&reply, "documents")?)?;
+        visit(&reply)?;
         next = reply.get("resume")?.map(|resume| {
             let mut command = first.to_owned();
             command.append(cstr!("resume"), resume);

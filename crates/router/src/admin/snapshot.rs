@@ -96,6 +96,13 @@ impl Operation {
         perform!(self, async { CollectionInfo::of(&self.entry_at(self.snapshot_time()?, namespace).await?) })
     }
 
+    /// The names of those that then owned some of the collection.
+    pub async fn groups_at(&mut self, time: Timestamp, namespace: &str) -> Result<Vec<String>> {
+        perform!(self, async {
+            Ok(self.entry_at(time, namespace).await?.layout.groups().into_iter().map(GroupEntry::name_of).collect())
+        })
+    }
+
     pub async fn view_in_snapshot(&mut self, namespace: &str) -> Result<View> {
         perform!(self, async {
             self.entry_at(self.snapshot_time()?, namespace).await?.view().ok_or_else(|| missing(namespace))

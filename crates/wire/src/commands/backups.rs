@@ -14,6 +14,7 @@ use crate::writer::Writer;
 
 /// It is stored with each session that the restore erases.
 const BACKUP_NAME_BYTES_MAX: usize = 256;
+const DIGESTED_PAGES_MAX: usize = 8;
 
 /// `{holdSnapshot: 1}` picks a time. With read concern snapshot at that time, it renews the hold.
 pub(super) async fn hold_snapshot(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
@@ -101,6 +102,31 @@ pub(super) async fn read_snapshot(call: &mut Call<'_>, operation: &mut Operation
     let resume = take_resume(call)?;
     let page = operation.read_snapshot(&namespace, group, resume).await?;
     reply_with_page(call, &page);
+    Ok(())
+}
+
+/// `{digestSnapshot: "collection"}` picks a time, and names the groups that then had it. With read concern snapshot at that
+/// time and a `group`, it gives the digest of some of that group's part, and goes on from `resume`.
+pub(super) async fn digest_snapshot(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let (namespace, group) = (call.namespace()?, call.arguments.optional::<&str>("group")?);
+    let mut resume = take_resume(call)?;
+    let time = operation.hold_snapshot().await?;
+    let Some(group) = group else {
+        let groups: bson::RawArrayBuf = operation.groups_at(time, &namespace).await?.into_iter().collect();
+        call.reply.timestamp("atClusterTime", time).fields(&rawdoc! { "groups": groups });
+        return Ok(());
+    };
+    let mut digest = waybill_document::Digest::default();
+    for _ in 0..DIGESTED_PAGES_MAX {
+        let page = operation.read_snapshot(&namespace, group, resume).await?;
+        page.documents.iter().for_each(|document| digest.add(waybill_document::trusted(document)));
+        resume = page.resume;
+        if resume.is_none() {
+            break;
+        }
+    }
+    call.reply.count("n", digest.documents).string("digest", &digest.to_string());
+    resume.iter().for_each(|resume| _ = call.reply.binary("resume", resume));
     Ok(())
 }
 

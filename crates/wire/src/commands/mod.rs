@@ -170,6 +170,7 @@ commands! {
 
     "holdSnapshot": Read, admin, operation(backups::hold_snapshot);
     "listSnapshot": Read, admin, operation(backups::list_snapshot);
+    "digestSnapshot": Read, any, operation(backups::digest_snapshot);
     "readSnapshot": Read, any, operation(backups::read_snapshot);
     "listOutcomes": Read, admin, operation(backups::list_outcomes);
     "noteBackup": Other, admin, direct(backups::note_backup);
