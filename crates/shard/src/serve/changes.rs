@@ -47,7 +47,7 @@ pub(super) fn serve_changes(
             let end = undecided.map(Position::start_of).into_iter().fold(Position::end_of(read.through), Ord::min);
             let page = Changes::page(env, log.view(cached), read, end)?;
             env.counters_mut().change_pages += 1;
-            let safety = if Rule::ReplicateChanges.holds() { Safety::Logged } else { Safety::Now };
+            let safety = if Rule::ReplicateChanges.holds() { Safety::Seen } else { Safety::Now };
             (Reply::Changes(ChangesRead::Page(page)), safety)
         }
         ChangesRequest::AdoptChanges(request::AdoptChanges { rows, complete_from }) => {

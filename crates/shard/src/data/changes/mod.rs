@@ -92,6 +92,7 @@ impl Changes {
             let (namespace, collection): (&str, CollectionId) = decode(rows.value()).map_err(damaged)?;
             let database = namespace.split('.').next().unwrap_or_default();
             if collection.is_system() || ["", database, namespace].iter().any(|scope| read.scopes.contains(*scope)) {
+                view.note_seen(rows.reveal_after());
                 bytes_kept += rows.key().len() + rows.value().len();
                 page.rows.push((position()?, Bytes::copy_from_slice(rows.value())));
             }
