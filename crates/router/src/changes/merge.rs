@@ -76,7 +76,28 @@ impl Merge {
         scopes: &BTreeSet<String>,
         through: Timestamp,
     ) -> Result<Vec<Arc<Event>>, Cause> {
-        let read = self.read_pages(worker, scopes, through).await;
+        self.advance_if(worker, scopes, through, |_| true).await
+    }
+
+    /// As `advance`, but it asks only the groups that hold back rows which others have sent.
+    pub(super) async fn hurry(
+        &mut self,
+        worker: &Changes,
+        scopes: &BTreeSet<String>,
+        through: Timestamp,
+    ) -> Result<Vec<Arc<Event>>, Cause> {
+        let last = self.sources.values().filter_map(|source| Some(source.rows.back()?.0.time)).max();
+        self.advance_if(worker, scopes, through, |source| Some(source.next.time) <= last).await
+    }
+
+    async fn advance_if(
+        &mut self,
+        worker: &Changes,
+        scopes: &BTreeSet<String>,
+        through: Timestamp,
+        is_asked: impl Fn(&Source) -> bool,
+    ) -> Result<Vec<Arc<Event>>, Cause> {
+        let read = self.read_pages(worker, scopes, through, is_asked).await;
         // A group that fails may have been removed.
         let has_changed = (self.must_list || read.is_err()) && self.list_groups(worker).await?;
         if !has_changed {
@@ -90,10 +111,15 @@ impl Merge {
         worker: &Changes,
         scopes: &BTreeSet<String>,
         through: Timestamp,
+        is_asked: impl Fn(&Source) -> bool,
     ) -> Result<(), Cause> {
         let page_bytes = PAGE_BYTES_MIN.max(ROUND_BYTES / self.sources.len());
-        let asked: Vec<_> =
-            self.sources.iter().filter(|(_, it)| it.bytes < page_bytes).map(|(&group, _)| group).collect();
+        let asked: Vec<_> = self
+            .sources
+            .iter()
+            .filter(|(_, it)| it.bytes < page_bytes && is_asked(it))
+            .map(|(&group, _)| group)
+            .collect();
         let mut calls = worker.call_each(&asked, |group| request::ReadChanges {
             from: self.sources[&group].next.clone(),
             through,

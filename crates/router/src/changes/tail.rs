@@ -17,6 +17,8 @@ use crate::runtime::lock;
 
 /// From the start of one round of requests to the next. Each costs every primary one small request.
 const ROUND_PERIOD: Duration = Duration::from_millis(15);
+/// Within a round, a group whose prepared transaction holds rows back is asked again this soon.
+const HURRY_PERIOD: Duration = Duration::from_millis(3);
 /// No thread can wake another, so each that has waiting streams looks this often.
 const LOOK_PERIOD: Duration = Duration::from_millis(2);
 const TAIL_BYTES_MAX: usize = 32 << 20;
@@ -147,18 +149,25 @@ impl Changes {
             if scopes.is_empty() {
                 return Ok(());
             }
-            let mut pause = ROUND_PERIOD;
-            match merge.advance(self, &scopes, through).await {
-                Ok(events) => {
-                    if !events.is_empty() && merge.position().time.after(ROUND_PERIOD) < through {
-                        pause = Duration::ZERO;
+            let (mut due, mut read) = (began + ROUND_PERIOD, merge.advance(self, &scopes, through).await);
+            loop {
+                match read {
+                    Ok(events) => {
+                        if !events.is_empty() && merge.position().time.after(ROUND_PERIOD) < through {
+                            due = began;
+                        }
+                        lock(&self.process().tail).extend(events, merge.position().clone());
                     }
-                    lock(&self.process().tail).extend(events, merge.position().clone());
+                    Err(cause) if is_transient(cause.code) => break,
+                    Err(cause) => return Err(cause),
                 }
-                Err(cause) if is_transient(cause.code) => {}
-                Err(cause) => return Err(cause),
+                if merge.bytes() == 0 || self.now().instant + HURRY_PERIOD >= due {
+                    break;
+                }
+                self.sleep(HURRY_PERIOD).await;
+                read = merge.hurry(self, &scopes, through).await;
             }
-            self.sleep(began + pause - self.now().instant).await;
+            self.sleep(due - self.now().instant).await;
         }
     }
 
