@@ -1,14 +1,17 @@
 //! One change, who may see it, and the document that shows it.
 
+use std::sync::OnceLock;
+
 use bson::spec::BinarySubtype;
-use bson::{RawBinaryRef, RawBsonRef, RawDocumentBuf, cstr};
+use bson::{RawBinaryRef, RawBsonRef, RawDocument, RawDocumentBuf, cstr};
 use waybill_catalog::{DefinitionChange, DefinitionKind, namespace_to_document, uuid_of};
 use waybill_document::{Cap, Code, is_well_formed, trusted};
 use waybill_protocol::{
-    ChangeKind, ChangeRecord, CollectionId, Document, IMAGES_OPTION, Position, Timestamp, TransactionId, decode,
+    ChangeKind, ChangeRecord, CollectionId, Document, GroupIncarnation, IMAGES_OPTION, Position, Timestamp,
+    TransactionId, decode,
 };
 
-use super::ResumeToken;
+use super::{Part, ResumeToken};
 use crate::error::{Cause, unexpected_reply};
 use crate::runtime::to_date;
 
@@ -18,6 +21,7 @@ pub(crate) struct Event {
     pub(crate) transaction: Option<TransactionId>,
     date: Timestamp,
     body: Body,
+    plain: OnceLock<Option<RawDocumentBuf>>,
 }
 
 enum Body {
@@ -36,7 +40,7 @@ pub struct Watched {
 }
 
 /// The options of `$changeStream` that say what an event holds.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Presentation {
     pub full_document: FullDocument,
     pub before_change: FullDocument,
@@ -76,13 +80,20 @@ impl Event {
         if !record.collection.is_system() {
             let namespace = record.namespace.to_owned();
             let transaction = transaction.filter(|_| position.is_of_transaction());
-            push(Self { position, namespace, transaction, date, body: Body::Document(row) });
+            push(Self { position, namespace, transaction, date, body: Body::Document(row), plain: OnceLock::new() });
             return Ok(());
         }
         for (place, change) in (0_u16..).zip(DefinitionChange::list(&record)?) {
             let order = [&position.order[..], &place.to_be_bytes()].concat().into();
             let (position, namespace) = (Position { time: position.time, order }, change.namespace.clone());
-            push(Self { position, namespace, transaction: None, date, body: Body::Definition(change) });
+            push(Self {
+                position,
+                namespace,
+                transaction: None,
+                date,
+                body: Body::Definition(change),
+                plain: OnceLock::new(),
+            });
         }
         Ok(())
     }
@@ -118,6 +129,15 @@ impl Event {
         let Body::Document(row) = &self.body else { return None };
         let record: ChangeRecord = decode(row).ok()?;
         (record.kind == ChangeKind::Update).then_some((record.collection, record.document_key))
+    }
+
+    /// A change to a document as a stream with no options shows it. It is made once, for the filters of all such streams.
+    pub(crate) fn plain(&self, cluster: GroupIncarnation) -> Option<&RawDocument> {
+        let render = || {
+            let token = ResumeToken { cluster, position: self.position.clone(), part: Part::WHOLE };
+            self.render(&token, Presentation::default(), None).ok().flatten()
+        };
+        matches!(self.body, Body::Document(_)).then(|| self.plain.get_or_init(render).as_deref()).flatten()
     }
 
     /// Nothing if such a stream does not show it. `looked_up` is for `FullDocument::UpdateLookup`.

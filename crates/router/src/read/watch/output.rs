@@ -1,7 +1,7 @@
 //! A stream's pipeline, and the splitting of events that are too large to send.
 
 use bson::{RawDocumentBuf, cstr, rawdoc};
-use waybill_document::{Code, DOCUMENT_BYTES_MAX, Environment, Pipeline, Variables, field, trusted};
+use waybill_document::{Code, DOCUMENT_BYTES_MAX, Environment, Filter, Pipeline, Variables, field, trusted};
 use waybill_protocol::Document;
 
 use crate::changes::{Part, ResumeToken};
@@ -18,6 +18,8 @@ const FRAGMENT_BYTES_MAX: usize = DOCUMENT_BYTES_MAX + (8 << 10);
 
 pub(super) struct Output {
     pipeline: Option<Pipeline>,
+    /// Its first stage, if that is a `$match`.
+    filter: Option<Filter>,
     may_split: bool,
 }
 
@@ -50,7 +52,14 @@ impl Output {
                 format!("{name} is not permitted in a $changeStream pipeline"),
             ));
         }
-        Ok(Self { pipeline: (!stages.is_empty()).then_some(pipeline), may_split: split.is_some() })
+        let first = bound.get_document(0).ok().filter(|_| operation.collation.unwrap_or_default().is_simple());
+        let filter = first.and_then(|stage| Filter::parse(stage.get_document("$match").ok()?).ok());
+        let (filter, pipeline) = (filter.filter(Filter::is_plain), (!stages.is_empty()).then_some(pipeline));
+        Ok(Self { pipeline, filter, may_split: split.is_some() })
+    }
+
+    pub(super) fn filter(&self) -> Option<&Filter> {
+        self.filter.as_ref()
     }
 
     pub(super) fn transform(

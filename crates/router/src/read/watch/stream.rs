@@ -120,6 +120,11 @@ impl ChangeStream {
     fn show_next(&mut self, looked_up: Option<Document>) -> Result<(), Cause> {
         let event = self.source.events.pop_front().expect("the caller found one");
         self.turn_bytes += event.bytes();
+        if let Some(filter) = self.output.filter().filter(|_| self.presentation == Presentation::default())
+            && event.plain(self.token.cluster).is_some_and(|plain| filter.matches(plain).is_ok_and(|it| !it))
+        {
+            return Ok(());
+        }
         let token = ResumeToken { cluster: self.token.cluster, position: event.position.clone(), part: Part::WHOLE };
         let end = event.invalidates(&self.source.watched).then(|| token.with(Part::INVALIDATE));
         if *end.as_ref().unwrap_or(&token) <= self.token {
