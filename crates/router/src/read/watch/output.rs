@@ -1,7 +1,9 @@
 //! A stream's pipeline, and the splitting of events that are too large to send.
 
 use bson::{RawDocumentBuf, cstr, rawdoc};
-use waybill_document::{Code, DOCUMENT_BYTES_MAX, Environment, Filter, Pipeline, Variables, field, trusted};
+use waybill_document::{
+    Code, DOCUMENT_BYTES_MAX, Environment, Filter, Pipeline, Variables, field, may_be_random, trusted,
+};
 use waybill_protocol::Document;
 
 use crate::changes::{Part, ResumeToken};
@@ -53,6 +55,8 @@ impl Output {
             ));
         }
         let first = bound.get_document(0).ok().filter(|_| operation.collation.unwrap_or_default().is_simple());
+        // An event that passes is tested again by the pipeline, which would draw twice.
+        let first = first.filter(|stage| !may_be_random(stage.as_bytes()));
         let filter = first.and_then(|stage| Filter::parse(stage.get_document("$match").ok()?).ok());
         let (filter, pipeline) = (filter.filter(Filter::is_plain), (!stages.is_empty()).then_some(pipeline));
         Ok(Self { pipeline, filter, may_split: split.is_some() })
