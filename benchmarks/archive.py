@@ -31,14 +31,16 @@ def main() -> None:
     parser.add_argument("--docs", type=int, default=300_000, help="3.3 KB each")
     parser.add_argument("--jobs", type=int, default=8)
     options = parser.parse_args()
-    with Cluster.running(groups=options.groups, settings={"cache_mib": 1024}) as cluster, tempfile.TemporaryDirectory() as scratch:
-        common = ["--uri", cluster.uri, f"--jobs={options.jobs}"]
-        follow = ["backup", *common, "--follow", "--every-s=0.1", "--out"]
-        run("An empty archive", [*follow, f"{scratch}/changes"], until="Following")
-        run("Inserting", ["bench", "--uri", cluster.uri, f"--docs={options.docs}", "--seconds=1", "--keep", "--quiet"])
-        run("Catching up", [*follow, f"{scratch}/changes"], until="Following")
-        run("A base", [*follow, f"{scratch}/base"], until="Following")
-        run("Restoring", ["restore", *common, "--from", f"{scratch}/changes", "--to-time=latest", "--drop"])
+    settings, jobs = {"cache_mib": 1024}, f"--jobs={options.jobs}"
+    with tempfile.TemporaryDirectory() as scratch:
+        with Cluster.running(groups=options.groups, settings=settings) as old:
+            follow = ["backup", "--uri", old.uri, jobs, "--follow", "--every-s=0.1", "--out"]
+            run("An empty archive", [*follow, f"{scratch}/changes"], until="Following")
+            run("Inserting", ["bench", "--uri", old.uri, f"--docs={options.docs}", "--seconds=1", "--keep", "--quiet"])
+            run("Catching up", [*follow, f"{scratch}/changes"], until="Following")
+            run("A base", [*follow, f"{scratch}/base"], until="Following")
+        with Cluster.running(groups=options.groups, settings=settings) as new:
+            run("Restoring", ["restore", "--uri", new.uri, jobs, "--from", f"{scratch}/changes", "--to-time=latest"])
 
 
 if __name__ == "__main__":
