@@ -38,6 +38,7 @@ use crate::hex;
 use crate::key_zones::{check_zones_have_groups, list_zone_ranges};
 use crate::local_path::check_local;
 use crate::progress::{Progress, positive};
+use crate::threads::share;
 
 #[derive(clap::Args)]
 pub struct RestoreArgs {
@@ -390,21 +391,27 @@ impl<'a> Restore<'a> {
         LoadProgress::read(&mut self.client, run)?.complete_digests(self.digests.clone())
     }
 
+    /// The count and the digest of each that is still in the staging database.
+    fn digest_parts(&self, run: &str, holdings: &Holdings) -> Result<Vec<Option<(u64, String)>>> {
+        let (deployment, machines) = (&self.deployment, self.args.part.machines() as u64);
+        let digest = |client: &mut Client, part: &Part, _: &_| {
+            let Some(found) = holdings.get(&part.staged) else { return Ok(None) };
+            if part.collection.files.iter().map(|file| file.bytes * machines).sum::<u64>() <= SMALL_PART_BYTES {
+                return found.digest(client).map(Some);
+            }
+            digest_by_group(deployment, client, found).map(|it| Some((it.documents, it.to_string())))
+        };
+        share(&Vec::from_iter(self.parts(run)), self.args.jobs, |number| Client::new(deployment, number), digest)
+    }
+
     /// Fails unless each part is there as the backup has it, under one name or the other.
     fn check_parts(&mut self, run: &str, holdings: &Holdings) -> Result<Loaded> {
         let (mut ids, digests) = (digest::Context::new(&SHA256), self.all_digests(run)?);
-        for Part { real, staged, collection } in self.parts(run) {
-            let mut check = || {
-                let Some(found) = holdings.get(&staged) else {
+        for (Part { real, staged, .. }, found) in self.parts(run).zip(self.digest_parts(run, holdings)?) {
+            let check = || {
+                let Some((count, digest)) = found else {
                     // It has its real name, so its documents may have begun to expire.
                     return holdings.check_but_for_expiry(&real);
-                };
-                let bytes = collection.files.iter().map(|file| file.bytes).sum::<u64>();
-                let (count, digest) = if bytes * self.args.part.machines() as u64 <= SMALL_PART_BYTES {
-                    found.digest(&mut self.client)?
-                } else {
-                    digest_by_group(&self.deployment, &mut self.client, found)
-                        .map(|it| (it.documents, it.to_string()))?
                 };
                 let wanted = digests.get(&real.namespace()).copied().unwrap_or_default();
                 ensure!(count == wanted.documents, "it has {count} documents, not {}", wanted.documents);

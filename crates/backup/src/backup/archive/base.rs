@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use waybill_client::Deployment;
 
-use super::buckets::{BucketWriter, hash_of_id};
+use super::buckets::{hash_of_id, store_by_bucket};
 use super::catalog::{id_of, read_listing};
 use super::layout::{Archive, Segment};
 use crate::backup::share::Share;
@@ -89,14 +89,15 @@ impl<'a> BaseCopy<'a> {
     fn copy_part(&self, client: &mut Client, group: &str, progress: &Progress, failure: &Failure) -> Result<()> {
         let mut documents = Vec::new();
         for listed in self.collections.iter().filter(|listed| listed.groups.iter().any(|it| it == group)) {
-            let mut chunks = BucketWriter::new(self.archive, self.segment.number);
-            listed.read_from(client, group, self.segment.time, |page| {
-                page.iter().try_for_each(|document| chunks.add(hash_of_id(document)?, document))?;
-                progress.add_all(page);
-                failure.check()
+            let chunks = store_by_bucket(self.archive, self.segment.number, |writer| {
+                listed.read_from(client, group, self.segment.time, |page| {
+                    page.iter().try_for_each(|document| writer.add(hash_of_id(document)?, document))?;
+                    progress.add_all(page);
+                    failure.check()
+                })
             })?;
             let id = id_of(listed).context("a collection is listed without its id")?;
-            documents.extend(chunks.finish()?.into_iter().map(|chunk| (id, chunk)));
+            documents.extend(chunks.into_iter().map(|chunk| (id, chunk)));
         }
         self.archive.add_part(self.segment.number, group, &documents)
     }

@@ -10,7 +10,7 @@ use bson::{RawDocument, RawDocumentBuf, Timestamp, cstr, rawdoc};
 use waybill_client::Deployment;
 
 use super::Archive;
-use super::buckets::{BucketWriter, hash_of_id};
+use super::buckets::{hash_of_id, store_by_bucket};
 use super::chunks::Chunk;
 use crate::client::{ADMIN, Client, Cursor, may_restart, time_of_token};
 use crate::definition::count_in;
@@ -62,11 +62,11 @@ impl ChangeCopier {
             if place == count { end } else { time.max(start) }
         };
         let copy_slice = |client: &mut Client, place: usize| {
-            let mut chunks = BucketWriter::new(archive, number);
             let (start, end, unfinished) = (boundary(place), boundary(place + 1), RawDocumentBuf::new());
-            Slice { client, cursor: None, start, end, token: None, unfinished }
-                .read(|event| chunks.add(event.get_document("documentKey").map_or(Ok(0), hash_of_id)?, event))?;
-            chunks.finish()
+            store_by_bucket(archive, number, |writer| {
+                Slice { client, cursor: None, start, end, token: None, unfinished }
+                    .read(|event| writer.add(event.get_document("documentKey").map_or(Ok(0), hash_of_id)?, event))
+            })
         };
         let (places, connect) = (Vec::from_iter(0..count), |number| Client::new(&self.deployment, number));
         let chunks = match count {
