@@ -131,20 +131,22 @@ impl FollowArgs {
 impl Archiver<'_> {
     fn run(mut self) -> Result<()> {
         self.archive.unfinished_base()?.into_iter().for_each(|number| self.start_base(number));
-        let (mut position, mut is_announced) = (Some(self.find_position()?), false);
+        let (mut position, mut announced) = (Some(self.find_position()?), None);
         loop {
             let began = Instant::now();
             match position.take().map_or_else(|| self.find_position(), Ok).and_then(|it| self.advance(it)) {
                 Ok((next, reached)) => {
-                    if let Some(unix_ms) = reached.filter(|_| !is_announced) {
+                    // After a gap, the new base may be complete before this has seen it missing.
+                    let stretch = reached.and(next.previous.as_ref()).map(|it| it.unbroken_from);
+                    if let Some(unix_ms) = reached.filter(|_| announced != stretch) {
                         eprintln!("Following: the archive has reached {}", show_second(unix_ms));
                     }
-                    (position, is_announced) = (Some(next), reached.is_some());
+                    (position, announced) = (Some(next), stretch);
                 }
                 Err(error) if error.is::<Fatal>() || code_of(&error) == Some(UNAUTHORIZED) => return Err(error),
                 Err(error) => {
                     eprintln!("warning: the archive is falling behind: {error:#}");
-                    is_announced = false;
+                    announced = None;
                 }
             }
             thread::sleep(self.args.every_s.saturating_sub(began.elapsed()));
@@ -208,7 +210,7 @@ impl Archiver<'_> {
     /// Picks a time, and stores all that its segment lists.
     fn gather(&mut self, position: &mut Position) -> Result<Segment> {
         let (archive, client, number) = (&*self.archive, &mut self.client, position.number);
-        let (mut certain, began) = (None, Instant::now());
+        let (mut certain, began, lists_afresh) = (None, Instant::now(), position.certain_due.is_none());
         if position.certain_due <= Some(began) {
             certain = Some(position.certain.store_difference(client, None, ChunkWriter::new(archive, number))?);
             position.certain_due = Some(began + CERTAIN_LISTING_SHARE * began.elapsed());
@@ -241,6 +243,7 @@ impl Archiver<'_> {
                 catalog,
                 possible,
                 certain,
+                lists_afresh,
                 balancer,
             })
         })

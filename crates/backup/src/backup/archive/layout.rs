@@ -58,6 +58,8 @@ pub(super) struct Segment {
     pub(super) possible: Vec<Chunk>,
     /// Likewise, if those that were certain were listed before `time` was picked. They always are for a base.
     pub(super) certain: Option<Vec<Chunk>>,
+    /// Both listings are whole, and not differences.
+    pub(super) lists_afresh: bool,
     pub(super) balancer: Balancer,
 }
 

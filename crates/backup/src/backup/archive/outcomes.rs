@@ -73,9 +73,10 @@ pub(super) fn write_outcomes(archive: &Archive, point: &RestorePoint, file: &mut
     let add_listing = |records: &Partitions, kind, chunks| {
         each_in(archive, chunks, |it| records.add(hash_of(prefix_of(it)?.as_bytes()), Label { kind, number: 0 }, it))
     };
+    let first = point.segments.iter().rposition(|it| it.lists_afresh && it.time <= point.time).unwrap_or(0);
     // The places of the last two. A commit may be missing from the first that follows its events.
-    let mut certain_listings = [0, 0];
-    for (place, segment) in point.segments.iter().enumerate() {
+    let mut certain_listings = [first.saturating_sub(1); 2];
+    for (place, segment) in point.segments.iter().enumerate().skip(first) {
         let is_later = segment.time > point.time;
         add_listing(&rest, if is_later { LISTED_LATER } else { LISTED }, &segment.possible)?;
         if let Some(chunks) = segment.certain.as_ref().filter(|_| !is_later) {
