@@ -36,3 +36,8 @@ did the work again. The room is now 128 MiB, which we estimate holds one for eac
 Offered 9,000 a second and then twice that, on data four times the cache and 32 cores with nothing else on them, the old room gave 6,379, 4,713 and 4,882 writes a second. With 256 MiB, and
 [routers' threads following the load](threads-follow-the-load.md), it gave 6,900, 5,120 and 6,234. Neither drained: we had taken the rate from a faster machine and build, and it was beyond this one's capacity.
 Drafting a request only as it nears the head of the backlog would need no room, and has not been built.
+
+## A burst beyond the cache: not met
+
+With all of this, one group on a shared machine with a load average of 83 was offered 70% of what 48 clients had got from it, and twice that for 10 s. No operation failed and the audit was clean,
+but the backlog had not drained 10 s later, and some moves took 20 s. The primary got only 73% of a core, so its workers were never called in. It should be run again on a quiet machine.

@@ -32,3 +32,14 @@ A model of the rule found two faults. Threads reserved room on each other, and o
 
 `Box::pin` builds a future on the stack first. So the rare paths of the functions that every command polls gave those frames of 40 to 90 KB, each page of which is probed at every poll.
 Building most of them out of line took the sum of the hot frames from 739 KB to 524. A request in flight, which takes 1.2 KB, is boxed.
+
+## Measured
+
+**The final rule has not run on a quiet machine.** These are two runs of 3 s in turn, on a shared one with a load average above 50. The later build also has the smaller changes and an hour of other work, whose gains were not measured apart.
+
+| Routers' µs a write, and their switches between threads | Before | After |
+|---|--:|--:|
+| Five groups at 2,000/s, with 1,000 connections | 856, 778; 5.3, 4.5 | 665, 567; 2.7, 2.2 |
+| One group, flat out | 304, 331; 0.8, 0.9 | 234, 236; 0.4, 0.4 |
+
+The median move was 16.2 and 16.9 ms before in the first row, and 16.0 and 22.3 after, which is too noisy to tell.
