@@ -18,6 +18,8 @@ use crate::store_error;
 #[derive(Default)]
 pub(crate) struct Background {
     horizon: AtomicU64,
+    deltas: AtomicU64,
+    latest_delta: AtomicU64,
     failure: OnceLock<StoreError>,
     is_full: AtomicBool,
 }
@@ -26,6 +28,20 @@ impl Background {
     /// Takes the value of the horizon's row, once that has been flushed.
     pub(crate) fn raise_horizon(&self, row: &[u8]) {
         self.horizon.fetch_max(row.first_chunk().map_or(0, |bytes| u64::from_be_bytes(*bytes)), Ordering::Relaxed);
+    }
+
+    pub(crate) fn horizon(&self) -> Timestamp {
+        Timestamp(self.horizon.load(Ordering::Relaxed))
+    }
+
+    pub(crate) fn note_delta(&self, time: Timestamp) {
+        self.latest_delta.fetch_max(time.0, Ordering::Relaxed);
+        self.deltas.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// How many have been written since the store was opened, and the time of the latest.
+    pub(crate) fn deltas(&self) -> (u64, Timestamp) {
+        (self.deltas.load(Ordering::Relaxed), Timestamp(self.latest_delta.load(Ordering::Relaxed)))
     }
 
     pub(crate) fn report(&self, error: StoreError) {
@@ -79,7 +95,7 @@ impl CompactionFilterFactory for SweeperFactory {
     type Filter = SweeperFilter;
 
     fn create(&mut self, _: CompactionFilterContext) -> SweeperFilter {
-        SweeperFilter(Sweeper::new(self.table, Timestamp(self.background.horizon.load(Ordering::Relaxed))))
+        SweeperFilter(Sweeper::new(self.table, self.background.horizon()))
     }
 
     fn name(&self) -> &CStr {

@@ -56,8 +56,7 @@ impl BlobGarbage {
     }
 
     fn next_plan(&self, database: &Database) -> Result<Plan, StoreError> {
-        let figure = |name| database.rocks.property_int_value_cf(database.family(Table::Documents), name);
-        let figure = |name| figure(name).map(Option::unwrap_or_default).map_err(store_error);
+        let figure = |name| database.figure(Table::Documents, name);
         let (all, garbage) = (figure("rocksdb.live-blob-file-size")?, figure("rocksdb.live-blob-file-garbage-size")?);
         let exceeds = |bytes_per_byte: u64, has_begun| garbage * bytes_per_byte > if has_begun { all / 2 } else { all };
         let Plan { collects_one_in, is_forced, .. } = self.plan;
@@ -66,7 +65,7 @@ impl BlobGarbage {
             return Ok(Plan { sinks_tombstones, ..Plan::default() });
         }
         // Once it has begun, the copy may have taken its half already.
-        let room = free_bytes(database) / if is_forced { 1 } else { 2 };
+        let room = database.free_bytes() / if is_forced { 1 } else { 2 };
         let sizes = blob_file_sizes(database)?;
         let has_room = sizes.first().is_some_and(|&oldest| oldest < room);
         Ok(Plan {
@@ -121,8 +120,4 @@ fn has_many_tombstones(database: &Database) -> Result<bool, StoreError> {
     files.retain(|file| file.column_family_name == family_name(Table::Documents));
     let tombstones: u64 = files.iter().filter(|file| file.level < LAST_LEVEL).map(|file| file.num_deletions).sum();
     Ok(tombstones * ROWS_PER_TOMBSTONE > files.iter().map(|file| file.num_entries).sum())
-}
-
-fn free_bytes(database: &Database) -> u64 {
-    rustix::fs::statvfs(database.rocks.path()).map_or(0, |space| space.f_bavail.saturating_mul(space.f_frsize))
 }

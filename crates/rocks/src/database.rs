@@ -1,7 +1,7 @@
 //! One open RocksDB: a column family for each table, and the default one for the applied position.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use rust_rocksdb::{
@@ -21,6 +21,7 @@ pub(crate) const APPLIED_KEY: &[u8] = b"applied";
 pub(crate) struct Database {
     pub rocks: DB,
     pub background: Arc<Background>,
+    turn_to_write: Mutex<()>,
 }
 
 impl Database {
@@ -30,7 +31,7 @@ impl Database {
         let background = Arc::default();
         let options = options::database(&background).map_err(store_error)?;
         let rocks = DB::open_cf_descriptors(&options, path, options::families(budget, &background));
-        let database = Self { rocks: rocks.map_err(store_error)?, background };
+        let database = Self { rocks: rocks.map_err(store_error)?, background, turn_to_write: Mutex::default() };
         database.applied(ReadTier::All)?;
         database.sweep_by_flushed_horizon()?;
         Ok(database)
@@ -42,7 +43,7 @@ impl Database {
             (Arc::default(), Budget { block_cache_bytes: 64 << 20, write_buffer_bytes: 4 << 20 });
         let options = options::database(&background).map_err(store_error)?;
         let rocks = DB::open_cf_descriptors_read_only(&options, path, options::families(budget, &background), false);
-        Ok(Self { rocks: rocks.map_err(store_error)?, background })
+        Ok(Self { rocks: rocks.map_err(store_error)?, background, turn_to_write: Mutex::default() })
     }
 
     pub(crate) fn reader(&self) -> Reader<'_> {
@@ -51,6 +52,20 @@ impl Database {
 
     pub(crate) fn family(&self, table: Table) -> &ColumnFamily {
         self.rocks.cf_handle(options::family_name(table)).expect("opening creates every family")
+    }
+
+    /// One of RocksDB's integer properties.
+    pub(crate) fn figure(&self, table: Table, name: &str) -> Result<u64, StoreError> {
+        self.rocks.property_int_value_cf(self.family(table), name).map(Option::unwrap_or_default).map_err(store_error)
+    }
+
+    pub(crate) fn free_bytes(&self) -> u64 {
+        rustix::fs::statvfs(self.rocks.path()).map_or(0, |space| space.f_bavail.saturating_mul(space.f_frsize))
+    }
+
+    /// Removing a document's versions and folding them both read rows and then write, so each must exclude the other.
+    pub(crate) fn take_turn_to_write(&self) -> MutexGuard<'_, ()> {
+        self.turn_to_write.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub(crate) fn applied(&self, tier: ReadTier) -> Result<LogPosition, StoreError> {

@@ -11,6 +11,7 @@ mod checksums;
 mod database;
 mod directories;
 mod dropped_ranges;
+mod folding;
 mod format;
 mod given_up;
 mod long_keys;

@@ -57,7 +57,7 @@ pub(crate) fn database(background: &Arc<Background>) -> Result<Options, Error> {
     if let Some(limit @ ..16_384) = rustix::process::getrlimit(rustix::process::Resource::Nofile).current {
         options.set_max_open_files(limit as i32 / 2);
     }
-    // One thread writes.
+    // One thread writes at a time.
     options.set_allow_concurrent_memtable_write(false);
     options.set_enable_write_thread_adaptive_yield(false);
     options.set_avoid_unnecessary_blocking_io(true);

@@ -65,6 +65,14 @@ impl<'a> RocksRows<'a> {
         Self::open_with(reader, scan, options)
     }
 
+    /// As `open_keys`, for a pass that must not push the blocks in use out of the cache.
+    pub(crate) fn open_cold_keys(reader: Reader<'a>, scan: Scan<'_>) -> Self {
+        let mut options = ReadOptions::default();
+        options.set_allow_unprepared_value(true);
+        options.fill_cache(false);
+        Self::open_with(reader, scan, options)
+    }
+
     fn open_with(Reader { database, reach, .. }: Reader<'a>, scan: Scan<'_>, mut options: ReadOptions) -> Self {
         options.set_iterate_upper_bound(scan.end);
         if scan.reverse {

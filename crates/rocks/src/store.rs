@@ -96,11 +96,7 @@ impl RocksStore {
 
     /// One of RocksDB's integer properties, such as `rocksdb.live-sst-files-size`, summed over the tables.
     pub fn property(&self, name: &str) -> u64 {
-        let of = |table| {
-            let database = self.database().ok()?;
-            database.rocks.property_int_value_cf(database.family(table), name).ok()?
-        };
-        Table::ALL.into_iter().filter_map(of).sum()
+        Table::ALL.into_iter().filter_map(|table| self.database().ok()?.figure(table, name).ok()).sum()
     }
 
     fn database(&self) -> Result<&Database, StoreError> {

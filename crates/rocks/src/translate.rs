@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use rust_rocksdb::{ColumnFamily, WriteBatch};
-use waybill_storage::{Batch, Mutation, Rows, Scan, StoreError, Table, versions_end};
+use waybill_storage::{Batch, Mutation, Rows, Scan, StoreError, Table, VersionKind, split_version, versions_end};
 
 use crate::database::Database;
 use crate::options::document_of;
@@ -22,6 +22,9 @@ pub(crate) fn translate(entries: &[Bytes], database: &Database, batch: &mut Writ
             Mutation::Put { table, key, value } => {
                 if table == Table::Documents {
                     versions.push(key);
+                    if let Some((_, time, VersionKind::Delta)) = split_version(key) {
+                        database.background.note_delta(time);
+                    }
                 }
                 unsorted[table as usize].push((key, Some(value)));
             }

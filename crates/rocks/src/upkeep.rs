@@ -1,5 +1,5 @@
 //! A thread for the slow calls that the node's own must not wait for. Between them it scrubs, after each start and then
-//! daily, and watches the flushed horizon and the garbage in blob files.
+//! daily, folds deltas, and watches the flushed horizon and the garbage in blob files.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use waybill_storage::StoreError;
 use crate::blob_garbage::BlobGarbage;
 use crate::checksums::CheckedFiles;
 use crate::database::Database;
+use crate::folding::Folding;
 use crate::scrub::Scrub;
 use crate::{directories, io_error, store_error};
 
@@ -55,8 +56,9 @@ fn run(database: &Database, inbox: &Receiver<Chore>) {
     let mut scrub = Scrub::default();
     let mut scrub_at = Instant::now();
     let (mut garbage, mut review_at) = (BlobGarbage::default(), Instant::now());
+    let (mut folding, mut fold_at) = (Folding::new(), review_at);
     loop {
-        match inbox.recv_timeout(scrub_at.min(review_at).saturating_duration_since(Instant::now())) {
+        match inbox.recv_timeout(scrub_at.min(review_at).min(fold_at).saturating_duration_since(Instant::now())) {
             Ok(Chore::Checkpoint(path, reply)) => {
                 let made = Checkpoint::new(&database.rocks).and_then(|maker| maker.create_checkpoint(&path));
                 // The node may have lost interest.
@@ -75,6 +77,10 @@ fn run(database: &Database, inbox: &Receiver<Chore>) {
                 if let Err(error) = garbage.review(database) {
                     tracing::warn!(%error, "cannot begin or end the collection of blob garbage; trying again");
                 }
+            }
+            Err(RecvTimeoutError::Timeout) if fold_at <= Instant::now() => {
+                let rest = folding.step(database);
+                fold_at = Instant::now() + rest;
             }
             Err(RecvTimeoutError::Timeout) if Instant::now() < scrub_at => {}
             Err(RecvTimeoutError::Timeout) => match scrub.read_slice(database) {

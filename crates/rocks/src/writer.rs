@@ -59,6 +59,7 @@ fn apply(
     entries: &[Bytes],
     through: LogPosition,
 ) -> Result<(), StoreError> {
+    let _turn = database.take_turn_to_write();
     batch.clear();
     translate(entries, database, batch)?;
     batch.put(APPLIED_KEY, encode(&through));

@@ -13,8 +13,8 @@ use rustix::io::ReadWriteFlags;
 use waybill_protocol::{LogIndex, Term, Timestamp};
 use waybill_rocks::{Budget, RocksStore};
 use waybill_storage::{
-    Batch, CheckpointFile, GivenUp, HORIZON_KEY, IndexEntry, LogPosition, MemoryStore, Miss, Mutation, ReplicaStore,
-    Scan, Store, StoreError, Table, VersionKind, version_key, versions_end,
+    Batch, CheckpointFile, GivenUp, HORIZON_KEY, IndexEntry, LogPosition, MemoryStore, Miss, Mutation, Piece,
+    ReplicaStore, Scan, Store, StoreError, Table, VersionKind, apply_delta, version_key, versions_end,
 };
 
 const DOCUMENTS: u32 = 3000;
@@ -175,6 +175,30 @@ fn compaction_sweeps_to_the_applied_horizon_also_after_a_restart() {
         store.compact().unwrap();
         assert_same(&store, &model);
     }
+}
+
+#[test]
+fn idle_documents_deltas_are_merged_unasked_once_the_horizon_has_passed_them() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut store, mut batch, table) = (open(directory.path()), Batch::default(), Table::Documents);
+    let key = |number, time, kind| version_key(&document(number), Timestamp(time), kind);
+    for number in 0..DOCUMENTS {
+        batch.push(Mutation::Put { table, key: &key(number, 0, VersionKind::Whole), value: &[0; 2000] });
+        for time in 1..=4 {
+            let value = &waybill_protocol::encode(&vec![Piece::Old(1, 1999), Piece::New(&[time])]);
+            batch.push(Mutation::Put { table, key: &key(number, time.into(), VersionKind::Delta), value });
+        }
+    }
+    batch.push(Mutation::Put { table: Table::Records, key: HORIZON_KEY, value: &4u64.to_be_bytes() });
+    apply(&mut store, batch.into_entry(), position(1)).unwrap();
+    persist(&mut store);
+
+    let merged = |number| eventually(|| store.get(table, &key(number, 4, VersionKind::Merged)).unwrap());
+    for number in 0..DOCUMENTS {
+        assert_eq!(apply_delta(&[0; 2000], &merged(number)).unwrap()[1995..], [0, 1, 2, 3, 4]);
+    }
+    store.compact().unwrap();
+    assert_eq!(rows(&store, whole(table)).unwrap().len(), 2 * DOCUMENTS as usize);
 }
 
 #[test]

@@ -31,7 +31,6 @@ mod txn;
 
 pub use base::wait::Round;
 pub use data::collections::Definitions;
-pub use data::delta::apply as apply_delta;
 pub use data::draft::Drafts;
 pub use data::lingering::is_lingering;
 pub use env::activity::{Activity, Job, Requester};

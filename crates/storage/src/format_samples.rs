@@ -25,6 +25,7 @@ pub fn format_samples() -> Vec<(&'static str, Vec<u8>)> {
         ("whole version's key", version_key(b"id", time, VersionKind::Whole)),
         ("delta's key", version_key(b"id", time, VersionKind::Delta)),
         ("deleted version's key", version_key(b"id", time, VersionKind::Deleted)),
+        ("merged delta's key", version_key(b"id", time, VersionKind::Merged)),
         ("live index entry", IndexEntry::Live.encode()),
         ("dated index entry", IndexEntry::LiveSince(time).encode()),
         ("dead index entry", IndexEntry::DeadSince(time).encode()),

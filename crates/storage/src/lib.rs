@@ -3,6 +3,8 @@
 //! This crate knows rows and bytes. It never looks inside a document.
 
 mod batch;
+mod delta;
+mod fold;
 mod format_samples;
 mod fs;
 mod log;
@@ -14,6 +16,8 @@ mod retention;
 mod store;
 
 pub use batch::{Batch, Mutation};
+pub use delta::{Chain, Piece, Pieces, apply_delta};
+pub use fold::Fold;
 pub use format_samples::format_samples;
 pub use fs::{LogDirectory, TmpfsMark, VmClock};
 pub use log::{

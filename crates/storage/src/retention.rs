@@ -18,6 +18,8 @@ pub enum VersionKind {
     /// A change to the version before it.
     Delta = 1,
     Deleted = 2,
+    /// A change to the next whole version, whatever deltas lie between. It is never logged; see `Fold`.
+    Merged = 3,
 }
 
 /// A document's key, then its time inverted, so that the newest version comes first.
@@ -32,7 +34,8 @@ pub fn versions_end(document: &[u8]) -> Vec<u8> {
 
 pub fn split_version(key: &[u8]) -> Option<(&[u8], Timestamp, VersionKind)> {
     let (document, [time @ .., kind]) = key.split_last_chunk::<VERSION_SUFFIX_BYTES>()?;
-    let kind = *[VersionKind::Whole, VersionKind::Delta, VersionKind::Deleted].get(usize::from(*kind))?;
+    let kind =
+        *[VersionKind::Whole, VersionKind::Delta, VersionKind::Deleted, VersionKind::Merged].get(usize::from(*kind))?;
     Some((document, Timestamp(!u64::from_be_bytes(*time)), kind))
 }
 
@@ -80,12 +83,14 @@ pub struct Sweeper {
     horizon: Timestamp,
     /// The document whose remaining versions are hidden by one at or below the horizon.
     covered: Vec<u8>,
+    /// Likewise the one whose remaining deltas are, but not the whole version beneath them.
+    merged: Vec<u8>,
 }
 
 impl Sweeper {
     /// `horizon` must be one that no crash can take back from the store.
     pub fn new(table: Table, horizon: Timestamp) -> Self {
-        Self { table, horizon, covered: Vec::new() }
+        Self { table, horizon, covered: Vec::new(), merged: Vec::new() }
     }
 
     pub fn is_garbage(&mut self, key: &[u8], value: &[u8]) -> bool {
@@ -97,8 +102,12 @@ impl Sweeper {
                 if document == self.covered {
                     return kind != VersionKind::Deleted;
                 }
-                if time <= self.horizon && kind != VersionKind::Delta {
-                    document.clone_into(&mut self.covered);
+                match kind {
+                    VersionKind::Delta | VersionKind::Merged if document == self.merged => return true,
+                    VersionKind::Delta => {}
+                    _ if time > self.horizon => {}
+                    VersionKind::Merged => document.clone_into(&mut self.merged),
+                    VersionKind::Whole | VersionKind::Deleted => document.clone_into(&mut self.covered),
                 }
                 false
             }

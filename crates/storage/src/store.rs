@@ -80,7 +80,10 @@ impl Miss {
             Self::Version { ref start, ref end } => {
                 let mut scan =
                     store.scan(Scan { table: Table::Documents, start, end, reverse: false, one_document: true });
-                while scan.advance()? && matches!(split_version(scan.key()), Some((_, _, VersionKind::Delta))) {}
+                while scan.advance()?
+                    && matches!(split_version(scan.key()), Some((.., VersionKind::Delta | VersionKind::Merged)))
+                {
+                }
             }
             Self::Scan { table, ref start, ref end, reverse, mut rows } => {
                 let (mut scan, mut bytes) = (store.scan(Scan { table, start, end, reverse, one_document: false }), 0);

@@ -5,16 +5,9 @@
 use std::ops::Range;
 
 use bson::spec::ElementType;
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use waybill_protocol::{decode, encode};
-
-#[derive(Serialize, Deserialize)]
-enum Piece<'a> {
-    /// Bytes of the old version: where they start, and how many.
-    Old(usize, usize),
-    New(#[serde(with = "serde_bytes")] &'a [u8]),
-}
+use waybill_protocol::encode;
+use waybill_storage::{Piece, Pieces};
 
 /// How many removed fields in a row are skipped in search of the next that was kept.
 const LOOKAHEAD: usize = 8;
@@ -26,25 +19,12 @@ pub(crate) fn diff(old: &[u8], new: &[u8]) -> Vec<u8> {
     encode(&differ.pieces)
 }
 
-/// Returns nothing if the delta does not fit `old`.
-pub fn apply(old: &[u8], delta: &[u8]) -> Option<Vec<u8>> {
-    let pieces: SmallVec<[Piece<'_>; 16]> = decode(delta).ok()?;
-    let mut new = Vec::with_capacity(old.len() + delta.len());
-    for piece in pieces {
-        new.extend_from_slice(match piece {
-            Piece::Old(start, length) => old.get(start..)?.get(..length)?,
-            Piece::New(bytes) => bytes,
-        });
-    }
-    Some(new)
-}
-
 /// Finds fields that are unchanged. Everything between them is taken from the new version, so a poor match costs
 /// space and never correctness.
 struct Differ<'a> {
     old: &'a [u8],
     new: &'a [u8],
-    pieces: SmallVec<[Piece<'a>; 16]>,
+    pieces: Pieces<'a>,
     /// How much of the new version the pieces make up.
     emitted: usize,
 }
@@ -105,6 +85,7 @@ fn fields(bytes: &[u8], document: Range<usize>) -> impl Iterator<Item = Field> {
 mod tests {
     use bson::{Bson, Document, RawDocumentBuf, rawdoc};
     use proptest::prelude::*;
+    use waybill_storage::apply_delta;
 
     use super::*;
 
@@ -120,7 +101,7 @@ mod tests {
     proptest! {
         #[test]
         fn a_delta_rebuilds_the_new_version(old in document(), new in document()) {
-            prop_assert_eq!(apply(&old, &diff(&old, &new)), Some(new));
+            prop_assert_eq!(apply_delta(&old, &diff(&old, &new)), Some(new));
         }
     }
 

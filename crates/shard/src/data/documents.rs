@@ -7,12 +7,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use waybill_protocol::{Document, Timestamp};
-use waybill_storage::{Scan, StoreError, Table, VersionKind, split_version, version_key, versions_end};
+use waybill_storage::{Chain, Scan, StoreError, Table, VersionKind, split_version, version_key, versions_end};
 
 use crate::base::cache::Cache;
 use crate::base::halt::damaged;
 use crate::base::keys::DocumentKey;
-use crate::data::delta;
 use crate::data::holders::{Holders, UniqueKey};
 use crate::env::budget::{KEYS_PER_ROW, rows_in};
 use crate::log::dead_runs::LeapingRows;
@@ -133,7 +132,7 @@ pub(crate) fn load(view: View<'_>, key: &DocumentKey, time: Timestamp) -> Result
     let (start, end) = (version_key(key.bytes(), time, VersionKind::Whole), versions_end(key.bytes()));
     let mut rows =
         view.scan(Scan { table: Table::Documents, start: &start, end: &end, reverse: false, one_document: true });
-    if rows.advance()? { assemble(&mut rows, key) } else { Ok(Version::default()) }
+    if rows.advance()? { assemble(view, &mut rows, key) } else { Ok(Version::default()) }
 }
 
 /// After the one time, and by the other. The cost is added to `rows_read`.
@@ -164,31 +163,32 @@ fn split(rows: &ViewRows<'_>) -> Result<(Timestamp, VersionKind), StoreError> {
 }
 
 /// Builds the version that `rows` is on, and leaves `rows` on the whole version that it rests on.
-fn assemble(rows: &mut ViewRows<'_>, key: &DocumentKey) -> Result<Version, StoreError> {
-    let (time, mut kind) = split(rows)?;
+fn assemble(view: View<'_>, rows: &mut ViewRows<'_>, key: &DocumentKey) -> Result<Version, StoreError> {
+    let (time, kind) = split(rows)?;
     let reveal_after = rows.reveal_after();
     if kind == VersionKind::Deleted {
         return Ok(Version { time, reveal_after, ..Version::default() });
     }
     let broken = || damaged(format_args!("the versions of {key:?} before {time:?}"));
-    let mut deltas = SmallVec::<[Vec<u8>; 16]>::new();
-    while kind != VersionKind::Whole {
-        deltas.push(rows.value().to_vec());
-        if kind == VersionKind::Deleted || !rows.advance()? || !rows.key().starts_with(key.bytes()) {
+    let (mut chain, mut row, reopenings) = (Chain::default(), (time, kind), rows.reopenings());
+    while let (time, kind @ (VersionKind::Delta | VersionKind::Merged)) = row {
+        chain.push(time, kind, rows.value());
+        if !rows.advance()? || !rows.key().starts_with(key.bytes()) {
             return Err(broken());
         }
-        (_, kind) = split(rows)?;
+        row = split(rows)?;
     }
-    let mut body = None;
-    for delta in deltas.iter().rev() {
-        body = Some(delta::apply(body.as_deref().unwrap_or(rows.value()), delta).ok_or_else(broken)?);
+    // Deltas may have been merged meanwhile, into a row that the scan had passed.
+    if rows.reopenings() != reopenings {
+        return load(view, key, time);
     }
-    let body: Document = body.unwrap_or_else(|| rows.value().to_vec()).into();
+    let body = chain.apply_to(rows.value()).filter(|_| row.1 == VersionKind::Whole);
+    let body: Document = body.ok_or_else(broken)?.into();
     // A row that was logged wrongly is on every member. It must not crash each in turn.
     if !waybill_document::is_well_formed(&body) {
         return Err(broken());
     }
-    Ok(Version { time, body: Some(body), deltas: deltas.len().try_into().unwrap_or(u8::MAX), reveal_after })
+    Ok(Version { time, body: Some(body), deltas: chain.deltas().try_into().unwrap_or(u8::MAX), reveal_after })
 }
 
 /// The documents in a range of keys, each as it was at one time. Deleted ones are included, without a body, except for
@@ -300,7 +300,7 @@ impl<'a> DocumentScan<'a> {
             self.credit += 1;
             return Ok(Some(cached));
         } else if is_at_hand {
-            return assemble(self.rows.rows(), key).map(Some);
+            return assemble(self.view, self.rows.rows(), key).map(Some);
         } else if self.reverse {
             return load(self.view, key, Timestamp::MAX).map(Some);
         }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waybill_document::{Code, EntryBytes, Error, IndexKeys, KeptFilter, field, trusted};
 use waybill_protocol::{Document, Timestamp};
-use waybill_storage::{IndexEntry, StoreError, Table, VersionKind, version_key};
+use waybill_storage::{IndexEntry, StoreError, Table, VersionKind, apply_delta, version_key};
 
 use crate::base::halt::{Result, damaged};
 use crate::base::keys::{self, DocumentKey, EntryKey};
@@ -180,7 +180,7 @@ impl StoredEdit {
             }
             VersionRow::Deleted => None,
             VersionRow::Delta(delta) => {
-                let after = before.body.as_ref().and_then(|before| delta::apply(before, delta));
+                let after = before.body.as_ref().and_then(|before| apply_delta(before, delta));
                 let after = after.filter(|after| waybill_document::is_well_formed(after));
                 Some(after.ok_or_else(|| damaged(format_args!("the prepared change to {:?}", self.key)))?.into())
             }

@@ -17,6 +17,7 @@ pub(crate) struct ViewRows<'a> {
     stored_is: Stored,
     /// Passed by the scans that `stored` has replaced.
     earlier_tombstones: u64,
+    reopenings: u32,
     copied: std::vec::IntoIter<(RowKey, Row)>,
     uncopied: Option<Box<Uncopied<'a>>>,
     current_staged: Option<(RowKey, Row)>,
@@ -68,6 +69,7 @@ impl<'a> ViewRows<'a> {
             stored: values.scan(store, scan),
             stored_is: Stored::Used,
             earlier_tombstones: 0,
+            reopenings: 0,
             copied: copied.into_iter(),
             uncopied,
             current_staged: None,
@@ -125,6 +127,7 @@ impl<'a> ViewRows<'a> {
         // Rows have gone to the store since its scan was opened, and that would not show them.
         if applied != rest.applied {
             self.earlier_tombstones = self.tombstones_passed();
+            self.reopenings += 1;
             (self.stored, self.stored_is) = (rest.values.scan(rest.store, scan), Stored::Used);
         }
         (rest.rows_max, rest.applied) = (rows_max, applied);
@@ -142,6 +145,11 @@ impl<'a> ViewRows<'a> {
 
     pub(crate) fn tombstones_passed(&self) -> u64 {
         self.earlier_tombstones + self.stored.tombstones_passed()
+    }
+
+    /// How often it has gone on in a later state of the store.
+    pub(crate) fn reopenings(&self) -> u32 {
+        self.reopenings
     }
 
     pub(crate) fn reveal_after(&self) -> EntryNumber {

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use waybill_protocol::{LogIndex, Timestamp, decode, encode};
 use waybill_storage::{
-    Batch, CheckpointFile, GivenUp, HORIZON_KEY, LogPosition, MemoryStore, Mutation, ReplicaStore, Rows, Scan, Store,
-    StoreError, Sweeper, Table,
+    Batch, Chain, CheckpointFile, Fold, GivenUp, HORIZON_KEY, LogPosition, MemoryStore, Mutation, ReplicaStore, Rows,
+    Scan, Store, StoreError, Sweeper, Table, VersionKind, split_version, version_key,
 };
 
 use super::Disk;
@@ -88,6 +88,10 @@ impl SimulatedStore {
         }
         // A real compaction sees only some files. This one is harsher: its horizon need not have been flushed.
         let (horizon, share) = (horizon(&self.live.rows), drive.dice.pick(&[0.5, 1.0]));
+        if share < 1.0 {
+            fold(&mut files.flushed.rows);
+        }
+        fold(&mut self.live.rows);
         sweep(&mut files.flushed.rows, horizon, || drive.dice.chance(share));
         sweep(&mut self.live.rows, horizon, || drive.dice.chance(share))
     }
@@ -319,9 +323,11 @@ impl Files {
     }
 }
 
-/// Members compact at different times, so their rows are compared without the garbage.
+/// Members compact and fold at different times, so their rows are compared without the garbage, and with each
+/// document whole at the horizon.
 pub(crate) fn rows_after_compaction(rows: &MemoryStore) -> Vec<(Table, Bytes, Bytes)> {
     let mut compacted = rows.clone();
+    make_whole_at_horizon(&mut compacted);
     compacted.compact();
     let mut all = Vec::new();
     for table in Table::ALL {
@@ -341,6 +347,35 @@ fn horizon(rows: &MemoryStore) -> Timestamp {
     Timestamp(stored.and_then(|bytes| bytes.first_chunk().copied()).map_or(0, u64::from_be_bytes))
 }
 
+fn fold(rows: &mut MemoryStore) {
+    let found = Fold::find(rows, &mut *rows.scan_keys(all_of(Table::Documents)), horizon(rows), usize::MAX);
+    let ((folds, _), mut batch) = (found.expect("a store in memory cannot fail"), Batch::default());
+    folds.iter().flat_map(Fold::mutations).for_each(|mutation| batch.push(mutation));
+    rows.apply_entry(&batch.into_entry()).expect("the batch was just made");
+}
+
+fn make_whole_at_horizon(rows: &mut MemoryStore) {
+    let (horizon, mut batch) = (horizon(rows), Batch::default());
+    let (mut last_document, mut newest) = (Vec::new(), None);
+    visit(rows, Table::Documents, |key, value| {
+        let Some((document, time, kind)) = split_version(key).filter(|&(_, time, _)| time <= horizon) else { return };
+        if document != last_document {
+            (last_document, newest) = (document.to_vec(), Some((time, Chain::default())));
+        }
+        if matches!(kind, VersionKind::Delta | VersionKind::Merged) {
+            newest.iter_mut().for_each(|(_, chain)| chain.push(time, kind, value));
+        } else if let Some((time, chain)) = newest.take().filter(|_| kind == VersionKind::Whole) {
+            let value = &chain.apply_to(value).expect("a document's deltas fit it");
+            batch.push(Mutation::Put { table: Table::Documents, key: &version_key(document, time, kind), value });
+        }
+    });
+    rows.apply_entry(&batch.into_entry()).expect("the batch was just made");
+}
+
+fn all_of(table: Table) -> Scan<'static> {
+    Scan { table, start: &[], end: &[u8::MAX; 64], reverse: false, one_document: false }
+}
+
 fn sweep(rows: &mut MemoryStore, horizon: Timestamp, mut included: impl FnMut() -> bool) -> u64 {
     let (mut garbage, mut dropped) = (Batch::default(), 0);
     for table in Table::ALL {
@@ -357,7 +392,7 @@ fn sweep(rows: &mut MemoryStore, horizon: Timestamp, mut included: impl FnMut() 
 }
 
 fn visit(rows: &MemoryStore, table: Table, mut each: impl FnMut(&[u8], &[u8])) {
-    let mut scan = rows.scan(Scan { table, start: &[], end: &[u8::MAX; 64], reverse: false, one_document: false });
+    let mut scan = rows.scan(all_of(table));
     while scan.advance().expect("a store in memory cannot fail") {
         each(scan.key(), scan.value());
     }

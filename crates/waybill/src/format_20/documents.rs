@@ -5,8 +5,7 @@ use std::ops::Range;
 
 use anyhow::Context;
 use waybill_protocol::Timestamp;
-use waybill_shard::apply_delta;
-use waybill_storage::{Batch, Mutation, Scan, Store, Table, VersionKind, split_version};
+use waybill_storage::{Batch, Chain, Mutation, Scan, Store, Table, VersionKind, split_version};
 
 /// One document's rows, and so the newest first.
 type Versions = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -77,15 +76,15 @@ fn visit_latest(
     versions: &Versions,
     visit: &mut impl FnMut(u32, Timestamp, &[u8]) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    let (mut deltas, mut changed_at) = (Vec::new(), Timestamp::default());
+    let (mut chain, mut changed_at) = (Chain::default(), Timestamp::default());
     for (key, value) in versions {
         let (document, time, kind) = split(key)?;
         changed_at = changed_at.max(time);
         match kind {
             VersionKind::Deleted => break,
-            VersionKind::Delta => deltas.push(value),
+            VersionKind::Delta | VersionKind::Merged => chain.push(time, kind, value),
             VersionKind::Whole => {
-                let body = deltas.iter().rev().try_fold(value.clone(), |body, delta| apply_delta(&body, delta));
+                let body = chain.apply_to(value);
                 let collection = document.first_chunk().context("a document's key is damaged")?;
                 return visit(u32::from_be_bytes(*collection), changed_at, &body.context("a document is damaged")?);
             }

@@ -9,8 +9,7 @@ use bson::RawDocument;
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{GroupId, MemberId, SessionId, Timestamp, decode};
 use waybill_rocks::SetAside;
-use waybill_shard::apply_delta;
-use waybill_storage::{Batch, Mutation, Scan, Store, Table, VersionKind, split_version};
+use waybill_storage::{Batch, Mutation, Scan, Store, Table, VersionKind, apply_delta, split_version};
 
 use super::evidence::Evidence;
 use super::{documents, log};
@@ -95,6 +94,7 @@ impl Ledger {
                 VersionKind::Whole => value,
                 VersionKind::Delta => apply_delta(&document, &value).context("a document is damaged")?,
                 VersionKind::Deleted => continue,
+                VersionKind::Merged => anyhow::bail!("a document's key is damaged"),
             };
             ledger.note_document(&key, RawDocument::from_bytes(&document)?)?;
         }

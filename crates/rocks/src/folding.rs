@@ -1,0 +1,140 @@
+//! Passes over the documents' keys, which apply every `Fold` that they find.
+//!
+//! A pass is due once enough deltas have been written to pay for it, and the horizon has gone past them.
+
+use std::time::{Duration, Instant};
+
+use rust_rocksdb::WriteBatch;
+use waybill_protocol::Timestamp;
+use waybill_storage::{Batch, Fold, Rows, Scan, StoreError, Table};
+
+use crate::database::Database;
+use crate::rows::RocksRows;
+use crate::translate::translate;
+
+/// So each delta that is written costs about this many steps of a scan.
+const ROWS_PER_NEW_DELTA: u64 = 4;
+const NEW_DELTAS_MIN: u64 = 10_000;
+/// The count of new deltas does not survive a restart, so one pass is made without it, when recovery is long over.
+const FIRST_PASS_AFTER: Duration = Duration::from_secs(15 * 60);
+/// Entries wait while a slice's folds are written.
+const SLICE_ROWS: usize = 2048;
+/// A pass takes a quarter of one processor at most.
+const REST_PER_WORK: u32 = 3;
+const REVIEW_EVERY: Duration = Duration::from_secs(2);
+/// Beyond the room to compact the keys. What is left of a filling disk is for decisions.
+const FREE_BYTES_MIN: u64 = 1 << 30;
+
+pub(crate) struct Folding {
+    pass: Pass,
+    /// How many had been written when the last pass became due.
+    deltas_counted: u64,
+    first_pass_at: Option<Instant>,
+}
+
+enum Pass {
+    NotDue,
+    AwaitsHorizon(Timestamp),
+    At { start: Vec<u8>, folded: usize },
+}
+
+impl Folding {
+    pub(crate) fn new() -> Self {
+        Self { pass: Pass::NotDue, deltas_counted: 0, first_pass_at: Some(Instant::now() + FIRST_PASS_AFTER) }
+    }
+
+    /// Returns how long to wait before the next step.
+    pub(crate) fn step(&mut self, database: &Database) -> Duration {
+        self.try_step(database).unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot fold deltas; trying again");
+            REVIEW_EVERY
+        })
+    }
+
+    fn try_step(&mut self, database: &Database) -> Result<Duration, StoreError> {
+        let (began, (deltas, latest)) = (Instant::now(), database.background.deltas());
+        self.pass = match &self.pass {
+            Pass::NotDue if self.is_due(database, deltas - self.deltas_counted)? => {
+                (self.deltas_counted, self.first_pass_at) = (deltas, None);
+                Pass::AwaitsHorizon(latest)
+            }
+            Pass::AwaitsHorizon(time) if database.background.horizon() >= *time => {
+                Pass::At { start: Vec::new(), folded: 0 }
+            }
+            Pass::At { start, folded } if has_leeway(database)? => {
+                let (folds, rest) = find(database, start)?;
+                apply(database, &folds)?;
+                let folded = folded + folds.len();
+                if rest.is_none() {
+                    tracing::info!(documents = folded, "idle documents' deltas have been folded");
+                }
+                rest.map_or(Pass::NotDue, |start| Pass::At { start, folded })
+            }
+            _ => return Ok(REVIEW_EVERY),
+        };
+        Ok((REST_PER_WORK * began.elapsed()).min(REVIEW_EVERY))
+    }
+
+    fn is_due(&self, database: &Database, new_deltas: u64) -> Result<bool, StoreError> {
+        let rows = database.figure(Table::Documents, "rocksdb.estimate-num-keys")?;
+        Ok(new_deltas >= NEW_DELTAS_MIN.max(rows / ROWS_PER_NEW_DELTA)
+            || self.first_pass_at.is_some_and(|due| due <= Instant::now()))
+    }
+}
+
+fn has_leeway(database: &Database) -> Result<bool, StoreError> {
+    let key_bytes = database.figure(Table::Documents, "rocksdb.live-sst-files-size")?;
+    Ok(!database.background.is_full() && database.free_bytes() > key_bytes + FREE_BYTES_MIN)
+}
+
+fn keys_from<'a>(database: &'a Database, start: &[u8]) -> RocksRows<'a> {
+    let scan = Scan { table: Table::Documents, start, end: &[u8::MAX; 16], reverse: false, one_document: false };
+    RocksRows::open_cold_keys(database.reader(), scan)
+}
+
+fn find(database: &Database, start: &[u8]) -> Result<(Vec<Fold>, Option<Vec<u8>>), StoreError> {
+    let horizon = database.background.horizon();
+    Fold::find(&database.reader(), &mut keys_from(database, start), horizon, SLICE_ROWS)
+}
+
+fn apply(database: &Database, folds: &[Fold]) -> Result<(), StoreError> {
+    let Some(first) = folds.first() else { return Ok(()) };
+    let _turn = database.take_turn_to_write();
+    let (mut keys, mut entry) = (keys_from(database, first.required_key()), Batch::default());
+    for fold in folds {
+        if keys.seek(fold.required_key()) && keys.advance()? && keys.key() == fold.required_key() {
+            fold.mutations().for_each(|mutation| entry.push(mutation));
+        }
+    }
+    let mut batch = WriteBatch::new();
+    translate(&[entry.into_entry()], database, &mut batch)?;
+    database.write(&batch)
+}
+
+#[test]
+fn a_document_that_is_removed_while_it_is_folded_stays_removed() {
+    use waybill_storage::{Mutation, Piece, VersionKind, version_key};
+
+    let (table, newest) = (Table::Documents, &version_key(b"pallet", Timestamp(3), VersionKind::Deleted));
+    for removal in [Mutation::DeleteVersions { newest }, Mutation::DeleteRange { table, start: b"p", end: b"q" }] {
+        let directory = tempfile::tempdir().unwrap();
+        let budget = crate::Budget { block_cache_bytes: 1 << 20, write_buffer_bytes: 1 << 20 };
+        let database = Database::open(directory.path(), budget).unwrap();
+        let write = |mutation: Mutation<'_>| {
+            let (mut entry, mut batch) = (Batch::default(), WriteBatch::new());
+            entry.push(mutation);
+            translate(&[entry.into_entry()], &database, &mut batch).unwrap();
+            database.write(&batch).unwrap();
+        };
+        let delta = waybill_protocol::encode(&vec![Piece::Old(0, 2), Piece::New(b"aka")]);
+        for (time, kind, value) in [(1, VersionKind::Whole, &b"oslo"[..]), (2, VersionKind::Delta, &delta)] {
+            write(Mutation::Put { table, key: &version_key(b"pallet", Timestamp(time), kind), value });
+        }
+        database.background.raise_horizon(&2u64.to_be_bytes());
+        let (folds, _) = find(&database, b"").unwrap();
+        assert_eq!(folds.len(), 1);
+        write(removal);
+        apply(&database, &folds).unwrap();
+        assert!(!keys_from(&database, b"").advance().unwrap());
+    }
+}
