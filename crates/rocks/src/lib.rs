@@ -18,6 +18,7 @@ mod long_keys;
 mod manifest;
 mod no_wait;
 mod options;
+mod pinning;
 mod prefetcher;
 mod reader;
 mod rows;

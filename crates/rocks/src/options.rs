@@ -94,7 +94,7 @@ fn family(table: Table, budget: Budget, cache: &Cache, background: &Arc<Backgrou
     // Indexes and filters live in the cache, in small pieces, so that memory does not grow with the data.
     blocks.set_cache_index_and_filter_blocks(true);
     blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
-    // None is pinned. Clients choose the keys, and a top level may repeat every long one.
+    // None is pinned until `Pinning` has seen their size. Clients choose the keys, and a top level may repeat every long one.
     blocks.set_top_level_index_pinning_tier(BlockBasedPinningTier::None);
 
     let mut options = Options::default();

@@ -1,5 +1,5 @@
 //! A thread for the slow calls that the node's own must not wait for. Between them it scrubs, after each start and then
-//! daily, folds deltas, and watches the flushed horizon and the garbage in blob files.
+//! daily, folds deltas, and watches the flushed horizon, the size of the indexes, and the garbage in blob files.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -14,6 +14,7 @@ use crate::blob_garbage::BlobGarbage;
 use crate::checksums::CheckedFiles;
 use crate::database::Database;
 use crate::folding::Folding;
+use crate::pinning::Pinning;
 use crate::scrub::Scrub;
 use crate::{directories, io_error, store_error};
 
@@ -53,7 +54,7 @@ impl Drop for Upkeep {
 }
 
 fn run(database: &Database, inbox: &Receiver<Chore>) {
-    let mut scrub = Scrub::default();
+    let (mut scrub, mut pinning) = (Scrub::default(), Pinning::default());
     let mut scrub_at = Instant::now();
     let (mut garbage, mut review_at) = (BlobGarbage::default(), Instant::now());
     let (mut folding, mut fold_at) = (Folding::new(), review_at);
@@ -73,6 +74,9 @@ fn run(database: &Database, inbox: &Receiver<Chore>) {
                 review_at = Instant::now() + REVIEW_GARBAGE_EVERY;
                 if let Err(error) = database.sweep_by_flushed_horizon() {
                     tracing::warn!(%error, "cannot read the horizon; trying again");
+                }
+                if let Err(error) = pinning.review(database) {
+                    tracing::warn!(%error, "cannot begin or end the pinning of indexes; trying again");
                 }
                 if let Err(error) = garbage.review(database) {
                     tracing::warn!(%error, "cannot begin or end the collection of blob garbage; trying again");

@@ -227,6 +227,28 @@ fn long_keys_stay_out_of_memory_and_are_spread_over_files() {
 }
 
 #[test]
+fn indexes_are_pinned_only_while_they_fit_the_cache() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store =
+        RocksStore::open(directory.path(), Budget { block_cache_bytes: 64 << 10, write_buffer_bytes: 64 << 20 })
+            .unwrap();
+    let mut pinned_with = |rows: u32| {
+        let mut batch = Batch::default();
+        (0..rows)
+            .for_each(|row| batch.push(Mutation::Put { table: Table::Records, key: &row.to_be_bytes(), value: b"" }));
+        let next = position(store.applied().unwrap().index.0 + 1);
+        apply(&mut store, batch.into_entry(), next).unwrap();
+        store.compact().unwrap();
+        std::thread::sleep(Duration::from_millis(200));
+        // Each of the three tables counts the one cache.
+        store.property("rocksdb.block-cache-pinned-usage") / 3
+    };
+    // A filter has ten bits for each row.
+    eventually(|| (pinned_with(10_000) > 12_000).then_some(()));
+    eventually(|| (pinned_with(40_000) < 4_000).then_some(()));
+}
+
+#[test]
 fn a_flushed_files_index_is_a_small_part_of_its_long_keys() {
     // Alike but for their ends, in runs of that many. In pairs, no prefix is common to what the index would hold.
     for run in [2, 200] {
