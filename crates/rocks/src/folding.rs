@@ -8,6 +8,7 @@ use rust_rocksdb::WriteBatch;
 use waybill_protocol::Timestamp;
 use waybill_storage::{Batch, Fold, Rows, Scan, StoreError, Table};
 
+use crate::backpressure;
 use crate::database::Database;
 use crate::rows::RocksRows;
 use crate::translate::translate;
@@ -84,7 +85,8 @@ impl Folding {
 
 fn has_leeway(database: &Database) -> Result<bool, StoreError> {
     let key_bytes = database.figure(Table::Documents, "rocksdb.live-sst-files-size")?;
-    Ok(!database.background.is_full() && database.free_bytes() > key_bytes + FREE_BYTES_MIN)
+    let is_behind = !backpressure::delay(database, 1)?.is_zero();
+    Ok(!is_behind && !database.background.is_full() && database.free_bytes() > key_bytes + FREE_BYTES_MIN)
 }
 
 fn keys_from<'a>(database: &'a Database, start: &[u8]) -> RocksRows<'a> {

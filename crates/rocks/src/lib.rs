@@ -5,6 +5,7 @@
 //! some entry and the node replays the rest.
 
 mod background;
+mod backpressure;
 mod blob_garbage;
 mod by_key;
 mod checksums;

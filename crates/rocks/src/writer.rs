@@ -10,8 +10,8 @@ use waybill_protocol::encode;
 use waybill_storage::{LogPosition, StoreError};
 
 use crate::database::{APPLIED_KEY, Database};
-use crate::io_error;
 use crate::translate::translate;
+use crate::{backpressure, io_error};
 
 const KEPT_BATCH_BYTES_MAX: usize = 1 << 20;
 
@@ -59,6 +59,7 @@ fn apply(
     entries: &[Bytes],
     through: LogPosition,
 ) -> Result<(), StoreError> {
+    std::thread::sleep(backpressure::delay(database, entries.iter().map(Bytes::len).sum())?);
     let _turn = database.take_turn_to_write();
     batch.clear();
     translate(entries, database, batch)?;
