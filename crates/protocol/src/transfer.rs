@@ -82,6 +82,8 @@ pub struct MigrationBatch {
     pub sessions: Vec<LiveSession>,
     /// The donor's; see `CountKeyZones`.
     pub key_zones: u32,
+    /// It is of the first pass, which need not outrun any writes. So it may be stored between live requests.
+    pub may_yield: bool,
 }
 
 impl MigrationBatch {

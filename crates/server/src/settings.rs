@@ -80,7 +80,7 @@ impl Default for Settings {
             log_writes: LogWrites::Direct,
             disk_reserve_mib: 256,
             resync_mib_per_s: 64,
-            move_mib_per_s: 12,
+            move_mib_per_s: 64,
             election_timeout_ms: 1000,
             worker_threads: (cores / 2).min(8),
             workers_from_percent: 85,
@@ -129,7 +129,7 @@ log_retention_mib    log kept for a member that is away, before it must resync [
 log_writes           direct, on io_uring where the system allows it; or buffered, by a thread. Both sync [direct]
 disk_reserve_mib     free space below which a group refuses writes [256]
 resync_mib_per_s     the pace of copying a store to another member [64]
-move_mib_per_s       the pace of moving ranges into or out of a group that has traffic [12]
+move_mib_per_s       the pace of moving ranges into or out of a group that has traffic [64]
 election_timeout_ms  silence after which a backup stands for election [1000]
 worker_threads       the most threads that help a busy primary, and again for its long reads [half the cores, up to 8]
 workers_from_percent  how busy a primary's thread must be before they help with ordinary requests; 0 for always [85]

@@ -70,7 +70,7 @@ pub struct CheckIndexes {
     pub migration_attempt: MigrationAttempt,
 }
 
-/// The next batch. A `gentle` one is small, for a recipient that has live traffic. Steps may be larger where everything
+/// The next batch. A `gentle` one is for a recipient that has live traffic. Steps may be larger where everything
 /// is slow, so this and `Survey` say how long the last one took.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Export {

@@ -63,6 +63,8 @@ pub(crate) struct Progress {
     pub(crate) last_statement_logged: bool,
     /// Of a request that lists sessions to adopt or to bar.
     pub(crate) sessions_done: usize,
+    /// Of a migration's batch, counting its departures.
+    pub(crate) documents_done: usize,
     /// When a write outside a transaction first met a lock, or a decision began to wait for its turn.
     pub(crate) first_blocked: Option<Instant>,
     pub(crate) round: Option<Round>,

@@ -20,7 +20,7 @@ use crate::env::Env;
 use crate::ledger::Ledger;
 use crate::ledger::live_sessions::PAGE_BYTES;
 use crate::log::Log;
-use crate::migration::outbound::{Carrier, Outbound};
+use crate::migration::outbound::{Carrier, Outbound, Packing};
 use crate::migration::{Migrations, feeding};
 use crate::schedule::Scheduler;
 
@@ -30,6 +30,8 @@ const CHANGES_EVERY: u64 = 8;
 const CHANGES_AMPLE: usize = 10_000;
 /// After the first pass, batches are this much larger, so that they outrun the writes.
 const CATCH_UP_HASTE: usize = 8;
+/// The first pass reaches the set pace with this many batches a second, so round trips seldom hold it back.
+const BATCHES_PER_SECOND: usize = 64;
 const MIGRATION_BATCH_BYTES_PER_ROW: usize = 4 << 10;
 /// For a migration whose sessions another is sending.
 const FEED_PAUSE: Duration = Duration::from_millis(20);
@@ -95,7 +97,7 @@ impl Migrations {
         scheduler: &mut Scheduler,
         store: &dyn Store,
         step: Step,
-        first_pass_rows: usize,
+        step_rows: usize,
     ) -> Result<Transferred> {
         let collection = super::migrating(data, step.migration_attempt)?;
         if let Some(carrier) =
@@ -115,7 +117,7 @@ impl Migrations {
             .iter()
             .for_each(|carrier| feeding::advance_feed(log, ledger, carrier.recipient, &carrier.feeding));
         let packed = self
-            .pack(env, log, data, ledger, scheduler, store, &collection, &mut outbound, step.sequence, first_pass_rows)
+            .pack(env, log, data, ledger, scheduler, store, &collection, &mut outbound, step.sequence, step_rows)
             .map_err(Halt::contained);
         let wait = outbound.carrier.as_ref().is_some_and(|it| it.feeding.is_waiting()).then_some(FEED_PAUSE);
         let answer = packed.map(|migration_batch| {
@@ -144,20 +146,29 @@ impl Migrations {
         collection: &CollectionState,
         outbound: &mut Outbound,
         sequence: u64,
-        first_pass_rows: usize,
+        step_rows: usize,
     ) -> Result<MigrationBatch> {
         let is_first_pass = outbound.left() == Backlog::FirstPass;
-        let rows = if is_first_pass { first_pass_rows } else { CATCH_UP_HASTE * first_pass_rows };
+        let paced_rows =
+            env.config().move_bytes_per_second as usize / BATCHES_PER_SECOND / MIGRATION_BATCH_BYTES_PER_ROW;
+        let rows = match outbound.first_pass() {
+            // They begin small, so that an attempt which is soon cut short has still made progress.
+            Some(_) => step_rows.max(paced_rows.min(step_rows.saturating_mul(sequence as usize + 1))),
+            None if is_first_pass => step_rows,
+            None => CATCH_UP_HASTE * step_rows,
+        };
         let rows = rows.min(env.config().rows_per_turn as usize).max(1);
         let limits = Limits { rows, bytes: (rows * MIGRATION_BATCH_BYTES_PER_ROW).min(2 * PAGE_BYTES) };
         let changes_every = if outbound.changes() > CHANGES_AMPLE { 2 } else { CHANGES_EVERY };
-        let mut migration_batch = MigrationBatch { key_zones: ledger.key_zones(), ..MigrationBatch::default() };
-        if !is_first_pass || sequence % changes_every == changes_every - 1 && outbound.changes() >= rows {
+        // A change must not overtake the older copy that an earlier slice has packed.
+        let is_packing = outbound.carrier.as_ref().is_some_and(|carrier| carrier.packing.is_some());
+        let changes_are_due = sequence % changes_every == changes_every - 1 && outbound.changes() >= rows;
+        let mut migration_batch =
+            MigrationBatch { key_zones: ledger.key_zones(), may_yield: is_first_pass, ..MigrationBatch::default() };
+        if !is_first_pass || changes_are_due && !is_packing {
             pack_changes(env, log, data, store, collection, outbound, limits, &mut migration_batch)?;
-        } else if let Some(walk) = outbound.first_pass() {
-            let stretch = super::stretch(env, log, data, scheduler, store, walk, limits, |_| true)?;
-            outbound.send_up_to(stretch.rest);
-            migration_batch.documents = stretch.documents.into_iter().map(|visit| visit.body).collect();
+        } else {
+            migration_batch.documents = self.pack_first_pass(env, log, data, scheduler, store, outbound, limits)?;
         }
         if outbound.first_pass().is_none()
             && let Some(carrier) = &mut outbound.carrier
@@ -169,6 +180,45 @@ impl Migrations {
         }
         self.sent.note(env.now().instant, migration_batch.documents.iter().map(Document::len).sum());
         Ok(migration_batch)
+    }
+
+    fn pack_first_pass(
+        &mut self,
+        env: &mut Env,
+        log: &Log,
+        data: &mut Data,
+        scheduler: &mut Scheduler,
+        store: &dyn Store,
+        outbound: &mut Outbound,
+        room: Limits,
+    ) -> Result<Vec<Document>> {
+        let (Some(rest), Some(carrier)) = (outbound.first_pass().cloned(), &mut outbound.carrier) else {
+            return Ok(Vec::new());
+        };
+        let slice_rows = if env.is_busy() { self.turns.slice_rows(env)? } else { room.rows };
+        let Packing { documents, rest, room } =
+            carrier.packing.get_or_insert(Packing { documents: Vec::new(), rest, room });
+        let slice = Limits {
+            rows: room.rows.min(slice_rows),
+            bytes: room.bytes.min(slice_rows * MIGRATION_BATCH_BYTES_PER_ROW),
+        };
+        let stretch = super::stretch(env, log, data, scheduler, store, rest, slice, |_| true)?;
+        room.rows -= slice.rows;
+        room.bytes = room.bytes.saturating_sub(stretch.documents.iter().map(|visit| visit.body.len()).sum());
+        documents.extend(stretch.documents.into_iter().map(|visit| visit.body));
+        match stretch.rest {
+            Some(further) if room.rows > 0 && room.bytes > 0 => {
+                *rest = further;
+                Err(self.turns.yield_thread(env))
+            }
+            further => {
+                let documents = std::mem::take(documents);
+                carrier.packing = None;
+                outbound.send_up_to(further);
+                self.turns.end_slice(env);
+                Ok(documents)
+            }
+        }
     }
 }
 

@@ -26,8 +26,9 @@ use crate::env::Env;
 use crate::env::budget::STEP_WORK_MAX;
 use crate::ledger::Ledger;
 use crate::log::Log;
-use crate::migration::Migrations;
 use crate::migration::export::cut_short;
+use crate::migration::{DISK_PAUSE, Migrations};
+use crate::schedule::Scheduler;
 use crate::txn::Transactions;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
@@ -75,6 +76,7 @@ impl Migrations {
         data: &mut Data,
         ledger: &mut Ledger,
         txns: &Transactions,
+        scheduler: &mut Scheduler,
         store: &dyn Store,
         migration_attempt: MigrationAttempt,
         sequence: u64,
@@ -103,17 +105,16 @@ impl Migrations {
                 data,
                 ledger,
                 txns,
+                scheduler,
                 store,
                 &held,
                 &inbound.keys,
                 migration_batch,
                 progress,
             );
-            change_inbound(env, log, data, migration_attempt, |inbound| {
-                inbound.migration_batches = sequence + u64::from(stored.is_ok())
-            });
             self.received.note(env.now().instant, size(data).bytes.saturating_sub(bytes_before) as usize);
             stored?;
+            change_inbound(env, log, data, migration_attempt, |inbound| inbound.migration_batches = sequence + 1);
         }
         Ok(Transferred::Imported { rest: self.rest_after(env, migration_batch), size: size(data) })
     }
@@ -125,6 +126,7 @@ impl Migrations {
         data: &mut Data,
         ledger: &mut Ledger,
         txns: &Transactions,
+        scheduler: &mut Scheduler,
         store: &dyn Store,
         held: &CollectionState,
         keys: &KeySpan,
@@ -133,26 +135,42 @@ impl Migrations {
     ) -> Result<()> {
         let meter = WorkMeter::start();
         let misnamed = || fail(Code::BadValue, "a parcel has a document from outside its range");
-        // Departures go first, so that a document whose shard key has changed is not taken for its own twin.
-        for (first, shard_key) in &migration_batch.departed {
-            let first = DocumentKey::from_row(first).filter(|key| key.collection() == held.id());
-            let first = first.filter(|_| keys.contains(shard_key)).ok_or_else(misnamed)?;
-            self.import_document(env, log, data, txns, store, first, shard_key, None, &meter)?;
+        let MigrationBatch { departed, documents, may_yield, .. } = migration_batch;
+        let (left, yields) = (progress.documents_done..departed.len() + documents.len(), *may_yield && env.is_busy());
+        let rows = if yields && !left.is_empty() { self.turns.slice_rows(env)? } else { left.len() };
+        for place in left.clone().take(rows) {
+            // Departures go first, so that a document whose shard key has changed is not taken for its own twin.
+            let (first, shard_key, body) = match departed.get(place) {
+                Some((first, shard_key)) => {
+                    (DocumentKey::from_row(first).ok_or_else(misnamed)?, shard_key.to_vec(), None)
+                }
+                None => {
+                    let body = &documents[place - departed.len()];
+                    (key_of(held, body)?, held.shard_key_of(body), Some(body))
+                }
+            };
+            if first.collection() != held.id() || !keys.contains(&shard_key) {
+                return Err(misnamed());
+            }
+            let prefetcher = yields.then_some(&mut *scheduler);
+            self.import_document(env, log, data, txns, prefetcher, store, first, &shard_key, body, &meter)?;
+            progress.documents_done += 1;
         }
-        for body in &migration_batch.documents {
-            let shard_key = Some(held.shard_key_of(body)).filter(|key| keys.contains(key)).ok_or_else(misnamed)?;
-            self.import_document(env, log, data, txns, store, key_of(held, body)?, &shard_key, Some(body), &meter)?;
+        if rows < left.len() {
+            return Err(self.turns.yield_thread(env));
         }
+        self.turns.end_slice(env);
         ledger.adopt_sessions(env, log, self, store, &migration_batch.sessions, progress)
     }
 
-    /// Safe to repeat, as it is when a later document of the batch has had to wait.
+    /// Safe to repeat, as it is by a second copy of the request. With no `prefetcher` it waits for the disk.
     fn import_document(
         &mut self,
         env: &mut Env,
         log: &mut Log,
         data: &mut Data,
         txns: &Transactions,
+        prefetcher: Option<&mut Scheduler>,
         store: &dyn Store,
         first: DocumentKey,
         shard_key: &[u8],
@@ -164,7 +182,14 @@ impl Migrations {
         if body.is_none() && collection.shard_key.is_some() && !is_listed(view, &first, shard_key)? {
             return Ok(());
         }
-        let places = data.places(view, &collection, first.clone(), shard_key)?;
+        let find = |store: &dyn Store| data.places(log.view(store), &collection, first.clone(), shard_key);
+        let now = env.now().instant;
+        let places = match prefetcher {
+            Some(scheduler) => {
+                scheduler.read_step(store, first.bytes(), 1, now, find)?.ok_or(Wait::Until(now + DISK_PAUSE))?
+            }
+            None => find(store)?,
+        };
         env.charge(places.cost());
         let (place, before) = match places.holding() {
             Some(held) => held,

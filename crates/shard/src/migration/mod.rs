@@ -19,6 +19,7 @@ mod outbound;
 pub(crate) mod survey;
 mod sweep;
 mod throttle;
+mod turns;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,6 +42,7 @@ use crate::migration::enrolment::Enrolment;
 use crate::migration::meter::Meter;
 use crate::migration::outbound::{Outbound, Outbounds};
 use crate::migration::throttle::Throttle;
+use crate::migration::turns::Turns;
 use crate::schedule::Scheduler;
 
 /// Beside live traffic, whatever request arrives during a step has to wait for it.
@@ -58,6 +60,7 @@ pub(crate) struct Migrations {
     sent: Meter,
     received: Meter,
     throttle: Throttle,
+    turns: Turns,
     enrolment: Enrolment,
 }
 
@@ -70,6 +73,7 @@ impl Migrations {
             sent: Meter::default(),
             received: Meter::default(),
             throttle: Throttle::default(),
+            turns: Turns::default(),
             enrolment: Enrolment::load(store)?,
         })
     }
@@ -154,9 +158,16 @@ pub(crate) fn migrating(data: &Data, migration_attempt: MigrationAttempt) -> Res
 }
 
 pub(crate) fn rows_per_step(env: &Env, gentle: bool, last_took: Duration) -> usize {
+    match gentle || env.is_busy() {
+        true => rows_in_proportion(env, last_took, GENTLE_STEPS_IN_ONE),
+        false => env.config().rows_per_turn as usize,
+    }
+}
+
+/// At least one part in `parts` of a full turn's rows, and at most half.
+fn rows_in_proportion(env: &Env, took: Duration, parts: usize) -> usize {
     let rows = env.config().rows_per_turn as usize;
-    let in_proportion = usize::try_from(last_took.as_micros() / MICROS_PER_ROW).unwrap_or(usize::MAX);
-    if gentle || env.is_busy() { in_proportion.min(rows / 2).max(rows.div_ceil(GENTLE_STEPS_IN_ONE)) } else { rows }
+    usize::try_from(took.as_micros() / MICROS_PER_ROW).unwrap_or(usize::MAX).min(rows / 2).max(rows.div_ceil(parts))
 }
 
 /// Asks to wait while the documents are on their way from disk.

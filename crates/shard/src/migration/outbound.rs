@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{
-    Backlog, CollectionId, Instant, KeySpan, MoveId, Recipient, RouterId, Rule, Sending, Transferred, encode,
+    Backlog, CollectionId, Document, Instant, KeySpan, MoveId, Recipient, RouterId, Rule, Sending, Transferred, encode,
 };
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
 
 use crate::base::halt::{damaged, decode_row};
 use crate::base::keys::{self, DocumentKey, prefix_end};
-use crate::data::walk::Walk;
+use crate::data::walk::{Limits, Walk};
 use crate::log::Log;
 use crate::migration::feeding::Feeding;
 
@@ -67,7 +67,15 @@ pub(super) struct Carrier {
     /// How many batches have been made, and the last, for a repeated request.
     pub(super) migration_batches: u64,
     pub(super) last: Option<Transferred>,
+    pub(super) packing: Option<Packing>,
     pub(super) feeding: Feeding,
+}
+
+/// A batch of the first pass that has had some of its slices.
+pub(super) struct Packing {
+    pub(super) documents: Vec<Document>,
+    pub(super) rest: Walk,
+    pub(super) room: Limits,
 }
 
 impl Carrier {
@@ -80,6 +88,7 @@ impl Carrier {
             has_given_up: false,
             migration_batches: 0,
             last: None,
+            packing: None,
             feeding: Feeding::new(),
         }
     }

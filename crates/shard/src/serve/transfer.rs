@@ -59,6 +59,7 @@ pub(super) fn transfer(
             data,
             ledger,
             txns,
+            scheduler,
             store,
             *migration_attempt,
             *sequence,

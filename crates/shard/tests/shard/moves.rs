@@ -142,8 +142,8 @@ fn transfer(primary: &mut Primary, transfer: impl Into<Request>) -> Reply {
     primary.call(transfer).unwrap()
 }
 
-/// Sends every document from site 1 on. Gives the step that is next.
-fn send_range(primary: &mut Primary) -> (Step, KeySpan) {
+/// Offers every document from site 1 on. Gives the first step.
+fn offer_range(primary: &mut Primary) -> (Step, KeySpan) {
     let start = KeyPattern::parse(&rawdoc! { "site": 1 }).unwrap().shard_key(&rawdoc! { "site": 1 }).unwrap();
     let keys = KeySpan { start: start.into(), end: None };
     let migration_attempt = MigrationAttempt { collection: primary.collection.id, of: MoveId(1), number: 0 };
@@ -154,7 +154,12 @@ fn send_range(primary: &mut Primary) -> (Step, KeySpan) {
         recipient: Recipient { group: GroupId(1), group_incarnation: Default::default() },
     };
     let Reply::Transferred(Transferred::Offered(term)) = transfer(primary, offer) else { panic!("no offer") };
-    let mut step = Step { migration_attempt, term, sequence: 0 };
+    (Step { migration_attempt, term, sequence: 0 }, keys)
+}
+
+/// Sends them all. Gives the step that is next.
+fn send_range(primary: &mut Primary) -> (Step, KeySpan) {
+    let (mut step, keys) = offer_range(primary);
     loop {
         let migration_batch = transfer(primary, request::Export { step, gentle: false, last_took: Default::default() });
         step.sequence += 1;
@@ -163,6 +168,63 @@ fn send_range(primary: &mut Primary) -> (Step, KeySpan) {
             return (step, keys);
         }
     }
+}
+
+#[test]
+fn a_busy_donor_packs_between_writes_and_never_sends_a_copy_after_a_newer_one() {
+    const BATCH: i32 = 40;
+    for upset in [0, 7] {
+        let mut primary = sharded(GROUP);
+        (0..10 * BATCH).for_each(|id| drop(primary.write(Change::Insert(pallet(id, 1)))));
+        let ((mut step, _), mut copies) = (offer_range(&mut primary), std::collections::BTreeMap::new());
+        let scan = |id: i32| update(rawdoc! { "_id": id, "site": 1 }, rawdoc! { "$set": { "scanned": true } });
+        // With the one that is changed after it has been packed, they fill a batch of changes, which the eighth may be.
+        let (changed, packed) = (9 * BATCH + 1..10 * BATCH, upset * BATCH);
+        changed.clone().for_each(|id| drop(primary.write(scan(id))));
+        for sequence in 0.. {
+            step.sequence = sequence as u64;
+            primary.write(Change::Insert(pallet(-1 - sequence, 0)));
+            let export = primary.send(request::Export { step, gentle: false, last_took: Default::default() });
+            if sequence == upset {
+                primary.write(scan(packed));
+                assert!(primary.answer(export).is_none());
+            }
+            let Ok(Reply::Transferred(Transferred::MigrationBatch { migration_batch, left, .. })) =
+                primary.await_answer(export)
+            else {
+                panic!("no batch")
+            };
+            for copy in migration_batch.documents.iter().map(|body| waybill_document::trusted(body)) {
+                copies.insert(copy.get_i32("_id").unwrap(), copy.get_bool("scanned").is_ok());
+            }
+            if left == Backlog::Changes(0) {
+                break;
+            }
+        }
+        assert!(copies.into_iter().eq((0..10 * BATCH).map(|id| (id, id == packed || changed.contains(&id)))));
+    }
+}
+
+#[test]
+fn a_busy_recipient_stores_a_batch_between_writes_and_counts_it_only_when_it_is_whole() {
+    let mut primary = sharded(GROUP);
+    let start = KeyPattern::parse(&rawdoc! { "site": 1 }).unwrap().shard_key(&rawdoc! { "site": 1 }).unwrap();
+    primary.collection.ownership.starts.push((start.clone().into(), GroupId(9)));
+    primary.collection.id = CollectionId(9);
+    primary.install();
+    let migration_attempt = MigrationAttempt { collection: primary.collection.id, of: MoveId(1), number: 0 };
+    primary.call(request::Receive { migration_attempt, keys: KeySpan { start: start.into(), end: None } }).unwrap();
+    let documents = (0..40).map(|id| pallet(id, 1)).collect();
+    let migration_batch = MigrationBatch { documents, may_yield: true, ..MigrationBatch::default() };
+    let import = request::Import { migration_attempt, sequence: 0, migration_batch };
+
+    primary.write(Change::Insert(pallet(-1, 0)));
+    let importing = primary.send(import.clone());
+    primary.write(Change::Insert(pallet(-2, 0)));
+    assert!(primary.answer(importing).is_none());
+    primary.fail_over();
+    let repeat = transfer(&mut primary, import);
+    assert!(matches!(repeat, Reply::Transferred(Transferred::Imported { size: Tally { documents: 40, .. }, .. })));
 }
 
 /// A pause does not stop them, so a stream of them would keep the move from ending.

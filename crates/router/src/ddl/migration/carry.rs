@@ -280,8 +280,7 @@ impl Carrier<'_> {
         (self.step.sequence, self.last_took) = (self.step.sequence + 1, self.now() - began);
         self.is_beside_traffic = rest.is_some();
         match rest.filter(|_| left == Backlog::FirstPass) {
-            None => {}
-            Some(Duration::ZERO) => worker.rest_after(began).await,
+            None | Some(Duration::ZERO) => {}
             // Round trips are not what limits the pace, so batches need not grow with them.
             Some(rest) => {
                 self.last_took = Duration::ZERO;
