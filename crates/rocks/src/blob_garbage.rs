@@ -22,8 +22,8 @@ const FILES_PER_COLLECTED_FILE: u64 = 10;
 /// Tombstones are sent down to the last level when one row in this many is one.
 const ROWS_PER_TOMBSTONE: u64 = 10;
 const LAST_LEVEL: i32 = 6;
-/// RocksDB's default: a file this old is compacted into the next level.
-const USUAL_TTL_S: u64 = 30 * 24 * 60 * 60;
+/// A file this old is compacted into the next level. A few tombstones may stand for large documents.
+pub(crate) const USUAL_TTL_S: u64 = 60 * 60;
 
 #[derive(Default)]
 pub(crate) struct BlobGarbage {

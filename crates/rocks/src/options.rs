@@ -9,6 +9,7 @@ use rust_rocksdb::{
 use waybill_storage::{Table, VERSION_SUFFIX_BYTES};
 
 use crate::background::{Background, Listener, SweeperFactory};
+use crate::blob_garbage::USUAL_TTL_S;
 use crate::by_key::set_filter_by_key;
 use crate::dropped_ranges::compact_dropped_ranges;
 use crate::long_keys::allow_for_long_keys;
@@ -142,6 +143,7 @@ fn keep_bodies_apart(options: &mut Options) {
     options.set_min_blob_size(BLOB_BYTES_MIN);
     options.set_blob_compression_type(DBCompressionType::Lz4);
     // `BlobGarbage` says when live blobs are moved out of old files, so that those can go.
+    options.set_ttl(USUAL_TTL_S);
     // A megabyte of keys stands for tens of megabytes of blobs, so small files keep each compaction short.
     options.set_target_file_size_base(8 * MIB as u64);
     options.set_max_bytes_for_level_base(32 * MIB as u64);

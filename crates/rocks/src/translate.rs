@@ -49,7 +49,7 @@ pub(crate) fn translate(entries: &[Bytes], database: &Database, batch: &mut Writ
                     batch.delete_cf(documents, key);
                 }
                 let scan = Scan { table: Table::Documents, start: newest, end, reverse: false, one_document: true };
-                let mut stored = RocksRows::open(database.reader(), scan);
+                let mut stored = RocksRows::open_keys(database.reader(), scan);
                 while stored.advance()? {
                     batch.delete_cf(documents, stored.key());
                 }
