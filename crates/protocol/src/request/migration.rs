@@ -71,7 +71,7 @@ pub struct CheckIndexes {
 }
 
 /// The next batch. A `gentle` one is for a recipient that has live traffic. Steps may be larger where everything
-/// is slow, so this and `Survey` say how long the last one took.
+/// is slow, so this and `ListByKey` say how long the last one took.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Export {
     pub step: Step,
@@ -119,7 +119,6 @@ pub struct Survey {
     pub collection: CollectionId,
     pub keys: KeySpan,
     pub bytes_per_sample: u64,
-    pub last_took: Duration,
     pub resume: Option<Bytes>,
 }
 

@@ -3,7 +3,7 @@
 use std::hash::Hash;
 
 use bytes::Bytes;
-use waybill_protocol::{Attempt, Instant, StatementResult, Timestamp, TransactionId};
+use waybill_protocol::{Attempt, Instant, Sample, StatementResult, Timestamp, TransactionId};
 use waybill_storage::Miss;
 
 use crate::base::keys::DocumentKey;
@@ -65,7 +65,17 @@ pub(crate) struct Progress {
     pub(crate) sessions_done: usize,
     /// Of a migration's batch, counting its departures.
     pub(crate) documents_done: usize,
+    pub(crate) surveyed: Option<Box<Surveyed>>,
     /// When a write outside a transaction first met a lock, or a decision began to wait for its turn.
     pub(crate) first_blocked: Option<Instant>,
     pub(crate) round: Option<Round>,
+}
+
+/// What the earlier slices of a survey's step have found.
+#[derive(Default)]
+pub(crate) struct Surveyed {
+    pub(crate) samples: Vec<Sample>,
+    pub(crate) bytes: u64,
+    pub(crate) cost: usize,
+    pub(crate) resume: Option<Bytes>,
 }

@@ -6,16 +6,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxBuildHasher;
 use waybill_document::trusted;
-use waybill_protocol::{CollectionId, CollectionRef, KeySpan, Sample, Timestamp, Transferred};
+use waybill_protocol::{CollectionRef, Sample, Timestamp, Transferred, request};
 use waybill_storage::Store;
 
 use crate::base::halt::Result;
-use crate::base::wait::Wait;
+use crate::base::wait::{Progress, Surveyed, Wait};
 use crate::data::Data;
 use crate::data::edit::rows_to_stage;
 use crate::data::walk::{Limits, Walk, relist};
 use crate::env::Env;
 use crate::log::Log;
+use crate::migration::Migrations;
 use crate::schedule::Scheduler;
 use crate::txn::Transactions;
 use crate::txn::escrow::Pool;
@@ -23,37 +24,45 @@ use crate::txn::escrow::Pool;
 const PAGE_BYTES_MAX: usize = 4 << 20;
 const PREPARED_PAUSE: Duration = Duration::from_millis(500);
 
-/// Each sample stands for as many documents as were passed over for it, so the weights are right on average.
-pub(crate) fn survey(
-    env: &mut Env,
-    log: &Log,
-    data: &mut Data,
-    scheduler: &mut Scheduler,
-    store: &dyn Store,
-    collection: CollectionId,
-    keys: &KeySpan,
-    bytes_per_sample: u64,
-    rows: usize,
-    resume: Option<&Bytes>,
-) -> Result<Transferred> {
-    let (held, size) = (data.collections().live(collection).cloned(), data.sizes().of(collection));
-    let Some((held, key)) = held.as_ref().and_then(|held| Some((held, held.shard_key.as_ref()?))) else {
-        return Ok(Transferred::Samples { samples: Vec::new(), bytes: 0, resume: None, busy: false });
-    };
-    let mean_bytes = (size.bytes / size.documents.max(1)).max(1);
-    let one_in = (bytes_per_sample / mean_bytes).max(1);
-    let walk = Walk::over(held, keys).resumed_at(resume.unwrap_or(&Bytes::new()));
-    let stretch =
-        super::stretch(env, log, data, scheduler, store, &walk, Limits { rows, bytes: PAGE_BYTES_MAX }, |id| {
+impl Migrations {
+    /// Each sample stands for as many documents as were passed over for it, so the weights are right on average.
+    pub(crate) fn survey(
+        &mut self,
+        env: &mut Env,
+        log: &Log,
+        data: &mut Data,
+        scheduler: &mut Scheduler,
+        store: &dyn Store,
+        request::Survey { collection, keys, bytes_per_sample, resume }: &request::Survey,
+        progress: &mut Progress,
+    ) -> Result<Transferred> {
+        let (held, size) = (data.collections().live(*collection).cloned(), data.sizes().of(*collection));
+        let Some((held, key)) = held.as_ref().and_then(|held| Some((held, held.shard_key.as_ref()?))) else {
+            return Ok(Transferred::Samples { samples: Vec::new(), bytes: 0, resume: None, busy: false });
+        };
+        let mean_bytes = (size.bytes / size.documents.max(1)).max(1);
+        let one_in = (bytes_per_sample / mean_bytes).max(1);
+        let (step_rows, busy) = (env.config().rows_per_turn as usize, env.is_busy());
+        let limits = Limits { rows: if busy { self.turns.slice_rows(env)? } else { step_rows }, bytes: PAGE_BYTES_MAX };
+        let found = progress.surveyed.get_or_insert_default();
+        let walk =
+            Walk::over(held, keys).resumed_at(found.resume.as_ref().or(resume.as_ref()).unwrap_or(&Bytes::new()));
+        let stretch = super::stretch(env, log, data, scheduler, store, &walk, limits, |id| {
             scramble(FxBuildHasher.hash_one(id)).is_multiple_of(one_in)
         })?;
-    let mut samples = Vec::new();
-    for visit in &stretch.documents {
-        let bound = key.bound_of(trusted(&visit.body))?.into_bytes().into();
-        samples.push(Sample { bound, bytes: one_in.saturating_mul(visit.body.len() as u64) });
+        for visit in &stretch.documents {
+            let bound = key.bound_of(trusted(&visit.body))?.into_bytes().into();
+            found.samples.push(Sample { bound, bytes: one_in.saturating_mul(visit.body.len() as u64) });
+        }
+        found.bytes = found.bytes.saturating_add(stretch.passed.saturating_mul(mean_bytes));
+        (found.cost, found.resume) = (found.cost + stretch.cost, stretch.rest.map(Walk::position));
+        if busy && found.resume.is_some() && found.cost < step_rows / 2 {
+            return Err(self.turns.yield_thread(env));
+        }
+        self.turns.end_slice(env);
+        let Surveyed { samples, bytes, resume, .. } = std::mem::take(&mut **found);
+        Ok(Transferred::Samples { samples, bytes, resume, busy })
     }
-    let (bytes, resume) = (stretch.passed.saturating_mul(mean_bytes), stretch.rest.map(Walk::position));
-    Ok(Transferred::Samples { samples, bytes, resume, busy: env.is_busy() })
 }
 
 /// Fails on a document that cannot have the key.

@@ -82,22 +82,7 @@ pub(super) fn transfer(
                 None => Transferred::Ready(false),
             }
         }
-        Transfer::Survey(request::Survey { collection, keys, bytes_per_sample, last_took, resume }) => {
-            let rows = migration::rows_per_step(env, false, *last_took);
-            let samples = survey::survey(
-                env,
-                log,
-                data,
-                scheduler,
-                store,
-                *collection,
-                keys,
-                *bytes_per_sample,
-                rows,
-                resume.as_ref(),
-            )?;
-            return Ok((Reply::Transferred(samples), Safety::Seen));
-        }
+        Transfer::Survey(survey) => migrations.survey(env, log, data, scheduler, store, survey, progress)?,
         Transfer::ListByKey(request::ListByKey { collection, last_took, resume }) => {
             let (rows, arrived) =
                 (migration::rows_per_step(env, false, *last_took), *progress.arrival_time.get_or_insert(log.clock()));

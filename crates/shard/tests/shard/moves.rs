@@ -39,8 +39,8 @@ fn a_survey_counts_the_long_shard_keys_that_it_passes_over() {
     for id in 0..20 {
         primary.write(Change::Insert(bytes(rawdoc! { "_id": id, "site": "x".repeat(MIB) })));
     }
-    let (collection, keys, last_took) = (primary.collection.id, KeySpan::default(), Default::default());
-    let survey = request::Survey { collection, keys, bytes_per_sample: 1 << 50, last_took, resume: None };
+    let (collection, keys) = (primary.collection.id, KeySpan::default());
+    let survey = request::Survey { collection, keys, bytes_per_sample: 1 << 50, resume: None };
     let Ok(Reply::Transferred(Transferred::Samples { bytes, resume, .. })) = primary.call(survey) else {
         panic!("no samples")
     };

@@ -130,8 +130,8 @@ fn a_tally_waits_for_a_check_of_the_lead() {
 
 #[test]
 fn usage_and_samples_wait_for_the_writes_that_they_show() {
-    let (collection, keys, last_took) = (CollectionId(8), KeySpan::default(), Duration::from_secs(1));
-    let survey = request::Survey { collection, keys, bytes_per_sample: 1, last_took, resume: None };
+    let (collection, keys) = (CollectionId(8), KeySpan::default());
+    let survey = request::Survey { collection, keys, bytes_per_sample: 1, resume: None };
     for transfer in [request::ListUsage { from: CollectionId(0), limit: u16::MAX }.into(), survey.into()] {
         let mut primary = with_pallets(1);
         stage(&mut primary, Change::Insert(bytes(rawdoc! { "_id": 1, "site": 1 })));

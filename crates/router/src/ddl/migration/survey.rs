@@ -62,13 +62,13 @@ impl<'a> Survey<'a> {
     /// Whether it reached the end of the keys.
     async fn cover(&mut self, keys: &KeySpan, bytes_max: u64) -> Result<bool, Cause> {
         let Self { worker, collection, group, bytes_per_sample, .. } = *self;
-        let (mut next, mut last_took) = (None, Duration::ZERO);
+        let mut next = None;
         loop {
             let began = worker.now().instant;
-            let survey = request::Survey { collection, keys: keys.clone(), bytes_per_sample, last_took, resume: next };
+            let survey = request::Survey { collection, keys: keys.clone(), bytes_per_sample, resume: next };
             let (samples, bytes, busy, resume) = worker.transfer(group, survey).await?;
             self.samples.extend(samples);
-            (self.bytes, last_took) = (self.bytes.saturating_add(bytes), worker.now().instant - began);
+            self.bytes = self.bytes.saturating_add(bytes);
             if resume.is_none() || self.bytes > bytes_max || self.deadline.is_some_and(|it| worker.now().instant > it) {
                 return Ok(resume.is_none());
             } else if busy {
