@@ -75,6 +75,8 @@ pub struct CheckIndexes {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Export {
     pub step: Step,
+    /// The last batch, which had no sessions, is still being stored. Those before it have been.
+    pub is_ahead: bool,
     pub gentle: bool,
     pub last_took: Duration,
 }

@@ -97,6 +97,7 @@ impl Migrations {
         scheduler: &mut Scheduler,
         store: &dyn Store,
         step: Step,
+        is_ahead: bool,
         step_rows: usize,
     ) -> Result<Transferred> {
         let collection = super::migrating(data, step.migration_attempt)?;
@@ -111,7 +112,7 @@ impl Migrations {
         }
         let name = (step.migration_attempt.collection, step.migration_attempt.of);
         let mut outbound = self.outbound.remove(&name).expect("it was just found");
-        outbound.acknowledge(log);
+        outbound.acknowledge(log, step.sequence.saturating_sub(is_ahead.into()));
         outbound
             .carrier
             .iter()

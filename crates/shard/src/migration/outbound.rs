@@ -2,7 +2,7 @@
 //!
 //! Invariant: each document in the range is ahead of the logged pass, or is logged as changed, or the recipient has it
 //! as it now is. A change is logged in the entry of its write, and crossed off only once a batch with it is known to be
-//! stored. So any primary, with any router, can go on from there, and repeats one batch at most.
+//! stored. So any primary, with any router, can go on from there, and repeats two batches at most.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -32,8 +32,8 @@ pub(super) type Outbounds = BTreeMap<(CollectionId, MoveId), Outbound>;
 pub(super) struct Outbound {
     stored: Stored,
     changed: BTreeSet<Changed>,
-    /// What the last batch took, until it is known to be stored.
-    in_flight: InFlight,
+    /// What each batch took, by its number, until it is known to be stored.
+    in_flight: BTreeMap<u64, InFlight>,
     began: Instant,
     /// Something in the range has been written since a transaction last committed.
     is_newly_written: bool,
@@ -131,7 +131,7 @@ impl Outbound {
         Self {
             stored,
             changed: BTreeSet::new(),
-            in_flight: InFlight::default(),
+            in_flight: BTreeMap::new(),
             began,
             is_newly_written: false,
             carrier: None,
@@ -165,34 +165,52 @@ impl Outbound {
     }
 
     pub(super) fn send_change(&mut self) -> Option<&Changed> {
-        self.in_flight.changed.push(self.changed.pop_first()?);
-        self.in_flight.changed.last()
+        let change = self.changed.pop_first()?;
+        let sent = &mut self.next_batch().changed;
+        sent.push(change);
+        sent.last()
     }
 
     pub(super) fn first_pass(&self) -> Option<&Walk> {
-        self.in_flight.first_pass.as_ref().unwrap_or(&self.stored.first_pass).as_ref()
+        let sent = self.in_flight.values().rev().find_map(|batch| batch.first_pass.as_ref());
+        sent.unwrap_or(&self.stored.first_pass).as_ref()
     }
 
     pub(super) fn send_up_to(&mut self, rest: Option<Walk>) {
-        self.in_flight.first_pass = Some(rest);
+        self.next_batch().first_pass = Some(rest);
     }
 
-    /// The recipient has stored all that has been sent.
-    pub(super) fn acknowledge(&mut self, log: &mut Log) {
-        let InFlight { changed, first_pass } = std::mem::take(&mut self.in_flight);
-        for sent in changed.iter().filter(|sent| !self.changed.contains(sent)) {
-            log.append(Mutation::Delete { table: Table::Records, key: &self.row_of(sent) });
-        }
-        if let Some(first_pass) = first_pass {
-            self.stored.first_pass = first_pass;
-            log.append_record(&self.row(), &self.stored);
+    fn next_batch(&mut self) -> &mut InFlight {
+        let carrier = self.carrier.as_ref().expect("only a carrier asks for a batch");
+        self.in_flight.entry(carrier.migration_batches).or_default()
+    }
+
+    /// The recipient has stored this many of the carrier's batches.
+    pub(super) fn acknowledge(&mut self, log: &mut Log, batches: u64) {
+        while let Some(stored) = self.in_flight.first_entry().filter(|batch| *batch.key() < batches) {
+            let InFlight { changed, first_pass } = stored.remove();
+            let resent = BTreeSet::from_iter(self.changes_in_flight());
+            for sent in changed.iter().filter(|sent| !self.changed.contains(sent) && !resent.contains(sent)) {
+                log.append(Mutation::Delete { table: Table::Records, key: &self.row_of(sent) });
+            }
+            if let Some(first_pass) = first_pass {
+                self.stored.first_pass = first_pass;
+                log.append_record(&self.row(), &self.stored);
+            }
         }
     }
 
-    /// The last batch may or may not have been stored, so it is sent again.
+    fn changes_in_flight(&self) -> impl Iterator<Item = &Changed> {
+        self.in_flight.values().flat_map(|batch| &batch.changed)
+    }
+
+    /// The last batches may or may not have been stored, so they are sent again.
     pub(super) fn change_carrier(&mut self, carrier: Option<Carrier>) {
+        let in_flight = std::mem::take(&mut self.in_flight);
         if Rule::ResendMigrationBatch.holds() {
-            self.changed.extend(std::mem::take(&mut self.in_flight).changed);
+            self.changed.extend(in_flight.into_values().flat_map(|batch| batch.changed));
+        } else if let Some(first_pass) = in_flight.into_values().rev().find_map(|batch| batch.first_pass) {
+            self.stored.first_pass = first_pass;
         }
         (self.carrier, self.pause) = (carrier, None);
     }
@@ -220,7 +238,7 @@ impl Outbound {
         if self.changed.len() >= RANGE_DELETION_FROM {
             return log.append(Mutation::DeleteRange { table, start: &start, end: &prefix_end(&start) });
         }
-        for changed in self.changed.iter().chain(&self.in_flight.changed) {
+        for changed in self.changed.iter().chain(self.changes_in_flight()) {
             log.append(Mutation::Delete { table, key: &self.row_of(changed) });
         }
         log.append(Mutation::Delete { table, key: &start });

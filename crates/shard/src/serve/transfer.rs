@@ -43,7 +43,7 @@ pub(super) fn transfer(
         Transfer::CheckIndexes(request::CheckIndexes { migration_attempt }) => {
             Transferred::Ready(migration::migrating(data, *migration_attempt)?.has_built_indexes()?)
         }
-        Transfer::Export(request::Export { step, gentle, last_took }) => migrations.export(
+        Transfer::Export(request::Export { step, is_ahead, gentle, last_took }) => migrations.export(
             env,
             log,
             data,
@@ -51,6 +51,7 @@ pub(super) fn transfer(
             scheduler,
             store,
             *step,
+            *is_ahead,
             migration::rows_per_step(env, *gentle, *last_took),
         )?,
         Transfer::Import(request::Import { migration_attempt, sequence, migration_batch }) => migrations.import(

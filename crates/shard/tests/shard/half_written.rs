@@ -206,7 +206,7 @@ fn a_range_is_handed_over_only_with_all_of_the_commit() {
     let Ok(Reply::Transferred(Transferred::Offered(term))) = primary.call(offer) else { panic!("no offer") };
     let (mut step, mut sent, mut sessions) = (Step { migration_attempt, term, sequence: 0 }, Vec::new(), Vec::new());
     let mut is_handed_over = |primary: &mut Primary| loop {
-        let export = request::Export { step, gentle: false, last_took: Default::default() };
+        let export = request::Export { step, is_ahead: false, gentle: false, last_took: Default::default() };
         let Ok(Reply::Transferred(Transferred::MigrationBatch { migration_batch, left, .. })) = primary.call(export)
         else {
             panic!("no parcel")

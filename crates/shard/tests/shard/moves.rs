@@ -143,10 +143,10 @@ fn transfer(primary: &mut Primary, transfer: impl Into<Request>) -> Reply {
 }
 
 /// Offers every document from site 1 on. Gives the first step.
-fn offer_range(primary: &mut Primary) -> (Step, KeySpan) {
+fn offer_range(primary: &mut Primary, number: u32) -> (Step, KeySpan) {
     let start = KeyPattern::parse(&rawdoc! { "site": 1 }).unwrap().shard_key(&rawdoc! { "site": 1 }).unwrap();
     let keys = KeySpan { start: start.into(), end: None };
-    let migration_attempt = MigrationAttempt { collection: primary.collection.id, of: MoveId(1), number: 0 };
+    let migration_attempt = MigrationAttempt { collection: primary.collection.id, of: MoveId(1), number };
     let offer = request::Offer {
         migration_attempt,
         keys: keys.clone(),
@@ -159,9 +159,10 @@ fn offer_range(primary: &mut Primary) -> (Step, KeySpan) {
 
 /// Sends them all. Gives the step that is next.
 fn send_range(primary: &mut Primary) -> (Step, KeySpan) {
-    let (mut step, keys) = offer_range(primary);
+    let (mut step, keys) = offer_range(primary, 0);
     loop {
-        let migration_batch = transfer(primary, request::Export { step, gentle: false, last_took: Default::default() });
+        let migration_batch =
+            transfer(primary, request::Export { step, is_ahead: false, gentle: false, last_took: Default::default() });
         step.sequence += 1;
         if matches!(migration_batch, Reply::Transferred(Transferred::MigrationBatch { left: Backlog::Changes(0), .. }))
         {
@@ -176,7 +177,7 @@ fn a_busy_donor_packs_between_writes_and_never_sends_a_copy_after_a_newer_one() 
     for upset in [0, 7] {
         let mut primary = sharded(GROUP);
         (0..10 * BATCH).for_each(|id| drop(primary.write(Change::Insert(pallet(id, 1)))));
-        let ((mut step, _), mut copies) = (offer_range(&mut primary), std::collections::BTreeMap::new());
+        let ((mut step, _), mut copies) = (offer_range(&mut primary, 0), std::collections::BTreeMap::new());
         let scan = |id: i32| update(rawdoc! { "_id": id, "site": 1 }, rawdoc! { "$set": { "scanned": true } });
         // With the one that is changed after it has been packed, they fill a batch of changes, which the eighth may be.
         let (changed, packed) = (9 * BATCH + 1..10 * BATCH, upset * BATCH);
@@ -184,7 +185,8 @@ fn a_busy_donor_packs_between_writes_and_never_sends_a_copy_after_a_newer_one() 
         for sequence in 0.. {
             step.sequence = sequence as u64;
             primary.write(Change::Insert(pallet(-1 - sequence, 0)));
-            let export = primary.send(request::Export { step, gentle: false, last_took: Default::default() });
+            let export =
+                primary.send(request::Export { step, is_ahead: false, gentle: false, last_took: Default::default() });
             if sequence == upset {
                 primary.write(scan(packed));
                 assert!(primary.answer(export).is_none());
@@ -202,6 +204,31 @@ fn a_busy_donor_packs_between_writes_and_never_sends_a_copy_after_a_newer_one() 
             }
         }
         assert!(copies.into_iter().eq((0..10 * BATCH).map(|id| (id, id == packed || changed.contains(&id)))));
+    }
+}
+
+#[test]
+fn a_batch_that_was_still_being_stored_when_the_next_was_packed_is_sent_again() {
+    for fails_over in [false, true] {
+        let mut primary = sharded(GROUP);
+        (0..200).for_each(|id| drop(primary.write(Change::Insert(pallet(id, 1)))));
+        let first_of = |primary: &mut Primary, step, is_ahead| match transfer(
+            primary,
+            request::Export { step, is_ahead, gentle: false, last_took: Default::default() },
+        ) {
+            Reply::Transferred(Transferred::MigrationBatch { migration_batch, .. }) => {
+                migration_batch.documents[0].clone()
+            }
+            other => panic!("{other:?}"),
+        };
+        let (step, _) = offer_range(&mut primary, 0);
+        let sent = [0, 1, 2].map(|sequence| first_of(&mut primary, Step { sequence, ..step }, sequence > 0));
+        assert_eq!(sent, [0, 40, 80].map(|id| pallet(id, 1)));
+        if fails_over {
+            primary.fail_over();
+        }
+        let (step, _) = offer_range(&mut primary, 1);
+        assert_eq!(first_of(&mut primary, step, false), sent[1]);
     }
 }
 
@@ -388,8 +415,10 @@ fn a_closed_group_refuses_to_hand_over() {
     let Reply::Transferred(Transferred::Offered(term)) = transfer(&mut primary, offer) else { panic!("no offer") };
     let mut step = Step { migration_attempt, term, sequence: 0 };
     loop {
-        let migration_batch =
-            transfer(&mut primary, request::Export { step, gentle: false, last_took: Default::default() });
+        let migration_batch = transfer(
+            &mut primary,
+            request::Export { step, is_ahead: false, gentle: false, last_took: Default::default() },
+        );
         step.sequence += 1;
         if matches!(migration_batch, Reply::Transferred(Transferred::MigrationBatch { left: Backlog::Changes(0), .. }))
         {

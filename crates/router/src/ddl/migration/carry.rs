@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{OptionFuture, join};
 use waybill_catalog::{CollectionEntry, Move, Route, Turn};
 use waybill_document::Code;
 use waybill_protocol::{
-    Backlog, CollectionId, Instant, MigrationAttempt, Placement, Recipient, Step, Tally, Timestamp, request,
+    Backlog, CollectionId, Instant, MigrationAttempt, MigrationBatch, Placement, Recipient, Step, Tally, Timestamp,
+    request,
 };
 
 use crate::commit::HoldPoint;
@@ -38,6 +40,8 @@ struct Carrier<'a> {
     current: &'a Move,
     step: Step,
     imported: u64,
+    /// The next batch, if it was packed while the last was being stored.
+    ahead: Option<Exported>,
     /// How much of the range the recipient holds.
     size: Tally,
     recipient_is_busy: bool,
@@ -48,6 +52,9 @@ struct Carrier<'a> {
     /// For how long it lets another move keep the turn.
     turn_max: Duration,
 }
+
+/// With what is left after it, and the rest that a busy donor asks for.
+type Exported = (MigrationBatch, Backlog, Option<Duration>);
 
 enum Tried {
     HandedOver(Placement),
@@ -100,6 +107,7 @@ impl Ddl {
             current,
             step: Step { migration_attempt, term, sequence: 0 },
             imported: 0,
+            ahead: None,
             size,
             recipient_is_busy: true,
             redactor: Redactor::new(donor, groups),
@@ -263,21 +271,29 @@ impl Carrier<'_> {
 
     async fn carry_migration_batch(&mut self) -> Result<Backlog, Cause> {
         let (worker, began) = (self.worker, self.now());
-        let export = request::Export { step: self.step, gentle: self.recipient_is_busy, last_took: self.last_took };
-        let (mut migration_batch, left, mut rest) = worker.transfer(self.current.donor, export).await?;
+        let (mut migration_batch, left, mut rest) = match self.ahead.take() {
+            Some(exported) => exported,
+            None => self.export(false).await?,
+        };
+        self.step.sequence += 1;
         self.redactor.catch_up(worker, migration_batch.key_zones).await?;
         migration_batch.sessions = self.redactor.redact(migration_batch.sessions, self.current.recipient);
         if !migration_batch.is_empty() {
+            // The donor takes the next request to mean that any sessions have been stored.
+            let may_go_ahead = left == Backlog::FirstPass && migration_batch.sessions.is_empty();
             let import = request::Import {
                 migration_attempt: self.step.migration_attempt,
                 sequence: self.imported,
                 migration_batch,
             };
-            let (wanted, size) = worker.transfer(self.current.recipient, import).await?;
+            let next = OptionFuture::from(may_go_ahead.then(|| self.export(true)));
+            let (imported, next) = join(worker.transfer(self.current.recipient, import), next).await;
+            let (wanted, size) = imported?;
+            self.ahead = next.transpose()?;
             (self.imported, self.size, self.recipient_is_busy) = (self.imported + 1, size, wanted.is_some());
             rest = rest.max(wanted);
         }
-        (self.step.sequence, self.last_took) = (self.step.sequence + 1, self.now() - began);
+        self.last_took = self.now() - began;
         self.is_beside_traffic = rest.is_some();
         match rest.filter(|_| left == Backlog::FirstPass) {
             None | Some(Duration::ZERO) => {}
@@ -288,6 +304,11 @@ impl Carrier<'_> {
             }
         }
         Ok(left)
+    }
+
+    async fn export(&self, is_ahead: bool) -> Result<Exported, Cause> {
+        let Self { step, recipient_is_busy: gentle, last_took, .. } = *self;
+        self.worker.transfer(self.current.donor, request::Export { step, is_ahead, gentle, last_took }).await
     }
 
     async fn park(&self, point: HoldPoint) {
