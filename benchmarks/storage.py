@@ -19,7 +19,7 @@ import tempfile
 import threading
 import time
 
-KINDS = {"rocksdb:high": "flush", "rocksdb:low": "compact", "log": "log"}
+KINDS = {"rocksdb:high": "flush", "rocksdb:low": "compact", "log": "log", "store-writer": "apply", "store-upkeep": "fold"}
 DATABASE = "larkspur"
 MIB = 1 << 20
 
@@ -102,7 +102,8 @@ def describe(report, samples, directory):
     if len(report["minutes"]) < 2:
         return
     for number, minute in enumerate(report["minutes"]):
-        cpu = sum(spent("cpu", began + number * 60_000, 60).values())
+        by_kind = spent("cpu", began + number * 60_000, 60)
+        cpu = f"{sum(by_kind.values())} (store {sum(by_kind.get(kind, 0) for kind in KINDS.values())})"
         tail = "/".join(f"{minute[f'txn_{name}_ms']:.1f}" for name in ("p50", "p99", "p999"))
         first, last = (min(samples, key=lambda s: abs(s["ms"] - began - n * 60_000)) for n in (number, number + 1))
         used = last["machine"] - first["machine"]
@@ -121,6 +122,10 @@ def describe(report, samples, directory):
         costs, seconds = zip(*ranked[fifth * len(ranked) // 5 : (fifth + 1) * len(ranked) // 5], strict=True)
         late = sum(second["txns_over_25_ms"] for second in seconds) / sum(second["txns_due"] for second in seconds)
         print(f"    {costs[0]} to {costs[-1]} us/write: {late:.2%} over 25 ms, {describe_tail(seconds)}")
+
+
+def total_terms(processes: list[dict]) -> int:
+    return sum(process["term"] for process in processes if process.get("state") == "primary")
 
 
 def main():
@@ -163,6 +168,7 @@ def main():
             describe(report, samples, pathlib.Path(directory))
             logs = [*pathlib.Path(directory).glob("*.log"), *pathlib.Path(directory).glob("logs/*")]
             print("  ranges moved:", sum(log.read_text().count("a move has begun") for log in logs))
+            print("  elections:", total_terms(json.loads(cluster("status", "--json"))["processes"]) - total_terms(processes))
             for kind, began, ended, rounds in spells:
                 seconds = [second for second in report["timeline"] if began <= second["unix_ms"] / 1000 <= ended - 1]
                 pace = f"; {statistics.mean(rounds):.2f} s a round" if rounds else ""
