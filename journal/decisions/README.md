@@ -156,6 +156,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Whole documents against deltas](whole-or-deltas.md) | 2027-01-04 | current |
 | [A direct log on io_uring](direct-log.md) | 2027-01-08 | current |
 | [A long batch's receipts are read a row at a time](receipts-on-demand.md) | 2027-01-08 | current |
+| [A store that does not age: folding, pinning and slowing by degrees](folding.md) | 2027-01-08 | current |
 | [Checking the disk, not the kernel's cache](past-the-kernels-cache.md) | 2027-01-08 | current |
 | [Getting back the space of deleted and moved documents](getting-space-back.md) | 2027-01-08 | current |
 

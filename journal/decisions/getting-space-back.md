@@ -29,4 +29,4 @@ is room for a copy of it. Fewer are taken if they hold over a tenth of the bytes
 
 The five minutes are the wait for a quiet member's flush. Collecting took four seconds. `deleted_documents_give_their_space_back_with_no_further_writes` is the test.
 
-**What is left.** Up to a fifth of the blob files can stay garbage. A few large documents that are deleted among many small ones make too few tombstones, and wait for an ordinary compaction.
+**What is left.** Up to a fifth of the blob files can stay garbage. A few large documents that are deleted among many small ones make too few tombstones, and [wait up to an hour](folding.md#space).
