@@ -12,7 +12,7 @@ use crate::base::wait::Wait;
 use crate::env::Env;
 use crate::migration::rows_in_proportion;
 
-const SLICES_IN_ONE: usize = 64;
+const SLICES_IN_ONE: usize = 128;
 const NEXT_TURN: Duration = Duration::from_micros(1);
 
 #[derive(Default)]
