@@ -120,6 +120,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Reads without the shard key](reads-without-the-shard-key.md) | 2027-01-04 | current |
 | [Sparing a group that holds a hub](sparing-busy-groups.md) | 2027-01-04 | current |
 | [Writing one document without its shard key](writes-without-the-shard-key.md) | 2027-01-04 | current |
+| [Copying ranges in large batches and small slices](copying-ranges.md) | 2027-01-08 | current |
 | [Key zones: keeping a range's documents, and their values, in chosen groups](key-zones.md) | 2027-01-08 | current |
 | [Moves keep their progress](moves-keep-their-progress.md) | 2027-01-08 | current |
 | [Upserts that search at length](upserts-that-search-at-length.md) | 2027-01-08 | current |
