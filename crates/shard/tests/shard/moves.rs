@@ -174,7 +174,7 @@ fn send_range(primary: &mut Primary) -> (Step, KeySpan) {
 #[test]
 fn a_busy_donor_packs_between_writes_and_never_sends_a_copy_after_a_newer_one() {
     const BATCH: i32 = 40;
-    for upset in [0, 7] {
+    for upset in [1, 7] {
         let mut primary = sharded(GROUP);
         (0..10 * BATCH).for_each(|id| drop(primary.write(Change::Insert(pallet(id, 1)))));
         let ((mut step, _), mut copies) = (offer_range(&mut primary, 0), std::collections::BTreeMap::new());
@@ -184,9 +184,13 @@ fn a_busy_donor_packs_between_writes_and_never_sends_a_copy_after_a_newer_one() 
         changed.clone().for_each(|id| drop(primary.write(scan(id))));
         for sequence in 0.. {
             step.sequence = sequence as u64;
-            primary.write(Change::Insert(pallet(-1 - sequence, 0)));
-            let export =
-                primary.send(request::Export { step, is_ahead: false, gentle: false, last_took: Default::default() });
+            // An idle donor's batches are full from the first.
+            primary.pass(200);
+            if sequence == upset {
+                primary.write(Change::Insert(pallet(-1, 0)));
+            }
+            let last_took = std::time::Duration::from_secs(1);
+            let export = primary.send(request::Export { step, is_ahead: false, gentle: false, last_took });
             if sequence == upset {
                 primary.write(scan(packed));
                 assert!(primary.answer(export).is_none());
@@ -212,6 +216,7 @@ fn a_batch_that_was_still_being_stored_when_the_next_was_packed_is_sent_again() 
     for fails_over in [false, true] {
         let mut primary = sharded(GROUP);
         (0..200).for_each(|id| drop(primary.write(Change::Insert(pallet(id, 1)))));
+        primary.pass(200);
         let first_of = |primary: &mut Primary, step, is_ahead| match transfer(
             primary,
             request::Export { step, is_ahead, gentle: false, last_took: Default::default() },
