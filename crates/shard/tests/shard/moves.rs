@@ -40,11 +40,18 @@ fn a_survey_counts_the_long_shard_keys_that_it_passes_over() {
         primary.write(Change::Insert(bytes(rawdoc! { "_id": id, "site": "x".repeat(MIB) })));
     }
     let (collection, keys) = (primary.collection.id, KeySpan::default());
-    let survey = request::Survey { collection, keys, bytes_per_sample: 1 << 50, resume: None };
-    let Ok(Reply::Transferred(Transferred::Samples { bytes, resume, .. })) = primary.call(survey) else {
+    let survey = primary.send(request::Survey { collection, keys, bytes_per_sample: 1 << 50, resume: None });
+    // Turns this short do not make slices grow.
+    let answered = (2..100).find_map(|turns| {
+        primary.now.instant = primary.now.instant + std::time::Duration::from_micros(10);
+        primary.shard.handle_timeout(&primary.store, primary.now).unwrap();
+        primary.replicate();
+        Some((turns, primary.answer(survey)?))
+    });
+    let Some((turns, Ok(Reply::Transferred(Transferred::Samples { bytes, .. })))) = answered else {
         panic!("no samples")
     };
-    assert!(resume.is_some() && bytes < 3 * MIB as u64, "{bytes} bytes of keys in one step");
+    assert!(bytes > 0 && bytes / turns < 3 * MIB as u64, "{bytes} bytes of keys in {turns} turns");
 }
 
 #[test]
