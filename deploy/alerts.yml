@@ -33,7 +33,9 @@ groups:
         expr: |
           sum by (cluster, group) (
             (1 - waybill_recovering) * on (instance) group_left (cluster, group) waybill_node_info
-          ) < 3
+          ) < 1.5 + max by (cluster, group) (
+            waybill_group_members * on (instance) group_left (cluster, group) waybill_node_info
+          ) / 2
         for: 30m
         labels: {severity: page}
         annotations: {summary: "Group {{ $labels.group }} has had only {{ $value }} good members for 30 minutes"}

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, rawdoc};
 use waybill_document::{Code, Error, Result};
-use waybill_protocol::{CollectionId, GroupId, GroupIncarnation};
+use waybill_protocol::{CollectionId, GroupId, GroupIncarnation, Membership};
 
 use crate::fields::{list, list_if_any, malformed, number};
 
@@ -73,12 +73,14 @@ impl GroupEntry {
         })
     }
 
-    /// Whether an operator's list means this group. It may date from before a member was replaced.
+    /// Whether an operator's list means this group. It may date from before a member was replaced, added or removed.
     pub fn is_named_by(&self, addresses: &[String]) -> bool {
         let same = self.addresses.iter().zip(addresses).filter(|(own, given)| own == given).count();
-        addresses.len() == self.addresses.len()
+        let common = addresses.len().min(self.addresses.len());
+        let changes = addresses.len().max(self.addresses.len()) - same;
+        (addresses.len() == self.addresses.len() || common >= Membership::FOUNDERS)
             && same > 0
-            && addresses.len() - same <= self.membership_version as usize
+            && changes <= self.membership_version as usize
     }
 
     pub fn to_document(&self) -> RawDocumentBuf {

@@ -4,6 +4,7 @@
 //! prefix of a log. `commit` assumes that much, and checks two-phase commit across elections, rollbacks and dead
 //! coordinators. `escrow` assumes that in turn, and checks increments that share a document, as
 //! `read_locks` checks updates that a router answers by itself. `replacement` checks that a member's place can pass to a new node.
+//! `five` checks the gate of a larger group, and changes of its size.
 //! `claims` checks that only one attempt at an ID gets as far as `commit`, `anchors` that a rival can still stop it, and `claim_replicas` that its arbiters can move.
 //! `loss` checks what becomes of a commit when one of its groups is lost for good, `epochs` of a snapshot, `lost_claim_replicas` of a claim,
 //! and `reservations` of a retryable write.
@@ -17,6 +18,7 @@ mod claims;
 mod commit;
 mod epochs;
 mod escrow;
+mod five;
 mod freshness;
 mod group;
 mod loss;
@@ -52,6 +54,11 @@ fn main() {
     for beyond in [group::Beyond::RestoredMachine, group::Beyond::TwoOldDisks].map(Some) {
         report(group::Group { term_max: 3, restarts_max: 1, disk_losses_max: 0, beyond, without: None });
     }
+    [five::TWO_DISKS, five::RIVALS].into_iter().for_each(report);
+    for model in [five::GROWING, five::SHRINKING] {
+        report(five::Five { frail: &[2], ..model });
+    }
+    report(five::Five { frail: &[0, 1], ..five::TWO_DISKS });
     report(replacement::Replacement { takes_name: false, term_max: 2, restarts_max: 1, without: None });
     report(replacement::Replacement { takes_name: true, term_max: 2, restarts_max: 1, without: None });
 }
@@ -77,6 +84,7 @@ impl Checkable for epochs::Epochs {}
 impl Checkable for escrow::Escrow {}
 impl Checkable for freshness::Freshness {}
 impl Checkable for group::Group {}
+impl Checkable for five::Five {}
 impl Checkable for anchors::Anchors {}
 impl Checkable for loss::Loss {}
 impl Checkable for reservations::Reservations {}

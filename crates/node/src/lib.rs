@@ -195,6 +195,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         {
             primary.departure.begin(Reason::Balance(successor));
         }
+        if matches!(message, RouterMessage::Shrink { term } if term == self.replica.term()) {
+            self.replica.ask_to_shrink();
+        }
         if matches!(message, RouterMessage::StepDown { term } if term == self.replica.term()) {
             self.replica.ask_to_step_down();
         }

@@ -1,7 +1,7 @@
 //! Which node is each member of a group.
 //!
-//! A group's members are fixed, and the nodes that fill those places are not. A membership lists only the replacements: the
-//! founders' addresses are in each process's configuration, and in the catalog.
+//! A group's members are numbered places, which nodes fill. It is formed with three, and may add a fourth and a fifth. A membership
+//! lists only the nodes that came later: the founders' addresses are in each process's configuration, and in the catalog.
 
 use std::collections::BTreeMap;
 
@@ -21,7 +21,31 @@ pub struct Replacement {
 }
 
 impl Membership {
-    /// How many replacements the group has had.
+    pub const FOUNDERS: usize = 3;
+    pub const SIZE_MAX: usize = 5;
+    /// The stored shape has no field for the count of voters. It takes the place of an address under this number, which no member has.
+    const VOTERS: MemberId = MemberId(0);
+
+    /// The members are those from 1 to this.
+    pub fn size(&self) -> usize {
+        let last = self.0.last_key_value().map_or(0, |(member, _)| member.0 as usize);
+        last.clamp(Self::FOUNDERS, Self::SIZE_MAX)
+    }
+
+    /// Members beyond this are still copying the data, and count towards no majority.
+    pub fn voters(&self) -> usize {
+        let count = self.0.get(&Self::VOTERS).and_then(|it| it.address.parse().ok());
+        count.unwrap_or(0).clamp(Self::FOUNDERS, self.size())
+    }
+
+    /// The next version, which has no members beyond `size`.
+    pub fn resized(&self, size: usize, voters: usize) -> Self {
+        let mut next = self.replacing(Self::VOTERS, voters.to_string());
+        next.0.retain(|member, _| member.0 <= size as u64);
+        next
+    }
+
+    /// How many changes the group has had.
     pub fn version(&self) -> u32 {
         self.0.values().map(|replacement| replacement.since).max().unwrap_or(0)
     }
@@ -40,8 +64,11 @@ impl Membership {
 
     /// Brings an older list of the members' addresses up to date.
     pub fn correct(&self, addresses: &[String]) -> Vec<String> {
-        let current = |(member, older)| self.replacement(member).map_or(older, |new| &new.address).clone();
-        (1..).map(MemberId).zip(addresses).map(current).collect()
+        let has_resized = self.0.contains_key(&Self::VOTERS) || self.size() > Self::FOUNDERS;
+        let current = |place: usize| {
+            self.replacement(MemberId(place as u64 + 1)).map(|new| &new.address).or(addresses.get(place)).cloned()
+        };
+        (0..if has_resized { self.size() } else { addresses.len() }).map_while(current).collect()
     }
 }
 

@@ -63,6 +63,8 @@ pub enum RouterMessage {
     GaveUp(crate::MigrationAttempt),
     /// An operator wants another member to lead. It may be lost.
     StepDown { term: Term },
+    /// An operator wants the primary of `term` to take its group back to three members.
+    Shrink { term: Term },
     /// For a backup, which answers with `Configuration`.
     AskConfiguration { id: RequestId },
     /// Sent once, to a backup, which answers with `BackupPage`.

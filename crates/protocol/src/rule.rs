@@ -162,6 +162,10 @@ pub enum Rule {
     DrainPrepared,
     /// A range's receipts move with it.
     CarryReceipts,
+    /// A member of five that passes the gate without hearing every peer has heard three that have proven their own disks.
+    HearProvenMajority,
+    /// Beyond three voters, a message counts only if its receiver knows of every disk that its sender does.
+    CompareDiskGenerations,
     /// No move takes a key zone's keys to a group outside it.
     KeepInZone,
     /// A receipt that leaves a key zone's groups has no values.
@@ -259,6 +263,9 @@ impl Rule {
         Rule::RecordAnchored,
         Rule::MatchEitherOutcome,
     ];
+
+    /// These matter only in a group that has grown beyond three.
+    pub const FOR_FIVE: &[Rule] = &[Rule::HearProvenMajority, Rule::CompareDiskGenerations];
 
     /// These matter only in a cluster that has key zones.
     pub const FOR_KEY_ZONES: &[Rule] = &[

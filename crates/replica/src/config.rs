@@ -2,15 +2,14 @@
 
 use std::time::Duration;
 
-use waybill_protocol::{GroupId, MemberId, Place};
+use waybill_protocol::{GroupId, MemberId, Membership, Place};
 
 #[derive(Clone, Debug)]
 pub struct ReplicaConfig {
     pub group: GroupId,
+    /// A fourth or a fifth asks to be added, if the group lacks it.
     pub member: MemberId,
-    /// The whole group, this member included.
-    pub members: Vec<MemberId>,
-    /// Where each of them was when this configuration was written. This member's own must be right.
+    /// Where each member was when this configuration was written. This member's own must be right.
     pub addresses: Vec<String>,
     /// This node is to replace the one at that address, as `member`. It has no effect once it has.
     pub replaces: Option<String>,
@@ -41,12 +40,16 @@ pub struct ReplicaConfig {
 const MIB: u64 = 1 << 20;
 
 impl ReplicaConfig {
+    /// It is no founder, so its group must accept it.
+    pub fn is_newcomer(&self) -> bool {
+        self.replaces.is_some() || self.member.0 > Membership::FOUNDERS as u64
+    }
+
     /// Production settings for one of members 1, 2 and 3.
     pub fn new(group: GroupId, member: MemberId, seed: u64) -> Self {
         Self {
             group,
             member,
-            members: (1..=3).map(MemberId).collect(),
             addresses: (1..=3).map(|member| format!("member-{member}")).collect(),
             replaces: None,
             place: Place::default(),

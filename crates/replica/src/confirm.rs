@@ -51,7 +51,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 (disk.number, disk.draw).hash(&mut digest);
             }
         }
-        (self.gate.is_open() && self.peers_needed() == 1).then(|| Configuration(digest.finish()))
+        (self.gate.is_open() && self.is_voter() && self.peers_needed() == 1).then(|| Configuration(digest.finish()))
     }
 
     /// A primary that has stepped down must not count twice.
@@ -78,7 +78,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn handle_confirmed(&mut self, from: MemberId, term: Term, round: u64) {
-        let Some(backup) = self.heard_from_backup(from, term) else { return };
+        let votes = self.size.votes(from);
+        let Some(backup) = self.heard_from_backup(from, term).filter(|_| votes) else { return };
         backup.confirmed_round = backup.confirmed_round.max(round);
         let (latest, needed, usable) =
             (self.confirmations.latest_round, self.peers_needed(), self.is_replicating_to(from));

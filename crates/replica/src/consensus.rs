@@ -1,6 +1,6 @@
 //! The seam with raft-rs: the log as it sees it, and the one place where its output is collected.
 //!
-//! It is never ticked, so its own random timeouts decide nothing. It never sees a snapshot or a change of membership,
+//! It is never ticked, so its own random timeouts decide nothing. It never sees a snapshot or an entry that changes its voters,
 //! and never parses bytes from the network.
 
 use std::cell::Cell;
@@ -13,6 +13,7 @@ use waybill_storage::{Log, LogFiles, LogPosition, MarkFile, ReplicaStore, Standi
 
 use crate::given_up::ERA_BY_CLOCK_MAX;
 use crate::message::{Append, Body, Campaign};
+use crate::resize::Size;
 use crate::{Fatal, Replica, ReplicaConfig};
 
 pub(crate) struct RaftStorage<F> {
@@ -39,7 +40,8 @@ pub(crate) fn start_raft<F: LogFiles>(config: &ReplicaConfig, log: Log<F>) -> Re
         max_inflight_msgs: MESSAGES_IN_FLIGHT_MAX,
         ..raft::Config::default()
     };
-    let members = ConfState { voters: config.members.iter().map(|member| member.0).collect(), ..ConfState::default() };
+    let members =
+        ConfState { voters: Size::AS_FOUNDED.members().map(|member| member.0).collect(), ..ConfState::default() };
     let logger = slog::Logger::root(slog::Discard, slog::o!());
     Raft::new(&settings, RaftStorage { log, members, read_bytes: Cell::new(0) }, &logger)
         .map_err(|error| Fatal(format!("consensus: {error}")))

@@ -9,6 +9,9 @@
 //! Its answer therefore covers every promise that an earlier disk will ever have made. A member that forgets the
 //! numbers is at the gate itself, where the third tells it.
 //!
+//! Among five, one peer may not have been asked, and may still be counting the earlier disk's vote or acknowledgement. To finish a
+//! majority it needs a member that was asked. So messages there name every voter's number, and the receiver first learns any that it lacks.
+//!
 //! A run that is told of a later disk generation than its own may have an old disk, and goes back to the gate. There it waits for
 //! as long as its rival is running, or the two would turn each other out for ever. It never yields to a vouching that is
 //! at odds with its own; see `dispute`.
@@ -50,6 +53,16 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     pub(crate) fn disk_generation_of(&self, member: MemberId) -> DiskGeneration {
         self.log().disk_generations().get(&member).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn known_disks(&self) -> Box<[u64]> {
+        let count = if self.peers_needed() > 1 { self.voters() } else { 0 };
+        self.size.members().take(count).map(|member| self.disk_generation_of(member).number).collect()
+    }
+
+    pub(crate) fn knows_of_disks(&self, numbers: &[u64]) -> bool {
+        let is_known = |(&number, member)| number <= self.disk_generation_of(member).number;
+        numbers.iter().zip(self.size.members()).all(is_known) || !Rule::CompareDiskGenerations.holds()
     }
 
     /// Asks for a disk generation above any that this run has held, asked for or heard of.

@@ -19,7 +19,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// Whether the peer that answered with these may be heeded.
     pub(crate) fn may_heed(&mut self, from: MemberId, report: Report, disk_generations: &DiskGenerations) -> bool {
         self.peer_mut(from).reported_term = report.term;
-        let is_seconded = |era| self.peers.iter().all(|peer| peer.reported_term >= era);
+        let is_seconded = |era| self.voting_peers().all(|peer| peer.reported_term >= era);
         let is_alone = rival_era(report, disk_generations, self.report()).is_some_and(|era| !is_seconded(era));
         // It would turn the vouched disk out.
         let has_known_commit = disk_generations.iter().any(|(&member, &disk_generation)| {

@@ -77,6 +77,10 @@ impl Echoes {
         }
     }
 
+    pub(crate) fn set_peers(&mut self, peers: impl Iterator<Item = MemberId>) {
+        self.paths = Self::new(peers).paths;
+    }
+
     pub(crate) fn note_proposal(&mut self, now: Instant, index: LogIndex, bytes: usize) {
         if bytes >> 20 > 0 {
             self.large_entries.push(now, index, SENDING_MAX.min(SENDING_PER_MIB * bytes.div_ceil(1 << 20) as u32));

@@ -103,13 +103,21 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.gate.is_open() && self.floor().is_none() && self.resync_need().is_none() && !self.handover.is_retiring()
     }
 
+    /// raft-rs cannot take back one vote, so the campaign ends.
+    pub(crate) fn forget_votes(&mut self) {
+        if matches!(self.role(), StateRole::Candidate | StateRole::PreCandidate) {
+            self.become_follower(self.term());
+            self.campaign_soon();
+        }
+    }
+
     pub(crate) fn campaign_if_due(&mut self) {
         if self.leading.is_some() || self.now < self.election.deadline {
             return;
         }
         self.election.deadline = self.now + self.draw(RETRY);
         // A vote that is still being synced may yet settle the last election.
-        if self.is_electable() && !self.outbox.is_holding() {
+        if self.is_electable() && self.is_voter() && !self.outbox.is_holding() {
             self.counters.campaigns += 1;
             self.election.campaigned_at = self.now;
             self.step(raft_message(MessageType::MsgHup, self.config.member, Term(0)));
@@ -177,7 +185,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn handle_take_over(&mut self, from: MemberId, term: Term) {
-        if self.is_electable() {
+        if self.is_electable() && self.is_voter() {
             self.step_towards_candidacy(raft_message(MessageType::MsgTimeoutNow, from, term));
         }
     }

@@ -8,6 +8,7 @@
 //! 2. Every peer answers a fresh probe. A forgotten vote or acknowledgement went to one of them, so it is covered by
 //!    their highest term, in which this member then never votes, and by their latest log end, its *floor*.
 //!    No other disk of this member makes a promise afterwards; see `disk_generation`.
+//!    Among five, three peers will do if each has proven its own disk: a majority with this member in it has one of them too.
 //! 3. An operator vouches for it, or for a peer that knew of this run's lost disk. That may give up acknowledged
 //!    entries; see `given_up`.
 //!
@@ -89,7 +90,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 old.then_some("older than its last sync").or(is_empty.then_some("empty")).map(str::to_owned)
             }
         };
-        if let Some(how) = lost.as_ref().filter(|_| found_something || self.config.replaces.is_none()) {
+        if let Some(how) = lost.as_ref().filter(|_| found_something || !self.config.is_newcomer()) {
             tracing::warn!("this member's disk is {how}; it will catch up before it votes");
             self.counters.lost_disks += 1;
         }
@@ -128,6 +129,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             floor,
             lost: self.gate.is_lost() || unreadable,
             excuses: false,
+            proven: self.gate.is_open() && self.floor().is_none() && !unreadable,
         }
     }
 
@@ -150,15 +152,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         // With a majority's disks lost, an acknowledged entry may have been on those alone.
         let is_excused =
             self.gate.is_closed() && self.has_lost_majority() && self.reports().any(|it| it.excuses && !it.lost);
-        if !self.wants_reports() || !self.silent_peers().is_empty() || self.has_lost_majority() && !is_excused {
+        if !self.wants_reports() || !self.has_heard_enough() || self.has_lost_majority() && !is_excused {
             return;
         }
         if std::mem::take(&mut self.replacing.must_ask_again) {
             return self.discard_reports();
         }
-        if self.is_outranked()
-            || !self.settle_group_incarnation(self.config.members.first() == Some(&self.config.member))
-        {
+        if self.is_outranked() || !self.settle_group_incarnation(self.config.member == MemberId(1)) {
             return;
         }
         // A learner's floor counts: it may be all that is left to say that entries are missing.
@@ -182,7 +182,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.now = now.instant;
         let closed = self.gate.is_closed();
         let is_held_back = closed || self.floor().is_some() || self.vetoed_for().is_some() || self.is_sole_survivor();
-        if !is_held_back || !self.is_member() || !self.settle_group_incarnation(true) {
+        if !is_held_back || !self.is_member() || !self.is_voter() || !self.settle_group_incarnation(true) {
             return false;
         }
         tracing::warn!("an operator vouched for this member's disk");
@@ -205,11 +205,17 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// Its peers wait at the gate, having lost their disks. Their reports stay fresh until they have passed it.
     fn is_sole_survivor(&self) -> bool {
         let is_waiting = |peer: &Peer| !self.disk_generation_of(peer.member).is_held;
-        self.has_lost_majority() && self.peers.iter().any(|peer| peer.has_lost_disk() && is_waiting(peer))
+        self.has_lost_majority() && self.voting_peers().any(|peer| peer.has_lost_disk() && is_waiting(peer))
     }
 
     fn has_lost_majority(&self) -> bool {
-        self.lost_members().len() > self.peers_needed()
+        self.voters().saturating_sub(self.lost_members().len()) <= self.peers_needed()
+    }
+
+    /// A peer that is itself unproven may be a second old disk, so its word counts only beside all the others'.
+    fn has_heard_enough(&self) -> bool {
+        let proven = self.reports().filter(|report| report.proven || !Rule::HearProvenMajority.holds());
+        proven.count() > self.peers_needed() || self.silent_peers().is_empty()
     }
 
     fn bind(&mut self, floor: Floor) {
@@ -266,18 +272,19 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     fn reports(&self) -> impl Iterator<Item = Report> {
-        self.peers.iter().filter_map(|peer| peer.report)
+        self.voting_peers().filter_map(|peer| peer.report)
     }
 
     fn silent_peers(&self) -> Vec<MemberId> {
-        self.peers.iter().filter(|peer| peer.report.is_none()).map(|peer| peer.member).collect()
+        self.voting_peers().filter(|peer| peer.report.is_none()).map(|peer| peer.member).collect()
     }
 
     /// A learner still counts if no log holds what it waits for: the last copy may be in one that cannot be read now.
     fn lost_members(&self) -> Vec<MemberId> {
         let held = self.reports().chain([self.report()]).map(|report| report.end).max();
-        let peers = self.peers.iter().filter(|peer| peer.report.is_some_and(|it| it.lost || it.floor > held));
-        self.gate.is_lost().then_some(self.config.member).into_iter().chain(peers.map(|peer| peer.member)).collect()
+        let peers = self.voting_peers().filter(|peer| peer.report.is_some_and(|it| it.lost || it.floor > held));
+        let own = (self.gate.is_lost() && self.is_voter()).then_some(self.config.member);
+        own.into_iter().chain(peers.map(|peer| peer.member)).collect()
     }
 
     pub(crate) fn gate_waits_for(&self) -> Option<String> {
@@ -306,12 +313,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             format!("the other members, because {disk}")
         } else if silent.is_empty() {
             let lost = self.lost_members();
-            let survivor = self.config.members.iter().find(|member| !lost.contains(member));
+            let survivor = self.size.members().find(|member| !lost.contains(member));
             format!(
                 "an operator: {} have lost their disks, so acknowledged writes may be gone; restore one of the disks, \
                  or vouch for {} to go on with what is left",
                 name(&lost),
-                survivor.map_or("one".to_owned(), |survivor| name(&[*survivor]))
+                survivor.map_or("one".to_owned(), |survivor| name(&[survivor]))
             )
         } else {
             format!("an answer from {}, because {disk}; or an operator to vouch for its disk", name(&silent))

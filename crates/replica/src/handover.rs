@@ -12,6 +12,7 @@ use waybill_storage::{LogFiles, MarkFile, ReplicaStore};
 
 use crate::consensus::raft_message;
 use crate::replication::Backup;
+use crate::resize::Size;
 use crate::{ProcessorUse, Replica};
 
 #[derive(Default)]
@@ -30,6 +31,8 @@ pub(crate) struct Handover {
     relieved_at: Option<Instant>,
     is_emptied: bool,
     stepped_down_until: Instant,
+    /// Until then, its successor should be one of the first three.
+    shrinking_until: Instant,
 }
 
 /// An operator's reason why a member should not be handed the lead. It never keeps one from standing for election.
@@ -62,6 +65,10 @@ const RELIEF_MAX: Duration = Duration::from_secs(60);
 const STEP_DOWN: Duration = Duration::from_secs(60);
 
 impl Handover {
+    pub(crate) fn ask_for_founder(&mut self, now: Instant) {
+        (self.is_wanted, self.shrinking_until) = (true, now + STEP_DOWN);
+    }
+
     pub(crate) fn note_relieving(&mut self, now: Instant) {
         self.relieved_at = Some(now);
     }
@@ -101,7 +108,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             return;
         }
         self.raft.abort_leader_transfer();
-        let well = leading.backups.iter().filter(|b| b.is_responsive() && b.health.electable && !b.health.disk_trouble);
+        let well = self.voting_backups().filter(|b| b.is_responsive() && b.health.electable && !b.health.disk_trouble);
         let well = well.count();
         let rested = self.now >= self.handover.attempt_until + self.config.election_timeout;
         let is_slowest = self.syncer.is_too_slow_to_lead() && !leading.backups.iter().any(|b| b.health.disk_slow);
@@ -175,8 +182,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     /// `None` unless it leads a group that is in more than one place.
     pub fn lead(&self) -> Option<Lead> {
-        let (backups, place) = (&self.leading.as_ref()?.backups, self.config.place);
-        let elsewhere = || backups.iter().filter(|backup| backup.health.place != place);
+        let place = self.config.place;
+        let elsewhere = || self.voting_backups().filter(|backup| backup.health.place != place);
         let steady = elsewhere().filter(|b| self.is_steady(b) && b.health.reluctance == Reluctance::None);
         let successors = steady.map(|backup| (backup.member, backup.health.place)).collect();
         let backups_zones = elsewhere().map(|backup| backup.health.place.zone).collect();
@@ -218,12 +225,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     fn best_backup(&self) -> Option<&Backup> {
-        let able = self.leading.as_ref()?.backups.iter().filter(|b| b.is_responsive() && b.health.electable);
+        let able = self.voting_backups().filter(|b| b.is_responsive() && b.health.electable);
         let failed =
             self.handover.asked.filter(|_| self.now < self.handover.attempt_until + self.config.election_timeout);
         able.max_by_key(|b| {
             let health = (!b.health.disk_trouble, self.is_as_well(b), b.health.router_links);
-            (Some(b.member) != failed, health, std::cmp::Reverse(b.health.reluctance), self.matched(b.member))
+            let stays = self.now >= self.handover.shrinking_until || Size::AS_FOUNDED.votes(b.member);
+            (stays, Some(b.member) != failed, health, std::cmp::Reverse(b.health.reluctance), self.matched(b.member))
         })
     }
 }

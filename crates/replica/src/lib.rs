@@ -1,7 +1,7 @@
 //! One member of a replica group: election, replication, rollback, resync and the restart gate.
 //!
 //! Invariant: an entry reaches the store only once a majority has synced it, and such an entry is in the log or the
-//! store of every later primary, even if one member's disk has been emptied, damaged or turned back.
+//! store of every later primary, even if one member's disk has been emptied, damaged or turned back; or two, of five.
 //!
 //! raft-rs decides terms, votes and log matching. It trusts its disk and draws its own timeouts, so the timers, the
 //! disk, the messages' encoding and all that follows a restart are ours. Nothing here looks inside an entry, beyond
@@ -31,6 +31,7 @@ mod readable;
 mod relay;
 mod replica;
 mod replication;
+mod resize;
 mod resync;
 mod retention;
 mod room;

@@ -2,7 +2,7 @@
 //!
 //! Invariant: once a replacement takes part, its predecessor can never again be one of a majority.
 //!
-//! A group always has the same three members, so majorities never change. To the others, a replacement is a member
+//! A replacement changes no majority; `resize` does that. To the others, a replacement is a member
 //! that has lost its disk, and the restart gate makes it keep every promise that its predecessor may have made. What
 //! the gate takes for granted is that the predecessor has stopped making them. That is this module's job:
 //!
@@ -13,6 +13,8 @@
 //!    probe. A node that hears of a later membership adopts it, and leaves if it is left out.
 //! 3. The newcomer passes the gate only when both others have answered, so by then neither heeds the predecessor. It
 //!    asks twice: a member that forgets the membership after its second answer is told again by the other.
+//!
+//! Among five, three others stand for those two; see `gate`. A fourth or fifth member applies in the same way, for a vacant place.
 //!
 //! Invariant: a newcomer that stops because it is refused is not seated by an application that is still on its way.
 //! An application is accepted only if it names the primary's `Invitation`, and a refusal voids all that came before it.
@@ -61,12 +63,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     /// Where each member is, as far as this one knows.
     pub fn addresses(&self) -> Vec<String> {
-        self.membership().correct(&self.config.addresses)
+        self.membership().correct(&self.config.addresses[..Membership::FOUNDERS])
     }
 
     pub(crate) fn recall_membership(&mut self) {
         self.replacing.version = self.membership().version();
-        self.replacing.is_applicant = self.config.replaces.is_some() && !self.is_named_in(self.membership());
+        self.resize();
+        self.replacing.is_applicant = self.config.is_newcomer() && !self.is_named_in(self.membership());
         if self.replacing.is_applicant && !self.gate.is_lost() {
             self.stop("this data directory has been a member's; a replacement must start on an empty one".to_owned());
         }
@@ -96,7 +99,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             return;
         }
         let is_changed = |member: &MemberId| membership.replacement(*member) != self.membership().replacement(*member);
-        let changed: Vec<_> = self.config.members.iter().copied().filter(is_changed).collect();
+        let changed: Vec<_> = (1..=Membership::SIZE_MAX as u64).map(MemberId).filter(is_changed).collect();
         if changed.contains(&own) {
             if self.is_named_in(&membership) && self.gate.is_closed() {
                 self.gate = Gate::Closed { lost: Some("new".to_owned()) };
@@ -108,12 +111,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
         self.replacing.version = membership.version();
         self.log_mut().set_membership(membership);
-        tracing::info!(members = self.addresses().join(","), "a member has been replaced");
+        tracing::info!(members = self.addresses().join(","), "the members have changed");
         self.discard_reports();
-        for member in changed.into_iter().filter(|member| *member != own) {
+        for member in self.size.members().filter(|member| *member != own && changed.contains(member)) {
             self.forget_run(member);
         }
         self.send_to_all(&Body::Membership(self.membership().clone()));
+        self.resize();
     }
 
     /// An empty node at a new address that was not told to replace anyone would share its place with the old one, and
@@ -165,7 +169,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     fn epitaph(&self) -> String {
         let own = self.config.member;
-        format!("this node has been replaced: member {own} is now at {}", self.addresses()[own.0 as usize - 1])
+        match self.addresses().get(own.0 as usize - 1) {
+            Some(address) => format!("this node has been replaced: member {own} is now at {address}"),
+            None => format!("this node has been removed: the group no longer has a member {own}"),
+        }
     }
 
     /// Every tick, while it is not a member.
@@ -173,7 +180,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if self.replacing.is_replaced {
             return self.send_to_all(&Body::Farewell(self.membership().clone()));
         }
-        let Some(replaces) = self.config.replaces.clone() else { return };
+        let replaces = self.config.replaces.clone();
         let (address, invitation) = (self.own_address().to_owned(), self.replacing.invitation);
         self.send_to_all(&Body::Apply(Application { member: self.config.member, replaces, address, invitation }));
     }
@@ -217,7 +224,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         };
         let is_logged =
             self.is_replacing() && self.log().last_membership_entry().is_some_and(|(_, next)| seats_it(next));
-        if seats_it(self.membership()) || !self.gate.is_open() || !self.config.members.contains(&member) {
+        // A fifth waits for the fourth.
+        let is_next = (1..=Membership::SIZE_MAX.min(self.group_size() + 1) as u64).contains(&member.0);
+        if seats_it(self.membership()) || !self.gate.is_open() || !is_next {
             return;
         }
         let invitation = Invitation { term: self.term(), refusals: self.replacing.refusals };
@@ -239,25 +248,32 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.send(member, Body::Invite(invitation));
         } else if self.may_propose() && !self.is_replacing() {
             self.propose_membership(&self.membership().replacing(member, application.address));
+            self.counters.replacements_accepted += u64::from(application.replaces.is_some());
         }
     }
 
     fn mistake_in(&self, Application { member, replaces, address, .. }: &Application) -> Option<String> {
         let (addresses, place) = (self.addresses(), member.0 as usize - 1);
         // This member's own configuration may have been brought up to date ahead of the replacement.
-        let is_expected = self.membership().replacement(*member).is_none() && addresses[place] == *address;
-        if addresses[place] != *replaces && !is_expected {
-            return Some(format!("member {member} is at {}, not at {replaces}", addresses[place]));
+        let is_expected = self.membership().replacement(*member).is_none() && addresses.get(place) == Some(address);
+        match (addresses.get(place), replaces) {
+            (holder, _) if is_expected || holder == replaces.as_ref() => {}
+            (Some(holder), Some(replaces)) => {
+                return Some(format!("member {member} is at {holder}, not at {replaces}"));
+            }
+            (Some(holder), None) => return Some(format!("member {member} is at {holder}; add --replaces {holder}")),
+            (None, _) => return Some(format!("the group has no member {member}; to add one, leave out --replaces")),
         }
         let other = addresses.iter().position(|taken| taken == address).filter(|other| *other != place)?;
         Some(format!("{address} is the address of member {}", other + 1))
     }
 
-    /// Until the newcomer has caught up, the other two are the only majority.
+    /// Until the newcomer has caught up, the others must make a majority.
     fn danger_in_replacing(&self, member: MemberId) -> Option<String> {
-        let backups = self.leading.as_ref()?.backups.iter();
-        let mut others = backups.filter(|backup| backup.member != member);
-        let unfit = others.find(|backup| !backup.is_fit() || backup.steady_heartbeats == 0);
+        self.size.votes(member).then_some(())?;
+        let others = || self.voting_backups().filter(|backup| backup.member != member);
+        let is_short = others().filter(|backup| backup.is_fit_and_level()).count() < self.peers_needed();
+        let unfit = others().find(|backup| is_short && !backup.is_fit_and_level());
         let unfit = if self.has_disk_trouble() { self.config.member } else { unfit?.member };
         Some(format!(
             "a majority needs member {member}, because member {unfit} is down, catching up or has disk trouble; \
@@ -265,7 +281,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         ))
     }
 
-    fn is_replacing(&self) -> bool {
+    /// A late copy of a removed member's application must not add it again.
+    pub(crate) fn void_invitations(&mut self) {
+        self.replacing.refusals += 1;
+    }
+
+    pub(crate) fn is_replacing(&self) -> bool {
         self.log().last_membership_entry().is_some_and(|(index, _)| index > self.applied())
     }
 
@@ -277,8 +298,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             .then_some(index)
     }
 
-    fn propose_membership(&mut self, membership: &Membership) {
+    pub(crate) fn propose_membership(&mut self, membership: &Membership) {
         self.propose(membership_entry(membership));
-        self.counters.replacements_accepted += 1;
     }
 }

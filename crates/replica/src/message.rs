@@ -19,6 +19,8 @@ pub struct PeerMessage {
     pub(crate) group_incarnation: Option<GroupIncarnation>,
     /// The one that the sender holds or, at the gate, asks for.
     pub(crate) disk_generation: DiskGeneration,
+    /// The number that the sender knows for each voter's disk generation. Empty with three voters.
+    pub(crate) known_disks: Box<[u64]>,
     /// Of the sender's membership.
     pub(crate) membership_version: u32,
     /// The sender's wall clock, at some time before it sent this.
@@ -198,11 +200,11 @@ impl Body {
     }
 }
 
-/// The node at `address` asks to be `member`, provided that the one at `replaces` still is.
+/// The node at `address` asks to be `member`, provided that the one at `replaces` still is, or else that none is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Application {
     pub(crate) member: MemberId,
-    pub(crate) replaces: String,
+    pub(crate) replaces: Option<String>,
     pub(crate) address: String,
     pub(crate) invitation: Option<Invitation>,
 }
@@ -235,6 +237,8 @@ pub(crate) struct Report {
     pub(crate) lost: bool,
     /// An operator vouched for it when the run that asks was known to have lost its disk.
     pub(crate) excuses: bool,
+    /// It has passed the gate, and holds all that it may ever have acknowledged.
+    pub(crate) proven: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

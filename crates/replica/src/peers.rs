@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use rand::Rng;
-use waybill_protocol::{Instant, LogIndex, MemberId, Rule, Term};
+use waybill_protocol::{Instant, LogIndex, MemberId, Membership, Rule, Term};
 use waybill_storage::{LogFiles, MarkFile, ReplicaStore};
 
 use crate::Replica;
@@ -97,7 +97,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             return None;
         }
         let is_foreign = self.is_foreign(message.group_incarnation);
-        let peer = self.peers.iter_mut().find(|peer| peer.member == message.from)?;
+        let Some(peer) = self.peers.iter_mut().find(|peer| peer.member == message.from) else {
+            return (!is_foreign && self.admits_outsider(message)).then_some(message.from);
+        };
         if !std::mem::replace(&mut peer.is_foreign, is_foreign) && is_foreign && peer.active_at.is_none() {
             tracing::warn!(member = message.from.0, "that member's disk is from another founding of the group");
         }
@@ -130,13 +132,14 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             return None;
         }
         let (is_open, now) = (self.gate.is_open(), self.now);
+        let is_informed = message.is_relayed() || self.knows_of_disks(&message.known_disks);
         let peer = self.peer_mut(message.from);
         peer.active_at = Some(now);
         let known = peer.incarnation == Some(message.sender);
         let (admitted, stranger) = match message.body {
             Body::Probe { .. } => (true, !known),
             Body::Report { .. } => (true, false),
-            _ => (known && addressed && is_open, !(known && addressed)),
+            _ => (known && addressed && is_informed && is_open, !(known && addressed && is_informed)),
         };
         if stranger && let Some(probe) = peer.probe_for(message.sender) {
             self.send(message.from, probe);
@@ -144,11 +147,26 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         admitted.then_some(message.from)
     }
 
+    /// A fourth or fifth that this membership lacks is applying, has been removed, or knows of a later one.
+    fn admits_outsider(&mut self, message: &PeerMessage) -> bool {
+        if message.from == self.config.member || !(1..=Membership::SIZE_MAX as u64).contains(&message.from.0) {
+            return false;
+        }
+        let (theirs, ours) = (message.membership_version, self.replacing.version);
+        if theirs < ours || theirs > ours && !message.body.is_about_membership() {
+            self.send(message.from, Body::Membership(self.membership().clone()));
+        }
+        message.body.is_about_membership()
+    }
+
     /// Another node has taken that member's place, or is about to.
     pub(crate) fn forget_run(&mut self, member: MemberId) {
         let peer = self.peer_mut(member);
         (peer.incarnation, peer.probed, peer.active_at, peer.report, peer.pin) = (None, None, None, None, None);
         peer.reported_term = Term(0);
+        if self.peers_needed() > 1 {
+            self.forget_votes();
+        }
         self.forget_progress(member);
         self.suspect_primary(member);
     }
@@ -246,6 +264,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if let Body::Appended { term, through } = message.body
             && let Some((last_sync, last)) = self.outbox.held.back_mut()
             && (*last_sync, last.to, last.addressee) == (sync, message.to, message.addressee)
+            && last.known_disks == message.known_disks
             && let Body::Appended { term: last_term, through: last_through } = &mut last.body
             && *last_term == term
         {
@@ -274,6 +293,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             group: self.config.group,
             group_incarnation: self.group_incarnation(),
             disk_generation: self.disk_generation(),
+            known_disks: self.known_disks(),
             membership_version: self.replacing.version,
             wall: self.clocks.wall,
             uptime: self.clocks.instant.0,

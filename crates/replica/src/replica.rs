@@ -5,7 +5,7 @@ use std::time::Duration;
 use raft::{Raft, StateRole};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use waybill_protocol::{Instant, LogIndex, MemberId, Now, PeerClocks, Term, Witnesses};
+use waybill_protocol::{Instant, LogIndex, MemberId, Membership, Now, PeerClocks, Term, Witnesses};
 use waybill_storage::{Log, LogConfig, LogFiles, LogPosition, MarkFile, ReplicaStore};
 
 use crate::apply::Applier;
@@ -22,6 +22,7 @@ use crate::message::{Body, Incarnation, PeerMessage};
 use crate::peers::{Outbox, Peer};
 use crate::processor::Processor;
 use crate::replication::{Following, Leading};
+use crate::resize::Size;
 use crate::resync::Resync;
 use crate::room::Room;
 use crate::rot::RotTimers;
@@ -50,6 +51,7 @@ pub struct Replica<S, F: LogFiles, M> {
     pub(crate) claim: Claim,
     pub(crate) disputed_until: Instant,
     pub(crate) replacing: Replacing,
+    pub(crate) size: Size,
     pub(crate) peers: Vec<Peer>,
     pub(crate) outbox: Outbox,
     pub(crate) syncer: Syncer,
@@ -82,10 +84,14 @@ const SEGMENT_BYTES_MIN: u64 = 512;
 const SEGMENT_BYTES_MAX: u64 = 8 << 20;
 
 impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
-    pub fn open(config: ReplicaConfig, store: S, files: F, mark: M, now: Instant) -> Result<Self, Fatal> {
-        if !config.members.contains(&config.member) || config.members.contains(&MemberId(0)) {
-            return Err(Fatal(format!("member {} is not one of the group's {:?}", config.member, config.members)));
+    pub fn open(mut config: ReplicaConfig, store: S, files: F, mark: M, now: Instant) -> Result<Self, Fatal> {
+        let given = config.addresses.len();
+        if !(Membership::FOUNDERS..=Membership::SIZE_MAX).contains(&given)
+            || !(1..=given as u64).contains(&config.member.0)
+        {
+            return Err(Fatal(format!("member {} is not one of a group at {:?}", config.member, config.addresses)));
         }
+        config.bootstrap &= Size::AS_FOUNDED.votes(config.member);
         let mut random = SmallRng::seed_from_u64(config.seed);
         let stored = store.applied();
         let applied = stored.clone().unwrap_or_default();
@@ -95,7 +101,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             salt: random.random(),
         };
         let (log, found) = Log::open(files, log_config, applied).map_err(|error| Fatal(error.to_string()))?;
-        let others = config.members.iter().filter(|member| **member != config.member);
+        let others = Size::AS_FOUNDED.members().filter(move |member| *member != config.member);
         let mut replica = Self {
             now,
             clocks: Now::default(),
@@ -108,8 +114,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             claim: Claim::default(),
             disputed_until: now,
             replacing: Replacing::default(),
-            echoes: Echoes::new(others.clone().copied()),
-            peers: others.map(|member| Peer::new(*member, random.random())).collect(),
+            size: Size::AS_FOUNDED,
+            echoes: Echoes::new(others.clone()),
+            peers: others.map(|member| Peer::new(member, random.random())).collect(),
             outbox: Outbox::default(),
             syncer: Syncer::default(),
             applier: Applier::default(),
@@ -236,6 +243,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.applier.tick(self.config.heartbeat);
             self.request_echoes(overdue);
             self.send_heartbeats();
+            self.tend_size();
             self.tend_handover();
             self.tend_resync();
             self.tend_donation();
@@ -337,15 +345,6 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     pub(crate) fn role(&self) -> StateRole {
         self.raft.state
-    }
-
-    pub fn group_size(&self) -> usize {
-        self.config.members.len()
-    }
-
-    /// How many other members make a majority with this one.
-    pub(crate) fn peers_needed(&self) -> usize {
-        self.config.members.len() / 2
     }
 
     pub(crate) fn election_timeouts(&self, factor: f64) -> Duration {

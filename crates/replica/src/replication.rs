@@ -5,7 +5,7 @@
 //!
 //! A message and the wake-up that it causes cost more than applying a write. So the commit index rides on later
 //! traffic, and one backup is sent entries at once while the other gets them in batches. Should the second ever
-//! answer first, they swap.
+//! answer first, they swap. Among five, all are sent them at once.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -84,7 +84,7 @@ impl Leading {
 }
 
 impl Backup {
-    fn new(member: MemberId) -> Self {
+    pub(crate) fn new(member: MemberId) -> Self {
         Self {
             member,
             health: Health::default(),
@@ -97,6 +97,10 @@ impl Backup {
 
     pub(crate) fn is_responsive(&self) -> bool {
         self.unanswered_heartbeats <= 3
+    }
+
+    pub(crate) fn is_fit_and_level(&self) -> bool {
+        self.is_fit() && self.steady_heartbeats > 0
     }
 
     /// Answering just now, and able to lead or to be the primary's only backup.
@@ -195,6 +199,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let due = self.now + self.config.second_backup_delay;
         let Some(&Leading { first_backup: first, hurried, .. }) = self.leading.as_ref() else { return };
         let may_wait = to != first
+            && self.peers_needed() == 1
             && append.previous.index >= hurried
             && due > self.now
             // A commit that cannot count on the primary's own sync needs both backups.
@@ -314,6 +319,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.step_reply(Message { index, ..raft_message(MessageType::MsgAppendResponse, from, term) });
         let Some(first) = self.leading.as_ref().map(|leading| leading.first_backup) else { return };
         if (first == self.config.member || self.matched(from) > self.matched(first))
+            && self.size.votes(from)
             && let Some(leading) = &mut self.leading
         {
             leading.first_backup = from;
@@ -345,8 +351,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn send_heartbeats(&mut self) {
         let patience = self.election_timeouts(ISOLATION_MAX);
         let (interval, needed) = (self.config.heartbeat, self.peers_needed());
+        let answering = self.voting_backups().filter(|it| interval * it.unanswered_heartbeats < patience).count();
         let Some(leading) = &mut self.leading else { return };
-        if leading.backups.iter().filter(|backup| interval * backup.unanswered_heartbeats < patience).count() < needed {
+        if answering < needed {
             tracing::warn!("no backup answers");
             return self.become_follower(self.term());
         }
@@ -361,7 +368,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             };
             backup.unanswered_heartbeats = backup.unanswered_heartbeats.saturating_add(1);
         }
-        let starved = leading.backups.iter().filter(|b| b.is_responsive() && !b.health.out_of_reach).count() < needed;
+        let starved = self.voting_backups().filter(|b| b.is_responsive() && !b.health.out_of_reach).count() < needed;
         let committed = self.last_committed();
         let target = if self.raft.commit_to_current_term() { committed.index } else { self.log().end().index };
         let (term, base, replicated) = (self.term(), self.log().base(), self.replicated());

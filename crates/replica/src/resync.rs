@@ -161,7 +161,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let needed = needed.map_or(committed, |term| LogPosition { term, index: need });
         // A backup has more time to spare than the primary.
         let suspect = self.resync.failed.or(self.resync.last_donor.filter(|_| self.applier.damage.is_some()));
-        let preference = |member: &MemberId| (Some(*member) == suspect, member.0 == self.raft.leader_id);
+        // After a failure they are tried in turn, since two of five may be down.
+        let is_later = |member: MemberId| self.resync.failed.map_or(member.0 == self.raft.leader_id, |it| member < it);
+        let preference = |member: &MemberId| (Some(*member) == suspect, is_later(*member));
         let Some(donor) = self.peers.iter().map(|peer| peer.member).min_by_key(preference) else { return };
         let source = self.resync.source.get_or_insert(Source { donor, heard_at: now, copy: None });
         source.copy.take_if(|copy| copy.offer.applied < need);

@@ -48,6 +48,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         };
         // A store that is too damaged to open may hold more than this member knows to be committed.
         let at_least = heartbeat.target.max(self.majority_committed());
+        let needed = self.voting_peers().count();
         let expires = now + self.election_timeouts(INQUIRY_LIFE);
         self.room.inquiry.take_if(|inquiry| inquiry.expires <= now || inquiry.term != term);
         let inquiry = self.room.inquiry.get_or_insert_with(|| Inquiry {
@@ -57,7 +58,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             expires,
             assured_by: Vec::new(),
         });
-        if inquiry.assured_by.len() < self.peers.len() {
+        if inquiry.assured_by.len() < needed {
             let question = Body::RequestAssurance { nonce: inquiry.nonce, term, at_least: inquiry.at_least };
             self.send_to_all(&question);
         } else if !self.applier.is_busy() {
@@ -82,6 +83,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     pub(crate) fn handle_assurance(&mut self, from: MemberId, nonce: u64) {
         if let Some(inquiry) = self.room.inquiry.as_mut().filter(|inquiry| inquiry.nonce == nonce)
+            && self.size.votes(from)
             && !inquiry.assured_by.contains(&from)
         {
             inquiry.assured_by.push(from);

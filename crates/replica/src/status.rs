@@ -211,7 +211,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
         self.gate_waits_for().or_else(|| {
             let goal = self.primary().map_or("a primary to be elected", |_| "the entries that it missed");
-            (!self.following.caught_up).then(|| goal.to_owned())
+            (!self.following.caught_up).then(|| goal.to_owned()).or_else(|| self.size_waits_for())
         })
     }
 }

@@ -205,7 +205,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     /// Whether new client writes should be refused: this disk is full, or no majority can be made without one that is.
     pub fn is_out_of_space(&self) -> bool {
-        let backups = || self.leading.iter().flat_map(|leading| &leading.backups);
+        let backups = || self.voting_backups();
         let with_room = || backups().filter(|backup| backup.is_responsive() && !backup.health.disk_full).count();
         self.is_disk_full() || backups().any(|backup| backup.health.disk_full) && with_room() < self.peers_needed()
     }

@@ -29,10 +29,10 @@ pub struct NodeArgs {
     /// `catalog`, or g0, g1, ...
     #[arg(long, env = "WAYBILL_GROUP")]
     group: Option<String>,
-    /// This node's place in --members: 1, 2 or 3
+    /// This node's place in --members, from 1. A fourth and a fifth join a group of three, from empty directories
     #[arg(long, env = "WAYBILL_MEMBER")]
     member: Option<u32>,
-    /// The group's three members, in the same order everywhere
+    /// The group's three or five members, in the same order everywhere
     #[arg(long, env = "WAYBILL_MEMBERS", value_delimiter = ',', value_name = "HOST:PORT,...")]
     members: Option<Vec<String>>,
     /// Holds the log and the store
@@ -69,7 +69,7 @@ pub struct NodeArgs {
 
 #[derive(clap::Args, Serialize)]
 pub struct RouterArgs {
-    /// The three members of the catalog group, in their order
+    /// The members of the catalog group, in their order
     #[arg(long, env = "WAYBILL_CATALOG", value_delimiter = ',', value_name = "HOST:PORT,...")]
     catalog: Option<Vec<String>>,
     /// Where drivers connect [default: 127.0.0.1:27017]
@@ -160,7 +160,9 @@ impl NodeArgs {
         let (config, settings): (NodeConfig, _) = self.common.merge(self, &required)?;
         check_cluster(&config.cluster)?;
         check_members("--members", &config.members)?;
-        ensure!((1..=3).contains(&config.member.0), "--member must be 1, 2 or 3: this node's place in --members");
+        let places = if config.members.len() == 3 { "1, 2 or 3" } else { "from 1 to 5" };
+        let is_listed = (1..=config.members.len() as u64).contains(&config.member.0);
+        ensure!(is_listed, "--member must be {places}: this node's place in --members");
         ensure!(!(self.new_group && config.replaces.is_some()), "a replacement joins a group; leave out --new-group");
         ensure!(
             config.replaces.as_ref().is_none_or(|old| !config.members.contains(old)),
@@ -211,7 +213,11 @@ fn check_cluster(name: &str) -> anyhow::Result<()> {
 }
 
 fn check_members(flag: &str, addresses: &[String]) -> anyhow::Result<()> {
-    ensure!(addresses.len() == 3, "{flag} takes three addresses, and was given {}", addresses.len());
+    ensure!(
+        matches!(addresses.len(), 3 | 5),
+        "{flag} takes three addresses or five, and was given {}",
+        addresses.len()
+    );
     for address in addresses {
         let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
         ensure!(has_port, "{flag}: {address:?} lacks a port; write it as {address}:{NODE_PORT}");

@@ -12,7 +12,7 @@ use crate::disk::{Contents, Harm, SyncFailure};
 use crate::network::{CutId, Process, Storm, between};
 use crate::patience::{CALM_LASTS, Patience};
 use crate::violation::Violation;
-use crate::world::{Death, MEMBERS, Stage, World};
+use crate::world::{Death, Stage, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fault {
@@ -51,6 +51,8 @@ pub(crate) enum Fault {
     BadLinks,
     /// A node, or its whole zone, pauses again and again for about as long as backups wait.
     Stutter,
+    /// A group of five is told to go back to three. It grows again once those that it removes have stopped.
+    Shrink,
 }
 
 impl Fault {
@@ -80,8 +82,8 @@ pub(crate) struct Nemesis {
     dice: Dice,
     repairs: Agenda<Repair>,
     backups: BTreeMap<usize, Contents>,
-    /// For each group's first node, the member whose disk was last harmed.
-    harmed: BTreeMap<usize, usize>,
+    /// For each group's first node, the members whose disks have been harmed, and may not have recovered.
+    harmed: BTreeMap<usize, Vec<usize>>,
     lost_router: Option<usize>,
 }
 
@@ -199,7 +201,7 @@ impl Nemesis {
 
     fn strike(&mut self, world: &mut World, fault: Fault, router: usize, node: usize) -> Result<(), Violation> {
         let either = self.dice.pick(&[Process::Node(node), Process::Node(node), Process::Router(router)]);
-        let peers: Vec<_> = World::members(node).filter(|&peer| peer != node).map(Process::Node).collect();
+        let peers: Vec<_> = world.group_of(node).filter(|&peer| peer != node).map(Process::Node).collect();
         let death = self.dice.pick(&[Death::Killed, Death::PowerLoss]);
         match fault {
             Fault::KillNode => self.stop(world, Process::Node(node), death),
@@ -209,10 +211,19 @@ impl Nemesis {
             }
             Fault::KillRouter | Fault::LoseRouterForGood => self.stop(world, Process::Router(router), death),
             Fault::Blackout => {
-                let group = World::members(node).map(Process::Node).collect();
+                let group = world.group_of(node).map(Process::Node).collect();
                 for process in self.dice.pick(&[group, world.processes()]) {
                     self.stop(world, process, Death::PowerLoss);
                 }
+            }
+            Fault::Shrink => {
+                let name = world.nodes[node].name().split('-').next().unwrap_or_default().to_owned();
+                world.spawn(world.patient_lock_predictor(), async move |mut driver| {
+                    driver
+                        .call(crate::client::ADMIN, bson::doc! {"shrinkGroup": name, "maxTimeMS": 2000})
+                        .await
+                        .map(drop)
+                });
             }
             Fault::Handover => world.retire(node),
             Fault::Pause => {
@@ -297,7 +308,8 @@ impl Nemesis {
                 self.later(world, Repair::MendLinks);
             }
             Fault::Stutter => {
-                let zone = world.slots().filter(|slot| slot % MEMBERS == node % MEMBERS).map(Process::Node).collect();
+                let site = |slot: usize| slot % world.shape.members % 3;
+                let zone = world.slots().filter(|slot| site(*slot) == site(node)).map(Process::Node).collect();
                 let victims = self.dice.pick(&[zone, vec![Process::Node(node)]]);
                 for _ in 0..self.dice.within(1..=4) {
                     let (pause, run) = (millis(self.dice.within(100..600)), self.dice.span(millis(1)..=millis(200)));
@@ -314,14 +326,14 @@ impl Nemesis {
                 self.later(world, Repair::Disk(node));
             }
             Fault::FillDisk => {
-                for filled in self.dice.pick(&[node..node + 1, World::members(node)]) {
+                for filled in self.dice.pick(&[node..node + 1, world.group_of(node)]) {
                     world.nodes[filled].disk.drive().short_of_space = true;
                     world.nodes[filled].disk.drive().full = self.dice.chance(0.5);
                     self.later(world, Repair::Disk(filled));
                 }
             }
             Fault::SlowDisk => {
-                for slow in self.dice.pick(&[node..node + 1, World::members(node)]) {
+                for slow in self.dice.pick(&[node..node + 1, world.group_of(node)]) {
                     world.nodes[slow].slow_disk = Some(millis(self.dice.pick(&[50, 500, 2000])));
                     self.later(world, Repair::Disk(slow));
                 }
@@ -349,7 +361,7 @@ impl Nemesis {
             return Ok(());
         }
         let old = Process::Node(world.replace(node, death));
-        self.harmed.insert(node - node % MEMBERS, node);
+        self.note_harm(world, node);
         self.backups.insert(node, Contents::default());
         self.later(world, Repair::Start(old));
         if self.dice.chance(0.7) {
@@ -360,7 +372,7 @@ impl Nemesis {
         world.start(Process::Node(node))?;
         let lead = self.dice.span(millis(1)..=millis(1000));
         self.pass(world, lead)?;
-        let peers: Vec<_> = World::members(node).filter(|&peer| peer != node).map(Process::Node).collect();
+        let peers: Vec<_> = world.group_of(node).filter(|&peer| peer != node).map(Process::Node).collect();
         let (ally, anyone) = (self.dice.pick(&peers), self.dice.pick(&[peers[0], peers[1], Process::Node(node), old]));
         if self.dice.chance(0.5) {
             self.stop(world, anyone, death);
@@ -373,21 +385,29 @@ impl Nemesis {
         Ok(())
     }
 
-    fn may_harm(&self, world: &World, node: usize) -> bool {
-        let group = node - node % MEMBERS;
+    fn others_harmed(&self, world: &World, node: usize) -> Vec<usize> {
         let is_whole =
             |node: usize| world.nodes[node].has_caught_up() && !world.nodes[node].disk.drive().hides_damage();
-        self.harmed.get(&group).is_none_or(|&earlier| earlier == node || is_whole(earlier))
+        let earlier = self.harmed.get(&world.group_of(node).start).into_iter().flatten().copied();
+        earlier.filter(|&earlier| earlier != node && !is_whole(earlier)).collect()
+    }
+
+    fn may_harm(&self, world: &World, node: usize) -> bool {
+        self.others_harmed(world, node).len() < world.voters_min / 2
+    }
+
+    fn note_harm(&mut self, world: &World, node: usize) {
+        self.harmed.insert(world.group_of(node).start, [self.others_harmed(world, node), vec![node]].concat());
     }
 
     fn harm(&mut self, world: &mut World, node: usize, death: Death) {
-        let (group, allowed) = (node - node % MEMBERS, self.may_harm(world, node));
+        let allowed = self.may_harm(world, node);
         self.stop(world, Process::Node(node), death);
         if allowed {
             let harm = self.dice.pick(&Harm::ALL);
             world.note(format_args!("{}'s disk is now {harm:?}", world.nodes[node].name()));
             world.nodes[node].disk.drive().harm(harm, &self.backups[&node]);
-            self.harmed.insert(group, node);
+            self.note_harm(world, node);
         }
     }
 

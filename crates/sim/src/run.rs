@@ -71,6 +71,9 @@ pub const MANIFEST_SEEDS: std::ops::Range<u64> = 80_000_000..90_000_000;
 /// These also upgrade every process, and finalise that. The even ones add and remove groups, and the odd ones replace members.
 pub const UPGRADE_SEEDS: std::ops::Range<u64> = 70_000_000..80_000_000;
 
+/// These have groups of five. The even ones may lose two disks of a group, and replace members. The odd ones keep shrinking and growing.
+pub const FIVE_SEEDS: std::ops::Range<u64> = 50_000_000..60_000_000;
+
 /// The promised time for which a silent client may keep its locks.
 const SILENCE_LIMIT: Duration = seconds(60);
 /// The promised time for a group to take writes again.
@@ -169,11 +172,21 @@ fn simulate(seed: u64, twin: Twin, print_trace: bool) -> Result<Report, Violatio
         weather.faults.extend(dice.swarm(&Fault::GREY));
         weather.fault_time_max = seconds(dice.pick(&[3, 8]));
     }
+    if FIVE_SEEDS.contains(&seed) {
+        shape.members = 5;
+        let faults = if seed.is_multiple_of(2) { [Fault::Replace, Fault::HarmDisk] } else { [Fault::Shrink; 2] };
+        weather.faults.extend(faults.repeat(weather.faults.len().div_ceil(4)));
+    }
     let mut world = twin.world(shape, dice.fork(), print_trace)?;
     world.note(format_args!("{:?}\n{workload:?}\n{weather:?}", world.shape));
 
     let patient = world.patient_lock_predictor();
     world.register_groups(workload.groups)?;
+    if FIVE_SEEDS.contains(&seed) && seed.is_multiple_of(2) {
+        let has_grown = world.run_until(seconds(60), |world| world.nodes.iter().all(|host| host.has_caught_up()))?;
+        has_grown.then_some(()).ok_or_else(|| violation!(Promise::Progress, "the groups never grew to five"))?;
+        world.voters_min = 5;
+    }
     let watchers = twin.watchers(&mut world)?;
     if is_global && !reshapes {
         let operator = spawn(&mut world, &workload, patient, Client::stop_balancer);

@@ -15,6 +15,7 @@ impl Shape {
             groups,
             routers,
             workers: 1,
+            members: crate::world::MEMBERS,
             has_zones: false,
             latency_max: micros(500),
             client_latency: None,

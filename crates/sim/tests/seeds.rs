@@ -3,8 +3,8 @@
 use std::num::NonZero;
 
 use waybill_sim::{
-    BACKUP_SEEDS, Batch, CALM_SEEDS, COUNTER_SEEDS, CROWDED_SEEDS, DATED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS,
-    HASTY_COUNTER_SEEDS, HEIR_SEEDS, MANIFEST_SEEDS, MEMBERSHIP_SEEDS, MOVING_COUNTER_SEEDS, PATIENT_SEEDS,
+    BACKUP_SEEDS, Batch, CALM_SEEDS, COUNTER_SEEDS, CROWDED_SEEDS, DATED_SEEDS, FIVE_SEEDS, GLOBAL_INDEX_SEEDS,
+    GREY_SEEDS, HASTY_COUNTER_SEEDS, HEIR_SEEDS, MANIFEST_SEEDS, MEMBERSHIP_SEEDS, MOVING_COUNTER_SEEDS, PATIENT_SEEDS,
     PIPELINE_SEEDS, Path, RESHAPE_SEEDS, SCENE_SEEDS, SECONDARY_SEEDS, SILENT_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS,
     TYING_COUNTER_SEEDS, UPGRADE_SEEDS, WATCHED_SEEDS, YARD_SEEDS, run, run_batch,
 };
@@ -84,6 +84,11 @@ fn so_does_a_batch_that_moves_ranges_and_replaces_members() {
     let moving = RESHAPE_SEEDS.take(120).chain(CROWDED_SEEDS.take(60)).chain(MOVING_COUNTER_SEEDS.take(40));
     let batch = passing(MEMBERSHIP_SEEDS.take(150).chain(moving));
     assert_reached(&batch, RESHAPING_PATHS.into_iter());
+}
+
+#[test]
+fn so_does_a_batch_with_groups_of_five() {
+    assert_reached(&passing(FIVE_SEEDS.take(30)), [Path::PredecessorStopped].into_iter());
 }
 
 #[test]

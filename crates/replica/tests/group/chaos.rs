@@ -90,7 +90,7 @@ fn run(seed: u64) {
     assert!(group.confirmed_reads > 0 || group.history.is_empty());
 }
 
-fn lose_disk(group: &mut Group, member: usize, copy: &Image) {
+pub(crate) fn lose_disk(group: &mut Group, member: usize, copy: &Image) {
     let how = group.random.random_range(0..5);
     if how == 0 {
         group.members[member].disk.0.borrow_mut().is_said_damaged = true;
@@ -129,7 +129,7 @@ pub(crate) fn recover(group: &mut Group) {
 
 pub(crate) fn repair(group: &mut Group) {
     group.heal();
-    for index in ALL {
+    for index in 0..group.members.len() {
         let member = &mut group.members[index];
         (member.paused, member.sync_ms, member.disk.0.borrow_mut().full) = (false, 0, false);
         if member.replica.is_none() {

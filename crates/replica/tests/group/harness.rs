@@ -1,4 +1,4 @@
-//! Three replicas on a seeded network, a millisecond at a time. Every step checks that all stores are prefixes of one
+//! Three replicas, or five, on a seeded network, a millisecond at a time. Every step checks that all stores are prefixes of one
 //! history, and that a confirmed primary has seen all of it.
 
 use std::collections::BTreeMap;
@@ -18,12 +18,12 @@ const WALL_AT_START: Duration = Duration::from_secs(1_800_000_000);
 pub(crate) struct Group {
     pub(crate) random: SmallRng,
     pub(crate) now_ms: u64,
-    pub(crate) members: [Member; 3],
+    pub(crate) members: Vec<Member>,
     /// A second machine that runs as that member, and is sent all that the first is.
     pub(crate) twin: Option<(usize, Member)>,
     pub(crate) config: ReplicaConfig,
     /// `cut[from][to]`.
-    pub(crate) cut: [[bool; 3]; 3],
+    pub(crate) cut: [[bool; 5]; 5],
     /// The chance that a message is lost, that it is repeated, and that it is held up.
     pub(crate) noise: f64,
     /// Whoever is primary proposes a write this often.
@@ -77,7 +77,7 @@ impl Group {
         Self {
             random: SmallRng::seed_from_u64(seed),
             now_ms: 0,
-            members: Default::default(),
+            members: ALL.map(|_| Member::default()).into(),
             twin: None,
             config,
             cut: Default::default(),
@@ -143,7 +143,7 @@ impl Group {
     }
 
     pub(crate) fn isolate(&mut self, member: usize) {
-        for other in ALL {
+        for other in 0..self.members.len() {
             (self.cut[member][other], self.cut[other][member]) = (true, true);
         }
     }
@@ -164,7 +164,7 @@ impl Group {
     /// The one with the highest term, if there are two.
     pub(crate) fn primary(&self) -> Option<usize> {
         let term = |member: usize| self.members[member].replica.as_ref().filter(|r| r.is_primary()).map(|r| r.term());
-        ALL.into_iter().filter(|member| term(*member).is_some()).max_by_key(|member| term(*member))
+        (0..self.members.len()).filter(|member| term(*member).is_some()).max_by_key(|member| term(*member))
     }
 
     /// The primary, then the backups.
@@ -189,11 +189,12 @@ impl Group {
         self.run(50);
     }
 
-    /// Waits for all three to be well and to hold the whole history.
+    /// Waits for all to be well and to hold the whole history.
     pub(crate) fn settle(&mut self) {
         self.run_until("the group settles", |group| {
             let level = |member: usize| group.members[member].disk.0.borrow().store.1.len() == group.history.len();
-            group.primary().is_some() && ALL.into_iter().all(|m| level(m) && group.status(m).state != State::Recovering)
+            group.primary().is_some()
+                && (0..group.members.len()).all(|m| level(m) && group.status(m).state != State::Recovering)
         });
         self.run(2 * self.config.heartbeat.as_millis() as u64);
     }
@@ -222,7 +223,7 @@ impl Group {
                     }
                 }
             }
-            ALL.into_iter().for_each(|member| self.drive(member));
+            (0..self.members.len()).for_each(|member| self.drive(member));
             if let Some((member, _)) = self.twin {
                 self.swap_twins();
                 self.drive(member);
@@ -281,6 +282,9 @@ impl Group {
         if let Err(fatal) = replica.flush() {
             if member.mark.1.take() {
                 return self.lose_power(index);
+            }
+            if index >= ALL.len() && fatal.0.starts_with("this node has been re") {
+                return self.members[index] = Member::default();
             }
             let is_turned_away = member.may_be_turned_away && fatal.0.contains("refuses this replacement");
             assert!(is_turned_away || member.may_be_refused && fatal.0.contains("is not new"), "{fatal}");

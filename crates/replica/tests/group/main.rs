@@ -4,6 +4,7 @@ mod chaos;
 mod disk;
 mod disk_trouble;
 mod elections;
+mod five;
 mod forming;
 mod gate;
 mod given_up;

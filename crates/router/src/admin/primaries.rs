@@ -1,11 +1,11 @@
-//! Moving primaries at an operator's wish. Members hand over by themselves, as before a restart; this checks that they can, and waits.
+//! Moving primaries, and shrinking groups, at an operator's wish. Members hand over by themselves, as before a restart; this checks that they can, and waits.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bson::RawBsonRef;
 use waybill_document::{Code, field, trusted};
-use waybill_protocol::{RouterMessage, Term};
+use waybill_protocol::{Membership, RouterMessage, Term};
 
 use super::directives::SURVEY_GAP;
 use super::{Admin, GroupSurvey, MemberSurvey, Obedience};
@@ -36,6 +36,24 @@ impl Admin {
             }
         }
         Err(Cause::new(Code::MaxTimeMSExpired, format!("no other member has yet taken the lead of {name}")).into())
+    }
+
+    /// Takes a group back to its first three members. It needs no catalog.
+    pub async fn shrink(&self, name: &str, limit: Option<Duration>) -> Result<()> {
+        let give_up_at = self.now().instant + limit.unwrap_or(2 * STEP_DOWN_PATIENCE);
+        while self.now().instant < give_up_at {
+            let group = self.survey_of(name).await?;
+            if let Some((primary, term)) = primary_of(&group) {
+                let members = primary.says("members").and_then(RawBsonRef::as_array);
+                if members.is_some_and(|members| members.into_iter().count() == Membership::FOUNDERS) {
+                    return Ok(());
+                }
+                self.tell(group.id, RouterMessage::Shrink { term });
+            }
+            self.sleep(SURVEY_GAP).await;
+        }
+        let message = format!("{name} has not shrunk yet. That needs members 1, 2 and 3 to be up and level");
+        Err(Cause::new(Code::MaxTimeMSExpired, message).into())
     }
 
     pub async fn set_emptied(

@@ -264,7 +264,10 @@ fn check_identities(identities: &[Option<Identity>], cluster: GroupIncarnation) 
     let heard = || identities.iter().flatten();
     let mut group_incarnations = heard().filter_map(|identity| identity.group_incarnation);
     let first = group_incarnations.next();
-    let mistake = if let Some(Identity { members, .. }) = heard().find(|it| it.members != identities.len()) {
+    // A fourth and a fifth may be about to join, or be named by a membership that is on its way here.
+    let is_growing = |members| matches!((members, identities.len()), (3, 5) | (4 | 5, 3..=5));
+    let miscounted = heard().find(|it| it.members != identities.len() && !is_growing(it.members));
+    let mistake = if let Some(Identity { members, .. }) = miscounted {
         format!("the group has {members} members; give the addresses of all, in the order of their numbers")
     } else if group_incarnations.any(|other| Some(other) != first) {
         "these nodes have the same name, but were not formed as one group".to_owned()

@@ -104,8 +104,9 @@ impl Group {
         self.members().filter(|&it| Some(it) != self.primary && self.is_up(it))
     }
 
+    /// None in a group of five, where one backup and the primary are no majority.
     pub(super) fn backup_to_ask(&self) -> Option<MemberId> {
-        let primary = self.primary?;
+        let primary = self.primary.filter(|_| self.up.len() <= waybill_protocol::Membership::FOUNDERS)?;
         self.members().filter(|&it| it != primary && self.is_up(it)).min_by_key(|&it| self.passed_over == Some(it))
     }
 

@@ -16,7 +16,7 @@ use mio::net::TcpStream;
 use mio::{Registry, Token};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
-use waybill_protocol::{LARGE_MESSAGE_BYTES, LinkId, NEWEST_FORMAT, OLDEST_FORMAT};
+use waybill_protocol::{GroupId, LARGE_MESSAGE_BYTES, LinkId, MemberId, Membership, NEWEST_FORMAT, OLDEST_FORMAT};
 
 use super::dial::{self, Destination};
 use super::greeting::{Answer, Formats, Greeting, Party};
@@ -186,6 +186,11 @@ impl Links {
         if let Some(Call { link: Some(id), .. }) = self.calls.remove(&callee) {
             self.fail(id, io::Error::other("it is no longer needed"));
         }
+    }
+
+    /// For a group that may have shrunk to this many members.
+    pub(crate) fn hang_up_beyond(&mut self, group: GroupId, members: usize) {
+        (members + 1..=Membership::SIZE_MAX).for_each(|gone| self.hang_up(Party::Node(group, MemberId(gone as u64))));
     }
 
     /// Whether this is the link that `call` made.

@@ -224,6 +224,7 @@ fn metrics(core: &Core, mut page: Page) -> Page {
     let replica = &status.replica;
     page.gauge("primary", "1 on a primary", (replica.state == State::Primary).into());
     page.gauge("recovering", "1 until this member has caught up", (replica.state == State::Recovering).into());
+    page.gauge("group_members", "How many members its group has", replica.members.len() as u64);
     page.gauge("term", "The latest term", replica.term.0);
     page.gauge("applied_index", "The last log entry in the store", replica.applied.0);
     page.gauge("lag_entries", "Entries not applied here, or that the slowest backup lacks", replica.lag_entries);

@@ -75,7 +75,9 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     let disk = Disk::claim(&config)?;
     let poll = Poll::new()?;
     let listener = Listener::register(config.listen, poll.registry(), Source::Listener.into())?;
-    if config.replaces.is_some() && disk.is_new()? {
+    let core_config = core_config(&config, settings);
+    let is_newcomer = core_config.replica.is_newcomer();
+    if is_newcomer && disk.is_new()? {
         check_reachable(&config.members[member.0 as usize - 1])?;
     }
     let (mailbox, inbox) = Mailbox::register(poll.registry())?;
@@ -88,7 +90,6 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
 
     let clocks = Clocks::start();
     let (store, log, mark) = (disk.open_store(settings)?, disk.open_log()?, disk.open_mark(settings)?);
-    let core_config = core_config(&config, settings);
     let activity = core_config.shard.activity.clone();
     let mut core = Node::open(core_config, store, log, mark, clocks.read().1)
         .with_context(|| format!("cannot start on {}", config.data_dir.display()))?;
@@ -113,7 +114,7 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     tracing::info!(%listen, zone, machine, version = env!("CARGO_PKG_VERSION"), "started as {own}");
 
     let (intake, workers) = (Intake::default(), Workers::new(settings, mailbox.clone()));
-    let (peers, is_newcomer) = (Peers::new(group, member), config.replaces.is_some());
+    let peers = Peers::new(group, member);
     match (EventLoop {
         intake,
         workers,

@@ -50,7 +50,9 @@ impl Peers {
         if self.arranged_for.replace(membership_version) == Some(membership_version) {
             return;
         }
-        for (peer, address) in (1..).map(MemberId).zip(addresses()).filter(|(peer, _)| *peer != self.own) {
+        let addresses = addresses();
+        links.hang_up_beyond(self.group, addresses.len());
+        for (peer, address) in (1..).map(MemberId).zip(addresses).filter(|(peer, _)| *peer != self.own) {
             let callee = Party::Node(self.group, peer);
             if peer > self.own || self.links_with(peer).all(|link| links.is_call(callee, link)) {
                 links.call(now, callee, &address);

@@ -119,6 +119,7 @@ impl EventLoop {
         let has_room = |to, bytes| self.nodes.get(&to).is_none_or(|&link| links.borrow().has_room(link, bytes));
         self.core.drain_effects_within(has_room, |effect| match effect {
             Effect::Dial { group, addresses } => {
+                links.borrow_mut().hang_up_beyond(group, addresses.len());
                 for (member, address) in (1..).map(MemberId).zip(addresses) {
                     links.borrow_mut().call(instant, Party::Node(group, member), address);
                 }

@@ -151,7 +151,7 @@ impl Shard {
                 }
             }
             // The node has dealt with it.
-            RouterMessage::HandOver { .. } | RouterMessage::StepDown { .. } => {}
+            RouterMessage::HandOver { .. } | RouterMessage::StepDown { .. } | RouterMessage::Shrink { .. } => {}
             RouterMessage::Cancel { id } => self.scheduler.cancel(&mut self.txns, link, id),
             RouterMessage::Stalled { attempt, stall } => {
                 self.txns.note_stall_elsewhere(&self.env, &mut self.scheduler, attempt, stall)

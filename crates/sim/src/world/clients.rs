@@ -100,7 +100,11 @@ impl World {
 
     /// Of the group's founders.
     pub(crate) fn addresses(group: GroupId) -> Vec<String> {
-        (1..=MEMBERS).map(|member| format!("127.0.{}.{member}:7000", group.0 as u8)).collect()
+        (1..=MEMBERS).map(|member| Self::address(group, member)).collect()
+    }
+
+    pub(super) fn address(group: GroupId, member: usize) -> String {
+        format!("127.0.{}.{member}:7000", group.0 as u8)
     }
 
     pub(super) fn resume_client(&mut self, client: ClientId, wait: u64, reply: Option<Bytes>) -> Result<(), Violation> {

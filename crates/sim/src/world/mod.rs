@@ -45,6 +45,8 @@ const EVENTS_MAX: u64 = 5_000_000;
 pub(crate) struct Shape {
     /// Besides the catalog's.
     pub groups: u32,
+    /// Of each group. Any beyond three join it once it has formed.
+    pub members: usize,
     pub routers: usize,
     pub workers: usize,
     /// Each member of a group is in a zone of its own, so routers spread the primaries.
@@ -74,6 +76,8 @@ pub(crate) struct World {
     pub client_trouble: f64,
     pub patience: Patience,
     pub stores_dates: bool,
+    /// No group has fewer.
+    pub voters_min: usize,
     pub prefers_backups: bool,
     is_upgrading: bool,
     pub watch: watch::Watch,
@@ -128,7 +132,7 @@ struct Trace {
 impl World {
     pub(crate) fn new(shape: Shape, mut dice: Dice, print_trace: bool) -> Result<Self, Violation> {
         let groups = (0..shape.groups).map(GroupId).chain([GroupId::CATALOG]);
-        let members = groups.flat_map(|group| (1..=MEMBERS as u64).map(move |member| (group, MemberId(member))));
+        let members = groups.flat_map(|group| (1..=shape.members as u64).map(move |member| (group, MemberId(member))));
         let mut world = Self {
             nodes: members.map(|(group, member)| NodeHost::new(group, member, dice.fork())).collect(),
             routers: (0..shape.routers).map(|_| Default::default()).collect(),
@@ -137,6 +141,7 @@ impl World {
             client_trouble: 0.0,
             patience: Patience::default(),
             stores_dates: false,
+            voters_min: MEMBERS,
             prefers_backups: false,
             is_upgrading: false,
             watch: watch::Watch::default(),

@@ -56,7 +56,7 @@ pub(super) enum Input {
 
 impl NodeHost {
     pub(super) fn new(group: GroupId, member: MemberId, dice: Dice) -> Self {
-        let address = World::addresses(group).swap_remove(member.0 as usize - 1);
+        let address = World::address(group, member.0 as usize);
         Self {
             group,
             member,
@@ -112,18 +112,24 @@ impl NodeHost {
 
 impl World {
     /// The nodes of the same group as this one.
+    pub(crate) fn group_of(&self, node: usize) -> Range<usize> {
+        let first = node - node % self.shape.members;
+        first..first + self.shape.members
+    }
+
+    /// As `group_of`, in a world of groups of three.
     pub(crate) fn members(node: usize) -> Range<usize> {
         let first = node - node % MEMBERS;
         first..first + MEMBERS
     }
 
     pub(crate) fn node_index(&self, group: GroupId, member: MemberId) -> usize {
-        group.0.min(self.shape.groups) as usize * MEMBERS + member.0 as usize - 1
+        group.0.min(self.shape.groups) as usize * self.shape.members + member.0 as usize - 1
     }
 
     /// The member of this node's group that is primary in the latest term that has one.
     pub(crate) fn primary(&self, node: usize) -> Option<usize> {
-        let statuses = Self::members(node).filter_map(|node| Some((self.nodes[node].status()?.replica, node)));
+        let statuses = self.group_of(node).filter_map(|node| Some((self.nodes[node].status()?.replica, node)));
         statuses
             .filter(|(status, _)| status.state == State::Primary)
             .max_by_key(|(status, _)| status.term)
@@ -139,7 +145,8 @@ impl World {
         let mut config = self.shape.node.clone();
         (config.replica.group, config.replica.member) = (host.group, host.member);
         (config.replica.seed, config.replica.bootstrap) = (self.dice.seed(), host.machine.run == 1);
-        (config.replica.addresses, config.replica.replaces) = (Self::addresses(host.group), host.replaces.clone());
+        config.replica.addresses = (1..=self.shape.members).map(|member| Self::address(host.group, member)).collect();
+        config.replica.replaces = host.replaces.clone();
         config.replica.addresses[host.member.0 as usize - 1].clone_from(&host.address);
         config.shard.required_format = host.formats().required;
         if self.shape.has_zones {
@@ -183,7 +190,7 @@ impl World {
 
     pub(super) fn hang_up_on_peers(&mut self, node: usize) {
         let slot = self.slot_of(node);
-        let peers = Self::members(slot).filter(|&peer| peer != slot).flat_map(|peer| self.claimants(peer));
+        let peers = self.group_of(slot).filter(|&peer| peer != slot).flat_map(|peer| self.claimants(peer));
         for peer in peers.collect::<Vec<_>>() {
             let packet = Packet::PeerLost { node: peer, member: self.nodes[node].member };
             self.send(Process::Node(node), Process::Node(peer), packet);
@@ -340,6 +347,16 @@ impl World {
             } else {
                 self.stop(Process::Node(node), Death::Killed)
             }
+            return Ok(());
+        }
+        // The operator empties it and starts it again, so that its group grows once more.
+        if host.member.0 as usize > MEMBERS
+            && self.voters_min == MEMBERS
+            && fatal.0.starts_with("this node has been re")
+        {
+            self.restart_later(node);
+            self.nodes[node].disk = Disk::new(self.dice.fork());
+            self.ledger.borrow_mut().coverage.count(Path::PredecessorStopped);
             return Ok(());
         }
         let is_refused = host.replaces.is_some() && fatal.0.contains("refuses this replacement");

@@ -5,17 +5,17 @@
 
 use std::ops::Range;
 
-use super::{Death, MEMBERS, NodeHost, World};
+use super::{Death, NodeHost, World};
 use crate::network::Process;
 
 impl World {
     /// The indexes of the intended members, group after group.
     pub(crate) fn slots(&self) -> Range<usize> {
-        0..(self.shape.groups as usize + 1) * MEMBERS
+        0..(self.shape.groups as usize + 1) * self.shape.members
     }
 
     pub(crate) fn groups(&self) -> impl Iterator<Item = &[NodeHost]> {
-        self.nodes[self.slots()].chunks(MEMBERS)
+        self.nodes[self.slots()].chunks(self.shape.members)
     }
 
     /// The node itself, or the one that is to replace it.
@@ -42,8 +42,9 @@ impl World {
 
     /// Routers restart with the founders' addresses, so each group keeps one founder for them to find.
     pub(crate) fn may_replace(&self, slot: usize) -> bool {
-        let keeps_founder = Self::members(slot).any(|peer| peer != slot && self.nodes[peer].replaces.is_none());
-        keeps_founder && Self::members(slot).all(|member| self.nodes[member].is_seated())
+        let keeps_founder =
+            self.group_of(slot).take(super::MEMBERS).any(|peer| peer != slot && self.nodes[peer].replaces.is_none());
+        keeps_founder && self.group_of(slot).all(|member| self.nodes[member].is_seated())
     }
 
     /// Stops the node, and puts one with an empty disk and a new address in its place. Returns the old one's new index.

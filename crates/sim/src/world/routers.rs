@@ -187,7 +187,7 @@ impl World {
         thread.worker.drain_effects(|effect| match effect {
             Effect::HangUp { .. } => {}
             Effect::Dial { group, addresses } => {
-                for (node, address) in Self::members(self.node_index(group, MemberId(1))).zip(addresses) {
+                for (node, address) in self.group_of(self.node_index(group, MemberId(1))).zip(addresses) {
                     let wishes = self.routers[router].wishes.entry((worker, node)).or_default();
                     if wishes.last() != Some(address) {
                         let wish = wishes.len();

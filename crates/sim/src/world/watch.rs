@@ -14,7 +14,7 @@ use waybill_protocol::{
 use waybill_storage::{LogPosition, MemoryStore, ReplicaStore};
 
 use super::renewals::Renewals;
-use super::{MEMBERS, NodeHost, World};
+use super::{NodeHost, World};
 use crate::counters;
 use crate::coverage::Path;
 use crate::dice::seconds;
@@ -258,10 +258,10 @@ impl World {
         for write in self.ledger.borrow_mut().acknowledged.drain(..) {
             let has_synced = |node: usize| self.nodes[node].disk.drive().synced_writes.contains(&write);
             let holders =
-                |first| Self::members(first).filter(|&slot| self.claimants(slot).into_iter().any(has_synced)).count();
-            let copies = self.slots().step_by(MEMBERS).map(holders).max().unwrap_or(0);
+                |first| self.group_of(first).filter(|&slot| self.claimants(slot).into_iter().any(has_synced)).count();
+            let copies = self.slots().step_by(self.shape.members).map(holders).max().unwrap_or(0);
             ensure!(
-                copies > MEMBERS / 2,
+                copies > self.voters_min / 2,
                 Promise::Durable,
                 "{write:?} was acknowledged when {copies} members had synced it"
             );

@@ -23,7 +23,7 @@ const SILENCE_MAX: Duration = Duration::from_secs(60);
 pub(crate) struct Target {
     /// The directory that `cluster up` was given
     #[arg(long, required_unless_present = "uri")]
-    dir: Option<PathBuf>,
+    pub(super) dir: Option<PathBuf>,
     /// Go through a router instead, as for a cluster on many machines
     #[arg(long, env = "WAYBILL_URI", hide_env_values = true, value_name = "mongodb://...")]
     uri: Option<String>,

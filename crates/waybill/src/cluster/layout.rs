@@ -51,7 +51,7 @@ pub(crate) struct Layout {
     pub zones: bool,
     /// Only those that were asked for.
     pub settings: toml::Table,
-    /// Oldest first.
+    /// Oldest first. A fourth or a fifth member is among them, though it replaced nobody.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub replacements: Vec<Replacement>,
 }
@@ -64,6 +64,9 @@ pub(crate) struct Replacement {
     /// The newcomer has not yet been seen to catch up, so the group may still need the node that it replaces.
     #[serde(default)]
     pub unfinished: bool,
+    /// Its group has shrunk since. It stays listed, for the names and addresses of later ones.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub removed: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -192,12 +195,21 @@ impl Layout {
     /// With the nodes that have been replaced, which can still be started and stopped.
     pub(crate) fn processes_past_and_present(&self) -> Vec<Process> {
         let past = self.newcomers().filter_map(|newcomer| self.predecessor(&newcomer));
-        self.processes().into_iter().chain(past).collect()
+        self.processes().into_iter().chain(past).chain(self.newcomers_if_removed(true)).collect()
     }
 
-    pub(crate) fn members(&self, group: GroupId) -> [Process; 3] {
-        self.founders(group)
-            .map(|founder| self.newcomers().filter(|one| one.kind == founder.kind).last().unwrap_or(founder))
+    pub(crate) fn members(&self, group: GroupId) -> Vec<Process> {
+        let holder = |member| self.nodes_of(group).filter(|one| one.kind == Kind::Node { group, member }).last();
+        (1..).map(MemberId).map_while(holder).collect()
+    }
+
+    /// Its members, each after those that it has replaced.
+    fn nodes_of(&self, group: GroupId) -> impl Iterator<Item = Process> {
+        self.founders(group).into_iter().chain(self.newcomers_if_removed(false))
+    }
+
+    fn newcomers_if_removed(&self, removed: bool) -> impl Iterator<Item = Process> {
+        self.newcomers().zip(&self.replacements).filter(move |(_, it)| it.removed == removed).map(|(node, _)| node)
     }
 
     /// A group's names go on from d, and then from 27. Addresses are taken from the far end of the cluster's own.
@@ -230,8 +242,8 @@ impl Layout {
 
     /// The node that this one replaced.
     pub(crate) fn predecessor(&self, process: &Process) -> Option<Process> {
-        let nodes = self.founders(process.group()?).into_iter().chain(self.newcomers());
-        nodes.filter(|one| one.kind == process.kind).take_while(|one| one.name != process.name).last()
+        let nodes: Vec<_> = self.nodes_of(process.group()?).filter(|one| one.kind == process.kind).collect();
+        nodes.windows(2).find(|pair| pair[1].name == process.name).map(|pair| pair[0].clone())
     }
 
     /// A node's `--members`. One that has been replaced still has its own address. The others are given that too until
@@ -265,7 +277,7 @@ impl Layout {
     }
 
     pub(crate) fn zone(&self, member: MemberId) -> Option<String> {
-        self.zones.then(|| format!("zone-{}", MEMBER_LETTERS[member.0 as usize - 1]))
+        self.zones.then(|| format!("zone-{}", MEMBER_LETTERS[(member.0 as usize - 1) % MEMBER_LETTERS.len()]))
     }
 
     pub(crate) fn file(&self) -> PathBuf {
@@ -288,7 +300,7 @@ impl Layout {
 
     /// A replacement stands for another machine, so it does not share its predecessor's mark.
     pub(crate) fn mark_dir(&self, process: &Process) -> PathBuf {
-        match self.predecessor(process) {
+        match self.newcomers().find(|one| one.name == process.name) {
             Some(_) => Path::new(MARK_DIR).join(format!("waybill.{}.{}", self.name, process.name)),
             None => MARK_DIR.into(),
         }

@@ -8,6 +8,7 @@ mod marks;
 mod register;
 mod remote;
 mod replace;
+mod resize;
 mod restart;
 mod sizing;
 pub(crate) mod status;
@@ -81,6 +82,20 @@ pub(crate) enum Command {
         cluster: Existing,
         /// The node, such as g0-a or catalog-c
         name: String,
+    },
+    /// Give a group a fourth and a fifth member; wait until they vote; print their names
+    Grow {
+        #[command(flatten)]
+        cluster: Existing,
+        /// Such as g2, or catalog
+        group: String,
+    },
+    /// Take a group of five back to its first three members
+    Shrink {
+        #[command(flatten)]
+        target: groups::Target,
+        /// Such as g2, or catalog
+        group: String,
     },
     /// Restart processes one at a time, so that clients do not notice. They come back as this build of Waybill
     Restart {
@@ -158,6 +173,8 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
             target.run(bson::doc! { "preferZone": zone.unwrap_or_default() }).map(drop)
         }
         Command::Replace { cluster, name } => replace::run(&cluster.dir, &name),
+        Command::Grow { cluster, group } => resize::grow(&cluster.dir, &group),
+        Command::Shrink { target, group } => resize::shrink(&target, &group),
         Command::Restart { cluster, names, settings } => restart::run(&cluster.dir, &names, &settings),
         Command::Finalize(target) => control::finalize(&target),
         Command::Settings(args) => control::settings(&args),

@@ -74,10 +74,11 @@ fn begin(dir: &std::path::Path, name: &str) -> anyhow::Result<(Layout, Process, 
     let Kind::Node { group, member } = old.kind else {
         bail!("{name} is a router, and has nothing to replace; `waybill cluster start` starts it again")
     };
+    ensure!(member.0 as usize <= layout.members(group).len(), "{name} has been removed from its group");
     let holder = |layout: &Layout| layout.members(group)[member.0 as usize - 1].clone();
     if holder(&layout).name == name {
         check_majority(&layout, &old)?;
-        layout.replacements.push(Replacement { group, member, unfinished: true });
+        layout.replacements.push(Replacement { group, member, unfinished: true, removed: false });
         layout.check()?;
         layout.save()?;
     }
@@ -92,6 +93,8 @@ fn begin(dir: &std::path::Path, name: &str) -> anyhow::Result<(Layout, Process, 
 fn check_majority(layout: &Layout, old: &Process) -> anyhow::Result<()> {
     let others = old.group().into_iter().flat_map(|group| layout.members(group)).filter(|one| one.name != old.name);
     let began = Instant::now();
+    let others = Vec::from_iter(others);
+    let (needed, mut has_spare) = if others.len() > 2 { ("three", true) } else { ("both", false) };
     for other in others {
         let mut status = ProcessStatus::ask(layout, other.clone());
         while status.pid.is_some() && !status.is_healthy() && began.elapsed() < SETTLING_MAX {
@@ -99,8 +102,8 @@ fn check_majority(layout: &Layout, old: &Process) -> anyhow::Result<()> {
             status = ProcessStatus::ask(layout, other.clone());
         }
         ensure!(
-            status.is_healthy(),
-            "nothing was done. Without {}, a majority needs both other members, and {}. Bring that one back first{}",
+            status.is_healthy() || std::mem::take(&mut has_spare),
+            "nothing was done. Without {}, a majority needs {needed} other members, and {}. Bring that one back first{}",
             old.name,
             status.complaint(),
             if status.pid.is_none() { ", or replace it" } else { "" }

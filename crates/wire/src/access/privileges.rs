@@ -70,7 +70,9 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
         "addShardToZone" | "removeShardFromZone" => Need::Cluster(ManageCluster),
         // What these need depends on the collection, so they check it themselves.
         "updateZoneKeyRange" | "configureCollectionBalancing" => Need::Login,
-        "changeSettings" | "stepDownPrimary" | "emptyMachine" | "finalizeUpgrade" => Need::Cluster(ManageCluster),
+        "changeSettings" | "stepDownPrimary" | "shrinkGroup" | "emptyMachine" | "finalizeUpgrade" => {
+            Need::Cluster(ManageCluster)
+        }
         "rotateCertificates" => Need::Cluster(ManageHosts),
         "listSettings" | "clusterVersion" => Need::Cluster(Monitor),
         "listShards" | "balancerStatus" | "balancerCollectionStatus" | "clusterStatus" => Need::Cluster(Monitor),

@@ -78,6 +78,14 @@ pub(super) async fn step_down_primary(call: &mut Call<'_>) -> Result<()> {
     Ok(())
 }
 
+/// `{shrinkGroup: "g0"}` takes a group of five back to its first three members. The other two stop by themselves.
+pub(super) async fn shrink_group(call: &mut Call<'_>) -> Result<()> {
+    let group = call.subject()?;
+    call.finish_arguments()?;
+    call.worker().shrink(group, call.options.time_limit).await?;
+    Ok(())
+}
+
 /// `{emptyMachine: "name", undo?: true}` has the primaries on that machine hand over, and keeps others off it until it is
 /// undone. It does not wait for them; `clusterStatus` shows each member's `machine`.
 pub(super) async fn empty_machine(call: &mut Call<'_>) -> Result<()> {

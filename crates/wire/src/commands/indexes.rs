@@ -9,7 +9,7 @@ use super::reads::listing_cursor_option;
 use crate::call::Call;
 use crate::reply;
 
-const MEMBERS: u64 = 3;
+const MEMBERS: u64 = waybill_protocol::Membership::SIZE_MAX as u64;
 
 pub(super) async fn create_indexes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.writable_namespace()?;
@@ -23,7 +23,7 @@ pub(super) async fn create_indexes(call: &mut Call<'_>, operation: &mut Operatio
             );
         }
         Some(count) if call.arguments.convert::<u64>("commitQuorum", count)? <= MEMBERS => {}
-        Some(_) => return Err(Error::new(Code(278), format!("a group has only {MEMBERS} members")).into()),
+        Some(_) => return Err(Error::new(Code(278), format!("a group has at most {MEMBERS} members")).into()),
     }
     // Restoring tools send this, since old versions of MongoDB stored whatever options they were given.
     if call.arguments.loose_flag("ignoreUnknownIndexOptions")? {

@@ -163,6 +163,7 @@ commands! {
     "changeSettings": Other, admin, direct(control::change_settings);
     "listSettings": Other, admin, direct(control::list_settings);
     "rotateCertificates": Other, admin, direct(control::rotate_certificates);
+    "shrinkGroup": Other, admin, direct(control::shrink_group);
     "stepDownPrimary": Other, admin, direct(control::step_down_primary);
     "emptyMachine": Other, admin, direct(control::empty_machine);
     "clusterVersion": Other, admin, operation(control::cluster_version);

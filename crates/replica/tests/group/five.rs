@@ -1,0 +1,252 @@
+//! Groups of five, and the way there and back.
+
+use rand::Rng;
+use waybill_protocol::Rule;
+use waybill_replica::State;
+
+use crate::chaos::{busy_group, for_each_seed, lose_disk, loses_writes, recover, repair};
+use crate::disk::Image;
+use crate::harness::{Group, Member};
+
+fn with_five_places(mut group: Group) -> Group {
+    group.config.addresses = (1..=5).map(|member| format!("member-{member}")).collect();
+    group.members.resize_with(5, Member::default);
+    group
+}
+
+/// With the primary, and then the backups.
+fn five(seed: u64) -> (Group, [usize; 5]) {
+    let mut group = with_five_places(Group::new(seed, |_| {}));
+    group.write(10);
+    recover(&mut group);
+    let primary = group.primary().unwrap();
+    (group, std::array::from_fn(|offset| (primary + offset) % 5))
+}
+
+fn is_well(group: &Group, member: usize) -> bool {
+    group.members[member].replica.is_some() && group.status(member).state != State::Recovering
+}
+
+fn cut(group: &mut Group, these: &[usize], those: &[usize]) {
+    for (&one, &other) in these.iter().flat_map(|one| those.iter().map(move |other| (one, other))) {
+        (group.cut[one][other], group.cut[other][one]) = (true, true);
+    }
+}
+
+fn copy_of(group: &Group, member: usize) -> Image {
+    let image = group.members[member].disk.0.borrow();
+    Image { store: image.flushed.clone(), checkpoint: None, ..image.clone() }
+}
+
+fn reboot_on(group: &mut Group, member: usize, image: Image) {
+    group.lose_power(member);
+    *group.members[member].disk.0.borrow_mut() = image;
+    group.start(member);
+}
+
+fn shrink(group: &mut Group) {
+    for _ in 0..100 {
+        if let Some(primary) = group.primary() {
+            if group.status(primary).members.len() == 3 {
+                return;
+            }
+            group.replica(primary).ask_to_shrink();
+        }
+        obey(group);
+        group.run(100);
+    }
+    panic!("it has not shrunk");
+}
+
+/// As a node does, once its transactions have drained.
+fn obey(group: &mut Group) {
+    if let Some(primary) = group.primary()
+        && group.replica(primary).poll_request_to_give_way()
+    {
+        group.replica(primary).give_way(None);
+    }
+}
+
+#[test]
+fn any_two_may_be_down_and_no_three() {
+    for (first, second) in (0..5).flat_map(|first| (0..first).map(move |second| (first, second))) {
+        let (mut group, _) = five(first as u64);
+        [first, second].into_iter().for_each(|member| group.crash(member));
+        group.write(10);
+        let third = (0..5).find(|&it| is_well(&group, it) && group.primary() != Some(it)).unwrap();
+        group.run(500);
+        group.crash(third);
+        group.write_every_ms = Some(5);
+        let committed = group.history.len();
+        group.run(3000);
+        assert_eq!(group.history.len(), committed);
+    }
+}
+
+#[test]
+fn a_newcomer_without_a_vote_neither_helps_nor_hinders() {
+    let mut group = with_five_places(Group::new(1, |_| {}));
+    group.start(3);
+    group.run_until("it is level", |group| group.status(3).waiting_for.is_some_and(|it| it.contains("its vote")));
+    let [primary, backup, other] = group.roles();
+    cut(&mut group, &[primary, 3], &[backup, other]);
+    let uncommitted = group.propose(primary);
+    group.run(3000);
+    group.heal();
+    group.crash(3);
+    reboot_on(&mut group, backup, Image::default());
+    group.run_until("it has rejoined", |group| is_well(group, backup));
+    group.crash(other);
+    group.write(10);
+    assert!(!group.history.contains(&uncommitted));
+}
+
+#[test]
+fn it_shrinks_whoever_leads_and_with_the_last_two_dead_and_grows_again() {
+    for leader in 0..5 {
+        let (mut group, [primary, ..]) = five(leader as u64);
+        if primary != leader {
+            group.replica(primary).give_way(Some(waybill_protocol::MemberId(leader as u64 + 1)));
+        }
+        group.run_until("it leads", |group| group.primary() == Some(leader));
+        (3..5).filter(|_| leader == 0).for_each(|member| group.crash(member));
+        group.write_every_ms = Some(5);
+        shrink(&mut group);
+        group.crash(group.primary().unwrap());
+        group.write(10);
+        (3..5).filter(|_| leader == 0).for_each(|member| group.start(member));
+        group.run_until("both have stopped", |group| group.members[3..].iter().all(|it| it.replica.is_none()));
+        recover(&mut group);
+        assert_eq!(group.replica(4).voters(), 5);
+    }
+}
+
+#[test]
+fn a_lost_site_of_two_is_replaced_one_at_a_time_by_resyncs() {
+    let mut group = with_five_places(Group::new(2, crate::resync::tiny));
+    recover(&mut group);
+    (0..2).for_each(|member| group.members[member] = Member::default());
+    group.write(500);
+    for member in 0..2 {
+        group.config.replaces = Some(std::mem::replace(&mut group.config.addresses[member], format!("new-{member}")));
+        group.start(member);
+        group.run_until("it has caught up", |group| is_well(group, member));
+        assert_eq!(group.status(member).counters.resyncs, 1);
+    }
+    (3..5).for_each(|member| group.crash(member));
+    group.write(10);
+}
+
+#[test]
+fn three_lost_disks_wait_for_an_operator() {
+    let (mut group, [_, survivor, lost @ ..]) = five(3);
+    lost.into_iter().for_each(|member| reboot_on(&mut group, member, Image::default()));
+    group.run(5000);
+    assert!(group.primary().is_none() && group.status(lost[0]).waiting_for.unwrap().contains("an operator"));
+    assert!(group.vouch(survivor));
+    recover(&mut group);
+}
+
+/// A write is on the primary, which is then cut off, and on two disks that go back.
+fn two_old_disks(seed: u64) {
+    let (mut group, [primary, a, b, c, d]) = five(seed);
+    let copies = [a, b].map(|member| (member, copy_of(&group, member)));
+    cut(&mut group, &[primary, a, b], &[c, d]);
+    group.write(10);
+    copies.into_iter().for_each(|(member, copy)| reboot_on(&mut group, member, copy));
+    group.heal();
+    group.isolate(primary);
+    group.write_every_ms = Some(5);
+    group.run(5000);
+    recover(&mut group);
+}
+
+/// A member acknowledges a write, loses it, and rejoins unknown to the primary, which then gets a second acknowledgement.
+fn an_acknowledgement_outlives_its_disk(seed: u64) {
+    let (mut group, [primary, frail, second, c, d]) = five(seed);
+    let copy = copy_of(&group, frail);
+    cut(&mut group, &[primary], &[second, c, d]);
+    group.propose(primary);
+    group.run(30);
+    cut(&mut group, &[primary], &[frail]);
+    reboot_on(&mut group, frail, copy);
+    group.run(200);
+    (group.cut[primary][second], group.cut[second][primary]) = (false, false);
+    group.run(500);
+    [primary, second].into_iter().for_each(|member| group.isolate(member));
+    group.run(3000);
+    group.write(10);
+    recover(&mut group);
+}
+
+#[test]
+fn the_gate_needs_each_of_its_rules_for_five() {
+    let stories: [(Rule, fn(u64)); 2] = [
+        (Rule::HearProvenMajority, two_old_disks),
+        (Rule::CompareDiskGenerations, an_acknowledgement_outlives_its_disk),
+    ];
+    for (rule, story) in stories {
+        Rule::switch_off(None);
+        (0..5).for_each(story);
+        Rule::switch_off(Some(rule));
+        assert!(loses_writes(story), "{rule:?}");
+    }
+}
+
+#[test]
+fn no_committed_write_is_lost_among_faults_and_changes_of_size() {
+    for_each_seed(run);
+}
+
+/// Half of the seeds stay at five, and may lose two disks. The rest keep changing size, and may lose one.
+fn run(seed: u64) {
+    let (mut group, resizes) = (with_five_places(busy_group(seed)), seed % 4 < 2);
+    if !resizes {
+        repair(&mut group);
+        group.run_until("it has grown", |group| {
+            (0..5).all(|it| group.members[it].replica.as_ref().unwrap().voters() == 5)
+        });
+    }
+    let mut copies: [Image; 5] = Default::default();
+    let mut lost = Vec::new();
+    for _ in 0..60 {
+        lost.retain(|&member| !is_well(&group, member));
+        let any = group.random.random_range(0..5);
+        let member = group.primary().filter(|_| group.random.random_bool(0.3)).unwrap_or(any);
+        let may_lose = lost.contains(&member) || lost.len() < if resizes { 1 } else { 2 };
+        match group.random.random_range(0..20) {
+            0 => group.crash(member),
+            1 => group.lose_power(member),
+            2 => (0..5).for_each(|member| group.lose_power(member)),
+            3 => group.isolate(member),
+            4 => group.cut[member][group.random.random_range(0..5)] = true,
+            5 => group.members[member].paused = true,
+            6 => group.members[member].sync_ms = group.random.random_range(0..300),
+            7 => copies[member] = group.members[member].disk.0.borrow().clone(),
+            8 => {
+                let (these, those): (Vec<_>, Vec<_>) = (0..5).partition(|_| group.random.random());
+                cut(&mut group, &these, &those);
+            }
+            9 => group.members[member].disk.0.borrow_mut().full = true,
+            10..=12 if may_lose && group.members[member].replica.is_some() => {
+                lost.retain(|&other| other != member);
+                lost.push(member);
+                lose_disk(&mut group, member, &copies[member]);
+            }
+            13..=15 if resizes && let Some(primary) = group.primary() => group.replica(primary).ask_to_shrink(),
+            _ => repair(&mut group),
+        }
+        obey(&mut group);
+        let ms = [3, 30, 300, 3000][group.random.random_range(0..4)];
+        let ms = group.random.random_range(0..ms);
+        group.run(ms);
+    }
+    // Those that are being removed stop, and are started again.
+    for _ in 0..10 {
+        repair(&mut group);
+        obey(&mut group);
+        group.noise = 0.0;
+        group.run(1000);
+    }
+    recover(&mut group);
+}
