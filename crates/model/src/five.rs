@@ -14,13 +14,14 @@ pub(crate) struct Five {
     pub(crate) sizes: &'static [usize],
     /// The members that may stand, each with a term that it may stand in.
     pub(crate) campaigns: &'static [(usize, u8)],
-    /// Each may lose its disk once.
+    /// Each may lose its disk once, while fewer than two others have yet to recover.
     pub(crate) frail: &'static [usize],
     pub(crate) without: Option<Rule>,
 }
 
 pub(crate) const TWO_DISKS: Five = Five { sizes: &[5], campaigns: &[(0, 1), (4, 2)], frail: &[1, 2], without: None };
 pub(crate) const RIVALS: Five = Five { campaigns: &[(0, 1), (4, 1)], ..TWO_DISKS };
+pub(crate) const IN_TURN: Five = Five { campaigns: &[(0, 1)], frail: &[0, 1, 2], ..TWO_DISKS };
 /// Its last change changes nothing: it is there to be committed by five.
 pub(crate) const GROWING: Five = Five { sizes: &[3, 4, 5, 5], campaigns: &[(0, 1), (1, 2)], frail: &[], without: None };
 pub(crate) const SHRINKING: Five = Five { sizes: &[5, 4, 3], ..GROWING };
@@ -30,6 +31,7 @@ pub(crate) enum Rule {
     HearAMajority,
     HearOnlyTheProven,
     DropPromisesOfLostDisks,
+    AskAgainAfterRestart,
     SameMembership,
     RecountOnResize,
 }
@@ -135,6 +137,9 @@ impl Five {
             member.counted &= member.new_disks | !new_disks;
             member.proven &= member.counted;
         }
+        if member.role == Role::AtGate && new_disks & !member.new_disks != 0 && self.holds(Rule::AskAgainAfterRestart) {
+            member.counted &= member.proven;
+        }
         member.new_disks |= new_disks;
     }
 
@@ -194,7 +199,11 @@ impl Model for Five {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         actions.extend((0..self.campaigns.len()).filter(|it| state.campaigned & 1 << it == 0).map(Action::Campaign));
-        actions.extend(self.frail.iter().copied().filter(|it| state.lost & 1 << it == 0).map(Action::LoseDisk));
+        let recovering =
+            state.members.iter().filter(|it| it.role == Role::AtGate || it.floor != End::default()).count();
+        actions.extend(
+            self.frail.iter().copied().filter(|it| recovering < 2 && state.lost & 1 << it == 0).map(Action::LoseDisk),
+        );
         for (asker, member) in state.members.iter().enumerate() {
             if member.role != Role::Backup {
                 let peers = (0..self.voters(member)).filter(|&peer| peer != asker);
@@ -250,9 +259,15 @@ impl Model for Five {
                 let is_later = |it: &&Member| it.role == Role::Primary && it.term > state.acknowledged.end().0;
                 state.members.iter().filter(is_later).all(|primary| primary.log.holds(&state.acknowledged))
             }),
+            Property::always("no three of five could elect one that lacks any", |model: &Self, state: &State| {
+                let lacks =
+                    |it: &&Member| it.role != Role::AtGate && it.log.end().max(it.floor) < state.acknowledged.end();
+                model.sizes != [5] || state.members.iter().filter(lacks).count() < 3
+            }),
             Property::sometimes("gets through every change and loss", |model: &Self, state: &State| {
-                let has_recovered = |&it: &usize| state.lost & 1 << it != 0 && state.members[it].log.end().0 > 0;
+                let has_recovered = |&it: &usize| state.lost & 1 << it != 0 && state.members[it].role != Role::AtGate;
                 usize::from(state.acknowledged.changes()) + 1 == model.sizes.len()
+                    && state.acknowledged.end().0 > 0
                     && model.frail.iter().all(has_recovered)
                     && (state.passed_without_a_peer || model.frail.is_empty())
             }),
@@ -274,6 +289,7 @@ fn each_rule_is_needed() {
         (ONE_DISK, Rule::HearAMajority),
         (ONE_DISK, Rule::DropPromisesOfLostDisks),
         (RIVALS, Rule::HearOnlyTheProven),
+        (IN_TURN, Rule::AskAgainAfterRestart),
         (GROWING, Rule::SameMembership),
         (SHRINKING, Rule::RecountOnResize),
     ] {

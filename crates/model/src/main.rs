@@ -54,7 +54,7 @@ fn main() {
     for beyond in [group::Beyond::RestoredMachine, group::Beyond::TwoOldDisks].map(Some) {
         report(group::Group { term_max: 3, restarts_max: 1, disk_losses_max: 0, beyond, without: None });
     }
-    [five::TWO_DISKS, five::RIVALS].into_iter().for_each(report);
+    [five::TWO_DISKS, five::RIVALS, five::IN_TURN].into_iter().for_each(report);
     for model in [five::GROWING, five::SHRINKING] {
         report(five::Five { frail: &[2], ..model });
     }

@@ -166,6 +166,8 @@ pub enum Rule {
     HearProvenMajority,
     /// Beyond three voters, a message counts only if its receiver knows of every disk that its sender does.
     CompareDiskGenerations,
+    /// Among five, an unproven answer counts only if it was asked for after every peer that is heard had started.
+    AskAgainAfterRestart,
     /// No move takes a key zone's keys to a group outside it.
     KeepInZone,
     /// A receipt that leaves a key zone's groups has no values.
@@ -265,7 +267,7 @@ impl Rule {
     ];
 
     /// These matter only in a group that has grown beyond three.
-    pub const FOR_FIVE: &[Rule] = &[Rule::HearProvenMajority, Rule::CompareDiskGenerations];
+    pub const FOR_FIVE: &[Rule] = &[Rule::HearProvenMajority, Rule::CompareDiskGenerations, Rule::AskAgainAfterRestart];
 
     /// These matter only in a cluster that has key zones.
     pub const FOR_KEY_ZONES: &[Rule] = &[

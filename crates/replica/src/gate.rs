@@ -115,7 +115,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn report(&self) -> Report {
-        let floor = self.floor().filter(|floor| floor.learner).map(|floor| floor.end);
+        // Among five, the uncommitted tail that a learner's floor rests on may be on a second disk that is lost. So there the
+        // floor is not passed on, and learners are counted instead.
+        let floor = self.floor().filter(|_| !self.may_lower_floor()).map(|floor| floor.end);
         // Should both other disks have gone back, this is all that is left to say so.
         let floor = floor.max(self.missing_commit());
         // No checkpoint holds an entry that is not committed, so if this member cannot read one back, a floor that
@@ -129,13 +131,30 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             floor,
             lost: self.gate.is_lost() || unreadable,
             excuses: false,
+            learning: self.may_lower_floor() && self.is_learner(),
             proven: self.gate.is_open() && self.floor().is_none() && !unreadable,
         }
     }
 
     /// Whether it still has a use for its peers' answers.
     pub(crate) fn wants_reports(&self) -> bool {
-        self.gate.is_closed() || self.floor().is_some_and(|floor| !floor.learner)
+        self.gate.is_closed() || self.may_lower_floor()
+    }
+
+    fn is_learner(&self) -> bool {
+        self.floor().is_some_and(|floor| floor.learner)
+    }
+
+    fn may_lower_floor(&self) -> bool {
+        self.floor().is_some_and(|floor| !floor.learner || self.bears_two_losses())
+    }
+
+    /// Among five, disks may be lost one after another while this member waits, and each answer while it lacks an entry. So
+    /// those that are unproven must all answer after the last of them has started.
+    pub(crate) fn note_new_run(&mut self) {
+        if self.bears_two_losses() && self.wants_reports() && Rule::AskAgainAfterRestart.holds() {
+            self.discard_unproven_reports();
+        }
     }
 
     /// It takes its empty disk for a new one, on the operator's word.
@@ -166,13 +185,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let end = claims.flatten().max().unwrap_or_default();
         if self.gate.is_closed() {
             // With a majority of learners, nobody could be elected to teach them.
-            let learner = !is_excused && (self.gate.is_lost() || self.floor().is_some_and(|floor| floor.learner));
+            let learner = !is_excused && (self.gate.is_lost() || self.is_learner());
             self.counters.proven_by_peers += 1;
             self.bind(Floor { end, learner });
         } else if self.floor().is_some_and(|floor| end < floor.end) {
             // The floor was only a precaution, and the member that it came from has since lost its disk. That makes
             // this disk a sound one, and the entries in between were on no majority.
-            self.set_floor(Some(Floor { end, learner: false }).filter(|_| end > self.log().end()));
+            self.set_floor(Some(Floor { end, learner: self.is_learner() }).filter(|_| end > self.log().end()));
         }
     }
 
@@ -282,8 +301,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// A learner still counts if no log holds what it waits for: the last copy may be in one that cannot be read now.
     fn lost_members(&self) -> Vec<MemberId> {
         let held = self.reports().chain([self.report()]).map(|report| report.end).max();
-        let peers = self.voting_peers().filter(|peer| peer.report.is_some_and(|it| it.lost || it.floor > held));
-        let own = (self.gate.is_lost() && self.is_voter()).then_some(self.config.member);
+        let peers =
+            self.voting_peers().filter(|peer| peer.report.is_some_and(|it| it.lost || it.learning || it.floor > held));
+        let own = ((self.gate.is_lost() || self.report().learning) && self.is_voter()).then_some(self.config.member);
         own.into_iter().chain(peers.map(|peer| peer.member)).collect()
     }
 

@@ -239,6 +239,8 @@ pub(crate) struct Report {
     pub(crate) excuses: bool,
     /// It has passed the gate, and holds all that it may ever have acknowledged.
     pub(crate) proven: bool,
+    /// One of five that has lost its disk, and has passed the gate but not reached its floor.
+    pub(crate) learning: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

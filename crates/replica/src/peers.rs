@@ -206,6 +206,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
     }
 
+    /// A peer whose run is not known yet keeps its nonce: its first answer will bring this about again.
+    pub(crate) fn discard_unproven_reports(&mut self) {
+        for peer in self.peers.iter_mut().filter(|peer| peer.incarnation.is_some()) {
+            (peer.report, peer.nonce) = (peer.report.filter(|report| report.proven), self.random.random());
+        }
+    }
+
     pub(crate) fn handle_report(&mut self, from: MemberId, sender: Incarnation, nonce: u64, report: Report) {
         if !self.is_believable(report.term.max(report.end.term)) {
             return;
@@ -220,6 +227,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.forget_progress(from);
             self.echoes.forget(|peer| peer == from);
             self.suspect_primary(from);
+            self.note_new_run();
         }
         self.try_proof_by_peers();
     }

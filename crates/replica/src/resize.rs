@@ -59,6 +59,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.size.voters / 2
     }
 
+    pub(crate) fn bears_two_losses(&self) -> bool {
+        self.size.voters == Membership::SIZE_MAX
+    }
+
     pub(crate) fn is_voter(&self) -> bool {
         self.size.votes(self.config.member)
     }

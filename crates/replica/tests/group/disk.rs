@@ -177,7 +177,8 @@ impl ReplicaStore for Disk {
         if let Some((_, row)) = rows_in(&entries[0]).find(|(key, _)| *key == GROUP_INCARNATION_KEY) {
             image.store.2 = Some(row.to_vec());
         }
-        if let Some((_, row)) = entries.iter().flat_map(|entry| rows_in(entry)).find(|(key, _)| *key == MEMBERSHIP_KEY)
+        if let Some((_, row)) =
+            entries.iter().rev().flat_map(|entry| rows_in(entry)).find(|(key, _)| *key == MEMBERSHIP_KEY)
         {
             image.membership = Some(row.to_vec());
         }

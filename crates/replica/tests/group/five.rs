@@ -179,13 +179,41 @@ fn an_acknowledgement_outlives_its_disk(seed: u64) {
     recover(&mut group);
 }
 
+/// While one member waits on an old disk, the other two that have a write each lose it in turn, and answer meanwhile.
+fn disks_are_lost_in_turn(seed: u64) {
+    let (mut group, [primary, waiting, first, c, d]) = five(seed);
+    let [of_primary, of_waiting, of_first] = [primary, waiting, first].map(|member| copy_of(&group, member));
+    cut(&mut group, &[primary, waiting, first], &[c, d]);
+    group.write(10);
+    group.heal();
+    group.isolate(primary);
+    reboot_on(&mut group, waiting, of_waiting);
+    reboot_on(&mut group, first, of_first);
+    group.run(500);
+    group.heal();
+    group.isolate(waiting);
+    cut(&mut group, &[primary], &[c, d]);
+    group.run_until("the first has caught up", |group| is_well(group, first));
+    group.heal();
+    [first, c, d].into_iter().for_each(|member| group.isolate(member));
+    reboot_on(&mut group, primary, of_primary);
+    group.run(500);
+    group.heal();
+    group.isolate(first);
+    group.write_every_ms = Some(5);
+    group.run(5000);
+    recover(&mut group);
+}
+
+#[test]
+fn seeds_that_once_failed() {
+    [509, 1862].into_iter().for_each(run);
+}
+
 #[test]
 fn the_gate_needs_each_of_its_rules_for_five() {
-    let stories: [(Rule, fn(u64)); 2] = [
-        (Rule::HearProvenMajority, two_old_disks),
-        (Rule::CompareDiskGenerations, an_acknowledgement_outlives_its_disk),
-    ];
-    for (rule, story) in stories {
+    let stories: [fn(u64); 3] = [two_old_disks, an_acknowledgement_outlives_its_disk, disks_are_lost_in_turn];
+    for (&rule, story) in Rule::FOR_FIVE.iter().zip(stories) {
         Rule::switch_off(None);
         (0..5).for_each(story);
         Rule::switch_off(Some(rule));

@@ -148,7 +148,7 @@ impl Ddl {
             let (now, addresses) = (self.now().instant, self.current_addresses(id, given));
             self.dial(id, &addresses);
             let identities = self.identities(id);
-            check_identities(&identities, self.cluster()?)?;
+            check_identities(&identities, given.len(), self.cluster()?)?;
             let silent =
                 identities.iter().position(|identity| identity.is_none_or(|it| it.group_incarnation.is_none()));
             // Only a primary can say whether the group is another cluster's.
@@ -260,13 +260,13 @@ impl Ddl {
 }
 
 /// Of the nodes that have answered so far.
-fn check_identities(identities: &[Option<Identity>], cluster: GroupIncarnation) -> Result<(), Cause> {
+fn check_identities(identities: &[Option<Identity>], given: usize, cluster: GroupIncarnation) -> Result<(), Cause> {
     let heard = || identities.iter().flatten();
     let mut group_incarnations = heard().filter_map(|identity| identity.group_incarnation);
     let first = group_incarnations.next();
     // A fourth and a fifth may be about to join, or be named by a membership that is on its way here.
-    let is_growing = |members| matches!((members, identities.len()), (3, 5) | (4 | 5, 3..=5));
-    let miscounted = heard().find(|it| it.members != identities.len() && !is_growing(it.members));
+    let is_growing = |members| matches!((members, given), (3, 5) | (4 | 5, 3..=5));
+    let miscounted = heard().find(|it| it.members != given && !is_growing(it.members));
     let mistake = if let Some(Identity { members, .. }) = miscounted {
         format!("the group has {members} members; give the addresses of all, in the order of their numbers")
     } else if group_incarnations.any(|other| Some(other) != first) {
