@@ -38,7 +38,7 @@ type Config struct {
 	port, groupCount, routers, seconds, floor                 int
 	seed                                                      uint64
 	settings                                                  []string
-	weak, sabotage, strict, ranged, late, keep                bool
+	weak, sabotage, strict, ranged, late, five, keep          bool
 	recoveryLimit, untouchedLimit, clockError                 time.Duration
 }
 
@@ -109,6 +109,7 @@ func parseFlags(args []string) (c Config, err error) {
 		return os.Setenv("WAYBILL_ADMIN_PASSWORD", c.password)
 	})
 	flags.BoolVar(&c.late, "shard-late", false, "begin with unsharded collections; move them about, and shard them, under load")
+	flags.BoolVar(&c.five, "five", false, "grow every group to five members first; not for nasty-*, replace-* or lose-group*")
 	flags.BoolVar(&c.keep, "keep", false, "keep the directory and the history after a pass too")
 	flags.StringVar(&c.faketime, "faketime", "", "the path of libfaketimeMT.so.1: every clock is then wrong, and keeps jumping")
 	flags.DurationVar(&c.clockError, "clock-error", slices.Max(clockErrors), "with --faketime, the largest jump past the fastest clock; 0 leaves clocks to the faults")
@@ -237,6 +238,11 @@ func (r *Run) bringUp(ctx context.Context) (status Status, err error) {
 	}
 	if status, err = r.cluster.heal(ctx, r.recoveryLimit); err != nil {
 		return status, err
+	}
+	for _, group := range filter(append(status.dataGroups(), "catalog"), func(string) bool { return r.five }) {
+		if _, err = r.cluster.call(ctx, time.Minute, "grow", group); err != nil {
+			return status, err
+		}
 	}
 	if r.faketime != "" { // `cluster up` has one environment for all, so start each process again with its own.
 		if err = r.cluster.kill(status.Processes...); err != nil {

@@ -213,6 +213,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             Some(Refused { reason, .. }) => {
                 format!("the primary to accept it as a member; so far it refuses: {reason}")
             }
+            None if self.config.member.0 > self.group_size() as u64 + 1 => "member 4 to join first".to_owned(),
+            None if self.peers_needed() > 1 => "a primary to accept it, which takes three other members".to_owned(),
             None => "a primary to accept it as a member, which takes both of the other members".to_owned(),
         })
     }

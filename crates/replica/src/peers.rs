@@ -177,7 +177,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             return self.ask_to_join_or_leave();
         }
         self.raise_claim_if_outranked();
-        let wanted = self.wants_reports() || self.is_in_dispute();
+        // Nobody speaks first to a member that has been removed.
+        let may_be_removed = self.config.member.0 > Membership::FOUNDERS as u64 && self.primary().is_none();
+        let wanted = self.wants_reports() || self.is_in_dispute() || may_be_removed;
         for place in 0..self.peers.len() {
             let is_admitted = self.disk_generation_of(self.peers[place].member).is_held;
             let peer = &mut self.peers[place];

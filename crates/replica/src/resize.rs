@@ -106,6 +106,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.raft.apply_conf_change(&change).expect("one member changes, and the founders' places stay");
         }
         if self.leading.is_some() {
+            // Between two removals it may have written to the second.
+            self.raft.msgs.retain(|message| message.to <= size.members as u64);
             self.raft.bcast_append();
             self.absorb();
         }

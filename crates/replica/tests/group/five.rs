@@ -207,7 +207,7 @@ fn disks_are_lost_in_turn(seed: u64) {
 
 #[test]
 fn seeds_that_once_failed() {
-    [509, 1862].into_iter().for_each(run);
+    [509, 1862, 1876].into_iter().for_each(run);
 }
 
 #[test]
