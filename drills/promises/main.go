@@ -109,7 +109,7 @@ func parseFlags(args []string) (c Config, err error) {
 		return os.Setenv("WAYBILL_ADMIN_PASSWORD", c.password)
 	})
 	flags.BoolVar(&c.late, "shard-late", false, "begin with unsharded collections; move them about, and shard them, under load")
-	flags.BoolVar(&c.five, "five", false, "grow every group to five members first; not for nasty-*, replace-* or lose-group*")
+	flags.BoolVar(&c.five, "five", false, "grow every group to five members first; not for nasty-*, replace-*, rolling-restart, swap-group* or lose-group*")
 	flags.BoolVar(&c.keep, "keep", false, "keep the directory and the history after a pass too")
 	flags.StringVar(&c.faketime, "faketime", "", "the path of libfaketimeMT.so.1: every clock is then wrong, and keeps jumping")
 	flags.DurationVar(&c.clockError, "clock-error", slices.Max(clockErrors), "with --faketime, the largest jump past the fastest clock; 0 leaves clocks to the faults")

@@ -81,6 +81,7 @@ The problem, the options that were tried, and why one was chosen.
 | [The log's files](log-format.md) | 2027-01-04 | current |
 | [The restart gate](restart-gate.md) | 2027-01-04 | current |
 | [Writes that vouching gives up](given-up-writes.md) | 2027-01-04 | current |
+| [Groups of five](groups-of-five.md) | 2027-01-08 | current |
 | [Telling a restored machine by its VM generation ID](vm-generation.md) | 2027-01-08 | current |
 
 ## Routers
