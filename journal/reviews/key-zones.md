@@ -24,5 +24,8 @@ A change of shard key is recorded as a delete and an insert, so neither group's 
 **The black-box check** has a workload, `zones`, which repeats every write and then searches the files of the outside group and of the catalog for a value of the zone's documents.
 Two runs held, with 7,100 repeats, 770 moves, and three groups removed among kills, two of them from the zone.
 
+**A wrong answer that needs no zones** came from one of the new tests, on a loaded machine. A write is applied, its collection is dropped, and its group is removed. Between that group's closing and
+its passing on its receipts, a retry was told that nothing matched, since only open groups were asked. A closing group that held the name is now asked first (`AskClosingHolder`).
+
 **Left.** An error that a write's search gave comes from no known group, so its retry gets only the code. A group that was in two zones needs one heir in both for its receipts,
 since a receipt does not name its key. No test loses a zone's group for good.

@@ -160,6 +160,8 @@ pub enum Rule {
     ResendMigrationBatch,
     /// A range is not handed over while a prepared transaction holds any of it.
     DrainPrepared,
+    /// A write to a dropped collection asks a group that held it and is closing, before it reports no match. The router's tests switch it off.
+    AskClosingHolder,
     /// A range's receipts move with it.
     CarryReceipts,
     /// A member of five that passes the gate without hearing every peer has heard three that have proven their own disks.

@@ -24,7 +24,7 @@ use std::sync::Arc;
 
 use waybill_catalog::{GroupEntry, Route, Stage, Standing, SystemCollection, check_namespace};
 use waybill_document::Code;
-use waybill_protocol::{Change, GroupId, Statement, StatementResult, TransactionId, request};
+use waybill_protocol::{Change, GroupId, Rule, Statement, StatementResult, TransactionId, request};
 
 use super::batch::is_unsettled;
 use super::send::Round;
@@ -154,8 +154,52 @@ impl Operation {
         id: TransactionId,
         statements: &[Statement],
     ) -> Result<Vec<StatementResult>, Cause> {
+        let listed = self.worker.load_groups().await?;
+        // First, so that one which is removed meanwhile has given its receipts to a group that is asked afterwards.
+        let mut kept = self.receipts_of_closing(namespace, &listed, id, statements).await?;
+        let mut results = self.spread_among(namespace, listed, id, statements).await?;
+        for (statement, result) in statements.iter().zip(&mut results) {
+            if let Some(better) = kept.remove(&statement.number).filter(|it| it.outranks(result)) {
+                *result = better;
+            }
+        }
+        Ok(results)
+    }
+
+    /// A group that is closing is given no miss, but may not yet have passed on the receipts of the name's last collection.
+    async fn receipts_of_closing(
+        &self,
+        namespace: &str,
+        listed: &[GroupEntry],
+        id: TransactionId,
+        statements: &[Statement],
+    ) -> Result<BTreeMap<u32, StatementResult>, Cause> {
+        let mut closing = Vec::from_iter(listed.iter().filter(|it| it.standing == Standing::Closing).map(|it| it.id));
+        let mut kept = BTreeMap::new();
+        if !closing.is_empty()
+            && Rule::AskClosingHolder.holds()
+            && check_namespace(namespace).is_ok()
+            && let Some((first, last)) = statements.first().zip(statements.last())
+            && let Some(found) = self.worker.load_route(namespace).await?
+        {
+            closing.retain(|group| found.entry().layout.receipt_holders().contains(group));
+            let request = request::ListReceipts { id, first: first.number, end: last.number + 1 };
+            let mut calls = self.worker.call_each(&closing, |_| request.clone());
+            while let Some((_, answer)) = calls.next().await {
+                keep_best(&mut kept, answer?.0);
+            }
+        }
+        Ok(kept)
+    }
+
+    async fn spread_among(
+        &mut self,
+        namespace: &str,
+        listed: Vec<GroupEntry>,
+        id: TransactionId,
+        statements: &[Statement],
+    ) -> Result<Vec<StatementResult>, Cause> {
         let worker = self.worker.clone();
-        let listed = worker.load_groups().await?;
         // The others would refuse a number that was reported aborted, but one receipt makes it committed.
         if let Some(id) = self.retryable_id().filter(|_| listed.iter().any(|group| group.joining)) {
             worker.check_fence(id).await?;

@@ -1769,3 +1769,28 @@ fn a_paused_miss_outlasts_a_removed_group_whose_nodes_have_stopped() {
         assert_eq!(first, Ok(0));
     }
 }
+
+#[test]
+fn a_write_to_a_dropped_collection_keeps_its_answer_while_its_group_closes() {
+    let keeps_its_answer = |delay| {
+        let mut cluster = Cluster::with_balancer(3, Some(Duration::from_secs(1)));
+        cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
+        let moved = async |it: Client| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await;
+        cluster.run(0, moved).unwrap();
+        let sent = Sent::new(&cluster, id(1), add(1, 1));
+        assert_eq!(sent.deliver(&mut cluster).unwrap().matched, 1);
+        free_the_name(&mut cluster);
+        let remove = async |client: Client| client.begin().await?.remove_group("g1").await;
+        cluster.run(0, remove).unwrap();
+        cluster.pass(delay);
+        while cluster.run(0, remove).unwrap().state != RemovalState::Completed {
+            if sent.deliver_late(&mut cluster).unwrap().matched != 1 {
+                return false;
+            }
+        }
+        true
+    };
+    assert!((0..20).step_by(4).all(keeps_its_answer));
+    waybill_protocol::Rule::switch_off(Some(waybill_protocol::Rule::AskClosingHolder));
+    assert!(!(0..20).step_by(4).all(keeps_its_answer));
+}
