@@ -31,6 +31,7 @@ def lose_power(cluster: Cluster, members: list[Process]) -> None:
     say(f"losing {' '.join(member.name for member in members)}")
     cluster.kill(*members)
     for member in members:
+        assert member.mark_file
         Path(member.mark_file).unlink()
 
 
@@ -59,10 +60,11 @@ class Drill:
             small = site(cluster, groups, 2)
             names = {member.name for member in small}
             primaries = [cluster.primary(group) for group in groups]
-            more = [cluster.members(it.group)[0] if it.name in names else it for it in primaries]
+            more = [cluster.members(group)[0] if it.name in names else it for group, it in zip(groups, primaries)]
             lose_power(cluster, small + more)
             time.sleep(self.hold_s)
             for member in more:
+                assert member.data_dir
                 shutil.rmtree(member.data_dir)
             for member in small + more:
                 cluster.start(member)

@@ -46,6 +46,7 @@ A router cannot confirm a lead with one backup, so a transaction's first write t
 
 In the simulator, 105 of the first 1,500 seeds failed on two replies. `addShard` was refused when its router knew of a fourth member and a node did not yet, which is fixed.
 The rest were `shrinkGroup` naming a group that the router did not know, which is a right answer that the simulator had not been told of.
+After the last fix, 800 seeds of the replicas and 700 of the simulator passed.
 
 The black-box check holds with `--five`, under ten faults, the single ones with a member down already.
 
