@@ -60,7 +60,7 @@ class Drill:
             small = site(cluster, groups, 2)
             names = {member.name for member in small}
             primaries = [cluster.primary(group) for group in groups]
-            more = [cluster.members(group)[0] if it.name in names else it for group, it in zip(groups, primaries)]
+            more = [cluster.members(group)[0] if it.name in names else it for group, it in zip(groups, primaries, strict=True)]
             lose_power(cluster, small + more)
             time.sleep(self.hold_s)
             for member in more:
