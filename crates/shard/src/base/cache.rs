@@ -69,7 +69,8 @@ impl<K: Hash + Eq, V> Cache<K, V> {
     }
 
     pub(crate) fn insert(&mut self, key: K, value: V, value_bytes: usize) {
-        let bytes = value_bytes + SLOT_BYTES;
+        // While the slots move to a larger allocation, there are two of each.
+        let bytes = value_bytes + SLOT_BYTES + size_of::<(K, Slot<V>)>();
         if bytes > self.bytes_max {
             self.take(&key);
             return;
