@@ -11,10 +11,10 @@ So there is no extra round, a short read never leaves the primary, and a backup 
 
 | What could go wrong on the backup | Why it cannot |
 |---|---|
-| It lags, is resyncing, or came back with an old disk | It must be through the restart gate, and its last applied entry must be of the admission's term and no earlier |
+| It lags, is resyncing, or came back with an old disk | It must be through the restart gate, and its last applied entry must be of the read index's term and no earlier |
 | Its store is replaced during a page | Replacements are counted, before and after |
-| An election, or a vouch that gives entries up | A later term ends the admission. The new primary reads one page, and gives another |
-| The group was lost and formed again | The admission names the incarnation |
+| An election, or a vouch that gives entries up | A later term ends the read index. The new primary reads one page, and gives another |
+| The group was lost and formed again | The read index names the incarnation |
 | The horizon passes, or the index or collection is dropped | Each is a row of the same store, and is read again *after* the page |
 | A range moves | The stored definition has the history of its owners, as the primary's has |
 | Any error | A backup gives none. It refuses, and the primary is asked |
@@ -30,8 +30,8 @@ So there is no extra round, a short read never leaves the primary, and a backup 
 | Demanding the router's version of the collection | Every move of a range would send a long report back to the primary for good |
 
 **What the first draft missed.** A backup hears of a commit only with the next entry or heartbeat, and a busy one applies only five times a second. Either would have added 150 to 200 ms
-to a report. So an admission announces the commit, and a waiting page hurries the apply. Also, a node's own thread stops when a worker's job has lasted a second. A backup's pages wait
+to a report. So a read index announces the commit, and a waiting page hurries the apply. Also, a node's own thread stops when a worker's job has lasted a second. A backup's pages wait
 for the disk, so they have a pool that it does not wait for.
 
-**Checks.** `SECONDARY_SEEDS` gives any seed a twin whose reads prefer backups. The first such seeds catch `AwaitAdmission`. A hundred seconds of them did not catch both `ReplicateAdmission` and
+**Checks.** `SECONDARY_SEEDS` gives any seed a twin whose reads prefer backups. The first such seeds catch `AwaitReadIndex`. A hundred seconds of them did not catch both `ReplicateReadIndex` and
 `RecheckBackupPage`, whose windows are a single round or page, so the shard's tests stage those. The black-box check has the workload `reports`.

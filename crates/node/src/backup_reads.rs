@@ -1,6 +1,6 @@
 //! The pages that routers have asked of this member as a backup.
 //!
-//! Invariant: a page is read wholly from one store, which had the entry of the read's `Admission` before it began.
+//! Invariant: a page is read wholly from one store, which had the entry of the read's `ReadIndex` before it began.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -34,7 +34,7 @@ struct Waiting {
 
 impl BackupReads {
     pub(crate) fn add(&mut self, now: Instant, job: BackupScan) {
-        match job.request.admission.entry {
+        match job.request.read_index.entry {
             Some(_) if self.waiting.len() >= WAITING_MAX => {
                 self.answer(job.link, job.requester.id, BackupPage::Unavailable)
             }
@@ -69,7 +69,7 @@ impl BackupReads {
             self.running.len() < RUNNING_MAX
                 && !self.full_links.contains(&job.link)
                 && !self.running.contains_key(&(job.link, job.requester.id))
-                && (matches!(readable_at(*entry), Readable::Yes { .. }) || !Rule::AwaitAdmission.holds())
+                && (matches!(readable_at(*entry), Readable::Yes { .. }) || !Rule::AwaitReadIndex.holds())
         };
         let Waiting { job, entry, .. } = self.waiting.remove(self.waiting.iter().position(may_begin)?)?;
         self.running.insert((job.link, job.requester.id), (entry, readable_at(entry)));

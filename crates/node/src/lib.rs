@@ -425,11 +425,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
                         self.replica.configuration().filter(|_| written.term == self.replica.term());
                 }
                 if let NodeMessage::Reply { result: Ok(Reply::Page(page)), .. } = &mut message
-                    && let Some(admission) = &mut page.admission
+                    && let Some(read_index) = &mut page.read_index
                     && let Some(entry) = self.replica.committed_entry()
                     && self.primary.as_ref().is_some_and(|primary| primary.term == entry.term)
                 {
-                    admission.entry = Some(entry);
+                    read_index.entry = Some(entry);
                     self.replica.announce_commit();
                 }
                 Some((link, message))

@@ -71,7 +71,7 @@ pub use one_round::{FirstWrite, HeldAttempts, OneRoundRecords};
 pub use ownership::{Handovers, KeySpan, MovesBegun, Ownership, PastMove};
 pub use place::{Lead, Place};
 pub use read::{
-    Admission, BackupPage, BackupRead, CommittedEntry, Expiry, LocationHint, LocationHintKey, Page, Pin, Query, Read,
+    BackupPage, BackupRead, CommittedEntry, Expiry, LocationHint, LocationHintKey, Page, Pin, Query, Read, ReadIndex,
     ReadTime, Yield,
 };
 pub use request::{

@@ -86,7 +86,7 @@ pub struct Read {
     pub page_documents_max: u32,
     /// Whether the reader heeds `Page::later_parts`.
     pub may_split: bool,
-    /// Whether it would take later pages from a backup, given a `Page::admission`.
+    /// Whether it would take later pages from a backup, given a `Page::read_index`.
     pub may_use_backups: bool,
     /// From the previous page, whose time must then be given as `ReadTime::At`.
     pub resume: Option<Bytes>,
@@ -209,7 +209,7 @@ pub struct Page {
     /// `resume`'s, in order.
     pub later_parts: Vec<Bytes>,
     /// For the pages that `resume` and `later_parts` lead to, once the read has proved to be long.
-    pub admission: Option<Box<Admission>>,
+    pub read_index: Option<Box<ReadIndex>>,
     /// On a read `At` a time: the one document that the whole answer depends on, if there is such a one.
     pub pin: Option<Pin>,
     /// Transactions that read the pinned document have lately gone on to write it, and lost a race. One that has not
@@ -227,7 +227,7 @@ pub struct Page {
 /// A primary's word that all which a query can find at `time` is in the log by one majority-committed entry. Any member
 /// that has applied that entry can read the query's pages.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Admission {
+pub struct ReadIndex {
     pub time: Timestamp,
     pub name: NameHash,
     /// A shard does not know where its entries lie, so its node fills this in.
@@ -245,7 +245,7 @@ pub struct CommittedEntry {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BackupRead {
     pub read: Read,
-    pub admission: Admission,
+    pub read_index: ReadIndex,
 }
 
 /// A backup gives no errors: only the primary's are sure to be current.

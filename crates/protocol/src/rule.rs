@@ -39,9 +39,9 @@ pub enum Rule {
     /// A fresh read is answered only by a primary that has confirmed that it still leads.
     ConfirmLeadership,
     /// A read is passed to backups only once all that was staged before it is majority-committed.
-    ReplicateAdmission,
+    ReplicateReadIndex,
     /// A backup reads a page only once it has applied the entry that the read was admitted at.
-    AwaitAdmission,
+    AwaitReadIndex,
     /// A backup gives a page only if its time and its indexes were still readable after it was read.
     RecheckBackupPage,
     /// A group whose trimmed page may have left out part of the answer is asked again.
@@ -280,7 +280,7 @@ impl Rule {
         Rule::InheritWholeReceipts,
     ];
 
-    /// All the others, but for `ReplicateAdmission` and `RecheckBackupPage`, which the shard's tests switch off.
+    /// All the others, but for `ReplicateReadIndex` and `RecheckBackupPage`, which the shard's tests switch off.
     pub const ALL: &[Rule] = &[
         Rule::ReplicatePrepare,
         Rule::CheckHolder,
@@ -291,7 +291,7 @@ impl Rule {
         Rule::ReadRaisesClock,
         Rule::CommitRaisesClock,
         Rule::WaitForPrepared,
-        Rule::AwaitAdmission,
+        Rule::AwaitReadIndex,
         Rule::HideOverlay,
         Rule::ConfirmLeadership,
         Rule::RefillTrimmedPages,

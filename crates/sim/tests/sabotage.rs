@@ -96,7 +96,7 @@ fn catch(rule: Rule) -> Option<String> {
             return catch_by_seed(rule, STRAY_SEEDS.start);
         }
         Rule::CopyLeavingIndexShard => return catch_by_seed(rule, HEIR_SEEDS.start),
-        Rule::AwaitAdmission => {
+        Rule::AwaitReadIndex => {
             return catch_by_seed(rule, SECONDARY_SEEDS);
         }
         Rule::RetestExpiry => return catch_by_seed(rule, PIPELINE_SEEDS.start),

@@ -16,7 +16,7 @@ use smallvec::{SmallVec, smallvec};
 use waybill_catalog::{Groups, Route};
 use waybill_document::{Code, Filter, Resources, Sort, Sorter, trusted};
 use waybill_protocol::{
-    Admission, BackupRead, Document, GroupId, LocationHintKey, Page, Query, Read, ReadTime, Rule, Timestamp, Yield,
+    BackupRead, Document, GroupId, LocationHintKey, Page, Query, Read, ReadIndex, ReadTime, Rule, Timestamp, Yield,
 };
 
 use self::stranded::Asks;
@@ -73,7 +73,7 @@ pub(super) struct Stream {
     head: Option<Vec<u8>>,
     resume: Option<Bytes>,
     /// While it has one, its pages come from a backup.
-    admission: Option<Box<Admission>>,
+    read_index: Option<Box<ReadIndex>>,
     limit: Option<u64>,
     /// As in `Read`, for the first page.
     trimmed_limit: Option<u32>,
@@ -577,8 +577,8 @@ impl Scan {
             may_use_backups: self.may_use_backups,
             resume: stream.resume.clone(),
         };
-        if let Some(admission) = &stream.admission
-            && let Some(page) = Box::pin(self.ask_backup(operation, stream.group, &read, **admission)).await?
+        if let Some(read_index) = &stream.read_index
+            && let Some(page) = Box::pin(self.ask_backup(operation, stream.group, &read, **read_index)).await?
         {
             return Ok(page);
         }
@@ -590,13 +590,13 @@ impl Scan {
         operation: &Operation,
         group: GroupId,
         read: &Read,
-        admission: Admission,
+        read_index: ReadIndex,
     ) -> Result<Option<Page>, Cause> {
         let page =
-            operation.ask_backup_to_read(&self.route, group, BackupRead { read: read.clone(), admission }).await?;
+            operation.ask_backup_to_read(&self.route, group, BackupRead { read: read.clone(), read_index }).await?;
         let counters = operation.worker.process();
         if page.is_some() { &counters.backup_pages } else { &counters.backup_fallbacks }.increment();
-        Ok(page.map(|page| Page { admission: Some(admission.into()), ..page }))
+        Ok(page.map(|page| Page { read_index: Some(read_index.into()), ..page }))
     }
 
     /// For when some group has no index to order its pages: reads them all, keeping only as many as the limit needs.
@@ -635,7 +635,7 @@ impl Stream {
             page_bytes,
             head: None,
             resume: None,
-            admission: None,
+            read_index: None,
             limit,
             trimmed_limit: None,
             filter: None,
@@ -657,8 +657,15 @@ impl Stream {
     }
 
     fn later_part(&self, resume: Bytes) -> Self {
-        let (filter, ordered, admission) = (self.filter.clone(), self.ordered, self.admission.clone());
-        Self { resume: Some(resume), admission, filter, ordered, is_waiting: true, ..Self::new(self.group, self.limit) }
+        let (filter, ordered, read_index) = (self.filter.clone(), self.ordered, self.read_index.clone());
+        Self {
+            resume: Some(resume),
+            read_index,
+            filter,
+            ordered,
+            is_waiting: true,
+            ..Self::new(self.group, self.limit)
+        }
     }
 
     fn was_trimmed(&self, page: &Page) -> bool {
@@ -672,7 +679,7 @@ impl Stream {
             self.limit = self.limit.map(|limit| limit.saturating_sub(page.matched));
         }
         self.resume = page.resume.filter(|_| self.limit != Some(0));
-        self.admission = page.admission;
+        self.read_index = page.read_index;
         if self.documents.is_empty() {
             self.documents = page.documents.into();
         } else {

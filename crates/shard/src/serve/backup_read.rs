@@ -1,7 +1,7 @@
 //! A later page of a long read, on a member that has no shard: only a store, to which entries go on being applied.
 //!
 //! Invariant: the page is one that the primary could have given. Its node starts the job only once the store has the entry
-//! of the read's `Admission`, and no later entry changes what the query finds at its time. Later entries can only remove
+//! of the read's `ReadIndex`, and no later entry changes what the query finds at its time. Later entries can only remove
 //! rows, by moving the horizon or dropping an index or the collection, and each leaves a record that is checked afterwards.
 
 use std::cell::Cell;
@@ -53,7 +53,7 @@ impl BackupScan {
     }
 
     fn read(&self, store: &dyn Store, activity: &Activity) -> Result<BackupPage> {
-        let (read, time) = (&self.request.read, self.request.admission.time);
+        let (read, time) = (&self.request.read, self.request.read_index.time);
         let resume = read.resume.as_deref().filter(|_| read.time == ReadTime::At(time) && read.transaction.is_none());
         let bookmark: Bookmark = resume.and_then(|resume| decode(resume).ok()).ok_or_else(unreadable)?;
         let collection = Arc::new(self.readable_collection(store)?);
@@ -79,11 +79,11 @@ impl BackupScan {
 
     /// Any later version will do that still knows who owned each key at the read's time.
     fn readable_collection(&self, store: &dyn Store) -> Result<CollectionState> {
-        let BackupRead { read, admission } = &*self.request;
+        let BackupRead { read, read_index } = &*self.request;
         let row = store.get(Table::Records, &keys::collection(read.collection.id))?.ok_or_else(unreadable)?;
         let collection = CollectionState::load(store, &row, &FilterCache::default())?;
-        let is_same = collection.name == admission.name && !collection.definition.dropped;
-        (is_same && collection.definition.placed_at <= admission.time).then_some(collection).ok_or_else(unreadable)
+        let is_same = collection.name == read_index.name && !collection.definition.dropped;
+        (is_same && collection.definition.placed_at <= read_index.time).then_some(collection).ok_or_else(unreadable)
     }
 }
 

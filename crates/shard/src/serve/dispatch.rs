@@ -73,7 +73,7 @@ fn serve(
             let page = read::read(env, log, data, txns, cached, reading).map_err(Halt::contained)?;
             env.counters_mut().pages += 1;
             // Later pages may need rows that this one has not seen, and a backup has no overlay.
-            let safety = match (read.time.is_fresh(), page.admission.is_some() && Rule::ReplicateAdmission.holds()) {
+            let safety = match (read.time.is_fresh(), page.read_index.is_some() && Rule::ReplicateReadIndex.holds()) {
                 (true, true) => Safety::Fresh,
                 (true, false) => Safety::FreshlySeen,
                 (false, true) => Safety::Logged,

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use bson::RawDocumentBuf;
 use waybill_document::{Code, Partial, PatternMeter, Projection, field, trusted};
 use waybill_protocol::{
-    Admission, Document, DocumentIncarnation, MESSAGE_BYTES_MAX, Page, Pin, Read, ReadTime, Timestamp, Yield, decode,
+    Document, DocumentIncarnation, MESSAGE_BYTES_MAX, Page, Pin, Read, ReadIndex, ReadTime, Timestamp, Yield, decode,
     encode,
 };
 use waybill_storage::Store;
@@ -164,7 +164,7 @@ fn conclude(
         // A full first batch says nothing of how much is to come.
         let is_long = read.resume.is_some() || page.matched < read.page_documents_max.into();
         if read.may_use_backups && is_long {
-            page.admission = Some(Admission { time, name: search.collection.name, entry: None }.into());
+            page.read_index = Some(ReadIndex { time, name: search.collection.name, entry: None }.into());
         }
         return Ok(page);
     }
@@ -302,7 +302,7 @@ pub(super) fn page(
         ordered,
         resume: None,
         later_parts: Vec::new(),
-        admission: None,
+        read_index: None,
         pin: None,
         contended: false,
         may_have_twins: search.may_have_twins,

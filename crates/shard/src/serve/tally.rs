@@ -49,7 +49,7 @@ pub(super) fn page(
         ordered: true,
         resume: None,
         later_parts: Vec::new(),
-        admission: None,
+        read_index: None,
         pin: None,
         contended: false,
         may_have_twins: false,

@@ -95,8 +95,8 @@ fn a_page_that_is_planned_for_twins_waits_for_the_note_of_them() {
 }
 
 #[test]
-fn an_admission_waits_for_the_writes_that_only_later_pages_will_see() {
-    for switched_off in [Some(Rule::ReplicateAdmission), None] {
+fn a_read_index_waits_for_the_writes_that_only_later_pages_will_see() {
+    for switched_off in [Some(Rule::ReplicateReadIndex), None] {
         Rule::switch_off(switched_off);
         let mut primary = with_pallets(1100);
         let read = primary.read_request(query(rawdoc! {}), ReadTime::Fresh { floor: Timestamp::ZERO }, None);
@@ -107,7 +107,7 @@ fn an_admission_waits_for_the_writes_that_only_later_pages_will_see() {
         primary.shard.take_confirmation().into_iter().for_each(|round| primary.shard.handle_confirmed(round));
         let early = primary.answer(id);
         assert_eq!(early.is_some(), switched_off.is_some());
-        assert!(page(early.unwrap_or_else(|| primary.await_answer(id))).admission.is_some());
+        assert!(page(early.unwrap_or_else(|| primary.await_answer(id))).read_index.is_some());
     }
 }
 

@@ -175,7 +175,7 @@ fn rest_on_backup(meanwhile: impl FnOnce(&mut Primary)) -> BackupPage {
     let read = Read { may_use_backups: true, ..fresh(&primary, rawdoc! { "units": 0 }) };
     let first = page(primary.call(read.clone()));
     let read = Read { time: ReadTime::At(first.time), resume: first.resume, ..read };
-    let request = BackupRead { read, admission: *first.admission.unwrap() }.into();
+    let request = BackupRead { read, read_index: *first.read_index.unwrap() }.into();
     let job = BackupScan { link: LINK, requester: Requester { id: DRAFTED, term: Term(1) }, request, rows_max: 100 };
     let mut rest = job.run(Some(&overtaken(&mut primary, meanwhile)), &Activity::default()).page.unwrap();
     if let BackupPage::Read(page, _) = &mut rest {

@@ -185,7 +185,7 @@ impl Scan {
             ordered: true,
             resume: None,
             later_parts: Vec::new(),
-            admission: None,
+            read_index: None,
             pin: locked.pin.clone(),
             contended: locked.contended,
             may_have_twins: false,
