@@ -14,6 +14,8 @@ use crate::base::wait::Wait;
 /// Slices stay short for this long after a live request.
 const LIVE_FOR: Duration = Duration::from_millis(100);
 const SHORT_SLICES_IN_ONE: u32 = 16;
+/// With this many in `LIVE_FOR`, about one waits behind a full slice.
+const LIVE_REQUESTS_AT_FULL_PAGE: u32 = 50;
 /// Several times what a document that is not cached takes, so that all long work together gets a small share.
 const REST_PER_ROW: Duration = Duration::from_micros(32);
 /// A rest is due after this many. So 400 a second cost long work a tenth of its time, and ten times as many, most of it.
@@ -26,18 +28,45 @@ pub(crate) struct TimeSlices {
     live_until: Option<Instant>,
     live_since_rest: u32,
     live_requests: u32,
+    /// When the present window of `LIVE_FOR` began, and the live requests in it and in the one before.
+    window: (Instant, [u32; 2]),
     resting_until: Option<Instant>,
 }
 
 impl TimeSlices {
     pub(crate) fn new(rows_max: u32) -> Self {
-        Self { rows_max, live_until: None, live_since_rest: 0, live_requests: 0, resting_until: None }
+        Self {
+            rows_max,
+            live_until: None,
+            live_since_rest: 0,
+            live_requests: 0,
+            window: Default::default(),
+            resting_until: None,
+        }
     }
 
     /// For a request that needed only one slice.
     pub(crate) fn note_live(&mut self, now: Instant) {
         (self.live_until, self.live_since_rest) = (Some(now + LIVE_FOR), self.live_since_rest.saturating_add(1));
         self.live_requests = self.live_requests.saturating_add(1);
+        let (began, [present, earlier]) = self.window_at(now);
+        self.window = (began, [present.saturating_add(1), earlier]);
+    }
+
+    fn window_at(&self, now: Instant) -> (Instant, [u32; 2]) {
+        match self.window {
+            (began, _) if now < began + LIVE_FOR => self.window,
+            (began, [last, _]) if now < began + 2 * LIVE_FOR => (now, [0, last]),
+            _ => (now, [0, 0]),
+        }
+    }
+
+    /// As `rows`, for a read's first page. That comes only once, and cutting it short costs a round trip. So it shrinks only as
+    /// more requests would wait behind it.
+    pub(crate) fn first_page_rows(&self, now: Instant) -> u32 {
+        let (_, [present, earlier]) = self.window_at(now);
+        let rows = self.rows_max.saturating_mul(LIVE_REQUESTS_AT_FULL_PAGE) / present.max(earlier).max(1);
+        rows.clamp(self.rows(now), self.rows_max)
     }
 
     pub(crate) fn take_live_requests(&mut self) -> u32 {
@@ -71,6 +100,16 @@ impl TimeSlices {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_first_page_shrinks_as_live_requests_thicken() {
+        let (mut slices, now) = (TimeSlices::new(1000), Instant::default());
+        let rows = [50, 150, 5000].map(|more| {
+            (0..more).for_each(|_| slices.note_live(now));
+            slices.first_page_rows(now)
+        });
+        assert_eq!((rows, slices.first_page_rows(now + LIVE_FOR)), ([1000, 250, 63], 1000));
+    }
 
     #[test]
     fn long_work_gives_way_in_proportion_to_live_requests() {

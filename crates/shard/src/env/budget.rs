@@ -79,6 +79,10 @@ impl Env {
         self.admission.slices().rows(self.now.instant)
     }
 
+    pub(crate) fn first_page_rows(&self) -> u32 {
+        self.admission.slices().first_page_rows(self.now.instant)
+    }
+
     /// For a request that needed only one slice.
     pub(crate) fn note_live(&mut self) {
         self.admission.slices_mut().note_live(self.now.instant);

@@ -144,7 +144,7 @@ impl Workers {
                 // After each miss, a page is read again from its start.
                 true if task.parks.has_missed() => env.config().rows_per_turn,
                 true => env.config().rows_per_turn.saturating_mul(SLICES_PER_LONG_PAGE),
-                false => env.slice_rows(),
+                false => env.first_page_rows(),
             };
             task.scanning = Scanning::Offered(Offer { rows_max, may_miss });
         }

@@ -6,8 +6,8 @@ use std::ops::ControlFlow;
 use bson::RawDocumentBuf;
 use waybill_document::{Code, Partial, PatternMeter, Projection, field, trusted};
 use waybill_protocol::{
-    Document, DocumentIncarnation, MESSAGE_BYTES_MAX, Page, Pin, Read, ReadIndex, ReadTime, Timestamp, Yield, decode,
-    encode,
+    Document, DocumentIncarnation, Expiry, MESSAGE_BYTES_MAX, Page, Pin, Read, ReadIndex, ReadTime, Timestamp, Yield,
+    decode, encode,
 };
 use waybill_storage::Store;
 
@@ -120,7 +120,9 @@ pub(super) fn read(
         return Err(Wait::Worker.into());
     }
     let own = txns.own_writes(read.transaction.map(|participation| participation.attempt));
-    let source = data.source(log.view(store), own, time, env.slice_rows());
+    let is_awaited = begins_query(read) && Expiry::of(&read.query).is_none();
+    let source =
+        data.source(log.view(store), own, time, if is_awaited { env.first_page_rows() } else { env.slice_rows() });
     let found = page(source, read, &mut admitted.search, bookmark)?;
     env.charge(found.rows);
     note_slice(env, read, &found.page, &found.searched);
