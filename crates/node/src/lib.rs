@@ -23,8 +23,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{
-    BackupPage, GroupId, Identity, Instant, Lead, LinkId, MemberId, Membership, NodeMessage, Now, Reply, RouterMessage,
-    Term, Timestamp, WallClock, encode,
+    BackupPage, GroupId, Identity, Instant, Lead, LinkId, MemberId, Membership, NodeMessage, Now, Page, Reply,
+    RouterMessage, Term, Timestamp, WallClock, encode,
 };
 pub use waybill_replica::{
     Counters, Event, Fatal, PeerMessage, ProcessorUse, Progress, ReplicaConfig, ReplicaStatus, ResyncProgress, State,
@@ -424,16 +424,23 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
                     written.configuration =
                         self.replica.configuration().filter(|_| written.term == self.replica.term());
                 }
-                if let NodeMessage::Reply { result: Ok(Reply::Page(page)), .. } = &mut message
-                    && let Some(read_index) = &mut page.read_index
-                    && let Some(entry) = self.replica.committed_entry()
-                    && self.primary.as_ref().is_some_and(|primary| primary.term == entry.term)
-                {
-                    read_index.entry = Some(entry);
-                    self.replica.announce_commit();
+                if let NodeMessage::Reply { result: Ok(Reply::Page(page)), .. } = &mut message {
+                    self.complete_page(page);
                 }
                 Some((link, message))
             }
+        }
+    }
+
+    /// Adds what only the replica knows.
+    fn complete_page(&mut self, page: &mut Page) {
+        if !self.replica.is_primary() || self.primary.as_ref().is_none_or(|it| it.term != self.replica.term()) {
+            return;
+        }
+        page.configuration = self.replica.configuration();
+        if let Some(read_index) = &mut page.read_index {
+            read_index.entry = self.replica.committed_entry();
+            self.replica.announce_commit();
         }
     }
 

@@ -88,6 +88,8 @@ pub struct Read {
     pub may_split: bool,
     /// Whether it would take later pages from a backup, given a `Page::read_index`.
     pub may_use_backups: bool,
+    /// For a fresh read: the primary need not confirm that it leads, since the reader checks `Page::configuration`.
+    pub reader_confirms: bool,
     /// From the previous page, whose time must then be given as `ReadTime::At`.
     pub resume: Option<Bytes>,
 }
@@ -210,6 +212,8 @@ pub struct Page {
     pub later_parts: Vec<Bytes>,
     /// For the pages that `resume` and `later_parts` lead to, once the read has proved to be long.
     pub read_index: Option<Box<ReadIndex>>,
+    /// Filled in by the node, if it is still the primary that read the page.
+    pub configuration: Option<crate::Configuration>,
     /// On a read `At` a time: the one document that the whole answer depends on, if there is such a one.
     pub pin: Option<Pin>,
     /// Transactions that read the pinned document have lately gone on to write it, and lost a race. One that has not

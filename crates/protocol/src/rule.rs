@@ -38,6 +38,8 @@ pub enum Rule {
     HideOverlay,
     /// A fresh read is answered only by a primary that has confirmed that it still leads.
     ConfirmLeadership,
+    /// Or else its page is used only if a backup gave the same configuration as its primary.
+    ConfirmPages,
     /// A read is passed to backups only once all that was staged before it is majority-committed.
     ReplicateReadIndex,
     /// A backup reads a page only once it has applied the entry that the read was admitted at.
@@ -294,6 +296,7 @@ impl Rule {
         Rule::AwaitReadIndex,
         Rule::HideOverlay,
         Rule::ConfirmLeadership,
+        Rule::ConfirmPages,
         Rule::RefillTrimmedPages,
         Rule::SplitOnlyCurrentLists,
         Rule::FreshAboveCommitted,

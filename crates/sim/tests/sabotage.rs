@@ -32,6 +32,7 @@ fn catch(rule: Rule) -> Option<String> {
     Rule::switch_off(Some(rule));
     let script = match rule {
         Rule::ConfirmLeadership => "deposed_primary",
+        Rule::ConfirmPages => return catch_by_answer("deposed_primary", |pallet| pallet == "oslo"),
         Rule::ConfirmIndexShard => "deposed_keeper",
         Rule::AbortForNewGeneration | Rule::ReadyFromFill => "new_generation",
         Rule::RetireBeforeRemoval => "retiring_generation",

@@ -192,6 +192,7 @@ impl Operation {
             limit,
             may_split: false,
             may_use_backups: false,
+            reader_confirms: false,
             trimmed_limit: None,
             page_documents_max: if to_the_end { u32::MAX } else { 1 },
             resume: None,

@@ -6,17 +6,20 @@ use waybill_catalog::{CollectionEntry, Route};
 use waybill_document::Code;
 use waybill_protocol::{
     Ask, BackupRead, DefinitionRequest, Entries, Failure, GlobalRequest, GroupId, Lookup, Page, Post, Read, ReadTime,
-    Reply, Request, Timestamp, Write, WriteScope, Written, replaced_meanwhile,
+    Reply, Request, Rule, Timestamp, Write, WriteScope, Written, replaced_meanwhile,
 };
 
 use super::Operation;
 use crate::error::{Cause, Fault, RECEIPT_MAY_BE_LOST, unexpected_reply};
 use crate::routing::{Repair, WayOut};
-use crate::runtime::{Answer, Call, rarely, reply_to};
+use crate::runtime::{Answer, Call, Question, rarely, reply_to};
 
 impl Operation {
     pub(crate) async fn ask_read(&self, route: &Arc<Route>, group: GroupId, read: Read) -> Result<Page, Fault> {
-        let (_, mut page) = self.ask(route, group, read).await?;
+        let mut page = match read.time.is_fresh().then(|| self.worker.ask_backup_beside_read(group)).flatten() {
+            Some(question) => Box::pin(self.read_and_confirm(route, group, read, question)).await?,
+            None => self.ask(route, group, read).await?.1,
+        };
         if self.worker.may_be_successor_since(group, route.entry().id, page.time) {
             rarely(|| self.worker.check_listed_at(group, page.time)).await?;
         }
@@ -26,6 +29,21 @@ impl Operation {
             page.unchanged_since = page.time.min(listed_by);
         }
         Ok(page)
+    }
+
+    /// The `question` was put after the read began. If its answer does not confirm the primary, that reads again and confirms itself.
+    async fn read_and_confirm(
+        &self,
+        route: &Arc<Route>,
+        group: GroupId,
+        read: Read,
+        mut question: Question<'_>,
+    ) -> Result<Page, Fault> {
+        let (_, page) = self.ask(route, group, Read { reader_confirms: true, ..read.clone() }).await?;
+        if !Rule::ConfirmPages.holds() || question.confirms(page.configuration).await {
+            return Ok(page);
+        }
+        Ok(self.ask(route, group, read).await?.1)
     }
 
     /// `None` if the primary must be asked. That has checked the read's time, in the same incarnation of the group.

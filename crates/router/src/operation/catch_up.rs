@@ -11,9 +11,7 @@
 //!
 //! Otherwise the snapshot moves and the statement runs again, or else the transaction must.
 
-use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::{try_join, try_join_all};
 use waybill_catalog::Route;
@@ -26,9 +24,6 @@ use crate::commit::Hearing;
 use crate::error::{Cause, Fault, is_transient};
 use crate::routing::WayOut;
 use crate::transaction::Limit;
-
-/// From the primary's reply. After it the primary is probed instead.
-const BACKUP_PATIENCE: Duration = Duration::from_millis(5);
 
 /// One group's result, which no lock shows to be current.
 #[derive(Clone, Copy)]
@@ -93,11 +88,9 @@ impl Operation {
         let probe = async { Ok(if question.is_none() { self.hear(route, group).await } else { Ok(None) }) };
         let (mut heard, (write, written)) = try_join(probe, self.ask_write(route, group, write)).await?;
         if let Some(mut question) = question {
-            let answer = self.worker.until(self.worker.now().instant + BACKUP_PATIENCE, pin!(question.answer())).await;
-            if written.configuration.is_some() && answer == Some(written.configuration) {
+            if question.confirms(written.configuration).await {
                 return Ok((write, written));
             }
-            question.ask_another_next_time();
             heard = Box::pin(self.hear(route, group)).await;
         }
         if heard?.is_none_or(|heard| heard.term > written.term) {

@@ -85,6 +85,7 @@ impl Operation {
                 limit,
                 may_split: false,
                 may_use_backups: false,
+                reader_confirms: false,
                 trimmed_limit: None,
                 page_documents_max: u32::MAX,
                 resume,

@@ -192,6 +192,7 @@ impl Operation {
             limit: Some(1),
             may_split: false,
             may_use_backups: false,
+            reader_confirms: false,
             trimmed_limit: None,
             page_documents_max: 1,
             resume: None,

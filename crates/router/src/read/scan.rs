@@ -575,6 +575,7 @@ impl Scan {
             page_documents_max,
             may_split: true,
             may_use_backups: self.may_use_backups,
+            reader_confirms: false,
             resume: stream.resume.clone(),
         };
         if let Some(read_index) = &stream.read_index

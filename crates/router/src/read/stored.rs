@@ -54,6 +54,7 @@ pub(crate) fn whole(collection: CollectionRef, time: ReadTime) -> Read {
         limit: None,
         may_split: false,
         may_use_backups: false,
+        reader_confirms: false,
         trimmed_limit: None,
         page_documents_max: u32::MAX,
         resume: None,

@@ -1,11 +1,17 @@
 //! Asking a backup whether its primary still leads, which takes one round trip where the primary's own check takes two.
 
+use std::pin::Pin;
+use std::time::Duration;
+
 use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 use waybill_protocol::{Configuration, GroupId, RequestId};
 
 use super::Runtime;
 use super::links::NodeId;
+
+/// From the primary's reply. After it the primary must confirm itself.
+const PATIENCE: Duration = Duration::from_millis(5);
 
 /// Those that one worker's tasks are waiting on.
 #[derive(Default)]
@@ -30,6 +36,12 @@ impl Questions {
 }
 
 impl Runtime {
+    /// As `ask_backup`, unless the primary's own check would be the better bargain.
+    pub(crate) fn ask_backup_beside_read(&self, group: GroupId) -> Option<Question<'_>> {
+        let is_worthwhile = self.local().links.borrow().should_confirm_read(self.now().instant, group);
+        is_worthwhile.then(|| self.ask_backup(group)).flatten()
+    }
+
     /// `None` if there is no link to a backup.
     pub(crate) fn ask_backup(&self, group: GroupId) -> Option<Question<'_>> {
         let mut questions = self.local().questions.borrow_mut();
@@ -42,12 +54,14 @@ impl Runtime {
 }
 
 impl Question<'_> {
-    pub(crate) async fn answer(&mut self) -> Option<Configuration> {
-        (&mut self.answer).await.ok().flatten()
-    }
-
-    pub(crate) fn ask_another_next_time(&self) {
-        self.worker.local().links.borrow_mut().pass_over(self.key.0);
+    /// Whether the backup soon gives the configuration that the primary has. If not, another is asked next time.
+    pub(crate) async fn confirms(&mut self, primarys: Option<Configuration>) -> bool {
+        let answer = self.worker.until(self.worker.now().instant + PATIENCE, Pin::new(&mut self.answer)).await;
+        let confirms = primarys.is_some() && answer == Some(Ok(primarys));
+        if !confirms {
+            self.worker.local().links.borrow_mut().pass_over(self.worker.now().instant, self.key.0);
+        }
+        confirms
     }
 }
 

@@ -44,6 +44,8 @@ pub(super) struct Group {
     pub(super) detour: Detour,
     /// The backup that last failed to confirm the primary's lead in time.
     pub(super) passed_over: Option<MemberId>,
+    /// Until then its primary confirms its own lead for reads.
+    pub(super) confirms_reads_from: Instant,
     unanswered_pings: u32,
     /// For each member, since no primary has been answering.
     unanswered_in_trouble: Vec<u32>,
@@ -73,6 +75,7 @@ impl Group {
             primary: None,
             detour: Detour::default(),
             passed_over: None,
+            confirms_reads_from: now,
             unanswered_pings: 0,
             unanswered_in_trouble: vec![0; addresses.len()],
             complaint_due: None,

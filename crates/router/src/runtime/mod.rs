@@ -32,6 +32,7 @@ use rand::{RngCore, SeedableRng};
 use waybill_document::Code;
 use waybill_protocol::{Attempt, GroupId, Instant, Now, PeerClocks, RouterId, Timestamp, WallClock, Witnesses};
 
+pub(crate) use self::backups::Question;
 pub(crate) use self::call::{Call, Calls, reply_to};
 pub(crate) use self::chores::Chores;
 use self::clock::SharedClock;

@@ -95,6 +95,7 @@ impl PageKey {
             time: _,
             may_split: _,
             may_use_backups: _,
+            reader_confirms: _,
             transaction,
             yields,
             limit,

@@ -73,7 +73,8 @@ fn serve(
             let page = read::read(env, log, data, txns, cached, reading).map_err(Halt::contained)?;
             env.counters_mut().pages += 1;
             // Later pages may need rows that this one has not seen, and a backup has no overlay.
-            let safety = match (read.time.is_fresh(), page.read_index.is_some() && Rule::ReplicateReadIndex.holds()) {
+            let confirms = read.time.is_fresh() && !read.reader_confirms;
+            let safety = match (confirms, page.read_index.is_some() && Rule::ReplicateReadIndex.holds()) {
                 (true, true) => Safety::Fresh,
                 (true, false) => Safety::FreshlySeen,
                 (false, true) => Safety::Logged,

@@ -305,6 +305,7 @@ pub(super) fn page(
         resume: None,
         later_parts: Vec::new(),
         read_index: None,
+        configuration: None,
         pin: None,
         contended: false,
         may_have_twins: search.may_have_twins,

@@ -304,6 +304,7 @@ impl Primary {
             limit: None,
             may_split: false,
             may_use_backups: false,
+            reader_confirms: false,
             trimmed_limit: None,
             page_documents_max: 3,
             resume: None,

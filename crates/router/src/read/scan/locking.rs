@@ -186,6 +186,7 @@ impl Scan {
             resume: None,
             later_parts: Vec::new(),
             read_index: None,
+            configuration: None,
             pin: locked.pin.clone(),
             contended: locked.contended,
             may_have_twins: false,

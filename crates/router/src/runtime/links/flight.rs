@@ -49,6 +49,10 @@ pub(super) enum Waiter {
 }
 
 impl Flight {
+    pub(super) fn is_read(&self) -> bool {
+        matches!(self.message, RouterMessage::Request { request: Request::Read(_), .. })
+    }
+
     pub(super) fn is_unanswered(&self) -> bool {
         !matches!(self.waiter, Waiter::Answered(_))
     }

@@ -15,6 +15,7 @@ pub(super) struct Flights {
     /// Boxed, or the table would stay megabytes wide after a backlog, and each request would land on cold memory.
     by_id: FxHashMap<RequestId, Box<Flight>>,
     by_group: BTreeSet<(GroupId, RequestId)>,
+    reads: usize,
     /// Those of transactions that hold locks elsewhere.
     writes: BTreeSet<(Attempt, RequestId)>,
     /// With the term whose primary said that the request was stopping it.
@@ -24,6 +25,7 @@ pub(super) struct Flights {
 impl Flights {
     pub(super) fn insert(&mut self, id: RequestId, flight: Box<Flight>) {
         self.by_group.insert((flight.group, id));
+        self.reads += usize::from(flight.is_read());
         self.writes.extend(flight.writer().map(|attempt| (attempt, id)));
         let earlier = self.by_id.insert(id, flight);
         assert!(earlier.is_none(), "two requests have the number {id}");
@@ -32,6 +34,7 @@ impl Flights {
     pub(super) fn remove(&mut self, id: RequestId) -> Option<Box<Flight>> {
         let flight = self.by_id.remove(&id)?;
         self.by_group.remove(&(flight.group, id));
+        self.reads -= usize::from(flight.is_read());
         self.suspects.remove(&(flight.group, id));
         if let Some(attempt) = flight.writer() {
             self.writes.remove(&(attempt, id));
@@ -49,6 +52,10 @@ impl Flights {
 
     pub(super) fn len(&self) -> usize {
         self.by_id.len()
+    }
+
+    pub(super) fn are_all_reads(&self) -> bool {
+        self.reads == self.len()
     }
 
     pub(super) fn is_empty(&self) -> bool {

@@ -16,6 +16,9 @@ use crate::runtime::inspections::Reach;
 const UNSENT_LOCATION_HINTS_MAX: usize = 10_000;
 /// A removed group that has had no primary for this long has been stopped.
 const REMOVED_SILENCE_MAX: Duration = Duration::from_secs(3);
+const CONFIRMED_READS_MAX: usize = 8;
+/// After a backup has failed to confirm its primary, since each read that it fails is made twice.
+const CONFIRMING_PAUSE: Duration = Duration::from_secs(1);
 
 impl Links {
     pub(crate) fn add_group(&mut self, now: Instant, id: GroupId, addresses: &[String]) {
@@ -123,8 +126,20 @@ impl Links {
         Some(backup)
     }
 
-    pub(crate) fn pass_over(&mut self, backup: NodeId) {
-        self.groups.get_mut(&backup.group).into_iter().for_each(|group| group.passed_over = Some(backup.member));
+    /// Among writes a primary's check travels with its entries, and among many reads one serves them all. Asking a backup
+    /// would then only add messages.
+    pub(crate) fn should_confirm_read(&self, now: Instant, group: GroupId) -> bool {
+        let is_well = |it: &Group| it.troubled_since.is_none() && it.confirms_reads_from <= now;
+        self.flights.are_all_reads()
+            && self.flights.len() < CONFIRMED_READS_MAX
+            // In a larger group, the primary and one backup are no majority.
+            && self.groups.get(&group).is_some_and(|it| it.addresses.len() <= 3 && is_well(it))
+    }
+
+    pub(crate) fn pass_over(&mut self, now: Instant, backup: NodeId) {
+        if let Some(group) = self.groups.get_mut(&backup.group) {
+            (group.passed_over, group.confirms_reads_from) = (Some(backup.member), now + CONFIRMING_PAUSE);
+        }
     }
 
     /// Sent with the next ping at the latest, which is well before the group would report the attempt in doubt.
