@@ -4,7 +4,7 @@
 //! row after it. Writers hold the document's lock, and a commit raises the clock before it unlocks.
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use smallvec::SmallVec;
 use waybill_protocol::{Document, Timestamp};
 use waybill_storage::{Chain, Scan, StoreError, Table, VersionKind, split_version, version_key, versions_end};
@@ -35,7 +35,7 @@ pub(crate) struct Version {
 ///
 /// Invariant: what it holds of a document is its latest staged version, whichever thread has put it here.
 pub(crate) struct Documents {
-    latest: Mutex<Cache<CacheKey, Version>>,
+    latest: RwLock<Cache<CacheKey, Version>>,
     holders: Mutex<Holders>,
 }
 
@@ -49,7 +49,7 @@ impl Documents {
 
     /// The latest version, if that needs no reading. It is only for deciding what to wait for.
     pub(crate) fn peek(&self, key: &DocumentKey) -> Option<Document> {
-        self.latest.lock().get(&key.bytes()[..])?.body.clone()
+        self.latest.write().get(&key.bytes()[..])?.body.clone()
     }
 
     pub(crate) fn latest(&self, view: View<'_>, key: &DocumentKey) -> Result<Version, StoreError> {
@@ -67,7 +67,7 @@ impl Documents {
         let latest = if remember {
             Some(self.cached_or_loaded(view, key, false)?)
         } else {
-            self.latest.lock().peek(&key.bytes()[..]).cloned()
+            self.latest.read().peek(&key.bytes()[..]).cloned()
         };
         let version = match latest {
             Some(latest) if latest.time <= time => latest,
@@ -83,7 +83,7 @@ impl Documents {
     }
 
     fn cached_or_loaded(&self, view: View<'_>, key: &DocumentKey, keeps_vacancy: bool) -> Result<Version, StoreError> {
-        if let Some(cached) = self.latest.lock().get(&key.bytes()[..]) {
+        if let Some(cached) = self.latest.write().get(&key.bytes()[..]) {
             return Ok(cached.clone());
         }
         let began = view.staged().sequence(Table::Documents);
@@ -92,7 +92,7 @@ impl Documents {
             let (start, end) = (key.bytes(), &versions_end(key.bytes()));
             let versions = Scan { table: Table::Documents, start, end, reverse: false, one_document: true };
             // A version is staged before it is remembered, so one that this check is too early for will replace ours.
-            let mut cache = self.latest.lock();
+            let mut cache = self.latest.write();
             if view.staged().is_unchanged(versions, began) {
                 insert(&mut cache, key, latest.clone());
             }
@@ -102,16 +102,16 @@ impl Documents {
 
     /// Whether a long scan may leave its documents here, since they would push no others out.
     pub(crate) fn has_room(&self) -> bool {
-        self.latest.lock().has_room()
+        self.latest.read().has_room()
     }
 
     pub(crate) fn forget(&self, key: &DocumentKey) {
-        self.latest.lock().take(&key.bytes()[..]);
+        self.latest.write().take(&key.bytes()[..]);
     }
 
     /// For a version that has just been staged.
     pub(crate) fn remember(&self, key: DocumentKey, latest: Version) {
-        insert(&mut self.latest.lock(), &key, latest);
+        insert(&mut self.latest.write(), &key, latest);
     }
 
     pub(super) fn guess_holder(&self, key: UniqueKey<'_>) -> Option<DocumentKey> {
@@ -295,7 +295,7 @@ impl<'a> DocumentScan<'a> {
         let is_at_hand = !self.reverse && (is_in_row || self.rows.values() == Values::All);
         let cache = self.cache.filter(|_| !(is_at_hand && is_in_row && bytes <= COPIED_BYTES_MAX));
         if let Some(cached) =
-            cache.and_then(|it| it.latest.lock().peek(&key.bytes()[..]).filter(|it| it.body.is_some()).cloned())
+            cache.and_then(|it| it.latest.read().peek(&key.bytes()[..]).filter(|it| it.body.is_some()).cloned())
         {
             self.credit += 1;
             return Ok(Some(cached));
