@@ -431,8 +431,11 @@ impl Scan {
     pub(super) async fn fetch(&mut self, operation: &Operation) -> Result<(), Cause> {
         let counting = matches!(self.plan.yields, Yield::Count | Yield::Total);
         let at_once = if self.sort.is_some() || counting { usize::MAX } else { READ_AHEAD_GROUPS };
-        let places = (0..self.streams.len()).filter(|&place| self.streams[place].needs_page());
-        self.fetch_for(operation, &places.take(at_once).collect::<Vec<_>>()).await
+        let places = Vec::from_iter((0..self.streams.len()).filter(|&place| self.streams[place].needs_page()));
+        // Only a scan that sends little is split, so all of a group's parts count as one.
+        let groups = places.chunk_by(|&a, &b| self.streams[a].group == self.streams[b].group);
+        let count = groups.take(at_once).map(<[usize]>::len).sum();
+        self.fetch_for(operation, &places[..count]).await
     }
 
     async fn first_pages(&mut self, operation: &Operation, mut time: ReadTime) -> Result<Pages, Fault> {

@@ -13,9 +13,11 @@ use crate::data::search::{Leg, Search};
 use crate::log::overlay::View;
 use crate::log::view_rows::{Values, ViewRows};
 
-const PARTS: u32 = 4;
-/// A shorter scan ends within a few pages anyway.
-const SPLIT_DOCUMENTS_MIN: u64 = 8000;
+const PARTS_MAX: u32 = 8;
+/// A shorter part would spend most of its time in getting to a worker and back.
+const PART_DOCUMENTS_MIN: u64 = 1000;
+/// A smaller collection is sampled by a scan.
+const PICK_FROM_DOCUMENTS: u64 = 8000;
 /// The store's estimates go by blocks, of up to about this many rows.
 const BLOCK_ROWS: u64 = 256;
 /// Picking one document costs as much as scanning this many.
@@ -90,7 +92,7 @@ impl Search {
     pub(super) fn cuts(&self, view: View<'_>, edge: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {
         let [leg @ Leg { plan, index, .. }] = self.legs() else { return Ok(Vec::new()) };
         let is_simple = plan.once && !plan.reverse && !plan.is_small && !plan.skips_repeats() && !self.is_merged();
-        let Some(range) = plan.ranges.last().filter(|_| is_simple && self.documents_in_all >= SPLIT_DOCUMENTS_MIN)
+        let Some(range) = plan.ranges.last().filter(|_| is_simple && self.documents_in_all >= 2 * PART_DOCUMENTS_MIN)
         else {
             return Ok(Vec::new());
         };
@@ -98,11 +100,13 @@ impl Search {
         let [end, very_end] = [&range.end, &KeyRange::full().end].map(|key| [&prefix[..], key].concat());
         let bytes = |start, end| view.estimate_bytes(Scan { table, start, end, reverse: false, one_document: false });
         let share = bytes(edge.min(&end), &end)? as f64 / bytes(&prefix, &very_end)?.max(1) as f64;
-        let is_long = share * self.documents_in_all as f64 >= SPLIT_DOCUMENTS_MIN as f64;
+        let parts = PARTS_MAX.min((share * (self.documents_in_all / PART_DOCUMENTS_MIN) as f64) as u32);
         let mut cuts = Vec::new();
-        if is_long && let Some(quantiles) = Quantiles::of(view, table, edge, &end)? {
-            for part in 1..PARTS {
-                let mut cut = quantiles.at(f64::from(part) / f64::from(PARTS), 0.02)?;
+        if parts > 1
+            && let Some(quantiles) = Quantiles::of(view, table, edge, &end)?
+        {
+            for part in 1..parts {
+                let mut cut = quantiles.at(f64::from(part) / f64::from(parts), 0.01)?;
                 if index.is_none() {
                     // It must not fall among one document's versions.
                     let Ok(document) = document_after(view, &cut, &end, 0)? else { break };
@@ -130,7 +134,7 @@ impl Search {
         source: Source<'_>,
         sample: Sample,
     ) -> Result<Option<BTreeMap<DocumentKey, Document>>, StoreError> {
-        if sample.size > PICKS_MAX || self.documents_in_all < SPLIT_DOCUMENTS_MIN.max(sample.size * ROWS_PER_PICK) {
+        if sample.size > PICKS_MAX || self.documents_in_all < PICK_FROM_DOCUMENTS.max(sample.size * ROWS_PER_PICK) {
             return Ok(None);
         }
         let Source { view, documents, time, .. } = source;
