@@ -29,6 +29,7 @@ pub use membership::{MEMBERSHIP_KEY, membership_entry, membership_in};
 pub use memory::MemoryStore;
 pub use replica_store::{CheckpointFile, GivenUp, LogPosition, ReplicaStore};
 pub use retention::{
-    HORIZON_KEY, IndexEntry, Sweeper, VERSION_SUFFIX_BYTES, VersionKind, split_version, version_key, versions_end,
+    HORIZON_KEY, IndexEntry, Sweeper, VERSION_SUFFIX_BYTES, VERSIONS_END, VersionKind, split_version, version_key,
+    versions_end,
 };
 pub use store::{Miss, Rows, Scan, Store, StoreError, Table};

@@ -11,6 +11,8 @@ use crate::Table;
 pub const HORIZON_KEY: &[u8] = b"h";
 
 pub const VERSION_SUFFIX_BYTES: usize = 9;
+/// What `versions_end` puts after a document's key.
+pub const VERSIONS_END: [u8; VERSION_SUFFIX_BYTES] = [0xFF; VERSION_SUFFIX_BYTES];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum VersionKind {
@@ -29,7 +31,7 @@ pub fn version_key(document: &[u8], time: Timestamp, kind: VersionKind) -> Vec<u
 
 /// A key above all of a document's versions, and below the next document's.
 pub fn versions_end(document: &[u8]) -> Vec<u8> {
-    [document, &[0xFF; VERSION_SUFFIX_BYTES]].concat()
+    [document, &VERSIONS_END].concat()
 }
 
 pub fn split_version(key: &[u8]) -> Option<(&[u8], Timestamp, VersionKind)> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use waybill_protocol::Timestamp;
-use waybill_storage::{Scan, StoreError, Table, versions_end};
+use waybill_storage::{Scan, StoreError, Table, VERSIONS_END, versions_end};
 
 use crate::log::dead_runs::{Age, Run};
 use crate::log::overlay::{EntryNumber, View};
@@ -163,7 +163,15 @@ impl<'a> LeapingRows<'a> {
                 self.walked.rows += 1;
                 self.walked.dead_by = self.walked.dead_by.max(since);
             }
-            _ => self.note_walked(Edge::Before(key.clone()), Edge::After(key.clone())),
+            // Most rows follow a live one, and must cost no allocation.
+            _ if let Walked { from: Edge::At(from), rows: 0, leaps: 0, .. } = &mut self.walked => {
+                from.clear();
+                from.extend_from_slice(key);
+                if !self.reverse {
+                    from.extend_from_slice(&VERSIONS_END);
+                }
+            }
+            _ => self.note_walked(Edge::Before(key.clone()), Edge::At(Edge::After(key.clone()).into_key(self.reverse))),
         }
     }
 
