@@ -165,6 +165,17 @@ impl CollectionEntry {
         self
     }
 
+    /// The namespace in an entry's document, and whether it is a view's. `None` unless it is that, or a collection that is ready.
+    pub fn settled_name(document: &RawDocument) -> Option<(&str, bool)> {
+        let text = |document, name| field(document, name)?.as_str();
+        let is_view = match text(document, "stage")? {
+            "ready" => false,
+            "dropped" => text(field(document, "options")?.as_document()?, "viewOn").map(|_| true)?,
+            _ => return None,
+        };
+        Some((text(document, "_id")?, is_view))
+    }
+
     /// What groups are told.
     pub fn definition(&self) -> Collection {
         assert!(!self.is_abridged, "an abridged entry of {} would be installed", self.namespace);

@@ -40,7 +40,7 @@ pub use changes::{ChangeSettings, Changes, FullDocument, Presentation, ResumeTok
 pub use commit::{Coordinator, HoldPoint, RecoveryToken, Sought, Status};
 pub use config::{AccessConfig, Config, Sparing, Tuning};
 pub use ddl::{
-    BalancerSettings, CollectionInfo, Contents, Ddl, GroupInfo, IndexesCreated, Loss, RangeInfo, ViewChange,
+    BalancerSettings, CollectionInfo, Contents, Ddl, GroupInfo, IndexesCreated, Loss, Names, RangeInfo, ViewChange,
 };
 pub use error::{Advice, Error, Result};
 pub use operation::{Context, Cost, CostMeter, Mode, Operation, Operations, ReplyMemory};

@@ -53,6 +53,19 @@ pub struct Contents {
     pub views: Vec<(String, Option<View>)>,
 }
 
+/// As `Contents`, but only the namespaces.
+#[derive(Debug, Default)]
+pub struct Names {
+    pub collections: Vec<String>,
+    pub views: Vec<String>,
+}
+
+impl Names {
+    fn push(&mut self, namespace: &str, is_view: bool) {
+        if is_view { &mut self.views } else { &mut self.collections }.push(namespace.to_owned());
+    }
+}
+
 impl CollectionInfo {
     pub(crate) fn of(entry: &CollectionEntry) -> Result<Self, Cause> {
         let built = entry.secondary_indexes().iter().filter(|index| !index.building).map(|index| index.id);
@@ -115,16 +128,42 @@ impl Operation {
         })
     }
 
+    pub async fn list_names(&mut self, database: &str) -> Result<Names> {
+        perform!(self, async { Ddl::of(&self.worker).list_names(Some(database)).await })
+    }
+
     pub async fn list_databases(&mut self) -> Result<Vec<String>> {
         perform!(self, async {
-            let entries = Ddl::of(&self.worker).list_existing(None).await?;
-            let names: BTreeSet<_> = entries.iter().map(|entry| database_of(&entry.namespace)).collect();
+            let Names { collections, views } = Ddl::of(&self.worker).list_names(None).await?;
+            let names: BTreeSet<_> = collections.iter().chain(&views).map(|name| database_of(name)).collect();
             Ok(names.into_iter().map(str::to_owned).collect())
         })
     }
 }
 
 impl Ddl {
+    /// While no name is changing, it decodes no entry, which would be most of the cost.
+    async fn list_names(&self, database: Option<&str>) -> Result<Names, Cause> {
+        let (mut names, mut are_settled) = (Names::default(), true);
+        let note = async |document: Document| {
+            match CollectionEntry::settled_name(trusted(&document)) {
+                Some((namespace, is_view)) => names.push(namespace, is_view),
+                None => are_settled = false,
+            }
+            Ok(())
+        };
+        self.walk_catalog(SystemCollection::Collections, within(database, in_use()), note).await?;
+        if !are_settled {
+            names = Names::default();
+            for entry in self.list_existing(database).await? {
+                names.push(&entry.namespace, entry.view_source().is_some());
+            }
+        }
+        names.collections.sort_unstable();
+        names.views.sort_unstable();
+        Ok(names)
+    }
+
     /// The collections of one moment, each once, however many are being renamed. One whose rename was under way at that
     /// moment is not `Ready`, and has its old name unless the rename had been decided. Large ones are abridged.
     pub(crate) async fn list_entries(&self, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {

@@ -38,7 +38,7 @@ use waybill_catalog::{CollectionEntry, SystemCollection};
 use waybill_document::Code;
 use waybill_protocol::{CollectionId, IndexId, Term};
 
-pub use self::describe::{CollectionInfo, Contents, RangeInfo};
+pub use self::describe::{CollectionInfo, Contents, Names, RangeInfo};
 pub(crate) use self::describe::{doomed_by, in_use, within};
 use self::forget::Forgetting;
 pub(crate) use self::global::IndexManager;

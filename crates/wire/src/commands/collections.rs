@@ -274,7 +274,10 @@ async fn gather(
     filter: &Filter,
     is_shown: impl Fn(&str) -> bool,
 ) -> Result<Option<Listing>> {
-    let contents = operation.list_contents(Some(database)).await?;
+    let (names, contents) = match name_only {
+        true => (operation.list_names(database).await?, Default::default()),
+        false => (Default::default(), operation.list_contents(Some(database)).await?),
+    };
     let (mut entries, mut work) = (operation.begin_listing(), 0);
     let mut offer = |entry: RawDocumentBuf| {
         let meter = WorkMeter::start();
@@ -285,45 +288,45 @@ async fn gather(
         }
         if matches { entries.push(entry) } else { Ok(()) }
     };
+    names.collections.iter().try_for_each(|namespace| offer(name_and_type(namespace, "collection")))?;
+    names.views.iter().try_for_each(|namespace| offer(name_and_type(namespace, "view")))?;
     for mut collection in contents.collections {
-        if collection.is_abridged && !name_only {
+        if collection.is_abridged {
             match operation.describe_collection(&collection.namespace).await? {
                 Some(whole) if whole.id == collection.id => collection = whole,
                 _ => return Ok(None),
             }
         }
-        offer(describe(&collection, name_only))?;
+        offer(describe(&collection))?;
     }
     for (namespace, mut view) in contents.views {
-        if view.is_none() && !name_only {
-            // It may have been dropped.
-            let Some(whole) = operation.describe_view(&namespace).await? else { continue };
-            view = Some(whole);
+        if view.is_none() {
+            view = operation.describe_view(&namespace).await?;
         }
-        offer(describe_view(&namespace, view.filter(|_| !name_only)))?;
+        // It may have been dropped.
+        view.into_iter().try_for_each(|view| offer(describe_view(&namespace, &view)))?;
     }
     Ok(Some(entries))
 }
 
-fn describe(collection: &CollectionInfo, name_only: bool) -> RawDocumentBuf {
-    let name = collection.namespace.split_once('.').map_or("", |(_, name)| name);
-    let mut entry = rawdoc! { "name": name, "type": "collection" };
-    if !name_only {
-        entry.append(cstr!("options"), trusted(&collection.options));
-        entry.append(cstr!("info"), rawdoc! { "readOnly": false, "uuid": uuid(collection) });
-        if let Some(primary) = collection.indexes.first() {
-            entry.append(cstr!("idIndex"), trusted(primary));
-        }
+fn name_and_type(namespace: &str, kind: &str) -> RawDocumentBuf {
+    rawdoc! { "name": namespace.split_once('.').map_or("", |(_, name)| name), "type": kind }
+}
+
+fn describe(collection: &CollectionInfo) -> RawDocumentBuf {
+    let mut entry = name_and_type(&collection.namespace, "collection");
+    entry.append(cstr!("options"), trusted(&collection.options));
+    entry.append(cstr!("info"), rawdoc! { "readOnly": false, "uuid": uuid(collection) });
+    if let Some(primary) = collection.indexes.first() {
+        entry.append(cstr!("idIndex"), trusted(primary));
     }
     entry
 }
 
-fn describe_view(namespace: &str, view: Option<View>) -> RawDocumentBuf {
-    let mut entry = rawdoc! { "name": namespace.split_once('.').map_or("", |(_, name)| name), "type": "view" };
-    if let Some(view) = view {
-        entry.append(cstr!("options"), view.to_options());
-        entry.append(cstr!("info"), rawdoc! { "readOnly": true });
-    }
+fn describe_view(namespace: &str, view: &View) -> RawDocumentBuf {
+    let mut entry = name_and_type(namespace, "view");
+    entry.append(cstr!("options"), view.to_options());
+    entry.append(cstr!("info"), rawdoc! { "readOnly": true });
     entry
 }
 
