@@ -5,10 +5,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 	"go.mongodb.org/mongo-driver/v2/mongo/readpref"
 )
@@ -17,7 +19,6 @@ func (r *Run) reportsWorkload() workload {
 	const padding, ranks = 12_000, 30
 	w := r.stepsWorkload(workload{name: "reports", shardKey: r.keyBySeed(0), workers: 8, counter: "backup_pages"},
 		plot{writers: 4, docsEach: 8, writerPause: 20 * time.Millisecond,
-			index: bson.D{{Key: "global", Value: false}},
 			place: func(rng *rand.Rand) (int64, int64) { return 1, 2 + rng.Int64N(ranks) },
 			queries: func(rng *rand.Rand) (queries []Query) {
 				for range 2 {
@@ -38,10 +39,10 @@ func (r *Run) reportsWorkload() workload {
 		for n := range int64(padding) {
 			docs = append(docs, Doc{ID: -1 - n, Home: 1 + n%1000, Tag: 1, Rank: 1 + n%2*(ranks+1)})
 		}
-		if _, err := c.coll.InsertMany(ctx, docs); err != nil {
-			return err
-		}
-		return setup(ctx, c)
+		// The plot has no index, or its writers would search the padding too, and write little.
+		_, indexErr := c.coll.Indexes().CreateOne(ctx, mongo.IndexModel{Keys: bson.D{{Key: "tag", Value: 1}, {Key: "rank", Value: 1}}})
+		_, insertErr := c.coll.InsertMany(ctx, docs)
+		return errors.Join(indexErr, insertErr, setup(ctx, c))
 	}
 	w.step = func(ctx context.Context, c *Client) {
 		c.coll = c.coll.Clone(options.Collection().SetReadPreference(readpref.Secondary()))
