@@ -16,7 +16,7 @@ pub struct Query {
     pub filter: Document,
     #[serde(deserialize_with = "crate::well_formed")]
     pub sort: Option<Document>,
-    /// `{hint: <index name or key pattern>, min?, max?}`. A router may add `from` and `until`, which are encoded keys of
+    /// `{hint: <index name or key pattern>, min?, max?}`. A router may add `from` and `until`, which list the ends of ranges of
     /// that index, to leave out the matches beyond them. Or else it is an `Expiry`.
     #[serde(deserialize_with = "crate::well_formed")]
     pub hint: Option<Document>,

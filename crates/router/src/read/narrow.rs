@@ -5,13 +5,14 @@
 //!
 //! A sorted page needs only its first entries. It is then cut off at the first key that was not read, since a group that
 //! was not asked may hold that one, and the answer stands only if the page is full.
+//! A page that merges several values of the first field is cut off at one place in each of them.
 
 use std::cell::Cell;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use bson::spec::BinarySubtype;
-use bson::{Binary, rawdoc};
+use bson::{Binary, RawArrayBuf, rawdoc};
 use futures::future::try_join_all;
 use rustc_hash::FxBuildHasher;
 use waybill_catalog::{Groups, Phase, Route};
@@ -46,6 +47,8 @@ pub(crate) struct Narrowing {
 
 /// One value of the index's first field.
 struct Value {
+    /// All that begin with it.
+    keys: KeyRange,
     index_shards: IndexShards,
     ranges: Vec<KeyRange>,
 }
@@ -53,8 +56,8 @@ struct Value {
 pub(crate) struct Candidates {
     /// Every group that holds a match within `keys`, at any time up to `time`. In order.
     pub(crate) groups: Groups,
-    /// Absent if it is all of them.
-    pub(crate) keys: Option<KeyRange>,
+    /// For each value, ascending. Absent if it is all of them.
+    pub(crate) keys: Option<Vec<KeyRange>>,
     pub(crate) time: Timestamp,
 }
 
@@ -98,16 +101,26 @@ impl Narrowing {
         let kind = QueryKind(FxBuildHasher.hash_one(kind));
         let value = |value: Vec<u8>| {
             let (index_shards, keys) = (global.definition.index_shards_of(&value), KeyRange::prefixed(value));
-            Value { index_shards, ranges: plan.ranges.iter().filter_map(|range| range.intersection(&keys)).collect() }
+            Value {
+                index_shards,
+                ranges: plan.ranges.iter().filter_map(|range| range.intersection(&keys)).collect(),
+                keys,
+            }
         };
-        let values: Vec<_> = values.into_iter().map(value).collect();
+        let mut values: Vec<_> = values.into_iter().map(value).collect();
+        values.sort_unstable_by(|a, b| a.keys.start.cmp(&b.keys.start));
+        values.dedup_by(|a, b| a.keys == b.keys);
         // The query must not come to wait for an election that it could have ignored.
         if !values.iter().flat_map(|value| value.index_shards.groups()).all(|index_shard| targets.contains(index_shard))
         {
             return None;
         }
         let entries_max = targets.len().max(ENTRIES_AMPLE);
-        let is_in_order = values.len() == 1 && plan.ordered && sort.is_some_and(|sort| sort.paths().next().is_some());
+        // If the sort has the first field too, no one place in every value ends the page.
+        let is_merged = plan.merged_fields == Some(1)
+            && sort.iter().flat_map(Sort::paths).all(|path| global.spec.pattern().paths().next() != Some(path));
+        let is_in_order =
+            (values.len() == 1 && plan.ordered || is_merged) && sort.is_some_and(|sort| sort.paths().next().is_some());
         Some(Self {
             index_name: global.spec.name().to_owned(),
             kind,
@@ -150,24 +163,22 @@ impl Narrowing {
             Some(transaction) => ReadTime::Fresh { floor: transaction.snapshot },
             None => time,
         };
-        let Some(found) = self.ask_index_shards(operation, route, lookup_time, entries, &KeyRange::full()).await?
-        else {
+        let Some(found) = self.ask_index_shards(operation, route, lookup_time, entries, None).await? else {
             return Ok(None);
         };
         let unread = found.iter().filter_map(|entries| entries.next.as_ref());
-        let keys = match if self.reverse { unread.max() } else { unread.min() } {
+        let after_value = |key| self.values.iter().find_map(|value| <[u8]>::strip_prefix(key, &value.keys.start[..]));
+        let unread: Vec<_> = unread.map(|key| after_value(key)).collect::<Option<_>>().ok_or_else(unexpected_reply)?;
+        let keys = match if self.reverse { unread.iter().max() } else { unread.iter().min() } {
             None => None,
             Some(_) if self.page.is_none() => return Ok(None),
-            Some(next) if self.reverse => {
-                Some(KeyRange { start: KeyRange::prefixed(next.to_vec()).end, ..KeyRange::full() })
-            }
-            Some(next) => Some(KeyRange { end: next.to_vec(), ..KeyRange::full() }),
+            Some(next) => Some(Vec::from_iter(self.values.iter().map(|value| value.keys_before(next, self.reverse)))),
         };
         let owned_at = match time {
             ReadTime::At(time) if Rule::OwnersAtReadTime.holds() => time,
             _ => Timestamp::MAX,
         };
-        let mut groups = owners(route, &found, keys.as_ref(), owned_at);
+        let mut groups = owners(route, &found, keys.as_deref(), owned_at);
         // Some group must still check the query, and the time.
         groups.extend(groups.is_empty().then_some(self.values[0].index_shards.groups()[0]));
         let time = found.iter().map(|entries| entries.time).min().ok_or_else(unexpected_reply)?;
@@ -182,17 +193,19 @@ impl Narrowing {
         candidates: &Candidates,
         time: Timestamp,
     ) -> Result<Option<Groups>, Fault> {
-        let (keys, entries) = (candidates.keys.clone().unwrap_or_else(KeyRange::full), 4 * self.entries_max);
-        let found = self.ask_index_shards(operation, route, ReadTime::At(time), entries, &keys).await?;
+        let (keys, entries) = (candidates.keys.as_deref(), 4 * self.entries_max);
+        let found = self.ask_index_shards(operation, route, ReadTime::At(time), entries, keys).await?;
         let complete = found.filter(|found| found.iter().all(|entries| entries.next.is_none()));
         let missed = |groups: Groups| groups.into_iter().filter(|group| !candidates.groups.contains(group)).collect();
         Ok(complete.map(|found| missed(owners(route, &found, None, time))))
     }
 
     /// Confines a group's search to these keys of the index.
-    pub(super) fn hint_for(&self, keys: &KeyRange) -> Document {
+    pub(super) fn hint_for(&self, keys: &[KeyRange]) -> Document {
         let binary = |bytes: &[u8]| Binary { subtype: BinarySubtype::Generic, bytes: bytes.to_vec() };
-        shared(rawdoc! { "hint": self.index_name.as_str(), "from": binary(&keys.start), "until": binary(&keys.end) })
+        let from: RawArrayBuf = keys.iter().map(|keys| binary(&keys.start)).collect();
+        let until: RawArrayBuf = keys.iter().map(|keys| binary(&keys.end)).collect();
+        shared(rawdoc! { "hint": self.index_name.as_str(), "from": from, "until": until })
     }
 
     async fn ask_index_shards(
@@ -201,14 +214,15 @@ impl Narrowing {
         route: &Arc<Route>,
         time: ReadTime,
         entries: usize,
-        keys: &KeyRange,
+        keys: Option<&[KeyRange]>,
     ) -> Result<Option<Vec<Entries>>, Fault> {
-        let asks = self.values.iter().flat_map(|value| {
+        let asks = self.values.iter().enumerate().flat_map(|(place, value)| {
+            let keys = keys.map_or(&value.keys, |keys| &keys[place]);
             let index_shards =
                 value.index_shards.groups().iter().take(if Rule::AskEveryIndexShard.holds() { usize::MAX } else { 2 });
-            index_shards.map(|&index_shard| (index_shard, &value.ranges))
+            index_shards.map(move |&index_shard| (index_shard, &value.ranges, keys))
         });
-        let asks = asks.map(async |(index_shard, ranges)| {
+        let asks = asks.map(async |(index_shard, ranges, keys)| {
             let lookup = Lookup {
                 collection: route.reference(index_shard),
                 generation: self.generation,
@@ -224,9 +238,20 @@ impl Narrowing {
     }
 }
 
-fn owners(route: &Route, found: &[Entries], keys: Option<&KeyRange>, time: Timestamp) -> Groups {
+impl Value {
+    /// Those that a scan meets before the key whose later fields are `rest`.
+    fn keys_before(&self, rest: &[u8], reverse: bool) -> KeyRange {
+        let key = [&self.keys.start, rest].concat();
+        match reverse {
+            true => KeyRange { start: KeyRange::prefixed(key).end, end: self.keys.end.clone() },
+            false => KeyRange { start: self.keys.start.clone(), end: key },
+        }
+    }
+}
+
+fn owners(route: &Route, found: &[Entries], keys: Option<&[KeyRange]>, time: Timestamp) -> Groups {
     let entries = found.iter().flat_map(|found| &found.entries);
-    let entries = entries.filter(|entry| keys.is_none_or(|keys| keys.contains(&entry.key)));
+    let entries = entries.filter(|entry| keys.is_none_or(|keys| keys.iter().any(|it| it.contains(&entry.key))));
     let mut groups: Groups = entries.map(|entry| route.owner_of_key_at(&entry.shard_key, time)).collect();
     groups.sort_unstable();
     groups.dedup();

@@ -153,6 +153,34 @@ fn a_query_takes_as_few_requests_at_300_groups_as_at_60() {
     }
 }
 
+#[test]
+fn a_page_that_merges_several_values_asks_only_the_groups_of_their_first_entries() {
+    for first_field in [1, -1] {
+        let mut cluster = Cluster::new(60);
+        let key = bytes(rawdoc! { "_id": "hashed" });
+        cluster.run(0, async |client| client.begin().await?.shard_collection(STOCK, key, false).await).unwrap();
+        create_index(&mut cluster, rawdoc! { "customer": first_field, "day": 1 });
+        // Customer 3 has all the earliest orders, and each day has two.
+        let customer = |id: i32| if id < 200 { 3 } else { id * id % 7 };
+        let order = move |id: i32| insert(rawdoc! { "_id": id, "customer": customer(id), "day": id / 2 });
+        cluster.run(0, async move |client| client.write_all((0..2000).map(order).collect(), false).await).unwrap();
+        cluster.pass(100);
+        for (wanted, direction) in [([0, 1], 1), ([4, 0], -1), ([3, 2], 1), ([3, 2], -1), ([1, 5], -1)] {
+            let mut page = Find { limit: Some(10), ..find(rawdoc! { "customer": { "$in": [wanted[0], wanted[1]] } }) };
+            page.query.sort = Some(bytes(rawdoc! { "day": direction }));
+            let mut days = Vec::from_iter((0..2000).filter(|&id| wanted.contains(&customer(id))).map(|id| id / 2));
+            days.sort_by_key(|day| day * direction);
+            cluster.requests.clear();
+            assert_eq!(numbers(&cluster.run(0, async |client| client.find(page).await).unwrap(), "day"), days[..10]);
+            let asked = cluster.requests.iter().filter(|(_, it)| matches!(it, Request::Read(_))).count();
+            assert!(asked <= 2 * 11, "{asked} groups for {wanted:?}");
+        }
+        let mut page = Find { limit: Some(2), ..find(rawdoc! { "customer": { "$in": [3, 4] } }) };
+        page.query.sort = Some(bytes(rawdoc! { "customer": -1, "day": 1 }));
+        assert_eq!(numbers(&cluster.run(0, async |client| client.find(page).await).unwrap(), "customer"), [4, 4]);
+    }
+}
+
 /// Each costs a few million steps to test against `create_costly_index`'s filter.
 fn insert_costly_orders(cluster: &mut Cluster) {
     let tags: RawArrayBuf = (0..300).collect();

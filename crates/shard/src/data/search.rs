@@ -152,9 +152,14 @@ impl Search {
             let spec = plan.index.map_or(IndexSpec::primary(), |chosen| candidates[chosen].spec);
             plan.confine(spec, min.and_then(|it| it.as_document()), max.and_then(|it| it.as_document()))?;
         }
-        let bound = |name| Some(field(trusted(query.hint.as_ref()?), name)?.as_binary()?.bytes.to_vec());
-        if let Some((start, end)) = bound("from").zip(bound("until")) {
-            plan.clip(&KeyRange { start, end });
+        let bounds = |name| {
+            let bounds = field(trusted(query.hint.as_ref()?), name)?.as_array()?;
+            Some(bounds.into_iter().filter_map(|bound| Some(bound.ok()?.as_binary()?.bytes.to_vec())))
+        };
+        if let Some((starts, ends)) = bounds("from").zip(bounds("until")) {
+            let kept: Vec<_> = starts.zip(ends).map(|(start, end)| KeyRange { start, end }).collect();
+            let parts = plan.ranges.iter().flat_map(|range| kept.iter().filter_map(|keys| range.intersection(keys)));
+            plan.ranges = parts.collect();
         }
         let until = bookmark.and_then(|bookmark| bookmark.until.clone());
         until.iter().for_each(|end| plan.clip(&KeyRange { start: Vec::new(), end: end.clone() }));
