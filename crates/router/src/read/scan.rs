@@ -30,6 +30,8 @@ use crate::routing::OR_MOVED_TOO_OFTEN;
 use crate::transaction::{Limit, Pin};
 
 const PAGE_DOCUMENTS: u32 = 1000;
+/// A page has more documents if they are small.
+const PAGE_BYTES_MIN: usize = 256 << 10;
 const FILTER_BYTES_PER_DOCUMENT: usize = 64;
 /// How many groups' pages an unsorted scan fetches at once. It bounds what a cursor holds.
 const READ_AHEAD_GROUPS: usize = 8;
@@ -69,6 +71,8 @@ pub(super) struct Stream {
     loan: Loan,
     /// The size of its latest page, which is the best guess at the next.
     page_bytes: usize,
+    /// The mean in that page, or zero.
+    document_bytes: usize,
     /// The sort key of the first of them, once it has been needed.
     head: Option<Vec<u8>>,
     resume: Option<Bytes>,
@@ -561,7 +565,8 @@ impl Scan {
             // Each page sends, parses and plans the filter again, which must not outweigh its documents.
             (_, Some(_)) => {
                 let to_outweigh = (self.plan.query.filter.len() / FILTER_BYTES_PER_DOCUMENT) as u32;
-                self.plan.first_page.max(PAGE_DOCUMENTS).max(to_outweigh)
+                let to_fill = PAGE_BYTES_MIN.checked_div(stream.document_bytes).unwrap_or(0) as u32;
+                self.plan.first_page.max(PAGE_DOCUMENTS).max(to_outweigh).max(to_fill)
             }
         };
         let read = Read {
@@ -637,6 +642,7 @@ impl Stream {
             documents,
             loan,
             page_bytes,
+            document_bytes: 0,
             head: None,
             resume: None,
             read_index: None,
@@ -668,6 +674,7 @@ impl Stream {
             filter,
             ordered,
             is_waiting: true,
+            document_bytes: self.document_bytes,
             ..Self::new(self.group, self.limit)
         }
     }
@@ -679,6 +686,7 @@ impl Stream {
     /// Only when the last page has been used up, or while it is waiting.
     fn take(&mut self, Fetched { page, bytes, loan, .. }: Fetched) -> Result<(), Cause> {
         (self.loan, self.page_bytes, self.trimmed_limit) = (loan, bytes, None);
+        self.document_bytes = bytes / page.documents.len().max(1);
         if page.ordered {
             self.limit = self.limit.map(|limit| limit.saturating_sub(page.matched));
         }

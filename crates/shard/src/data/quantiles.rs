@@ -16,6 +16,7 @@ use crate::log::view_rows::{Values, ViewRows};
 const PARTS_MAX: u32 = 8;
 /// A shorter part would spend most of its time in getting to a worker and back.
 const PART_DOCUMENTS_MIN: u64 = 1000;
+const RANGES_ESTIMATED_MAX: usize = 4;
 /// A smaller collection is sampled by a scan.
 const PICK_FROM_DOCUMENTS: u64 = 8000;
 /// The store's estimates go by blocks, of up to about this many rows.
@@ -90,21 +91,12 @@ fn document_after(view: View<'_>, start: &[u8], end: &[u8], rows: u64) -> Result
 impl Search {
     /// Ascending rows beyond `edge`, at which what is left of the scan can be cut into parts of about one size.
     pub(super) fn cuts(&self, view: View<'_>, edge: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {
-        let [leg @ Leg { plan, index, .. }] = self.legs() else { return Ok(Vec::new()) };
-        let is_simple = plan.once && !plan.reverse && !plan.is_small && !plan.skips_repeats() && !self.is_merged();
-        let Some(range) = plan.ranges.last().filter(|_| is_simple && self.documents_in_all >= 2 * PART_DOCUMENTS_MIN)
-        else {
-            return Ok(Vec::new());
+        let mut cuts = Vec::new();
+        let ([leg @ Leg { index, .. }], Some((parts, end))) = (self.legs(), self.parts(view, Some(edge))?) else {
+            return Ok(cuts);
         };
         let (table, prefix) = self.rows_of(leg);
-        let [end, very_end] = [&range.end, &KeyRange::full().end].map(|key| [&prefix[..], key].concat());
-        let bytes = |start, end| view.estimate_bytes(Scan { table, start, end, reverse: false, one_document: false });
-        let share = bytes(edge.min(&end), &end)? as f64 / bytes(&prefix, &very_end)?.max(1) as f64;
-        let parts = PARTS_MAX.min((share * (self.documents_in_all / PART_DOCUMENTS_MIN) as f64) as u32);
-        let mut cuts = Vec::new();
-        if parts > 1
-            && let Some(quantiles) = Quantiles::of(view, table, edge, &end)?
-        {
+        if let Some(quantiles) = Quantiles::of(view, table, edge, &end)? {
             for part in 1..parts {
                 let mut cut = quantiles.at(f64::from(part) / f64::from(parts), 0.01)?;
                 if index.is_none() {
@@ -118,6 +110,33 @@ impl Search {
             }
         }
         Ok(cuts)
+    }
+
+    /// Whether `cuts` is likely to find any.
+    pub(crate) fn is_long(&self, view: View<'_>) -> bool {
+        self.parts(view, None).is_ok_and(|parts| parts.is_some())
+    }
+
+    /// How many are left from that row or from the start, if there are several, and the row at which the last ends.
+    fn parts(&self, view: View<'_>, edge: Option<&[u8]>) -> Result<Option<(u32, Vec<u8>)>, StoreError> {
+        let [leg @ Leg { plan, .. }] = self.legs() else { return Ok(None) };
+        let is_simple = plan.once && !plan.reverse && !plan.is_small && !plan.skips_repeats() && !self.is_merged();
+        let most = self.documents_in_all / PART_DOCUMENTS_MIN;
+        let Some(last) = plan.ranges.last().filter(|_| is_simple && most > 1) else { return Ok(None) };
+        let (table, prefix) = self.rows_of(leg);
+        let bytes = |range: &KeyRange, edge: &[u8]| {
+            let [start, end] = [&range.start, &range.end].map(|key| [&prefix[..], key].concat());
+            let start = edge.max(&start).min(&end);
+            view.estimate_bytes(Scan { table, start, end: &end, reverse: false, one_document: false })
+        };
+        let (mut share, stride) = (1.0, plan.ranges.len().div_ceil(RANGES_ESTIMATED_MAX));
+        if plan.narrowed {
+            let ranges = plan.ranges.iter().step_by(stride);
+            let within: u64 = ranges.map(|range| bytes(range, edge.unwrap_or_default())).sum::<Result<_, _>>()?;
+            share = (within * stride as u64) as f64 / bytes(&KeyRange::full(), &[])?.max(1) as f64;
+        }
+        let parts = PARTS_MAX.min((share * most as f64) as u32);
+        Ok((parts > 1).then(|| (parts, [&prefix[..], &last.end].concat())))
     }
 
     /// The table that a leg scans, and what its rows start with.

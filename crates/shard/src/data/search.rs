@@ -45,7 +45,7 @@ pub(crate) struct Search {
     /// Zero until `note_size`.
     pub(super) documents_in_all: u64,
     /// Its reader wants only a few of the collection's documents, at random.
-    pub(super) sample: Option<Sample>,
+    pub(crate) sample: Option<Sample>,
     /// For a part of a scan that has been split, the key of its index at which that ends.
     until: Option<Vec<u8>>,
     /// As in `Needs`.

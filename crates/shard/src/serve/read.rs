@@ -32,6 +32,9 @@ use crate::txn::open::aborted;
 /// A vote reads all its pinned documents without a break, so one of more than a mebibyte is not offered as a pin.
 const PINNED_ROWS_MAX: usize = 128;
 const PAGE_BYTES: usize = 4 << 20;
+const ROWS_BEFORE_SPLITTING: u32 = 63;
+/// With no more than this for each row that is examined, a part that is waiting its turn has room for thousands.
+const SPLIT_BYTES_PER_ROW_MAX: usize = 64;
 
 /// A read, with what its request has kept from earlier runs and from workers.
 pub(super) struct Reading<'a> {
@@ -120,7 +123,9 @@ pub(super) fn read(
         return Err(Wait::Worker.into());
     }
     let own = txns.own_writes(read.transaction.map(|participation| participation.attempt));
-    let is_awaited = begins_query(read) && Expiry::of(&read.query).is_none();
+    // Nothing is likely to end a scan of a whole collection within one page, and nobody waits for expiry.
+    let is_report = admitted.search.index().is_none() && read.limit.is_none() && read.page_documents_max == u32::MAX;
+    let is_awaited = begins_query(read) && !is_report && Expiry::of(&read.query).is_none();
     let source =
         data.source(log.view(store), own, time, if is_awaited { env.first_page_rows() } else { env.slice_rows() });
     let found = page(source, read, &mut admitted.search, bookmark)?;
@@ -284,7 +289,7 @@ fn note_slice(env: &mut Env, read: &Read, page: &Page, searched: &Searched) {
 
 /// For a read that has been admitted. It changes nothing but caches, so any thread may run it.
 pub(super) fn page(
-    source: Source<'_>,
+    mut source: Source<'_>,
     read: &Read,
     search: &mut Search,
     bookmark: Option<Bookmark>,
@@ -296,6 +301,12 @@ pub(super) fn page(
     }
     let search = &*search;
     let ordered = search.is_ordered();
+    // No part of a long scan can begin until its first page has ended.
+    let takes_all = read.page_documents_max == u32::MAX && read.limit.is_none() && search.sample.is_none() || !ordered;
+    let may_split = read.may_split && begins_query(read) && source.own.is_none();
+    if may_split && takes_all && search.is_long(source.view) {
+        source.rows_max = source.rows_max.min(ROWS_BEFORE_SPLITTING);
+    }
     let mut page = Page {
         documents: Vec::new(),
         matched: 0,
@@ -393,8 +404,7 @@ pub(super) fn page(
     page.unchanged_since = page.unchanged_since.max(searched.changed_at);
     if let Some(stop) = searched.stopped_at.take().filter(|_| !(ordered && page.matched >= limit)) {
         let rows = bookmark.map_or(0, |bookmark| bookmark.rows).saturating_add(searched.rows);
-        let may_split =
-            read.may_split && begins_query(read) && source.own.is_none() && is_worth_splitting(read, search, &searched);
+        let may_split = may_split && is_worth_splitting(read, search, &searched, bytes);
         let parts = if may_split { search.split(source.view, stop, rows) } else { vec![search.bookmark(stop, rows)] };
         let mut parts = parts.iter().map(|part| encode(part).into());
         (page.resume, page.later_parts) = (parts.next(), parts.collect());
@@ -406,10 +416,13 @@ pub(super) fn page(
 }
 
 /// Whether the reader is sure to want all of a scan, and will be sent little of what that examines.
-fn is_worth_splitting(read: &Read, search: &Search, searched: &Searched) -> bool {
+fn is_worth_splitting(read: &Read, search: &Search, searched: &Searched, bytes: usize) -> bool {
     let is_whole = read.limit.is_none() && search.sort.is_none();
     match read.yields {
-        Yield::Documents | Yield::Projected(_) if is_whole => 8 * searched.matched < searched.rows as u64,
+        Yield::Documents | Yield::Projected(_) if is_whole => {
+            8 * searched.matched < searched.rows as u64
+                || bytes <= SPLIT_BYTES_PER_ROW_MAX * searched.documents.max(searched.keys) as usize
+        }
         Yield::Documents | Yield::Projected(_) => read.limit.is_some() && !search.is_ordered(),
         Yield::Total | Yield::Partial(_) | Yield::Distinct { .. } => is_whole && read.page_documents_max == u32::MAX,
         _ => false,
