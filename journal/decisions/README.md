@@ -64,6 +64,7 @@ The problem, the options that were tried, and why one was chosen.
 | [MongoDB 8 is the reference](mongodb-8-is-the-reference.md) | 2027-01-08 | current |
 | [Plans are measured, and indexes remember what they have held](planner-and-scans.md) | 2027-01-08 | current |
 | [The primary admits a report, and a backup reads it](reports-on-backups.md) | 2027-01-08 | current |
+| [What a quiet read pays for](cost-of-a-read.md) | 2027-01-08 | current |
 | [`$rand` in cores that have no randomness](random-numbers-in-queries.md) | 2027-01-08 | current |
 
 ## Replication

@@ -35,3 +35,13 @@ for the disk, so they have a pool that it does not wait for.
 
 **Checks.** `SECONDARY_SEEDS` gives any seed a twin whose reads prefer backups. The first such seeds catch `AwaitReadIndex`. A hundred seconds of them did not catch both `ReplicateReadIndex` and
 `RecheckBackupPage`, whose windows are a single round or page, so the shard's tests stage those. The black-box check has the workload `reports`.
+With `move`, `build` and all its ordinary faults, on seed 1, the promises held and backups served about 3,000 pages.
+
+**Not shown: that four reports add at most a fifth to a move's p99.** `benchmarks.reports` ran twice for 4 s, with three groups on one machine of 32 cores, at 2,000 writes a second.
+The host kept a fifth as much processor time from it as it used, and the backups shared the primaries' cores. It needs backups on machines of their own.
+
+| Four reports on | A move's p99, ms | One report, ms |
+|---|--:|--:|
+| Nothing | 65, 22 | |
+| The primaries | 198, 79 | 44 |
+| The backups | 63, 81 | 67 |
