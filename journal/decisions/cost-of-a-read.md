@@ -28,7 +28,7 @@ that names the first field, for which no one place will do; that was noticed on 
 
 | Kind | Over MongoDB | Cause |
 |---|--:|---|
-| `wildcard_page` | 17 | Not traced. It probably sorts every match, and so grows with the data |
+| `wildcard_page` | 17 | The planner takes no order from a special index, so every match is sorted. This grows with the data |
 | `sample` | 4.7 | Each pick bisects the store's estimates, and steps over 128 rows on average |
 | Views | 1.4 to 2.5 | The catalog is read before the collection, and again after it |
 | `export`, `covered` | 2.4, 1.8 | The group, the router and the client take turns, since no page is read ahead |
