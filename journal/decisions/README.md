@@ -141,6 +141,7 @@ The problem, the options that were tried, and why one was chosen.
 | [A router's threads follow its load](threads-follow-the-load.md) | 2027-01-08 | current |
 | [Admission control in primaries and routers](admission-control.md) | 2027-01-08 | current |
 | [Holding a group's entries apart: rejected](holding-entries-apart.md) | 2027-01-08 | current |
+| [Hurrying every transaction's rounds](hurrying-every-round.md) | 2027-01-08 | current |
 | [Less work for each request, and a thread for the links](work-per-request.md) | 2027-01-08 | current |
 | [Workers draft, and one thread decides](workers.md) | 2027-01-08 | current |
 

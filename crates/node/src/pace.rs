@@ -47,11 +47,16 @@ impl Pace {
         }
     }
 
-    /// Others are queued behind a transaction whose vote is in the next entry.
+    /// The next entry need not wait for those in flight.
     pub(crate) fn hurry(&mut self, in_flight: usize) {
         if in_flight < HURRIED_IN_FLIGHT_MAX {
             self.next_entry = Some(self.next_hurried);
         }
+    }
+
+    /// Any transaction waits for three entries in turn, so those are hurried too, while that leaves half a burst for queues.
+    pub(crate) fn has_ration_to_spare(&self, now: Instant) -> bool {
+        self.next_hurried + HURRIED_GAP * (HURRIED_BURST / 2) <= now
     }
 
     pub(crate) fn may_propose(&mut self, now: Instant) -> bool {
@@ -95,6 +100,16 @@ mod tests {
         };
         let sent: Vec<_> = (10_000..12_500).step_by(100).filter(&mut goes).collect();
         assert_eq!(sent, [10_000, 10_100, 10_200, 10_300, 10_400, 11_000, 12_000]);
+    }
+
+    #[test]
+    fn other_transactions_leave_a_queue_some_of_the_ration() {
+        let mut pace = Pace::default();
+        for now in (10_000..20_000).step_by(100).map(at) {
+            pace.has_ration_to_spare(now).then(|| pace.note_proposed(now, true));
+            pace.hurry(1);
+            assert!(pace.may_propose(now));
+        }
     }
 
     #[test]

@@ -73,7 +73,8 @@ impl Primary {
             self.shard.handle_timeout(replica.store(), now)?;
         }
 
-        let is_hurried = self.shard.holds_up_others();
+        let is_hurried = self.shard.holds_up_others()
+            || self.shard.holds_up_a_transaction() && self.pace.has_ration_to_spare(now.instant);
         if is_hurried {
             self.pace.hurry(self.in_flight.len());
         }

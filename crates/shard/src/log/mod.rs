@@ -51,6 +51,8 @@ pub(crate) struct Log {
     linger_until: Option<Instant>,
     /// The latest entry with a vote or a write that a queue is waiting for.
     contended_entry: EntryNumber,
+    /// The latest with a claim, a vote or a pre-commit.
+    transaction_entry: EntryNumber,
 }
 
 impl Log {
@@ -65,6 +67,7 @@ impl Log {
             read_through: Timestamp::ZERO,
             linger_until: None,
             contended_entry: EntryNumber::NONE,
+            transaction_entry: EntryNumber::NONE,
         })
     }
 
@@ -95,6 +98,14 @@ impl Log {
     /// A queue is waiting for what has just been staged.
     pub(crate) fn note_contention(&mut self) {
         self.contended_entry = self.overlay.latest();
+    }
+
+    /// A transaction is waiting for what has just been staged.
+    pub(crate) fn note_round_of_transaction(&mut self, is_contended: bool) {
+        self.transaction_entry = self.overlay.latest();
+        if is_contended {
+            self.note_contention();
+        }
     }
 
     pub(crate) fn handle_timeout(&mut self, env: &Env) {
@@ -131,6 +142,10 @@ impl Log {
 
     pub(crate) fn holds_up_others(&self) -> bool {
         self.overlay.next_to_take().is_some_and(|next| next <= self.contended_entry)
+    }
+
+    pub(crate) fn holds_up_a_transaction(&self) -> bool {
+        self.overlay.next_to_take().is_some_and(|next| next <= self.transaction_entry)
     }
 
     pub(crate) fn handle_committed(&mut self, through: EntryNumber) {

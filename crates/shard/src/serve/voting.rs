@@ -42,9 +42,7 @@ pub(super) fn serve_commit(
             if matches!(vote, Vote::Refused { .. }) && prepare.groups.len() > 1 {
                 txns.note_veto(log, ledger, store, prepare.participation.id)?;
             }
-            if prepare.contended {
-                log.note_contention();
-            }
+            log.note_round_of_transaction(prepare.contended);
             let unreplicated = matches!(vote, Vote::Prepared { .. }) && !Rule::ReplicatePrepare.holds();
             (Reply::Vote(vote), if unreplicated { Safety::Now } else { Safety::Logged })
         }
@@ -56,9 +54,7 @@ pub(super) fn serve_commit(
         }
         CommitRequest::Claim(claim) => {
             let claim_results = ledger.rule_on_claim(cached, log, claim)?;
-            if claim.is_contended {
-                log.note_contention();
-            }
+            log.note_round_of_transaction(claim.is_contended);
             (Reply::ClaimResults(claim_results), Safety::Logged)
         }
         CommitRequest::Poll(request::Poll { id, attempt }) => {
@@ -76,9 +72,7 @@ pub(super) fn serve_commit(
             log.foretell(*time);
             // A successor starts from the ceiling.
             log.cover(env, *time);
-            if txns.prepared().get(*attempt).is_some_and(|prepared| prepared.is_contended) {
-                log.note_contention();
-            }
+            log.note_round_of_transaction(txns.prepared().get(*attempt).is_some_and(|it| it.is_contended));
             (
                 Reply::Vote(txns.poll(env, log, ledger, scheduler, migrations, store, *id, Some(*attempt))?),
                 Safety::Logged,

@@ -264,6 +264,11 @@ impl Shard {
         self.log.holds_up_others()
     }
 
+    /// Whether the next entry has a claim, a vote or a pre-commit.
+    pub fn holds_up_a_transaction(&self) -> bool {
+        self.log.holds_up_a_transaction()
+    }
+
     /// The entries up to this one are majority-committed in this term.
     pub fn handle_committed(&mut self, through: EntryNumber) {
         self.log.handle_committed(through);

@@ -1,0 +1,31 @@
+# Hurrying every transaction's rounds
+
+*2027-01-08 · speed · current*
+
+**Problem.** A move's median was [0.76 of the last release's](../measurements/after-reservations-anchors-and-workers.md), where the target is 0.65. It waits for three replicated rounds: the claim, the votes and the pre-commits.
+Safety needs each. But each also waited for the entry in flight and any rest after it, and went to one backup, and a commit waits for the slowest of its groups.
+
+**Chosen.** Such an entry goes at once, and to both backups, as a busy document's already did. It takes from the same ration of one a millisecond, but only while half a burst is left, so a queue still goes first (`node/src/pace.rs`).
+Hurrying every vote had [once been rejected](busiest-item.md#hurrying-votes), when there was one round and no ration.
+
+`waybill-sim --busy-item RATE --items 2000`, one run each. It has only moves, and computing is free.
+
+| p50 and p99, ms | Before | After |
+|---|--:|--:|
+| 300 moves a second, round trips of 0.4 ms | 10.6, 13.1 | 9.0, 11.0 |
+| 600 a second, 1 ms | 17.1, 21.5 | 13.7, 17.2 |
+| 875 a second, which is five groups' share of the peak, 1 ms | 17.9, 22.1 | not run |
+| One item at 189 a second, 1 ms | 15.1, 70 | 14.7, 74 |
+
+With nothing kept for queues the first row was 8.8 and 11.0, and the third passed the simulator's limit on events.
+
+**It costs CPU.** These are five groups through the Go driver, for 3 or 4 s, alternately. The machine was shared and its disk slow, so latencies are three times the usual or more, and only the ratios mean anything.
+
+| | Median move before, ms | After | Writes per CPU-second before | After |
+|---|--:|--:|--:|--:|
+| 2,000 writes a second | 26, 23, 34 | 20, 18, 25 | 606, 568, 572 | 506, 502, 517 |
+| 5,835 with even items, processes 1.3 ms apart | 74, 76, 85 | 69, 67, 80 | 1,140, 1,187, 1,205 | 1,107, 1,030, 1,132 |
+| Flat out | 35, 41, 44 | 36, 39, 43 | 1,173, 1,218, 1,128 | 1,125, 1,181, 1,095 |
+
+So a light load's median falls by a quarter for 12% fewer writes per CPU-second, and a full machine loses 3%. The p99s did not differ. It was taken because a move's latency comes first among the main job's numbers.
+It has not been timed on an idle machine.
