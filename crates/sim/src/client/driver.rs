@@ -349,6 +349,8 @@ impl Reply {
                 sent("finalizeUpgrade") || sent("addShard") && message.contains("does not speak format")
             }
             Some(Code::CursorNotFound) => sent("getMore"),
+            // It is a spare, or the router has just started and has not read the catalog.
+            Some(Code::ShardNotFound) => sent("shrinkGroup"),
             Some(Code::MaxTimeMSExpired) => sent("maxTimeMS"),
             // The collection was dropped before it could be rearranged.
             Some(Code::NamespaceNotFound | Code::NamespaceNotSharded) => {
