@@ -49,6 +49,24 @@ with the last two, so it was taken out again. Not tried: a page waits for all th
 
 One pymongo client that was behind read 111,000 events, or 105 MiB, in 1.9 to 2.4 s.
 
+### Later, for the lag
+
+Writes no longer wait for their events in the benchmark, so they come at any point of a round. Beside 4,000 writes/s, on the same shared machine, each cell is one run's p50 and p99 in ms.
+
+| | Before | After |
+|---|---|---|
+| 1 stream, alternating | 24 and 55; 29 and 55 | 17 and 35; 24 and 56 |
+| 1 stream, when the machine was less busy | | 12 and 24; 15 and 30 |
+| 1,000 streams on the job's pallets, each with a `$match` | 73 and 143 | 27 and 57; 22 and 44; 29 and 58 |
+| Routers' cores for those, beyond the job's | 1.6 | 0.5 to 0.7 |
+| 60 groups at 300 writes/s | | 11 and 21 |
+
+A page now waits only for the rows that it shows, and a group that holds rows back is asked again every 3 ms. Those two were timed only together. The earlier try at asking again probably gained nothing because
+each request waited for a round of replication. The thousand gained from a third change: an event is rendered once for all their filters. That copy is not counted in the tail's 32 MiB.
+Primaries used 2.1 to 2.3 cores with a thousand streams, and 2.0 to 2.7 with one.
+
+With `retentionMiB` at 16, so that history is also let go, writes per CPU-second were 870 and 926 without recording against 860 and 863 with it, in runs of 12 s. In 35 s they were 891 against 836.
+
 ## What went wrong
 
 **An insert may write over an orphan.** Its edit then has a document before it, and was recorded as an update of something that no client could see. Reading the code had missed that, and so had the first 64 seeds.
@@ -67,4 +85,4 @@ Add `WATCHED_SEEDS` to any of the simulator's seeds, and clients follow its stre
 Be a client. `holdChanges` gives a token; take the base at a later snapshot time; then watch the cluster from the token with `showExpandedEvents`, and leave out the events up to the base's time.
 Every event earlier than the time in a `postBatchResumeToken` has been sent, so that is where to cut a file. Store it, and then call `holdChanges` with it. Fold by `collectionUUID` and `documentKey`.
 Error 286 means a new base. A cluster's stream leaves out `admin`, `system.` collections, users and transactions' outcomes.
-One cursor carries everything, so an archiver that outgrows it needs a command that passes on one group's `ReadChanges` pages unmerged.
+An archiver that outgrows one cursor can [give each of several a slice of the time](restoring-at-scale.md).
