@@ -2,6 +2,9 @@
 //!
 //! A pass is due once enough deltas have been written to pay for it, and the horizon has gone past them.
 
+#[cfg(test)]
+mod tests;
+
 use std::time::{Duration, Instant};
 
 use rust_rocksdb::WriteBatch;
@@ -111,32 +114,4 @@ fn apply(database: &Database, folds: &[Fold]) -> Result<(), StoreError> {
     let mut batch = WriteBatch::new();
     translate(&[entry.into_entry()], database, &mut batch)?;
     database.write(&batch)
-}
-
-#[test]
-fn a_document_that_is_removed_while_it_is_folded_stays_removed() {
-    use waybill_storage::{Mutation, Piece, VersionKind, version_key};
-
-    let (table, newest) = (Table::Documents, &version_key(b"pallet", Timestamp(3), VersionKind::Deleted));
-    for removal in [Mutation::DeleteVersions { newest }, Mutation::DeleteRange { table, start: b"p", end: b"q" }] {
-        let directory = tempfile::tempdir().unwrap();
-        let budget = crate::Budget { block_cache_bytes: 1 << 20, write_buffer_bytes: 1 << 20 };
-        let database = Database::open(directory.path(), budget).unwrap();
-        let write = |mutation: Mutation<'_>| {
-            let (mut entry, mut batch) = (Batch::default(), WriteBatch::new());
-            entry.push(mutation);
-            translate(&[entry.into_entry()], &database, &mut batch).unwrap();
-            database.write(&batch).unwrap();
-        };
-        let delta = waybill_protocol::encode(&vec![Piece::Old(0, 2), Piece::New(b"aka")]);
-        for (time, kind, value) in [(1, VersionKind::Whole, &b"oslo"[..]), (2, VersionKind::Delta, &delta)] {
-            write(Mutation::Put { table, key: &version_key(b"pallet", Timestamp(time), kind), value });
-        }
-        database.background.raise_horizon(&2u64.to_be_bytes());
-        let (folds, _) = find(&database, b"").unwrap();
-        assert_eq!(folds.len(), 1);
-        write(removal);
-        apply(&database, &folds).unwrap();
-        assert!(!keys_from(&database, b"").advance().unwrap());
-    }
 }
