@@ -17,7 +17,7 @@
 Each member folds by itself, and only documents whose latest version is beneath its flushed horizon. A pass over the keys begins when the new deltas are a quarter of the rows, and takes at most a quarter of a processor.
 
 Two races were found by reading. A fold could bring back a document that was removed after it was found, so it takes turns with the log's writer and looks again. And a scan that reopens the store in the
-middle of a chain could miss the merged row, so it loads that version again. The first has a test. The second needs a thread to stall for longer than `history_s`, and has none.
+middle of a chain could miss the merged row, so it loads that version again. Both have tests.
 
 The simulator folds at every compaction. It compares members with each document made whole at the horizon, since they now fold at different times.
 

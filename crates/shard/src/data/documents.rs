@@ -130,9 +130,15 @@ fn insert(cache: &mut Cache<CacheKey, Version>, key: &DocumentKey, latest: Versi
 
 pub(crate) fn load(view: View<'_>, key: &DocumentKey, time: Timestamp) -> Result<Version, StoreError> {
     let (start, end) = (version_key(key.bytes(), time, VersionKind::Whole), versions_end(key.bytes()));
-    let mut rows =
-        view.scan(Scan { table: Table::Documents, start: &start, end: &end, reverse: false, one_document: true });
-    if rows.advance()? { assemble(view, &mut rows, key) } else { Ok(Version::default()) }
+    loop {
+        let mut rows =
+            view.scan(Scan { table: Table::Documents, start: &start, end: &end, reverse: false, one_document: true });
+        if !rows.advance()? {
+            return Ok(Version::default());
+        } else if let Some(version) = assemble(&mut rows, key)? {
+            return Ok(version);
+        }
+    }
 }
 
 /// After the one time, and by the other. The cost is added to `rows_read`.
@@ -163,24 +169,26 @@ fn split(rows: &ViewRows<'_>) -> Result<(Timestamp, VersionKind), StoreError> {
 }
 
 /// Builds the version that `rows` is on, and leaves `rows` on the whole version that it rests on.
-fn assemble(view: View<'_>, rows: &mut ViewRows<'_>, key: &DocumentKey) -> Result<Version, StoreError> {
+///
+/// Nothing if the scan has reopened the store meanwhile, and must begin this document again: its deltas may have been
+/// folded into a row that the scan had passed.
+fn assemble(rows: &mut ViewRows<'_>, key: &DocumentKey) -> Result<Option<Version>, StoreError> {
     let (time, kind) = split(rows)?;
     let reveal_after = rows.reveal_after();
     if kind == VersionKind::Deleted {
-        return Ok(Version { time, reveal_after, ..Version::default() });
+        return Ok(Some(Version { time, reveal_after, ..Version::default() }));
     }
     let broken = || damaged(format_args!("the versions of {key:?} before {time:?}"));
     let (mut chain, mut row, reopenings) = (Chain::default(), (time, kind), rows.reopenings());
     while let (time, kind @ (VersionKind::Delta | VersionKind::Merged)) = row {
         chain.push(time, kind, rows.value());
-        if !rows.advance()? || !rows.key().starts_with(key.bytes()) {
+        let has_older = rows.advance()? && rows.key().starts_with(key.bytes());
+        if rows.reopenings() != reopenings {
+            return Ok(None);
+        } else if !has_older {
             return Err(broken());
         }
         row = split(rows)?;
-    }
-    // Deltas may have been merged meanwhile, into a row that the scan had passed.
-    if rows.reopenings() != reopenings {
-        return load(view, key, time);
     }
     let body = chain.apply_to(rows.value()).filter(|_| row.1 == VersionKind::Whole);
     let body: Document = body.ok_or_else(broken)?.into();
@@ -188,7 +196,7 @@ fn assemble(view: View<'_>, rows: &mut ViewRows<'_>, key: &DocumentKey) -> Resul
     if !waybill_document::is_well_formed(&body) {
         return Err(broken());
     }
-    Ok(Version { time, body: Some(body), deltas: chain.deltas().try_into().unwrap_or(u8::MAX), reveal_after })
+    Ok(Some(Version { time, body: Some(body), deltas: chain.deltas().try_into().unwrap_or(u8::MAX), reveal_after }))
 }
 
 /// The documents in a range of keys, each as it was at one time. Deleted ones are included, without a body, except for
@@ -288,7 +296,7 @@ impl<'a> DocumentScan<'a> {
         self.last = Some(key.clone());
     }
 
-    /// Of the document that the rows are on. Nothing if the scan would do better to read every value.
+    /// Of the document that the rows are on. Nothing if the scan should begin it again, reading every value.
     fn newest(&mut self, key: &DocumentKey, kind: VersionKind) -> Result<Option<Version>, StoreError> {
         let bytes = self.rows.rows().value().len();
         let is_in_row = kind == VersionKind::Deleted || kind == VersionKind::Whole && bytes > 0;
@@ -300,7 +308,7 @@ impl<'a> DocumentScan<'a> {
             self.credit += 1;
             return Ok(Some(cached));
         } else if is_at_hand {
-            return assemble(self.view, self.rows.rows(), key).map(Some);
+            return assemble(self.rows.rows(), key);
         } else if self.reverse {
             return load(self.view, key, Timestamp::MAX).map(Some);
         }
@@ -334,5 +342,70 @@ impl<'a> DocumentScan<'a> {
             self.rows.skip(last.bytes());
         }
         self.rows.advance()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use waybill_protocol::encode;
+    use waybill_storage::{Batch, Fold, MemoryStore, Piece, Rows, Store};
+
+    use super::*;
+    use crate::log::overlay::{Overlay, Secrecy};
+
+    /// Its first scan stalls until the overlay's rows have been applied and folded.
+    struct Stalling {
+        overlay: Cell<Option<Overlay>>,
+        before: MemoryStore,
+        after: MemoryStore,
+    }
+
+    impl Store for Stalling {
+        fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+            self.after.get(table, key)
+        }
+
+        fn scan<'a>(&'a self, scan: Scan<'_>) -> Box<dyn Rows + 'a> {
+            let Some(mut overlay) = self.overlay.take() else { return self.after.scan(scan) };
+            overlay.handle_applied(overlay.latest());
+            self.before.scan(scan)
+        }
+    }
+
+    #[test]
+    fn a_document_loads_although_it_is_folded_while_its_deltas_are_read() {
+        let key = DocumentKey::from_row(b"\0\0\0\x01pallet\x80").unwrap();
+        // The small one is stored whole, and the large one's deltas are merged.
+        for (padding, is_scan) in [(10, false), (10, true), (2000, false), (2000, true)] {
+            let body = |scans: u8| bson::rawdoc! { "n": i32::from(scans), "text": "x".repeat(padding) }.into_bytes();
+            let mut overlay = Overlay::default();
+            for scans in 0..12 {
+                let delta = encode(&vec![Piece::Old(0, 7), Piece::New(&[scans]), Piece::Old(8, body(0).len() - 8)]);
+                let (kind, row) = if scans == 0 { (VersionKind::Whole, body(0)) } else { (VersionKind::Delta, delta) };
+                let version = version_key(key.bytes(), Timestamp(scans.into()), kind);
+                overlay.put_copy(Table::Documents, &version, &row, Secrecy::Decided);
+            }
+            let next = version_key(b"\0\0\0\x01parcel\x80", Timestamp(1), VersionKind::Whole);
+            overlay.put_copy(Table::Documents, &next, &body(99), Secrecy::Decided);
+            let (mut after, mut folded) = (MemoryStore::default(), Batch::default());
+            after.apply_entry(&overlay.take_entry().unwrap().1).unwrap();
+            let all = Scan { table: Table::Documents, start: b"", end: b"\xff", reverse: false, one_document: false };
+            let (folds, _) = Fold::find(&after, &mut *after.scan(all), Timestamp::MAX, usize::MAX).unwrap();
+            folds[0].mutations().for_each(|mutation| folded.push(mutation));
+            after.apply_entry(&folded.into_entry()).unwrap();
+
+            let (staged, seen) = (overlay.staged().clone(), Cell::default());
+            let store = Stalling { overlay: Some(overlay).into(), before: MemoryStore::default(), after };
+            let view = View::new(&store, &staged, &seen);
+            if is_scan {
+                let mut scan = DocumentScan::new(view, Vec::new(), all.end.to_vec(), false, Timestamp::MAX);
+                let bodies = Vec::from_iter(std::iter::from_fn(|| scan.next().unwrap()?.1.body));
+                assert_eq!(bodies, [body(11), body(99)]);
+            } else {
+                assert_eq!(load(view, &key, Timestamp::MAX).unwrap().body.unwrap(), body(11));
+            }
+        }
     }
 }
