@@ -286,11 +286,12 @@ def test_an_old_transaction_is_aborted_and_frees_its_locks(admin):
     assert admin.db.locks.find_one()["by"] == "next"
 
 
-def test_a_transaction_that_writes_too_much_is_refused_whole(plain):
+@pytest.mark.parametrize(("count", "size"), [(8, 8 << 20), (129, 255 << 10)])
+def test_a_transaction_that_writes_too_much_is_refused_whole(plain, count, size):
     with plain.router(0) as client, client.start_session() as session:
         with fails(257, mentioning="32 MiB"), session.start_transaction():
-            for _ in range(8):
-                client.db.large.insert_one({"a": bytes(8 << 20)}, session=session)
+            for _ in range(count):
+                client.db.large.insert_one({"a": bytes(size)}, session=session)
         assert client.db.large.count_documents({}) == 0
 
 

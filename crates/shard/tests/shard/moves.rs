@@ -1,13 +1,18 @@
 //! What a group does by itself in a move. The simulator cannot show this: routers' own clocks cover for it.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use bson::rawdoc;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use waybill_document::{Code, KeyPattern, encode_id};
 use waybill_protocol::*;
 use waybill_protocol::{Records, request};
 use waybill_shard::{Activity, ShardConfig};
 
 use crate::prepared::{prepare, write_all};
-use crate::primary::{GROUP, LINK, Primary, ROUTER, bytes, page, query, update};
+use crate::primary::{GROUP, LINK, Primary, ROUTER, bytes, delete, page, query, update};
 
 #[test]
 fn a_recipients_clock_is_above_the_donors_even_after_an_election() {
@@ -42,16 +47,17 @@ fn a_survey_counts_the_long_shard_keys_that_it_passes_over() {
     let (collection, keys) = (primary.collection.id, KeySpan::default());
     let survey = primary.send(request::Survey { collection, keys, bytes_per_sample: 1 << 50, resume: None });
     // Turns this short do not make slices grow.
-    let answered = (2..100).find_map(|turns| {
-        primary.now.instant = primary.now.instant + std::time::Duration::from_micros(10);
-        primary.shard.handle_timeout(&primary.store, primary.now).unwrap();
+    let answered = (1..100).find_map(|turns| {
         primary.replicate();
-        Some((turns, primary.answer(survey)?))
+        let answer = primary.answer(survey);
+        primary.now.instant = primary.now.instant + Duration::from_micros(10);
+        primary.shard.handle_timeout(&primary.store, primary.now).unwrap();
+        Some((turns, answer?))
     });
     let Some((turns, Ok(Reply::Transferred(Transferred::Samples { bytes, .. })))) = answered else {
         panic!("no samples")
     };
-    assert!(bytes > 0 && bytes / turns < 3 * MIB as u64, "{bytes} bytes of keys in {turns} turns");
+    assert!(bytes > 0 && bytes / turns < 2 * MIB as u64, "{bytes} bytes of keys in {turns} turns");
 }
 
 #[test]
@@ -184,7 +190,7 @@ fn a_busy_donor_packs_between_writes_and_never_sends_a_copy_after_a_newer_one() 
     for upset in [1, 7] {
         let mut primary = sharded(GROUP);
         (0..10 * BATCH).for_each(|id| drop(primary.write(Change::Insert(pallet(id, 1)))));
-        let ((mut step, _), mut copies) = (offer_range(&mut primary, 0), std::collections::BTreeMap::new());
+        let ((mut step, _), mut copies) = (offer_range(&mut primary, 0), BTreeMap::new());
         let scan = |id: i32| update(rawdoc! { "_id": id, "site": 1 }, rawdoc! { "$set": { "scanned": true } });
         // With the one that is changed after it has been packed, they fill a batch of changes, which the eighth may be.
         let (changed, packed) = (9 * BATCH + 1..10 * BATCH, upset * BATCH);
@@ -196,7 +202,7 @@ fn a_busy_donor_packs_between_writes_and_never_sends_a_copy_after_a_newer_one() 
             if sequence == upset {
                 primary.write(Change::Insert(pallet(-1, 0)));
             }
-            let last_took = std::time::Duration::from_secs(1);
+            let last_took = Duration::from_secs(1);
             let export = primary.send(request::Export { step, is_ahead: false, gentle: false, last_took });
             if sequence == upset {
                 primary.write(scan(packed));
@@ -241,6 +247,66 @@ fn a_batch_that_was_still_being_stored_when_the_next_was_packed_is_sent_again() 
         }
         let (step, _) = offer_range(&mut primary, 1);
         assert_eq!(first_of(&mut primary, step, false), sent[1]);
+    }
+}
+
+#[test]
+fn a_copy_ends_as_the_range_whatever_happens_between_slices() {
+    let site_key = |body: &Document| {
+        KeyPattern::parse(&rawdoc! { "site": 1 }).unwrap().shard_key(waybill_document::trusted(body)).unwrap()
+    };
+    for seed in 0..20 {
+        let (mut primary, mut random) = (sharded(GROUP), SmallRng::seed_from_u64(seed));
+        let mut sites = vec![1; 500];
+        (0..500).for_each(|id| drop(primary.write(Change::Insert(pallet(id, 1)))));
+        let prefix = primary.collection.id.0.to_be_bytes();
+        let name = |body: &Document| {
+            let id = encode_id(waybill_document::trusted(body).get_i32("_id").unwrap().into()).unwrap();
+            ([&prefix[..], &id, &[0x80]].concat(), site_key(body))
+        };
+        let (mut copies, mut being_stored) = (BTreeMap::new(), None);
+        let mut store = |batch: Option<MigrationBatch>| {
+            let MigrationBatch { departed, documents, .. } = batch.unwrap_or_default();
+            departed.iter().for_each(|(first, site)| drop(copies.remove(&(first.to_vec(), site.to_vec()))));
+            copies.extend(documents.into_iter().map(|body| (name(&body), body)));
+        };
+        let (mut step, _) = offer_range(&mut primary, 0);
+        for round in 0.. {
+            let (is_ahead, last_took) = (being_stored.is_some(), Duration::ZERO);
+            let request = request::Export { step, is_ahead, gentle: false, last_took };
+            let mut export = primary.send(request.clone());
+            for _ in 0..if round < 150 { random.random_range(0..8) } else { 0 } {
+                let (id, site) = (random.random_range(0..500), random.random_range(0..3));
+                let old = std::mem::replace(&mut sites[id as usize], site);
+                primary.write(delete(rawdoc! { "_id": id, "site": old }));
+                primary.write(Change::Insert(pallet(id, site)));
+            }
+            match random.random_range(0..40) {
+                upset @ 0..2 => {
+                    if upset == 0 {
+                        primary.fail_over();
+                    }
+                    store(being_stored.take().filter(|_| random.random()));
+                    (step, _) = offer_range(&mut primary, step.migration_attempt.number + 1);
+                    continue;
+                }
+                2..6 => export = primary.send(request),
+                _ => {}
+            }
+            let Ok(Reply::Transferred(Transferred::MigrationBatch { migration_batch, left, .. })) =
+                primary.await_answer(export)
+            else {
+                panic!("no batch")
+            };
+            step.sequence += 1;
+            store(being_stored.replace(migration_batch));
+            store(being_stored.take_if(|_| left != Backlog::FirstPass));
+            if round >= 150 && left == Backlog::Changes(0) {
+                break;
+            }
+        }
+        let range = (0..).zip(sites).filter(|&(_, site)| site > 0).map(|(id, site)| pallet(id, site));
+        assert!(copies.into_values().eq(range), "seed {seed}");
     }
 }
 
