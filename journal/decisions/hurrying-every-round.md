@@ -28,4 +28,16 @@ With nothing kept for queues the first row was 8.8 and 11.0, and the third passe
 | Flat out | 35, 41, 44 | 36, 39, 43 | 1,173, 1,218, 1,128 | 1,125, 1,181, 1,095 |
 
 So a light load's median falls by a quarter for 12% fewer writes per CPU-second, and a full machine loses 3%. The p99s did not differ. It was taken because a move's latency comes first among the main job's numbers.
-It has not been timed on an idle machine.
+
+**A second machine did not confirm it.** Its 32 cores ran nothing else, but waited 346, 186 and 40 s for their host in the three runs. The delayed round trips were 2.4 to 3.3 ms, then 1.8 to 2.2, and then 1.3.
+
+| Each run in order | Before | After |
+|---|--:|--:|
+| 2,000 writes a second: median move, ms | 9.9, 14.3, 13.8 | 9.0, 8.5, 17.5 |
+| 5,835 with even items and delays: a move's p99 | 1,999, 101, 40 | 7,668, 114, 35 |
+| Writes per CPU-second there | 770, 834, 889 | 533, 773, 684 |
+| With the busiest item: its own p99 | | timed out, 7,733, 328 |
+| `hot`, moves/s | | 1,927, 2,229, 2,180 |
+| `contended`, moves/s | | 79, 122, 205 |
+
+So it may do harm where processors are scarce. It has not been timed on a quiet host, and should be.
