@@ -172,6 +172,10 @@ pub enum Rule {
     CompareDiskGenerations,
     /// Among five, an unproven answer counts only if it was asked for after every peer that is heard had started.
     AskAgainAfterRestart,
+    /// With four voters, the restart gate also waits for a fifth member, which may know that it has been given its vote.
+    HearTheFifth,
+    /// The voters change again only once those that stay have synced the last change.
+    SyncBeforeResizing,
     /// No move takes a key zone's keys to a group outside it.
     KeepInZone,
     /// A receipt that leaves a key zone's groups has no values.
@@ -271,7 +275,13 @@ impl Rule {
     ];
 
     /// These matter only in a group that has grown beyond three.
-    pub const FOR_FIVE: &[Rule] = &[Rule::HearProvenMajority, Rule::CompareDiskGenerations, Rule::AskAgainAfterRestart];
+    pub const FOR_FIVE: &[Rule] = &[
+        Rule::HearProvenMajority,
+        Rule::CompareDiskGenerations,
+        Rule::AskAgainAfterRestart,
+        Rule::HearTheFifth,
+        Rule::SyncBeforeResizing,
+    ];
 
     /// These matter only in a cluster that has key zones.
     pub const FOR_KEY_ZONES: &[Rule] = &[

@@ -152,7 +152,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// Among five, disks may be lost one after another while this member waits, and each answer while it lacks an entry. So
     /// those that are unproven must all answer after the last of them has started.
     pub(crate) fn note_new_run(&mut self) {
-        if self.bears_two_losses() && self.wants_reports() && Rule::AskAgainAfterRestart.holds() {
+        if self.may_have_five_voters() && self.wants_reports() && Rule::AskAgainAfterRestart.holds() {
             self.discard_unproven_reports();
         }
     }
@@ -295,7 +295,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     fn silent_peers(&self) -> Vec<MemberId> {
-        self.voting_peers().filter(|peer| peer.report.is_none()).map(|peer| peer.member).collect()
+        let awaited = self.peers.iter().filter(|peer| self.size.votes(peer.member) || self.may_have_five_voters());
+        awaited.filter(|peer| peer.report.is_none()).map(|peer| peer.member).collect()
     }
 
     /// A learner still counts if no log holds what it waits for: the last copy may be in one that cannot be read now.

@@ -42,6 +42,8 @@ struct Refused {
 pub(crate) struct Replacing {
     /// Of `Log::membership`, which every message is checked against.
     pub(crate) version: u32,
+    /// The sync that covers the last change of voters.
+    pub(crate) voters_sync: u64,
     /// This node has asked to replace a member, and is not one yet.
     pub(crate) is_applicant: bool,
     /// It stays only until another member has synced the news. Were all others to forget it, they would wait at the
@@ -296,8 +298,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// There is only ever one: a node takes entries only from a primary with the same membership as its own.
     pub(crate) fn discounted_from(&self, member: MemberId) -> Option<LogIndex> {
         let (index, next) = self.log().last_membership_entry()?;
-        (next.version() > self.replacing.version && next.replacement(member) != self.membership().replacement(member))
-            .then_some(index)
+        let is_shut_out = next.replacement(member) != self.membership().replacement(member);
+        // Any three of four include a majority of the founders. Without the fourth, one founder's death would stop the group.
+        let is_last_to_leave = next.size() == Membership::FOUNDERS && member.0 > Membership::FOUNDERS as u64;
+        (next.version() > self.replacing.version && is_shut_out && !is_last_to_leave).then_some(index)
     }
 
     pub(crate) fn propose_membership(&mut self, membership: &Membership) {

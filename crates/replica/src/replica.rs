@@ -162,7 +162,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.witnesses.note_answer(from, round);
         }
         let theirs = Now { instant: Instant(message.uptime), wall: message.wall };
-        self.witnesses.hear_both_clocks(now, from, theirs, message.sender.0);
+        if from.0 <= self.group_size() as u64 {
+            self.witnesses.hear_both_clocks(now, from, theirs, message.sender.0);
+        }
         let mut relayed = None;
         match message.body {
             Body::Probe { nonce } => self.handle_probe(from, message.sender, nonce),

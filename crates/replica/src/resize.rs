@@ -7,10 +7,13 @@
 //!
 //! Four voters bear no more failures than three, so a group only passes through. Newcomers copy the data without a vote, and get
 //! theirs once all five are well. The membership itself says which way a group of four is going, so any primary finishes the change.
+//!
+//! Five voters bear two lost disks at once, and those may be the only others that knew of the fifth's vote. So all have first
+//! synced the fourth's, and the restart gate of four waits for the fifth member too.
 
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 use rand::Rng;
-use waybill_protocol::{MemberId, Membership};
+use waybill_protocol::{MemberId, Membership, Rule};
 use waybill_storage::{LogFiles, MarkFile, ReplicaStore};
 
 use crate::Replica;
@@ -63,6 +66,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.size.voters == Membership::SIZE_MAX
     }
 
+    /// Whether or not this member has heard so.
+    pub(crate) fn may_have_five_voters(&self) -> bool {
+        let is_next = self.size.members == Membership::SIZE_MAX && self.size.voters > FOUNDERS;
+        self.bears_two_losses() || is_next && Rule::HearTheFifth.holds()
+    }
+
     pub(crate) fn is_voter(&self) -> bool {
         self.size.votes(self.config.member)
     }
@@ -84,7 +93,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             return;
         }
         let others: Vec<_> = size.members().filter(|member| *member != self.config.member).collect();
-        self.peers.retain(|peer| others.contains(&peer.member));
+        for removed in self.peers.extract_if(.., |peer| !others.contains(&peer.member)) {
+            self.witnesses.dismiss(removed.member);
+        }
         let added = &others[self.peers.len()..];
         self.peers.extend(added.iter().map(|&member| Peer::new(member, self.random.random())));
         self.echoes.set_peers(others.iter().copied());
@@ -97,6 +108,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if old.voters != size.voters {
             others.into_iter().for_each(|member| self.forget_progress(member));
             self.forget_votes();
+            self.replacing.voters_sync = self.log().covering_sync();
         }
         for member in (1..=Membership::SIZE_MAX as u64).map(MemberId).filter(|it| old.role_of(*it) != size.role_of(*it))
         {
@@ -139,7 +151,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// Whether it can propose a change now, and the members up to this one are all well and level.
     fn may_rely_on(&self, last: usize) -> bool {
         let backups = self.leading.iter().flat_map(|leading| &leading.backups);
-        let are_well = backups.filter(|backup| backup.member.0 <= last as u64).all(Backup::is_fit_and_level);
+        let mut backups = backups.filter(|backup| backup.member.0 <= last as u64);
+        // A change of voters forgets all acknowledgements, and any since has followed a sync of the membership.
+        let have_synced = self.replacing.voters_sync <= self.log().durable_sync()
+            && backups.clone().all(|backup| self.matched(backup.member).0 > 0);
+        let are_well = backups.all(Backup::is_fit_and_level) && (have_synced || !Rule::SyncBeforeResizing.holds());
         are_well && self.may_propose() && !self.is_replacing() && !self.has_disk_trouble()
     }
 

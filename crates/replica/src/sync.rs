@@ -165,9 +165,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     /// Recent entries count twice, for the log and the store, since the measurements may have missed them.
     fn room_beyond(&self, kept_bytes: u64) -> u64 {
-        let backups = self.leading.iter().flat_map(|leading| &leading.backups);
-        let backups = backups.filter(|backup| backup.is_responsive() && !backup.health.out_of_reach);
-        let roomiest = backups.filter_map(|backup| backup.health.free_bytes).max();
+        let backups = || self.voting_backups().filter(|backup| backup.is_responsive() && !backup.health.out_of_reach);
+        let reported = || backups().filter_map(|backup| backup.health.free_bytes);
+        let needed = self.peers_needed().min(reported().count());
+        let roomiest = reported().filter(|bytes| reported().filter(|other| other >= bytes).count() >= needed).max();
         let free_bytes = self.free_bytes().into_iter().chain(roomiest).min().unwrap_or(u64::MAX);
         let recent_bytes = self.log().appended_bytes() - self.syncer.appended_when_measured[0];
         free_bytes.saturating_sub(kept_bytes + 2 * recent_bytes)

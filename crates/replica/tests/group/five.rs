@@ -1,7 +1,7 @@
 //! Groups of five, and the way there and back.
 
 use rand::Rng;
-use waybill_protocol::Rule;
+use waybill_protocol::{MemberId, Now, Rule, Timestamp};
 use waybill_replica::State;
 
 use crate::chaos::{busy_group, for_each_seed, lose_disk, loses_writes, recover, repair};
@@ -106,7 +106,7 @@ fn it_shrinks_whoever_leads_and_with_the_last_two_dead_and_grows_again() {
     for leader in 0..5 {
         let (mut group, [primary, ..]) = five(leader as u64);
         if primary != leader {
-            group.replica(primary).give_way(Some(waybill_protocol::MemberId(leader as u64 + 1)));
+            group.replica(primary).give_way(Some(MemberId(leader as u64 + 1)));
         }
         group.run_until("it leads", |group| group.primary() == Some(leader));
         (3..5).filter(|_| leader == 0).for_each(|member| group.crash(member));
@@ -205,6 +205,131 @@ fn disks_are_lost_in_turn(seed: u64) {
     recover(&mut group);
 }
 
+fn voters_of(group: &Group, member: usize) -> usize {
+    group.members[member].replica.as_ref().map_or(0, |replica| replica.voters())
+}
+
+/// Until then it writes, and none of what it commits may be lost.
+fn go_on_without(group: &mut Group, absent: &[usize]) {
+    group.heal();
+    absent.iter().for_each(|&member| group.isolate(member));
+    group.write_every_ms = Some(5);
+    group.run(5000);
+    recover(group);
+}
+
+/// Two voters miss the news of the fifth's vote. A write is then on the fifth, and on two disks that go back.
+fn two_old_disks_forget_the_fifth_vote(seed: u64) {
+    let mut group = with_five_places(Group::new(seed, |_| {}));
+    let [primary, backup, stale] = group.roles();
+    let copies = [primary, backup].map(|member| (member, copy_of(&group, member)));
+    repair(&mut group);
+    group.run_until("it has grown", |group| voters_of(group, primary) == 5);
+    cut(&mut group, &[primary, backup, 4], &[stale, 3]);
+    group.write(10);
+    copies.into_iter().for_each(|(member, copy)| reboot_on(&mut group, member, copy));
+    (0..5).for_each(|member| group.isolate(member));
+    group.run(10);
+    go_on_without(&mut group, &[4]);
+}
+
+/// A founder's disk stalls as the group grows, so it comes back believing in three voters. The other two are on old disks.
+fn every_founder_forgets_the_growth(seed: u64) {
+    let mut group = with_five_places(Group::new(seed, |_| {}));
+    let [primary, backup, third] = group.roles();
+    let (slow, other) = if seed.is_multiple_of(3) { (primary, backup) } else { (backup, primary) };
+    let copies = [other, third].map(|member| (member, copy_of(&group, member)));
+    repair(&mut group);
+    group.run_until("it is level", |group| group.status(4).waiting_for.is_some_and(|it| it.contains("its vote")));
+    group.members[slow].sync_ms = 2900;
+    group.run_until("the fourth votes", |group| voters_of(group, primary) == 4);
+    if seed % 3 == 1 {
+        // A new primary has no pace yet for its backups to keep.
+        group.replica(primary).give_way(Some(MemberId(third as u64 + 1)));
+    }
+    group.run(1200);
+    if voters_of(&group, 4) < 5 {
+        group.members[slow].sync_ms = 0;
+        group.run_until("it has grown", |group| voters_of(group, 4) == 5);
+    }
+    group.crash(slow);
+    group.write(10);
+    (0..5).for_each(|member| group.isolate(member));
+    copies.into_iter().for_each(|(member, copy)| reboot_on(&mut group, member, copy));
+    group.start(slow);
+    group.run(10);
+    go_on_without(&mut group, &[3, 4]);
+}
+
+/// Or a fast clock that has left would second this member's own for ever, and live documents could expire.
+#[test]
+fn a_removed_member_is_no_witness_of_the_time() {
+    let (mut group, [primary, ..]) = five(1);
+    let fast = Now { instant: group.now(), wall: Timestamp::new(1_000_000, 0) };
+    group.replica(4).set_clocks(fast);
+    group.run(11_000);
+    assert_eq!(group.replica(primary).peer_clocks().surely_past(fast), fast.wall);
+    shrink(&mut group);
+    group.run(500);
+    assert!(group.replica(primary).peer_clocks().surely_past(fast) < fast.wall);
+}
+
+#[test]
+fn a_founder_may_die_at_any_moment_of_a_shrink() {
+    for ms in (0..700).step_by(25) {
+        let (mut group, [primary, ..]) = five(1);
+        group.replica(primary).ask_to_shrink();
+        group.run(ms);
+        group.crash((primary + 1) % 3);
+        group.run(1000);
+        group.write(10);
+    }
+}
+
+#[test]
+fn there_is_only_as_much_room_as_a_majority_has() {
+    let (mut group, [primary, backups @ ..]) = five(1);
+    group.replica(primary).handle_free_space(100 << 30);
+    backups.into_iter().zip([1, 2, 3, 100]).for_each(|(it, gib)| group.replica(it).handle_free_space(gib << 30));
+    group.run(500);
+    assert_eq!(group.replica(primary).room_bytes().div_ceil(1 << 30), 3);
+}
+
+#[test]
+fn after_a_power_cut_an_operator_may_vouch_for_those_that_start() {
+    for seed in 0..24 {
+        let (mut group, _) = five(seed);
+        group.write_every_ms = Some(1);
+        group.run(50);
+        (0..5).for_each(|member| group.lose_power(member));
+        let started = Vec::from_iter((0..3 + seed as usize % 2).map(|offset| (seed as usize + offset) % 5));
+        started.iter().for_each(|&member| group.start(member));
+        group.run(3000);
+        assert_eq!(group.primary(), None);
+        for &member in &started {
+            group.vouch(member);
+            group.run([0, 20, 1000][seed as usize % 3]);
+        }
+        group.write(10);
+        recover(&mut group);
+    }
+}
+
+#[test]
+fn vouching_for_a_survivor_that_lags_loses_nothing_that_another_holds() {
+    for lost_count in [3, 4] {
+        let (mut group, [primary, others @ ..]) = five(3);
+        group.isolate(others[3]);
+        group.write(10);
+        others[..lost_count].iter().for_each(|&member| reboot_on(&mut group, member, Image::default()));
+        group.run(5000);
+        group.heal();
+        group.run(3000);
+        assert!(group.vouch(if lost_count == 3 { others[3] } else { primary }));
+        recover(&mut group);
+    }
+}
+
 #[test]
 fn seeds_that_once_failed() {
     [509, 1862, 1876].into_iter().for_each(run);
@@ -212,7 +337,13 @@ fn seeds_that_once_failed() {
 
 #[test]
 fn the_gate_needs_each_of_its_rules_for_five() {
-    let stories: [fn(u64); 3] = [two_old_disks, an_acknowledgement_outlives_its_disk, disks_are_lost_in_turn];
+    let stories: [fn(u64); 5] = [
+        two_old_disks,
+        an_acknowledgement_outlives_its_disk,
+        disks_are_lost_in_turn,
+        two_old_disks_forget_the_fifth_vote,
+        every_founder_forgets_the_growth,
+    ];
     for (&rule, story) in Rule::FOR_FIVE.iter().zip(stories) {
         Rule::switch_off(None);
         (0..5).for_each(story);
