@@ -22,6 +22,12 @@ Checks and hunts, and the tools that they used.
 |---|---|---|
 | [An independent check of key zones](key-zones.md) | 2027-01-08 | record |
 
+## Storage
+
+| Page | Date | Status |
+|---|---|---|
+| [An independent check of folding, moves in slices, and transactions of 63 MiB](folding-and-moves-in-slices.md) | 2027-01-08 | record |
+
 ## Testing
 
 | Page | Date | Status |

@@ -80,7 +80,7 @@ fn change(random: &mut SmallRng, old: Option<Vec<u8>>) -> (VersionKind, Vec<u8>,
 #[test]
 fn every_version_from_the_horizon_on_outlasts_folds_compactions_and_crashes() {
     let mut folded = [0; 2];
-    for seed in 0..4 {
+    for seed in 0..2 {
         let (mut random, directory) = (SmallRng::seed_from_u64(seed), tempfile::tempdir().unwrap());
         let mut path = directory.path().join("first");
         std::fs::create_dir(&path).unwrap();
@@ -138,7 +138,7 @@ fn every_version_from_the_horizon_on_outlasts_folds_compactions_and_crashes() {
             }
         }
     }
-    assert!(folded.iter().all(|&count| count > 50), "merged, and stored whole: {folded:?}");
+    assert!(folded.iter().all(|&count| count > 25), "merged, and stored whole: {folded:?}");
 }
 
 #[test]

@@ -514,3 +514,17 @@ fn shared_increments_cannot_together_make_a_document_too_large() {
         assert_eq!(primary.shard.status().counters.shared_increments, sharers);
     }
 }
+
+/// An entry is built, logged and sent in one turn. Open: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "MiB in one entry")]
+fn a_large_prepare_is_logged_in_slices() {
+    let mut primary = Primary::new(ShardConfig::default());
+    let mut transaction = primary.begin();
+    let scans = (0..12).map(|id| Change::Insert(bytes(rawdoc! { "_id": id, "image": "x".repeat(1 << 20) })));
+    write_all(&mut primary, &mut transaction, scans);
+    primary.send(primary.prepare_request(&transaction, &TWO_GROUPS, Vec::new()));
+    let largest = std::iter::from_fn(|| primary.shard.take_entry(primary.now)).map(|(_, entry)| entry.len()).max();
+    let mib = largest.unwrap() >> 20;
+    assert!(mib < 8, "{mib} MiB in one entry");
+}
