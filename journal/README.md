@@ -8,22 +8,22 @@ A page speaks of the day on which it was written, in [that day's words](words.md
 | Decision | The question |
 |---|---|
 | [The log holds rows](decisions/physical-log.md) | What do backups replay, and who runs a query? |
-| [The restart gate](decisions/restart-gate.md) | How does a member know that its disk is not an old one? |
+| [The restart gate](decisions/restart-gate.md), and [groups of five](decisions/groups-of-five.md) | How does a member know that its disk is not an old one? |
 | [Replacing a silent primary](decisions/silent-primaries.md) | How can an election begin in half a second, without false alarms? |
-| [One round to commit](decisions/commit-rounds.md) | Can the votes be the decision? |
-| [A second round after all](decisions/ratify-every-commit.md) | What if a group that voted loses every disk? |
-| [One fate for each ID](decisions/one-fate.md) | What if two routers hear of one transaction? |
-| [Who waits, and who is wounded](decisions/locks-and-waiting.md) | How are deadlocks across groups avoided? |
+| [Two rounds to commit](decisions/ratify-every-commit.md) | Why are the votes not enough, if a group can lose every disk? |
+| [One fate for each ID](decisions/one-fate.md), and [anchors](decisions/anchors.md) | What if two routers hear of one transaction, and must every commit pay for that? |
 | [Hot documents](decisions/hot-documents.md) | How do thousands of transactions a second share one counter? |
 | [A fresh read in one round](decisions/fresh-reads.md) | Which time does a read take, if clocks cannot be trusted? |
-| [Versions and indexes](decisions/versions-and-indexes.md) | How are old versions stored? |
+| [Reports on backups](decisions/reports-on-backups.md) | How can a backup answer, and never be stale? |
+| [Workers draft, and one thread decides](decisions/workers.md) | How does a primary use more than one core? |
 | [Global indexes](decisions/global-indexes.md) | How does a query without the shard key avoid asking every group? |
 | [Moving ranges](decisions/moving-ranges.md) | How does data move without changing an answer? |
-| [The router's core](decisions/router-core.md) | How can async code run under a deterministic simulator? |
+| [Continuous backup](decisions/continuous-backup.md) | How is any second restored, with every transaction whole? |
+| [Rolling upgrades](decisions/rolling-upgrades.md) | How do two builds share a cluster, with a way back? |
 | [The simulator](decisions/simulator.md) | How are rare orders of events found, and replayed? |
 | [Limits that were thought unavoidable](decisions/unavoidable.md) | Which limits are real, and which only looked so? |
 
-Then read [what the bugs had in common](what-the-bugs-had-in-common.md).
+Then read [what the bugs had in common](what-the-bugs-had-in-common.md), and [the trial at full size](measurements/trial-at-full-size.md), which shows what still limits the speed.
 
 ## Everything
 
