@@ -110,6 +110,14 @@ def test_a_scan_that_is_split_among_cores_keeps_its_order(depot):
     assert by_day == ids(sorted(PARCELS, key=lambda it: it["day"]))
 
 
+def test_the_parts_of_a_scan_do_not_overlap_among_keys_that_are_only_just_stored_whole(db):
+    note = "x" * 8188
+    db.notes.create_index("note")
+    db.notes.insert_many({"_id": number, "note": note} for number in range(4000))
+    assert db.notes.count_documents({"note": note}) == 4000
+    assert ids(db.notes.find({"note": {"$gte": "x"}}, {"_id": 1})) == [*range(4000)]
+
+
 @pytest.mark.parametrize("before", [[], [{"$match": {"van": {"$gte": 0}}}, {"$project": {"_id": 1}}]])
 def test_a_sample_comes_from_all_over_the_collection(depot, before):
     samples = [ids(depot.parcels.aggregate([*before, {"$sample": {"size": 50}}])) for _ in range(20)]

@@ -159,6 +159,20 @@ def test_a_wildcard_index_sorts_by_a_path_without_arrays(client, collection, dir
     assert ids(page(batch_size=7)) == [1, *due] and ids(page(limit=3)) == [1, *due[:2]]
 
 
+@pytest.mark.parametrize("direction", [1, -1])
+def test_a_popular_page_by_a_wildcard_index_shows_its_first_array(collection, direction):
+    collection.insert_many({"_id": n, "kg": n} for n in range(10, 300))
+    collection.create_index([("$**", 1)])
+
+    def page():
+        return ids(collection.find({"kg": {"$gte": 0}}, sort=[("kg", direction)], limit=3))
+
+    due = [*range(10, 300)][::direction][:3]
+    assert [page() for _ in range(9)] == [due] * 9
+    collection.insert_one({"_id": 1, "kg": [1, 999]})
+    assert page() == [1, *due[:2]]
+
+
 def test_a_transaction_searches_its_own_writes(client, collection):
     for key in [("at", "2dsphere"), ("note", "text"), ("$**", 1)]:
         collection.create_index([key])

@@ -37,7 +37,7 @@ pub(crate) struct Search {
     /// The plan's order takes an `_id` for unique, and in this group it is not.
     twins_spoil_order: bool,
     /// See `try_wildcard_order`.
-    has_wildcard_order: bool,
+    pub(super) has_wildcard_order: bool,
     /// As in `Page`.
     pub(crate) may_have_twins: bool,
     /// Other ways to the same matches, until `race` has chosen among them.
@@ -46,7 +46,7 @@ pub(crate) struct Search {
     pub(super) documents_in_all: u64,
     /// Its reader wants only a few of the collection's documents, at random.
     pub(crate) sample: Option<Sample>,
-    /// For a part of a scan that has been split, the key of its index at which that ends.
+    /// For a part of a scan that has been split, the stored key of its index at which that ends.
     until: Option<Vec<u8>>,
     /// As in `Needs`.
     pub(crate) only_counts: bool,
@@ -162,7 +162,6 @@ impl Search {
             plan.ranges = parts.collect();
         }
         let until = bookmark.and_then(|bookmark| bookmark.until.clone());
-        until.iter().for_each(|end| plan.clip(&KeyRange { start: Vec::new(), end: end.clone() }));
         let twinned = &collection.orphan_ranges.twinned;
         let point = plan.point.as_ref().filter(|id| !twinned.may_contain(id));
         let goes_past_id =
@@ -187,7 +186,10 @@ impl Search {
                     let index = plan.index.map(|chosen| usable[chosen]);
                     let cover = |index: &Index| Cover::of(&plan, index.candidate(), &filter, sort.as_ref(), &needs);
                     let cover = index.filter(|_| may_cover).and_then(cover).map(Box::new);
-                    Leg { index: index.cloned(), cover, plan: plan.over_stored_keys() }
+                    let mut plan = plan.over_stored_keys();
+                    // Only now, or a long end would be widened, and the part would run on into the next.
+                    until.iter().for_each(|end| plan.clip(&KeyRange { start: Vec::new(), end: end.clone() }));
+                    Leg { index: index.cloned(), cover, plan }
                 };
                 let is_natural =
                     |hint: bson::RawBsonRef| hint.as_document().is_some_and(|it| field(it, "$natural").is_some());

@@ -50,8 +50,9 @@ impl Trail {
         let (start, end) = (mark(&plan.ranges.first()?.start), mark(&plan.ranges.last()?.end));
         let passed = match self.last_row.as_ref().map(EntryMark::of) {
             Some(last) if plan.reverse => last..=end,
-            Some(last) => start..=last,
-            None => start..=end,
+            // The entries of arrays lie beyond all the others in a wildcard index, and a new one could sort first.
+            Some(last) if !search.has_wildcard_order => start..=last,
+            _ => start..=end,
         };
         (self.fetched.len() <= DOCUMENTS_MAX && search.rings().is_none()).then_some((&self.fetched, passed))
     }
