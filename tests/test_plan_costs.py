@@ -101,6 +101,16 @@ def test_explain_shows_the_bounds(depot):
     assert stage["inputStage"]["indexBounds"] == {"depot": ["[1, 1]", "[2, 2]"], "day": ["(5, 7)", "(7, 90]"]}
 
 
+@pytest.mark.parametrize("wanted", [{"depot": {"$in": [1, 2]}, "van": 1}, {"$or": [{"depot": 1, "van": 1}, {"depot": 2, "van": 0}]}])
+@pytest.mark.parametrize("direction", [1, -1])
+def test_a_merge_is_in_order_though_the_filter_fixes_a_later_hashed_field(db, wanted, direction):
+    db.trips.insert_many({"_id": n, "depot": n % 5, "day": n % 2, "van": n % 3} for n in range(300))
+    sort = [("day", direction), ("_id", direction)]
+    due = ids(db.trips.find(wanted, sort=sort, limit=15))
+    db.trips.create_index([("depot", 1), ("day", 1), ("van", "hashed")])
+    assert ids(db.trips.find(wanted, sort=sort, limit=15)) == due
+
+
 def test_a_scan_that_is_split_among_cores_keeps_its_order(depot):
     rare = {"stops.at": {"$mod": [97, 0]}}
     assert ids(depot.parcels.find(rare)) == [it["_id"] for it in PARCELS if it["day"] % 97 in (0, 96)]

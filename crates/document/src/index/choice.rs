@@ -174,7 +174,11 @@ fn direction(sort: &Sort, limits: &mut Limits, fixed: usize) -> Option<bool> {
 
 /// The fewest leading fields for each of whose listed values the entries are in the sort's order, and the `direction`.
 fn merging(sort: &Sort, limits: &mut Limits, fixed: usize, listed: usize) -> Option<(usize, bool)> {
-    if limits.fields.iter().any(|field| field.order == Order::Hashed && sort.paths().any(|path| *path == *field.path)) {
+    // No entry is skipped for its hash, so a later hashed field is constant only among matches, and a merge compares entries.
+    if let Some(hashed) = limits.fields.iter().position(|field| field.order == Order::Hashed)
+        && (sort.paths().any(|path| *path == *limits.fields[hashed].path)
+            || hashed >= listed && limits.get(hashed).is_some())
+    {
         return None;
     }
     let mut runs = 1;
