@@ -175,7 +175,7 @@ impl Operation {
         statements: &[Statement],
     ) -> Result<BTreeMap<u32, StatementResult>, Cause> {
         let mut closing = Vec::from_iter(listed.iter().filter(|it| it.standing == Standing::Closing).map(|it| it.id));
-        let mut kept = BTreeMap::new();
+        let (mut kept, mut refused) = (BTreeMap::new(), None);
         if !closing.is_empty()
             && Rule::AskClosingHolder.holds()
             && check_namespace(namespace).is_ok()
@@ -186,10 +186,13 @@ impl Operation {
             let request = request::ListReceipts { id, first: first.number, end: last.number + 1 };
             let mut calls = self.worker.call_each(&closing, |_| request.clone());
             while let Some((_, answer)) = calls.next().await {
-                keep_best(&mut kept, answer?.0);
+                let (receipts, refusal) = answer?;
+                keep_best(&mut kept, receipts);
+                refused = refused.or(refusal);
             }
         }
-        Ok(kept)
+        // It may be the only group to know that the write's receipt is gone.
+        refused.filter(|_| kept.is_empty()).map_or(Ok(kept), Err)
     }
 
     async fn spread_among(

@@ -1794,3 +1794,43 @@ fn a_write_to_a_dropped_collection_keeps_its_answer_while_its_group_closes() {
     waybill_protocol::Rule::switch_off(Some(waybill_protocol::Rule::AskClosingHolder));
     assert!(!(0..20).step_by(4).all(keeps_its_answer));
 }
+
+/// Whether every copy that is sent while the group is being removed gets such an answer.
+fn is_answered_during_removal(
+    cluster: &mut Cluster,
+    group: &'static str,
+    delay: u64,
+    sent: &Sent,
+    answer: std::result::Result<u64, Code>,
+) -> bool {
+    let remove = async move |client: Client| client.begin().await?.remove_group(group).await;
+    cluster.run(0, remove).unwrap();
+    cluster.pass(delay);
+    while cluster.run(0, remove).unwrap().state != RemovalState::Completed {
+        if sent.deliver_late(cluster).map(|it| it.matched).map_err(|it| it.cause.code) != answer {
+            return false;
+        }
+    }
+    true
+}
+
+fn assert_rests_on_closing_holder(holds: impl Fn(u64) -> bool) {
+    assert!((0..20).step_by(4).all(&holds));
+    waybill_protocol::Rule::switch_off(Some(waybill_protocol::Rule::AskClosingHolder));
+    assert!(!(0..20).step_by(4).all(&holds));
+}
+
+#[test]
+fn a_passed_write_to_a_dropped_collection_is_not_told_that_it_missed_while_its_group_closes() {
+    assert_rests_on_closing_holder(|delay| {
+        let mut cluster = Cluster::with_balancer(3, Some(Duration::from_secs(1)));
+        cluster.run(0, async |client| client.write(stock_site(1)).await).unwrap();
+        let moved = async |it: Client| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await;
+        cluster.run(0, moved).unwrap();
+        let sent = Sent::new(&cluster, id(1), add(1, 1));
+        assert_eq!(sent.deliver(&mut cluster).unwrap().matched, 1);
+        Sent::new(&cluster, TransactionId { number: 2, ..id(1) }, add(1, 1)).deliver(&mut cluster).unwrap();
+        free_the_name(&mut cluster);
+        is_answered_during_removal(&mut cluster, "g1", delay, &sent, Err(Code::TransactionTooOld))
+    });
+}
