@@ -10,7 +10,7 @@ from itertools import product
 import pytest
 from bson import Code, Decimal128, Int64, MinKey
 from harness import Cluster, eventually, fails, locate, shard
-from pymongo import MongoClient, UpdateOne
+from pymongo import MongoClient, ReadPreference, UpdateOne
 from pymongo.errors import BulkWriteError, WriteError
 from raw import Connection, new_session
 
@@ -184,6 +184,20 @@ def test_a_later_page_that_stops_a_worker_is_not_given_to_the_next_primary(lone,
     assert len([line for line in logged(lone, "this work") if "shop.things" in line]) == 1, "only one primary met it"
     assert len(dead(lone)) == (fault != "spin")
     assert things.count_documents({}) == 3000
+
+
+@pytest.mark.parametrize("lone", [{"worker_threads": 2}], indirect=True)
+@pytest.mark.parametrize("preference", ["PRIMARY", "SECONDARY"])
+@pytest.mark.parametrize("fault", ["abort", "spin"])
+def test_a_scan_whose_every_part_is_fatal_stops_only_one_member(lone, preference, fault):
+    things = lone.db.get_collection("things", read_preference=getattr(ReadPreference, preference))
+    things.insert_many({"_id": n, **({"fault": fault} if n >= 1200 else {})} for n in range(16_000))
+    with fails(STOPPED_PRIMARY):
+        things.count_documents({"$expr": FAULT})
+    things.insert_one({})
+    logs = [*lone.directory.glob("*.log"), *lone.directory.glob("logs/*.log")]
+    assert sum("this work" in log.read_text(errors="replace") for log in logs) == 1
+    assert len(dead(lone)) == (fault != "spin")
 
 
 def test_requests_that_were_only_running_when_primaries_were_paused_are_carried_through(lone):

@@ -5,13 +5,13 @@
 //! again. To make that rare, they all stay as near to the router's time as their acknowledged writes allow.
 
 mod current;
+mod join;
 mod locking;
 mod stranded;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use smallvec::{SmallVec, smallvec};
 use waybill_catalog::{Groups, Route};
 use waybill_document::{Code, Filter, Resources, Sort, Sorter, trusted};
@@ -19,6 +19,7 @@ use waybill_protocol::{
     BackupRead, Document, GroupId, LocationHintKey, Page, Query, Read, ReadIndex, ReadTime, Rule, Timestamp, Yield,
 };
 
+use self::join::all_unless_any_fails;
 use self::stranded::Asks;
 use super::buffer::Buffer;
 use super::narrow::{Candidates, Narrowing};
@@ -515,7 +516,8 @@ impl Scan {
 
     async fn read_each(&self, operation: &Operation, places: &[usize], time: ReadTime) -> Result<Vec<Fetched>, Fault> {
         let asks = Asks::default();
-        let read = || try_join_all(places.iter().map(|&place| self.read_on_loan(operation, place, time, &asks)));
+        let read =
+            || all_unless_any_fails(places.iter().map(|&place| self.read_on_loan(operation, place, time, &asks)));
         self.outlast_outages(operation, places, time, &asks, read).await
     }
 

@@ -64,10 +64,9 @@ extern "C" fn hold_back(signal: c_int, info: *mut siginfo_t, _: *mut c_void) {
     // SAFETY: the kernel gives a valid `info`.
     let code = unsafe { (*info).si_code };
     // An operator's `kill` is no fault of the work that it interrupts.
-    if IS_WATCHED.get()
-        && code != libc::SI_USER
-        && AWAITED_BY.compare_exchange(0, gettid().as_raw_nonzero().get(), SeqCst, SeqCst).is_ok()
-    {
+    if IS_WATCHED.get() && code != libc::SI_USER {
+        // The parts of a scan may crash together. Only the first is named, but any of them would end the process.
+        _ = AWAITED_BY.compare_exchange(0, gettid().as_raw_nonzero().get(), SeqCst, SeqCst);
         (0..LOOKS_MAX).take_while(|_| !ARE_SPOKEN.load(SeqCst)).for_each(|_| std::thread::sleep(LOOK_AGAIN));
     }
     // SAFETY: these calls are allowed in a handler.

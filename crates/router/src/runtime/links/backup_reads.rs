@@ -7,7 +7,9 @@ use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 use waybill_catalog::GroupEntry;
 use waybill_document::Code;
-use waybill_protocol::{BackupPage, BackupRead, Effort, GroupId, Instant, Page, RequestId, RouterMessage};
+use waybill_protocol::{
+    BackupPage, BackupRead, Document, Effort, GroupId, Instant, Page, RequestId, RouterMessage, Timestamp,
+};
 
 use super::outbox::Outgoing;
 use super::{Links, NodeId};
@@ -17,6 +19,7 @@ use crate::runtime::Runtime;
 const PATIENCE: Duration = Duration::from_secs(2);
 /// For a page that its backup has named as a suspect, and that so has nowhere else to go.
 const PATIENCE_WITH_SUSPECT: Duration = Duration::from_secs(10);
+const LOOK_PERIOD: Duration = Duration::from_millis(50);
 /// How long a backup is left alone after it has said that it is unavailable, and after it has said nothing.
 const REST: Duration = Duration::from_secs(1);
 const REST_AFTER_SILENCE: Duration = Duration::from_secs(10);
@@ -30,6 +33,8 @@ pub(super) struct BackupReads {
 struct Asked {
     asker: Option<oneshot::Sender<BackupPage>>,
     is_suspect: bool,
+    /// Its time and its filter, which all the parts of a scan share.
+    scan: (Timestamp, Document),
 }
 
 /// Forgets the request when it is dropped.
@@ -64,6 +69,12 @@ impl Runtime {
                     return Err(Cause::new(Code::RequestStoppedPrimary, message));
                 }
             }
+        }
+        // Or the parts that were queued behind a fatal one would take the same query to the primary.
+        let scan = links.borrow().backup_reads.asked[&key].scan.clone();
+        drop(asking);
+        while links.borrow().backup_reads.asked.values().any(|other| other.is_suspect && other.scan == scan) {
+            self.sleep(LOOK_PERIOD).await;
         }
         Ok(None)
     }
@@ -101,9 +112,9 @@ impl Links {
         let backup = backups.filter(|it| resting_until(it) <= Some(now)).min_by_key(resting_until)?;
         // A suspect is named by its number alone, so these share the numbering of requests.
         self.last_id.0 += 1;
-        let id = self.last_id;
+        let (id, scan) = (self.last_id, (read.read_index.time, read.read.query.filter.clone()));
         self.outbox.push(Outgoing::ToMember(backup, RouterMessage::BackupRead { id, read: read.into() }));
-        self.backup_reads.asked.insert((backup, id), Asked { asker: Some(asker), is_suspect: false });
+        self.backup_reads.asked.insert((backup, id), Asked { asker: Some(asker), is_suspect: false, scan });
         Some((backup, id))
     }
 
