@@ -18,7 +18,7 @@ So there is no extra round, a short read never leaves the primary, and a backup 
 | The horizon passes, or the index or collection is dropped | Each is a row of the same store, and is read again *after* the page |
 | A range moves | The stored definition has the history of its owners, as the primary's has |
 | Any error | A backup gives none. It refuses, and the primary is asked |
-| The read crashes it | The watchdog names the request, and the router does not pass it on to the primary. No test stages this |
+| The read crashes it | The watchdog names the request, and the router passes neither it nor the scan's other parts on to the primary |
 
 **Options that were weighed, and not built.**
 
