@@ -1,13 +1,18 @@
 """A router passes its clients from thread to thread as its load changes, and they notice nothing."""
 
+import contextlib
 import os
+import resource
+import subprocess
 import threading
+import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import pytest
-from harness import Cluster, eventually
+import raw
+from harness import WAYBILL, Cluster, eventually, free_ports
 
 pytestmark = pytest.mark.waybill_only
 
@@ -19,6 +24,28 @@ COSTLY = [{"$documents": [{}] * 8}, {"$project": {"n": {"$sum": {"$range": [{"$i
 def metric(router, name):
     page = urllib.request.urlopen(router["http"] + "/metrics", timeout=30).read().decode()
     return next(float(line.split()[1]) for line in page.splitlines() if line.startswith(f"waybill_{name} "))
+
+
+@contextlib.contextmanager
+def filled(port, clients, *commands):
+    """Keeps so many of a router's threads full. Each client also sends these commands, which must succeed."""
+    stop = threading.Event()
+
+    def work():
+        with raw.Connection(port) as connection:
+            while not stop.is_set():
+                for command in {"aggregate": 1, "pipeline": COSTLY, "cursor": {}}, *commands:
+                    reply = connection.command("db", command)
+                    assert reply["ok"], reply
+
+    with ThreadPoolExecutor(clients) as pool:
+        running = [pool.submit(work) for _ in range(clients)]
+        try:
+            yield
+        finally:
+            stop.set()
+        for one in running:
+            one.result()
 
 
 def test_clients_keep_their_logins_cursors_and_transactions_as_threads_are_added():
@@ -59,3 +86,46 @@ def test_clients_keep_their_logins_cursors_and_transactions_as_threads_are_added
             stop.set()
         for one in clients:
             one.result()
+
+
+def test_a_thread_that_cannot_make_its_links_gets_no_clients():
+    with Cluster.running(groups=1, settings={"router_threads": 4}) as cluster, contextlib.ExitStack() as stack:
+        router, nodes = cluster.process("router-0"), [one for one in cluster.processes() if one.get("group")]
+        with cluster.router(1) as client:
+            client.db.things.insert_one({})
+        port = stack.enter_context(free_ports())
+        catalog = ",".join(f"{node['ip']}:7400" for node in nodes if node["group"] == "catalog")
+        command = [WAYBILL, "router", "--cluster", cluster.name, "--catalog", catalog, "--set=router_threads=128"]
+        command += ["--listen", f"127.0.0.1:{port}", "--http", f"127.0.0.1:{port + 1}"]
+        stack.callback(stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL)).kill)
+        eventually(lambda: all(metric(node, "links") > 32 for node in nodes), "a third router has made its links")
+        for node in nodes:
+            resource.prlimit(node["pid"], resource.RLIMIT_NOFILE, (128, 128))
+        with filled(router["port"], 4, {"find": "things"}):
+            eventually(lambda: metric(router, "threads_started") == 4, "more threads start")
+            time.sleep(2)
+        crowd = [stack.enter_context(raw.Connection(router["port"])) for _ in range(400)]
+        assert all(one.command("db", {"find": "things"})["ok"] for one in crowd[-8:])
+
+
+def test_threads_that_have_not_started_take_no_part_of_the_memory_for_logins():
+    with (
+        mock.patch.dict(os.environ, WAYBILL_ADMIN_PASSWORD=PASSWORD),
+        Cluster.running(groups=1, settings={"auth": "true", "router_threads": 8}) as cluster,
+        contextlib.ExitStack() as stack,
+    ):
+        hello = raw.message({"hello": 1, "comment": "x" * 16_000, "$db": "admin"})
+        crowd = [stack.enter_context(raw.Connection(cluster.ports[0])) for _ in range(900)]
+        for one in crowd * 2:
+            one.send(hello)
+            assert one.receive(), "they have sent a third of what is allowed"
+
+
+def test_a_router_starts_no_threads_whose_links_would_take_its_last_descriptors():
+    with Cluster.running(groups=3, settings={"router_threads": 8}) as cluster:
+        router = cluster.process("router-0")
+        resource.prlimit(router["pid"], resource.RLIMIT_NOFILE, (96, 96))
+        with filled(router["port"], 6):
+            time.sleep(3)
+            assert len(os.listdir(f"/proc/{router['pid']}/fd")) <= 96 * 3 // 4
+            assert urllib.request.urlopen(router["http"] + "/health", timeout=30).status == 200

@@ -36,6 +36,11 @@ impl Runtime {
     pub fn pacer(&self) -> Pacer {
         Pacer { worker: self.clone(), meter: WorkMeter::start() }
     }
+
+    /// Whether costly work is waiting to go on after a long step.
+    pub fn is_resting(&self) -> bool {
+        matches!(self.local().pace.get(), Pace::RestingUntil(end) if self.now().instant < end)
+    }
 }
 
 impl Pacer {

@@ -4,6 +4,9 @@
 //! its groups less than many idle ones. Clients therefore gather on the first threads, and one that is full
 //! passes some of its own on. journal/decisions/threads-follow-the-load.md has the measurements.
 //!
+//! Invariant: clients go only to a thread that reaches as many primaries as any other. One that cannot make its links is
+//! idle, and would otherwise draw them all.
+//!
 //! A *load* is the part of its time that a thread spends working.
 
 use std::sync::Arc;
@@ -25,8 +28,6 @@ const IMBALANCE_MIN: f64 = 0.25;
 const MEAN_HALF_LIFE: Duration = Duration::from_millis(500);
 /// No thread gives up its clients for this long after any has had to share its own, or they would go back and forth.
 const HOLD_DOWN: Duration = Duration::from_secs(2);
-/// A thread gets no clients until it has had this long to make its links.
-const WARM_UP: Duration = Duration::from_millis(300);
 
 /// What the threads of one router know of each other.
 #[derive(Clone)]
@@ -42,11 +43,20 @@ struct Threads {
     gather_from: Instant,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Load {
     latest: f64,
     mean: f64,
-    ready_at: Instant,
+    primaries: usize,
+}
+
+/// What a thread's links allow.
+#[derive(Clone, Copy)]
+pub(super) struct Connectivity {
+    /// That answer it.
+    pub primaries: usize,
+    /// How many threads the process has descriptors for.
+    pub threads_max: usize,
 }
 
 /// One thread's end.
@@ -80,16 +90,17 @@ pub(super) struct RequestCounts {
 
 impl Loads {
     pub(super) fn new(count_max: usize, now: Instant) -> Self {
-        let started = vec![Load::idle(now); count_max.div_ceil(4).max(2).min(count_max)];
+        let started = vec![Load::default(); count_max.div_ceil(4).max(2).min(count_max)];
         Self {
             threads: Arc::new(Mutex::new(Threads { started, count_max, gather_from: now })),
             more_started: Arc::default(),
         }
     }
 
-    /// How many of the first threads may be given clients.
-    pub(super) fn ready(&self, now: Instant) -> usize {
-        self.threads.lock().started.partition_point(|load| load.ready_at <= now)
+    /// The next after `last`, in rotation, of the first so many threads that may be given clients.
+    pub(super) fn next_ready(&self, last: usize, count: usize) -> usize {
+        let threads = self.threads.lock();
+        threads.ready().take(count).min_by_key(|&thread| thread <= last).expect("some thread reaches the most")
     }
 
     pub(super) fn started(&self) -> usize {
@@ -105,38 +116,35 @@ impl Load {
     fn expected(&self) -> f64 {
         self.latest.max(self.mean)
     }
-
-    fn idle(ready_at: Instant) -> Self {
-        Self { latest: 0.0, mean: 0.0, ready_at }
-    }
 }
 
 impl Threads {
-    fn ready(&self, now: Instant) -> usize {
-        self.started.partition_point(|load| load.ready_at <= now)
+    fn ready(&self) -> impl Iterator<Item = usize> {
+        let most = self.started.iter().map(|load| load.primaries).max();
+        (0..self.started.len()).filter(move |&thread| Some(self.started[thread].primaries) == most)
     }
 
     /// For a thread that is full: another to pass clients to, and what part of its requests.
-    fn spread(&mut self, own: usize, now: Instant) -> Option<(usize, f64)> {
+    fn spread(&mut self, own: usize, threads_max: usize, now: Instant) -> Option<(usize, f64)> {
         self.gather_from = now + HOLD_DOWN;
         let latest = self.started[own].latest;
-        let has_room = |other: &Load| other.ready_at <= now && other.latest < latest - IMBALANCE_MIN;
-        let to = self.started.iter().position(has_room);
-        let in_use = to.map_or_else(|| self.ready(now), |to| to + 1);
-        self.started.resize((2 * in_use).clamp(self.started.len(), self.count_max), Load::idle(now + WARM_UP));
+        let to = self.ready().find(|&other| self.started[other].latest < latest - IMBALANCE_MIN);
+        let in_use = to.map_or_else(|| self.ready().count(), |to| to + 1);
+        self.started.resize(threads_max.min(2 * in_use).clamp(self.started.len(), self.count_max), Load::default());
         to.map(|to| (to, (latest - self.started[to].latest) / 2.0 / latest))
     }
 
     /// Likewise, if the earlier threads have room for all of its clients.
     fn gather(&self, own: usize, now: Instant) -> Option<(usize, f64)> {
         let load = self.started[own].expected();
-        let rooms = || self.started[..own].iter().map(|other| (PACKED - other.expected()).max(0.0));
-        if now < self.gather_from || rooms().sum::<f64>() <= load {
+        let earlier = || self.ready().take_while(|&other| other < own);
+        let room = |other: usize| (PACKED - self.started[other].expected()).max(0.0);
+        if now < self.gather_from || earlier().map(room).sum::<f64>() <= load {
             return None;
         }
-        match rooms().position(|room| room > load) {
+        match earlier().find(|&other| room(other) > load) {
             Some(to) => Some((to, f64::INFINITY)),
-            None => rooms().map(|room| room / load).enumerate().max_by(|a, b| a.1.total_cmp(&b.1)),
+            None => earlier().map(|other| (other, room(other) / load)).max_by(|a, b| a.1.total_cmp(&b.1)),
         }
     }
 }
@@ -157,7 +165,7 @@ impl Balance {
         }
     }
 
-    pub(super) fn note_turn(&mut self, began: Instant, now: Instant) {
+    pub(super) fn note_turn(&mut self, began: Instant, now: Instant, connectivity: impl FnOnce() -> Connectivity) {
         self.worked += now - began;
         if now - began >= LONG_TURN {
             self.worked_behind += now - began;
@@ -166,9 +174,10 @@ impl Balance {
         if span < WINDOW {
             return;
         }
+        let Connectivity { primaries, threads_max } = connectivity();
         let mut threads = self.loads.threads.lock();
         let (started, load) = (threads.started.len(), &mut threads.started[self.own]);
-        load.latest = self.worked.div_duration_f64(span);
+        (load.latest, load.primaries) = (self.worked.div_duration_f64(span), primaries);
         load.mean = load.latest + (load.mean - load.latest) / span.div_duration_f64(MEAN_HALF_LIFE).exp2();
         let surplus = |(to, part)| Surplus { to, requests: part * f64::from(self.requests.max(1)) };
         if load.latest <= BUSY {
@@ -176,7 +185,8 @@ impl Balance {
         }
         let has_queue = 2 * std::mem::take(&mut self.worked_behind) > self.worked;
         let is_full = load.latest > BUSY && (has_queue || now - self.rested_at >= BUSY_TIME_MAX);
-        self.surplus = if is_full { threads.spread(self.own, now) } else { threads.gather(self.own, now) }.map(surplus);
+        self.surplus = if is_full { threads.spread(self.own, threads_max, now) } else { threads.gather(self.own, now) }
+            .map(surplus);
         (self.window, self.window_began, self.worked, self.requests) = (self.window + 1, now, Duration::ZERO, 0);
         if threads.started.len() > started {
             self.loads.more_started.notify_all();
@@ -222,6 +232,12 @@ mod tests {
         now: Instant,
         threads: Vec<Balance>,
         clients: Vec<(usize, RequestCounts)>,
+        /// These reach one primary fewer.
+        refused: Vec<usize>,
+    }
+
+    fn has_links(thread: &Balance) -> bool {
+        thread.own < 4 || thread.window >= 11
     }
 
     impl Model {
@@ -229,7 +245,8 @@ mod tests {
             let now = Instant::now();
             let loads = Loads::new(16, now);
             let threads = (0..16).map(|own| Balance::new(loads.clone(), own, now)).collect();
-            Self { now, threads, clients: (0..clients).map(|it| (it % 4, RequestCounts::default())).collect() }
+            let clients = (0..clients).map(|it| (it % 4, RequestCounts::default())).collect();
+            Self { now, threads, clients, refused: Vec::new() }
         }
 
         /// Returns how many times a client moved.
@@ -239,7 +256,7 @@ mod tests {
                 let mut worked = [Duration::ZERO; 16];
                 for (thread, counts) in &mut self.clients {
                     if let Some(to) = self.threads[*thread].take_destination(counts, || true) {
-                        assert!(to < self.threads[0].loads.ready(self.now));
+                        assert!(has_links(&self.threads[to]) && !self.refused.contains(&to));
                         (*thread, *counts, moves) = (to, RequestCounts::default(), moves + 1);
                     }
                     self.threads[*thread].note_request(counts);
@@ -249,7 +266,10 @@ mod tests {
                 for (thread, worked) in
                     self.threads.iter_mut().zip(worked).filter(|(it, _)| it.own < it.loads.started())
                 {
-                    thread.note_turn(self.now - worked.min(WINDOW), self.now);
+                    let primaries =
+                        if has_links(thread) { 6 - usize::from(self.refused.contains(&thread.own)) } else { 0 };
+                    let connectivity = Connectivity { primaries, threads_max: usize::MAX };
+                    thread.note_turn(self.now - worked.min(WINDOW), self.now, || connectivity);
                 }
             }
             moves
@@ -275,6 +295,15 @@ mod tests {
     fn more_threads_start_if_all_are_full_from_the_outset() {
         let mut model = Model::new(1000);
         model.run(60, 8.0);
+        assert!(model.in_use() > 8);
+    }
+
+    #[test]
+    fn clients_neither_gather_on_nor_spread_to_a_thread_that_lacks_a_link() {
+        let mut model = Model { refused: vec![0, 5], ..Model::new(1000) };
+        model.run(20, 0.5);
+        assert_eq!(model.in_use(), 2);
+        model.run(200, 8.0);
         assert!(model.in_use() > 8);
     }
 

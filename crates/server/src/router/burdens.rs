@@ -17,7 +17,8 @@ const FREE_BYTES: usize = 4 << 10;
 const KEPT_BYTES_MAX: usize = 96 << 10;
 
 pub(super) struct Burdens {
-    budget: usize,
+    /// That have been started.
+    workers: usize,
     total: usize,
     /// Oldest first.
     charges: BTreeMap<ConnectionId, usize>,
@@ -25,7 +26,11 @@ pub(super) struct Burdens {
 
 impl Burdens {
     pub(super) fn new(workers: usize) -> Self {
-        Self { budget: (BUDGET_BYTES / workers).max(KEPT_BYTES_MAX), total: 0, charges: BTreeMap::new() }
+        Self { workers, total: 0, charges: BTreeMap::new() }
+    }
+
+    pub(super) fn share_among(&mut self, workers: usize) {
+        self.workers = workers;
     }
 
     pub(super) fn note(&mut self, id: ConnectionId, unanswered_bytes: usize, unsent_bytes: usize) {
@@ -44,7 +49,8 @@ impl Burdens {
 
     /// The next connection to close, unless it has logged in since.
     pub(super) fn take_excess(&mut self) -> Option<ConnectionId> {
-        let id = *self.charges.first_key_value().filter(|_| self.total > self.budget)?.0;
+        let budget = (BUDGET_BYTES / self.workers).max(KEPT_BYTES_MAX);
+        let id = *self.charges.first_key_value().filter(|_| self.total > budget)?.0;
         self.release(id);
         Some(id)
     }

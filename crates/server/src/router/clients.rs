@@ -11,15 +11,16 @@ use mio::event::Event;
 use mio::net::TcpStream;
 use rustc_hash::FxHashMap;
 use socket2::{SockRef, TcpKeepalive};
+use waybill_router::Reach;
 use waybill_wire::{
     ConnectionId, Detached, Effect, Frontend, MESSAGE_BYTES_MAX, Refusal, frame_length, unpacked_length,
 };
 
 use super::Workers;
 use super::allowance::{Allowance, Usage};
-use super::balance::{Balance, RequestCounts};
+use super::balance::{Balance, Connectivity, RequestCounts};
 use super::burdens::Burdens;
-use super::door::Admission;
+use super::door::{Admission, spare_descriptors};
 use super::unauthenticated_clients::UnauthenticatedClient;
 use super::visits::Mail;
 use crate::net::{self, Certificates, Complaints, Source, Stream};
@@ -76,12 +77,20 @@ impl Clients {
     pub(super) fn new(workers: Workers, own: usize, tls: Option<Certificates>, allowance: Allowance) -> Self {
         let (clients, ready, complaints) = Default::default();
         let balance = Balance::new(workers.loads.clone(), own, Instant::now());
-        let burdens = Burdens::new(workers.mailboxes.len());
+        let burdens = Burdens::new(workers.loads.started());
         Self { clients, last_id: 0, ready, workers, balance, tls, allowance, burdens, complaints }
     }
 
-    pub(super) fn note_turn(&mut self, began: Instant) {
-        self.balance.note_turn(began, Instant::now());
+    pub(super) fn note_turn(&mut self, began: Instant, links: usize, reach: impl FnOnce() -> Reach) {
+        self.balance.note_turn(began, Instant::now(), || {
+            let Reach { groups, groups_without_primary, .. } = reach();
+            // Links may have half of what clients have left.
+            let descriptors = (spare_descriptors(0).0 - self.workers.connections.get()).max(0) as usize / 2;
+            Connectivity {
+                primaries: groups - groups_without_primary,
+                threads_max: descriptors.checked_div(links).unwrap_or(0),
+            }
+        });
     }
 
     pub(super) fn take_over(&mut self, moved: MovedClient, registry: &Registry, frontend: &mut Frontend) {
@@ -240,6 +249,7 @@ impl Clients {
     }
 
     fn review(&mut self, frontend: &Frontend) {
+        self.burdens.share_among(self.workers.loads.started());
         for (&id, client) in &mut self.clients {
             let Some(unauthenticated_client) = &mut client.unauthenticated_client else { continue };
             let is_unauthenticated_client = frontend.is_unauthenticated_client(id);

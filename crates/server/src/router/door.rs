@@ -90,7 +90,7 @@ pub(super) fn deal(
             let may_stay = !matches!(admission, Err(Refusal::TooManyUnauthenticatedClients)) || told.allows(now);
             if may_stay && seats > -TURNED_AWAY_MAX && descriptors > -TURNED_AWAY_MAX.min(reserve / 4) {
                 let wanted = (clients / CLIENTS_OF_A_LONE_WORKER).isqrt() as usize + 1;
-                turn = (turn + 1) % wanted.min(workers.loads.ready(now));
+                turn = workers.loads.next_ready(turn, wanted);
                 workers.connections.inc();
                 workers.mailboxes[turn].post(Mail::Client(socket, admission));
             }

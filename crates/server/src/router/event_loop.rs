@@ -46,6 +46,8 @@ impl EventLoop {
         crate::avoid_disk_interrupts();
         let mut events = Events::with_capacity(1024);
         let mut scratch = vec![0; SCRATCH_BYTES];
+        // A thread that holds work back has no room to spare, so that time counts as load.
+        let mut resting_since = None;
         loop {
             let (instant, now) = self.clocks.read();
             self.note(&events);
@@ -56,7 +58,8 @@ impl EventLoop {
             self.send_to_nodes(instant);
             self.clients.send(&mut self.frontend);
             meter.record(&mut self.frontend, self.clocks);
-            self.clients.note_turn(instant);
+            self.clients.note_turn(resting_since.unwrap_or(instant), self.nodes.len(), || self.core.reach_now());
+            resting_since = self.core.is_resting().then(Instant::now);
 
             let core_deadline = self.core.poll_timeout().and_then(|deadline| self.clocks.to_machine(deadline));
             let deadlines = [core_deadline, self.links.deadline(instant), self.clients.has_work().then_some(instant)];
