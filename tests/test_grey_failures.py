@@ -6,6 +6,7 @@ import time
 import pytest
 from harness import eventually, fails, free_ports
 from pymongo import MongoClient
+from test_router_threads import filled, metric
 
 from drills.cluster import Cluster, run
 
@@ -64,6 +65,22 @@ def test_one_routers_bad_link_moves_no_primary_and_shows_in_the_status(cluster, 
         assert "only through a backup: g0" in cluster.operate("status")
         assert cluster.primary("g0").name == primary.name
     eventually(lambda: "Every group has a primary" in cluster.operate("status"), "the direct link is used again")
+
+
+def test_a_bad_link_moves_no_primary_though_its_router_has_most_of_the_threads():
+    with free_ports() as port, Cluster(port, groups=1, settings={"cache_mib": 64, "router_threads": 8}) as cluster:
+        if why := cluster.firewall.why_unavailable():
+            pytest.skip(why)
+        busy = cluster.routers()[0]
+        with filled(busy.port, 4):
+            eventually(lambda: metric({"http": busy.http}, "threads_started") > 4, "it starts more threads")
+        cluster.wait_until_healthy()
+        primary = cluster.primary("g0")
+        with MongoClient("127.0.0.1", busy.port) as client, cluster.firewall.cut([primary], [busy]):
+            until = time.monotonic() + 8
+            while time.monotonic() < until:
+                write(client)
+            assert cluster.primary("g0").term == primary.term
 
 
 @pytest.mark.parametrize("path", ["relayed", "cut behind it"])

@@ -16,6 +16,7 @@ mod fastest_router;
 mod pace;
 mod primary;
 mod relays;
+mod routers;
 mod tunnels;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -29,7 +30,7 @@ use waybill_protocol::{
 pub use waybill_replica::{
     Counters, Event, Fatal, PeerMessage, ProcessorUse, Progress, ReplicaConfig, ReplicaStatus, ResyncProgress, State,
 };
-use waybill_replica::{Relayed, Replica, RouterLinks};
+use waybill_replica::{Relayed, Replica};
 pub use waybill_shard::{
     Activity, BackupScan, BackupScanned, Drafter, Drafts, HotDocument, Job, Prefetch, PrefetchId, Requester, ScanJob,
     Scanned, ShardConfig, ShardStatus,
@@ -42,6 +43,7 @@ use crate::departure::Reason;
 use crate::fastest_router::FastestRouter;
 use crate::primary::Primary;
 use crate::relays::{News, Relays};
+use crate::routers::Routers;
 use crate::tunnels::Tunnels;
 
 /// Two of a router's pings.
@@ -59,6 +61,7 @@ pub struct Node<S, F: LogFiles, M> {
     is_retiring: bool,
     /// Tunnels among them.
     links: BTreeSet<LinkId>,
+    routers: Routers,
     tunnels: Tunnels,
     relays: Relays,
     backup_reads: BackupReads,
@@ -130,6 +133,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
             starting: None,
             is_retiring: false,
             links: BTreeSet::new(),
+            routers: Routers::default(),
             tunnels: Tunnels::default(),
             relays: Relays::default(),
             backup_reads: BackupReads::default(),
@@ -178,7 +182,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
                 return self.backup_reads.add(now.instant, BackupScan { link, requester, request: read, rows_max });
             }
             RouterMessage::Unanswered { term } => return self.replica.handle_complaint(now.instant, term),
-            RouterMessage::Ping { wall, reaches_catalog, .. } => {
+            RouterMessage::Ping { router, wall, reaches_catalog, .. } => {
+                self.routers.handle_ping(link, router);
                 self.fastest_router.hear(wall, now);
                 if reaches_catalog {
                     self.catalog_serves_until = now.instant + CATALOG_NEWS_LIFETIME;
@@ -215,6 +220,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
 
     pub fn handle_link_closed(&mut self, now: Now, link: LinkId) {
         self.links.remove(&link);
+        self.routers.close(link);
         self.to_tell.remove(&link);
         self.drop_deposed_primary();
         self.with_primary(|primary, replica| primary.shard.handle_link_closed(replica.store(), now, link));
@@ -350,8 +356,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         for link in self.tunnels.close_silent(now.instant) {
             self.handle_link_closed(now, link);
         }
-        let (direct, relayed) = (self.links.len() - self.tunnels.count_open(), self.tunnels.count_in_use());
-        self.replica.set_router_links(RouterLinks { direct: direct as u32, relayed: relayed as u32 });
+        self.replica.set_router_links(self.routers.count(&self.tunnels));
         self.replica.set_clocks(now);
         self.date = self.replica.peer_clocks().median(now);
         self.replica.hurry_apply(self.backup_reads.awaited());
@@ -463,7 +468,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
             None if self.replica.has_sound_store() => (count_prepared(self.store()).unwrap_or(0), 0),
             None => (0, 0),
         };
-        NodeStatus { replica: self.replica.status(), prepared, open, relayed_links: self.tunnels.count_in_use(), shard }
+        NodeStatus {
+            replica: self.replica.status(),
+            prepared,
+            open,
+            relayed_links: self.tunnels.in_use().count(),
+            shard,
+        }
     }
 
     /// Empty unless primary. It looks at every waiting request, so it is not for the hot path.

@@ -66,12 +66,8 @@ impl Tunnels {
         })
     }
 
-    pub(crate) fn count_open(&self) -> usize {
-        self.open.len()
-    }
-
-    pub(crate) fn count_in_use(&self) -> usize {
-        self.open.values().filter(|open| open.heard_at - open.since >= TRIAL).count()
+    pub(crate) fn in_use(&self) -> impl Iterator<Item = LinkId> {
+        self.open.iter().filter(|(_, open)| open.heard_at - open.since >= TRIAL).map(|(&link, _)| link)
     }
 
     pub(crate) fn close_silent(&mut self, now: Instant) -> Vec<LinkId> {

@@ -44,7 +44,7 @@ pub(crate) enum Reluctance {
     MachineEmptied,
 }
 
-/// How routers' threads reach a member.
+/// How many routers reach a member.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RouterLinks {
     pub direct: u32,
