@@ -8,10 +8,13 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use futures::channel::oneshot;
+use futures::future::select;
 use hashlink::LinkedHashMap;
-use waybill_router::Tenant;
+use waybill_document::{Code, Error};
+use waybill_router::{Tenant, Worker};
 
 /// Fewer would spare more reruns, but cost throughput by making batches smaller: see journal/decisions/admission-control.md.
 const STARTS_PER_TURN: usize = 384;
@@ -24,11 +27,29 @@ pub(crate) struct Admission {
 }
 
 impl Admission {
-    pub(crate) async fn await_turn(&self, tenant: Tenant) {
+    /// Returns what is left of the time limit.
+    pub(crate) async fn await_turn(
+        &self,
+        worker: &Worker,
+        tenant: Tenant,
+        limit: Option<Duration>,
+    ) -> Result<Option<Duration>, Error> {
         if self.started.get() < STARTS_PER_TURN {
-            return self.started.update(|started| started + 1);
+            self.started.update(|started| started + 1);
+            return Ok(limit);
         }
-        self.enqueue(tenant).await.expect("the queue outlives its commands");
+        let (admitted, since) = (self.enqueue(tenant), worker.now().instant);
+        let Some(limit) = limit else {
+            admitted.await.expect("the queue outlives its commands");
+            return Ok(None);
+        };
+        select(admitted, std::pin::pin!(worker.sleep(limit))).await;
+        match limit.saturating_sub(worker.now().instant - since) {
+            Duration::ZERO => {
+                Err(Error::new(Code::MaxTimeMSExpired, "operation exceeded time limit while the router was overloaded"))
+            }
+            left => Ok(Some(left)),
+        }
     }
 
     /// Wakes those that are to start in the next.

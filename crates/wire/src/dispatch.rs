@@ -246,7 +246,7 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
         return Err(Error::new(Code::Unauthorized, message).into());
     }
     let worker = call.worker();
-    let context = call.options.context(call.connection.time_shown.get())?;
+    let mut context = call.options.context(call.connection.time_shown.get())?;
     for (time, signed) in call.options.times() {
         if worker.try_observe(time, None) {
             continue;
@@ -263,7 +263,10 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
         Handler::Direct(handler) => audited(Change::of(command, call), handler(call)).await,
         Handler::Operation(handler) => {
             if !matches!(context.mode, Mode::Transaction { start: false, .. }) {
-                call.connection.host.admission.await_turn(call.connection.tenant()).await;
+                // A `getMore`'s is how long to wait for more, and is no reason to fail.
+                let limit = context.time_limit.filter(|_| command.name != "getMore");
+                let left = call.connection.host.admission.await_turn(worker, call.connection.tenant(), limit).await?;
+                context.time_limit = left.or(context.time_limit);
             }
             if let (Some(session), Mode::Transaction { number, .. }) = (context.session, context.mode) {
                 pace_new_session(call.connection, session).await?;

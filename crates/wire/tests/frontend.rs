@@ -152,6 +152,21 @@ fn a_flood_of_new_commands_holds_up_neither_open_transactions_nor_another_tenant
 }
 
 #[test]
+fn the_wait_to_start_counts_towards_a_time_limit() {
+    let mut rig = Rig::new();
+    let find = message(0, &rawdoc! { "find": "c", "maxTimeMS": 100, "$db": "d" });
+    for id in (10..2010).map(ConnectionId) {
+        rig.frontend.handle_opened(id, [10, 0, 0, 1].into());
+        assert!(rig.frontend.handle_frame(id, find.clone().into()));
+    }
+    // Some start at once, some after this, and the rest never.
+    assert!(rig.run_for(Duration::from_millis(60)).is_empty());
+    let replies = rig.run_for(Duration::from_millis(60));
+    assert_eq!(replies.len(), 2000);
+    assert!(replies.iter().all(|reply| document(reply).get_i32("code").unwrap() == 50));
+}
+
+#[test]
 fn frames_that_come_together_take_turns_with_other_clients() {
     let (mut rig, other) = (Rig::new(), ConnectionId(2));
     rig.frontend.handle_opened(other, std::net::Ipv4Addr::LOCALHOST.into());
