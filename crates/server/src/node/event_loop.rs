@@ -241,7 +241,7 @@ impl EventLoop {
             }
         }
         if !inspections.is_empty() {
-            let routers_format = lock(&self.links).routers_format();
+            let routers_format = all_links().map(|links| links.routers_format()).fold(u32::MAX, u32::min);
             let report = super::report::of(core, self.steward.facts(), self.format.version(), routers_format, now);
             for (link, id) in inspections {
                 all_links().for_each(|mut links| links.send(link, &NodeMessage::Report { id, report: report.clone() }));
