@@ -53,7 +53,7 @@ pub(super) fn disk_space(path: &Path) -> Option<(u64, u64)> {
 }
 
 /// The processor time that the calling thread has used.
-pub(super) fn thread_time() -> Duration {
+fn thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 

@@ -8,7 +8,7 @@ use waybill_node::{BackupScan, ProcessorUse, ScanJob};
 use super::intake::Batch;
 use super::link_thread::HandOver;
 use super::pool::Pool;
-use super::vitals::thread_time;
+use super::vitals::ProcessorShare;
 use super::{Core, Mail};
 use crate::Settings;
 use crate::mailbox::Mailbox;
@@ -34,11 +34,12 @@ pub(super) struct Workers {
 
 /// Whether requests take enough time to fill a thread. Beneath that, crossing to workers and back only adds to it.
 struct Load {
-    /// As a share of one processor.
+    /// As a share of the time in which its thread is not waiting for a processor.
     high_from: f64,
     is_high: bool,
-    /// When the window began, and the time that had been used by then.
+    /// When the window began, and the time that workers had worked by then.
     window: (Instant, Duration),
+    processor: ProcessorShare,
 }
 
 impl Workers {
@@ -47,7 +48,12 @@ impl Workers {
         let (threads, high_from) = (settings.worker_threads, settings.workers_from_percent as f64 / 100.0);
         Self {
             threads,
-            load: Load { high_from, is_high: false, window: (Instant::now(), thread_time()) },
+            load: Load {
+                high_from,
+                is_high: false,
+                window: (Instant::now(), Duration::ZERO),
+                processor: ProcessorShare::start(),
+            },
             short: Pool::new("worker", threads),
             long: Pool::new("scan", threads),
             reports: Pool::new("report", threads),
@@ -57,12 +63,13 @@ impl Workers {
 
     /// Whether requests should be drafted. Ask at each turn, on the node's own thread.
     pub(super) fn are_wanted(&mut self, now: Instant) -> bool {
-        let Load { high_from, is_high, window: (began, used_before) } = self.load;
+        let Load { high_from, is_high, window: (began, worked_before), .. } = self.load;
         if now >= began + LOAD_WINDOW {
-            let used = thread_time() + self.short.time_worked();
+            let (own, worked) = (self.load.processor.measure(), self.short.time_worked());
+            let used = own.running + (worked - worked_before).div_duration_f64(now - began);
             let least = if is_high { high_from * RELEASE_SHARE } else { high_from };
-            self.load.is_high = (used - used_before).div_duration_f64(now - began) >= least;
-            self.load.window = (now, used);
+            self.load.is_high = used >= least * (1.0 - own.queued);
+            self.load.window = (now, worked);
         }
         self.load.is_high && self.threads > 0
     }
@@ -114,5 +121,24 @@ impl Workers {
 
     pub(super) fn await_drafts(&self) {
         self.short.await_all();
+    }
+}
+
+#[test]
+fn a_thread_that_never_rests_calls_workers_in_though_it_shares_its_processor() {
+    use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
+
+    let mut processor = CpuSet::new();
+    processor.set(sched_getcpu());
+    sched_setaffinity(None, &processor).unwrap();
+    let poll = mio::Poll::new().unwrap();
+    let mut settings = Settings::default();
+    settings.worker_threads = 1;
+    let mut workers = Workers::new(&settings, Mailbox::register(poll.registry()).unwrap().0);
+    let (until, running) = (Instant::now() + 100 * LOAD_WINDOW, Arc::new(()));
+    let watched = Arc::downgrade(&running);
+    std::thread::spawn(move || while watched.strong_count() > 0 {});
+    while !workers.are_wanted(Instant::now()) {
+        assert!(Instant::now() < until);
     }
 }
