@@ -43,6 +43,23 @@ def test_messages_of_any_size_survive_as_workers_come_and_go():
             assert list(manifests.find(sort=[("_id", 1)])) == sent
 
 
+def test_a_draft_gives_a_random_filter_or_update_no_second_chance():
+    with Cluster.running(1, settings=ALWAYS) as cluster, MongoClient(cluster.uri) as client:
+        pallets = client.freight.pallets
+        eventually(lambda: pallets.insert_one({}) and drafted(cluster) > 0, "workers draft edits")
+        pallets.insert_one({"_id": 1, "n": 0})
+        sampled = {"_id": 1, "$sampleRate": 0.5}
+        maybe_more = [{"$set": {"n": {"$add": ["$n", {"$cond": [{"$lt": [{"$rand": {}}, 0.5]}, 1, 0]}]}}}]
+        trials = [
+            lambda: len(list(pallets.find(sampled))),
+            lambda: pallets.update_one(sampled, {"$inc": {"n": 1}}).matched_count,
+            lambda: pallets.update_one({"_id": 1}, maybe_more).modified_count,
+        ]
+        # Six standard deviations each way. A second chance would give 450.
+        counts = [sum(trial() for _ in range(600)) for trial in trials]
+        assert all(225 < count < 375 for count in counts), counts
+
+
 def test_a_primary_with_workers_hands_over_unnoticed():
     with Cluster.running(1, settings=ALWAYS) as cluster:
         with Traffic.running(cluster.uri, reruns_transactions=True) as traffic:

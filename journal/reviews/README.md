@@ -28,6 +28,11 @@ Checks and hunts, and the tools that they used.
 | Page | Date | Status |
 |---|---|---|
 | [An independent check of folding, moves in slices, and transactions of 63 MiB](folding-and-moves-in-slices.md) | 2027-01-08 | record |
+## Speed
+
+| Page | Date | Status |
+|---|---|---|
+| [Threads that follow the load, admission, and drafts' shortcuts](threads-and-admission.md) | 2027-01-08 | record |
 
 ## Testing
 
