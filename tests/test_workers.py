@@ -60,6 +60,23 @@ def test_a_draft_gives_a_random_filter_or_update_no_second_chance():
         assert all(225 < count < 375 for count in counts), counts
 
 
+def test_small_statements_about_large_documents_do_not_hold_up_a_worker():
+    with Cluster.running(1, settings=ALWAYS) as cluster, MongoClient(cluster.uri) as client:
+        db = client.freight
+        db.manifests.insert_many({"_id": key, "items": [None] * 1_500_000} for key in range(6))
+        primary = cluster.process(cluster.primary("g0"))
+        with open(primary["log_file"]) as log:
+            log.read()
+            for name, field, statement in [
+                ("insert", "documents", lambda key: {"_id": key}),
+                ("delete", "deletes", lambda key: {"q": {"_id": {"$eq": key, "$lt": 0}}, "limit": 1}),
+            ]:
+                statements = [statement(key % 6) for key in range(60)]
+                assert db.command({name: "manifests", field: statements, "ordered": False})["n"] == 0
+            assert "holding up the primary" not in log.read()
+        assert cluster.process(cluster.primary("g0"))["term"] == primary["term"]
+
+
 def test_a_primary_with_workers_hands_over_unnoticed():
     with Cluster.running(1, settings=ALWAYS) as cluster:
         with Traffic.running(cluster.uri, reruns_transactions=True) as traffic:

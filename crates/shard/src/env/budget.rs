@@ -23,7 +23,7 @@ pub(crate) const TRANSACTION_BYTES_PER_ROW: usize = 1 << 10;
 pub(crate) const LOCKS_PER_ROW: usize = 4;
 /// About a tenth of a second. After it, even work that others are waiting for gives way.
 const SLICES_WITHOUT_BREAK_MAX: usize = 16;
-const BYTES_PER_ROW: usize = 8 << 10;
+pub(crate) const BYTES_PER_ROW: usize = 8 << 10;
 
 /// What a large document costs beyond a small one.
 pub(crate) fn rows_in(bytes: usize) -> usize {

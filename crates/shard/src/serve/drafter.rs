@@ -22,6 +22,7 @@ use crate::data::scan::Source;
 use crate::data::search::Search;
 use crate::env::Env;
 use crate::env::activity::{Activity, Requester};
+use crate::env::budget::BYTES_PER_ROW;
 use crate::log::Log;
 use crate::log::overlay::View;
 use crate::log::staged::StagedRows;
@@ -30,7 +31,7 @@ use crate::serve::statement::{changes_shard_key, modifies, parse_update};
 use crate::txn::context::update_context;
 use crate::txn::rank::is_all_increments;
 
-/// Later requests wait for these, so it stops after a few milliseconds' work.
+/// Later requests wait for these, so it stops after a few milliseconds' work. Loading a document counts, by its size.
 const WORK_MAX: usize = 4_000_000;
 const BYTES_MAX: usize = 1 << 20;
 const STATEMENTS_MAX: usize = 64;
@@ -124,6 +125,7 @@ impl Drafting<'_> {
             Change::Insert(document) => {
                 let key = key_of(self.collection, document).ok()?;
                 let before = self.source.documents.latest_or_vacancy(self.source.view, &key).ok()?;
+                WorkMeter::note(before.body.as_ref().map_or(0, Document::len));
                 let edit = self.edit(key, before, document.clone());
                 return Some(Draft::new(self.collection.clone(), None, None).with_edit(edit));
             }
@@ -156,7 +158,7 @@ impl Drafting<'_> {
             (last, found) = (Some((key, body)), found + 1);
             Ok(if found < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
         };
-        search.run(self.source, None, visit).ok()?;
+        WorkMeter::note(search.run(self.source, None, visit).ok()?.rows * BYTES_PER_ROW);
         last
     }
 
