@@ -69,7 +69,8 @@ def test_small_statements_about_large_documents_do_not_hold_up_a_worker():
             log.read()
             for name, field, statement in [
                 ("insert", "documents", lambda key: {"_id": key}),
-                ("delete", "deletes", lambda key: {"q": {"_id": {"$eq": key, "$lt": 0}}, "limit": 1}),
+                ("delete", "deletes", lambda key: {"q": {"_id": key, "lost": True}, "limit": 1}),
+                ("delete", "deletes", lambda key: {"q": {"_id": key, "$expr": {"$size": "$_id"}}, "limit": 1}),
             ]:
                 statements = [statement(key % 6) for key in range(60)]
                 assert db.command({name: "manifests", field: statements, "ordered": False})["n"] == 0

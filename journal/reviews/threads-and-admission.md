@@ -9,6 +9,7 @@ An independent check. It found no lost data and no wrong answer. Most faults cam
 | Fault | Fix |
 |---|---|
 | **120 small duplicate inserts deposed a primary that had workers,** four times in four. A draft did not count loading documents, here of 13 MB, so one worker ran for seconds and the node's thread stopped for it. The fix for shared processors, below, made `test_a_batch_of_duplicates_of_large_documents…` show it; that is probably [its earlier failure](check-of-the-planner-and-new-indexes.md#a-failure-that-was-not-explained) too | Every load counts, for inserts and searches |
+| So did 60 deletes whose filters failed on those documents. A search that failed was charged nothing, on the node's own thread too, so a first fix in drafts alone did not help | The search counts its own rows when it fails |
 | A thread got clients 300 ms after it started, with links or without. With nodes refusing more links, a healthy router's new clients got errors | Clients go only to a thread that reaches as many primaries as any other |
 | One router's bad link moved a primary, against promise 5: threads voted, and the busy router had most of them | Members count routers |
 | New threads' links took the descriptors that a router keeps in reserve | Threads start only while links fit in half of what clients have left |

@@ -24,7 +24,7 @@ use crate::data::search::{Access, Bookmark, Leg, Search};
 use crate::data::trail::Trail;
 use crate::data::twins::listed_places;
 use crate::data::writes::Writes;
-use crate::env::budget::rows_in;
+use crate::env::budget::{BYTES_PER_ROW, rows_in};
 use crate::log::overlay::View;
 
 /// A search that fetches more documents than this is a scan, and the rest are cached only where they displace nothing.
@@ -123,6 +123,10 @@ impl Search {
         // Whatever it found after passing over a miss, an error included, is not the answer.
         if run.misses_left.is_some() {
             return Err(StoreError::Miss.into());
+        }
+        // Its caller gets no count, and a batch may go on to fail on thousands more.
+        if let Err(Halt::Fail(_)) = ran {
+            WorkMeter::note(run.searched.rows * BYTES_PER_ROW);
         }
         ran.map(|()| run.searched)
     }
