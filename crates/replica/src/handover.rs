@@ -86,6 +86,12 @@ impl Handover {
     }
 }
 
+impl Backup {
+    fn is_emptied(&self) -> bool {
+        self.health.reluctance == Reluctance::MachineEmptied
+    }
+}
+
 impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// Hands over if elected, and never stands again.
     pub fn retire(&mut self, now: Instant) {
@@ -121,10 +127,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             && !leading.backups.iter().any(|b| b.health.disk_slow)
             && self.handover.relieved_at.is_none();
         let is_unwell = self.is_full_or_log_stalled() || is_slowest || is_sluggish;
+        let must_go = self.handover.is_retiring() || self.is_full_or_log_stalled() || self.is_store_stuck();
         // Without its own disk the group needs a majority of the others, so it stays unless they are well. But a
         // backup needs no store to count towards a majority.
         let troubled = rested && (is_unwell && well > self.peers_needed() || self.is_store_stuck() && well > 0);
-        let Some(successor) = self.best_backup() else { return };
+        let Some(successor) = self.best_backup(must_go) else { return };
         let RouterLinks { direct, relayed } = self.handover.router_links;
         if self.handover.is_retiring() || troubled {
             if troubled {
@@ -134,7 +141,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         } else if relayed > direct && successor.health.router_links > direct && self.is_as_well(successor) {
             // Each such handover is to a member with more links, so they cannot go round in a circle.
             self.handover.is_wanted = true;
-        } else if self.handover.is_emptied && successor.health.reluctance < Reluctance::MachineEmptied {
+        } else if self.handover.is_emptied && !successor.is_emptied() {
             self.handover.is_wanted |= self.is_steady(successor);
         }
     }
@@ -146,7 +153,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     /// Asks to give way, and is then for a while not given the lead for the sake of balance.
     pub fn ask_to_step_down(&mut self) {
-        if self.best_backup().is_some_and(Backup::is_fit) {
+        if self.best_backup(false).is_some_and(Backup::is_fit) {
             (self.handover.is_wanted, self.handover.stepped_down_until) = (true, self.now + STEP_DOWN);
         }
     }
@@ -177,7 +184,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub fn has_successor(&self) -> bool {
-        self.choose_successor().is_some()
+        self.best_backup(true).is_some()
     }
 
     /// `None` unless it leads a group that is in more than one place.
@@ -194,6 +201,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub fn give_way(&mut self, successor: Option<MemberId>) {
         if self.leading.is_some()
             && self.now >= self.handover.attempt_until
+            && !self.voting_backups().any(|b| Some(b.member) == successor && b.is_emptied())
             && let Some(successor) = successor.or_else(|| self.choose_successor())
         {
             self.transfer_to(successor);
@@ -213,7 +221,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub fn resign(&mut self) {
         if self.leading.is_some() {
             self.send_delayed(self.now + self.config.second_backup_delay);
-            if let Some(successor) = self.choose_successor() {
+            if let Some(successor) = self.best_backup(true).map(|backup| backup.member) {
                 self.raft.send_timeout_now(successor.0);
             }
             self.become_follower(self.term());
@@ -221,15 +229,17 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     fn choose_successor(&self) -> Option<MemberId> {
-        self.best_backup().map(|backup| backup.member)
+        // An operator's wish can wait for a backup that has faltered during the drain. A replacement may have no other to wait for.
+        self.best_backup(self.handover.reluctance(self.now) == Reluctance::None).map(|backup| backup.member)
     }
 
-    fn best_backup(&self) -> Option<&Backup> {
+    fn best_backup(&self, may_be_emptied: bool) -> Option<&Backup> {
         let able = self.voting_backups().filter(|b| b.is_responsive() && b.health.electable);
         let failed =
             self.handover.asked.filter(|_| self.now < self.handover.attempt_until + self.config.election_timeout);
-        able.max_by_key(|b| {
-            let health = (!b.health.disk_trouble, self.is_as_well(b), b.health.router_links);
+        able.filter(|b| may_be_emptied || !b.is_emptied()).max_by_key(|b| {
+            let health =
+                (!b.health.disk_trouble, b.is_fit() && !b.is_emptied(), self.is_as_well(b), b.health.router_links);
             let stays = self.now >= self.handover.shrinking_until || Size::AS_FOUNDED.votes(b.member);
             (stays, Some(b.member) != failed, health, std::cmp::Reverse(b.health.reluctance), self.matched(b.member))
         })

@@ -335,3 +335,41 @@ fn crowding_excuses_no_more_lateness_than_it_explains() {
         assert_eq!(group.primary() == Some(old), stays, "syncs of {sync_ms} ms, and a delay of {delay_ms}");
     }
 }
+
+#[test]
+fn a_step_down_waits_for_a_backup_that_is_not_on_an_emptied_machine() {
+    for pause_ms in [350, 800] {
+        let mut group = busy_group(1);
+        let [primary, emptied, other] = group.roles();
+        group.replica(emptied).set_emptied(true);
+        group.run(500);
+        group.replica(primary).ask_to_step_down();
+        assert!(group.replica(primary).poll_request_to_give_way());
+        // It falters while the primary drains.
+        group.members[other].paused = true;
+        group.run(pause_ms);
+        for successor in [None, Some(MemberId(emptied as u64 + 1))] {
+            group.replica(primary).give_way(successor);
+        }
+        group.members[other].paused = false;
+        group.run(2000);
+        assert_ne!(group.primary(), Some(emptied));
+        group.replica(primary).give_way(None);
+        group.run(2000);
+        assert_eq!(group.primary(), Some(other));
+    }
+}
+
+#[test]
+fn an_emptied_machine_relieves_a_primary_that_must_go_but_not_one_that_is_slow() {
+    let mut group = busy_group(1);
+    let [primary, backups @ ..] = group.roles();
+    backups.into_iter().for_each(|backup| group.replica(backup).set_emptied(true));
+    group.run(500);
+    group.members[primary].sync_ms = 100;
+    group.run(20_000);
+    assert_eq!(group.primary(), Some(primary));
+    group.members[primary].sync_ms = 60_000;
+    group.run(10_000);
+    assert!(backups.contains(&group.primary().unwrap()));
+}
