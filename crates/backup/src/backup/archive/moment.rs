@@ -111,23 +111,76 @@ impl Moment {
 
     fn last_time_in(self, archive: &Archive, segment: &Segment) -> Result<Timestamp> {
         let unix_ms = match self {
-            Self::Wall { unix_ms } if i64::from(segment.time.time) * 1000 >= unix_ms => unix_ms,
+            Self::Wall { unix_ms } if i64::from(segment.time.time) * 1000 >= unix_ms && !self.includes(segment) => {
+                unix_ms
+            }
             Self::Cluster(time) => return Ok(time.min(segment.time)),
             _ => return Ok(segment.time),
         };
-        let mut last = segment.time;
+        let mut cut = Cut::new(unix_ms, segment.time);
         each_in(archive, &segment.events, |event| {
-            // Each can only be late: the cluster's time after a loss, and `wallTime` if the decision was slow to arrive.
-            let (time, date) = (time_of(event)?, event.get_datetime("wallTime")?);
-            if date.timestamp_millis().min(i64::from(time.time) * 1000) >= unix_ms {
-                last = last.min(just_before(time));
-            }
+            cut.note(time_of(event)?, event.get_datetime("wallTime")?.timestamp_millis());
             Ok(())
         })?;
-        Ok(last)
+        Ok(cut.last_time())
+    }
+}
+
+/// Finds where a second began among one segment's events, which come in any order.
+///
+/// Each of an event's times can only be late: the cluster's after a loss, and `wallTime` if its decision was slow to arrive.
+struct Cut {
+    unix_ms: i64,
+    limit: Timestamp,
+    last_early: Option<Timestamp>,
+    /// Only their `wallTime` says that these are late. They are not, if an early one follows them.
+    doubtful: Vec<Timestamp>,
+}
+
+impl Cut {
+    fn new(unix_ms: i64, limit: Timestamp) -> Self {
+        Self { unix_ms, limit, last_early: None, doubtful: Vec::new() }
+    }
+
+    fn note(&mut self, time: Timestamp, wall_ms: i64) {
+        let cluster_ms = i64::from(time.time) * 1000;
+        if wall_ms.min(cluster_ms) < self.unix_ms {
+            self.last_early = self.last_early.max(Some(time));
+        } else if cluster_ms > wall_ms {
+            self.doubtful.push(time);
+        } else {
+            self.limit = self.limit.min(just_before(time));
+        }
+    }
+
+    fn last_time(self) -> Timestamp {
+        let late = self.doubtful.into_iter().filter(|&time| Some(time) > self.last_early);
+        late.map(just_before).fold(self.limit, Timestamp::min)
     }
 }
 
 fn just_before(Timestamp { time, increment }: Timestamp) -> Timestamp {
     Timestamp { time: time - u32::from(increment == 0), increment: increment.wrapping_sub(1) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each event is its cluster time and its `wallTime`, in seconds. The cut is at 100.
+    fn last_second(events: &[(u32, i64)]) -> u32 {
+        let mut cut = Cut::new(100_000, Timestamp { time: 9999, increment: 0 });
+        events.iter().for_each(|&(time, wall)| cut.note(Timestamp { time, increment: 0 }, wall * 1000));
+        cut.last_time().time
+    }
+
+    #[test]
+    fn after_a_loss_a_slow_decision_does_not_cut_off_the_writes_that_followed_it() {
+        assert_eq!(last_second(&[(3701, 101), (3690, 103), (3695, 95)]), 3700);
+    }
+
+    #[test]
+    fn a_slow_clock_does_not_bring_in_what_the_clusters_time_shows_to_be_late() {
+        assert_eq!(last_second(&[(99, 103), (101, 101), (102, 42)]), 100);
+    }
 }
