@@ -299,3 +299,10 @@ def test_a_clustered_index_keeps_its_name(db, options):
     [listed] = orders.list_indexes()
     assert {**listed, "collation": None} == {**index, "clustered": True, "collation": None}
     assert list(orders.find(hint="by id")) == [{"_id": 1}, {"_id": 2}]
+
+
+@pytest.mark.waybill_only
+def test_no_other_index_takes_the_clustered_indexs_name(db):
+    orders = db.create_collection("orders", clusteredIndex={"key": {"_id": 1}, "unique": True, "name": "main"})
+    with fails(86):
+        orders.create_index("k", name="main")

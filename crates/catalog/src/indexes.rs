@@ -95,6 +95,10 @@ impl CollectionEntry {
                 }
                 continue;
             }
+            if self.clustered_index().is_some_and(|index| index.get_str("name").is_ok_and(|name| name == spec.name())) {
+                let message = format!("The clustered index already has the name {}", spec.name());
+                return Err(Error::new(Code::IndexKeySpecsConflict, message));
+            }
             if let Some((_, other)) = present.iter().find(|(_, other)| spec.is_text() && other.is_text())
                 && !spec.is_equivalent(other)?
             {
