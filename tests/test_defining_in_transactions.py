@@ -123,3 +123,28 @@ def test_a_prepared_definition_outlives_its_primary_and_reaches_a_backup(tmp_pat
         pallets, orders = client.freight.pallets, client.freight.orders
         assert pallets.options()["validator"] == RULE and set(pallets.index_information()) == {"_id_", "n_1", "note_text"}
         assert (pallets.count_documents({}), orders.count_documents({}), list(orders.index_information())) == (0, 20, ["by id"])
+
+
+def test_no_pipeline_goes_by_an_aborted_definition(client, db):
+    db.source.insert_one({"_id": 1, "name": "A"})
+    union = [{"$unionWith": "source"}, {"$match": {"name": "a"}}]
+    with client.start_session() as session:
+        for end, found in [(session.abort_transaction, []), (session.commit_transaction, [1])]:
+            session.start_transaction()
+            db.command("create", "names", collation={"locale": "en", "strength": 2}, session=session)
+            end()
+            assert ids(db.names.aggregate(union)) == found
+        session.start_transaction()
+        db.pallets.create_index("name", unique=True, session=session)
+        session.abort_transaction()
+    with fails(51183):
+        db.source.aggregate([{"$merge": {"into": "pallets", "on": "name"}}])
+
+
+@pytest.mark.waybill_only
+def test_a_collection_that_was_filled_and_emptied_is_refused_for_good(client, db):
+    for code, command in (48, {"create": "pallets"}), (263, {"createIndexes": "pallets", "indexes": [{"key": {"n": 1}, "name": "n"}]}):
+        with client.start_session() as session, fails(code), session.start_transaction():
+            db.pallets.insert_one({}, session=session)
+            db.pallets.delete_many({}, session=session)
+            db.command(command, session=session)

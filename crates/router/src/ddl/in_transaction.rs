@@ -57,7 +57,8 @@ impl Operation {
         };
         if entry.creator != self.transaction_id() || self.has_documents(namespace).await? {
             return Err(refusal(format!(
-                "Cannot create new indexes on {namespace} in a transaction, unless it is new and empty"
+                "Cannot create new indexes on {namespace} in a transaction, unless it is empty, and that transaction's \
+                 create or createIndexes made it"
             )));
         }
         let _admitted = worker.admit_growth(entry, &next).await?;
@@ -76,9 +77,7 @@ impl Operation {
             let found = worker.load_or_vacancy(namespace, IfProvisional::Ask).await?;
             let entry = found.entry();
             match entry.stage {
-                Stage::Provisional if !self.has_made(entry).await? => {
-                    worker.await_creator(&found, self.session).await?
-                }
+                Stage::Provisional if !self.has_made(entry) => worker.await_creator(&found, self.session).await?,
                 Stage::Dropped => {
                     // If the name was freed after the snapshot, this fails and leaves it free for the rerun.
                     self.route(namespace, false).await?;
@@ -93,12 +92,8 @@ impl Operation {
         }
     }
 
-    async fn has_made(&mut self, entry: &CollectionEntry) -> Result<bool, Cause> {
-        if entry.creator.is_some() {
-            return Ok(entry.creator == self.transaction_id());
-        }
-        let has_written = self.transaction().is_some_and(|it| it.writes_at(entry.layout.ranges[0].group).is_some());
-        Ok(has_written && self.has_documents(&entry.namespace).await?)
+    fn has_made(&self, entry: &CollectionEntry) -> bool {
+        self.transaction().is_some_and(|it| it.new_collections.contains(&entry.id))
     }
 
     async fn has_documents(&mut self, namespace: &str) -> Result<bool, Cause> {

@@ -129,12 +129,13 @@ impl Operation {
         Ok(())
     }
 
-    /// As `identifying_fields`. Only a refusal needs the catalog, which is the first to know that an index has been built.
+    /// As `identifying_fields`. A refusal needs the catalog, which is the first to know that an index has been built.
+    /// So does an index whose transaction may not have committed.
     async fn fields_to_match_on(&self, merge: &Merge) -> Result<MergeKey, Cause> {
         let (route, asked) = (self.part().current_route(&merge.namespace).await?, merge.on.as_deref());
         match identifying_fields(route.as_deref(), asked) {
-            Err(_) => identifying_fields(Ddl::of(&self.worker).load_ready(&merge.namespace).await?.as_deref(), asked),
-            fields => fields,
+            Ok(fields) if route.is_none_or(|route| route.entry().creator.is_none()) => Ok(fields),
+            _ => identifying_fields(Ddl::of(&self.worker).load_ready(&merge.namespace).await?.as_deref(), asked),
         }
     }
 

@@ -19,7 +19,7 @@ use super::freshness::Confinement;
 use super::results::{Found, Results, shared};
 use crate::error::{Cause, Result, unexpected_reply};
 use crate::operation::{Operation, Scope, perform};
-use crate::routing::replaced;
+use crate::routing::{Repair, replaced};
 use crate::runtime::Pacer;
 use crate::transaction::Pin;
 
@@ -127,6 +127,19 @@ impl Operation {
         // Stages are parsed under their collation, but only reading the collection proves what its default is.
         let mut assumed = collation.or_else(|| self.cached_collation(namespace)).unwrap_or_default();
         loop {
+            // Another transaction's collection has a collation only once it exists. If it does not after the read, it did not during it.
+            let creator = || self.worker.routes().get(namespace)?.entry().creator;
+            if collation.is_none()
+                && !assumed.is_simple()
+                && let Some(creator) = creator().filter(|&it| Some(it) != self.transaction_id())
+            {
+                let started =
+                    Box::pin(self.start_under(namespace, stages, hint.clone(), &given, Collation::SIMPLE)).await;
+                let now = Box::pin(self.worker.finish_change(namespace)).await?;
+                if now.is_some_and(|now| now.entry().creator == Some(creator)) {
+                    return started;
+                }
+            }
             self.met_collation = None;
             let started = self.start_under(namespace, stages, hint.clone(), &given, assumed).await;
             match self.met_collation.filter(|met| collation.is_none() && *met != assumed) {

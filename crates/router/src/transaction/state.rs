@@ -60,6 +60,8 @@ pub(crate) struct Transaction {
     pub(crate) wounds_from: Option<Timestamp>,
     pub(crate) watched_reads: WatchedReads,
     pub(crate) cursors: Vec<CursorId>,
+    /// The provisional collections that it may have inserted into.
+    pub(crate) new_collections: Vec<CollectionId>,
     /// Kept only for the hold points.
     pub(crate) namespaces: Vec<String>,
 }
@@ -129,6 +131,7 @@ impl Transaction {
             wounds_from: None,
             watched_reads: WatchedReads::default(),
             cursors: Vec::new(),
+            new_collections: Vec::new(),
             namespaces: Vec::new(),
         })
     }

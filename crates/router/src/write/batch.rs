@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use waybill_catalog::Route;
+use waybill_catalog::{Route, Stage};
 use waybill_document::{Code, Origin, WorkMeter, field, trusted};
 use waybill_protocol::{Change, Statement, StatementResult, TransactionId};
 
@@ -120,6 +120,13 @@ impl Operation {
                     if route.binding().is_capped() && self.transaction().is_some() {
                         let message = "Cannot write to a capped collection in a transaction";
                         return Err(Cause::new(Code::OperationNotSupportedInTransaction, message));
+                    }
+                    if create
+                        && route.entry().stage == Stage::Provisional
+                        && let Some(transaction) = self.transaction_mut()
+                        && !transaction.new_collections.contains(&route.entry().id)
+                    {
+                        transaction.new_collections.push(route.entry().id);
                     }
                     self.check_receipts_reach(&route)?;
                     if self.retryable_id().is_some() {
