@@ -149,6 +149,56 @@ def stop_while_publishing(cluster, *restore):
             router.admin.command("configureFailPoint", "failCommand", mode="off")
 
 
+@pytest.mark.parametrize("replaces", [False, True])
+def test_a_restore_opens_the_names_that_another_left_closed(own, client, tmp_path, replaces):
+    for collection in client.shop.a, client.yard.b:
+        collection.insert_one({"_id": 1})
+        waybill("backup", "--uri", own.uri, "--out", tmp_path / collection.name)
+    if not replaces:
+        client.yard.b.drop()
+    stop_while_publishing(own, "restore", "--from", tmp_path / "b", "--drop")
+    said = waybill("restore", "--uri", own.uri, "--from", tmp_path / "a", "--drop")
+    assert list(client.yard.b.find()) == [{"_id": 1}] * replaces and "left yard.b closed" in said
+    assert client.yard.list_collection_names() == ["b"] * replaces
+    client.drop_database("yard")
+
+
+@pytest.mark.parametrize(("overtaken", "moment"), [("b", {"create": "a"}), ("a", {"drop": "b"})])
+def test_an_overtaken_restore_leaves_the_others_collections_whole_and_open(own, client, tmp_path, overtaken, moment):
+    for collection in client.shop.a, client.shop.b:
+        collection.insert_one({"_id": 1})
+        waybill("backup", "--uri", own.uri, "--out", tmp_path / collection.name)
+    before, overtakings = state(client), []
+    client.shop.b.drop()
+    client.shop.command("create", "b", restoring="adding")
+
+    def overtake(_name, command, _frame):
+        if not overtakings and moment.items() <= command.items():
+            overtakings.append(waybill("restore", "--uri", own.uri, "--from", tmp_path / "b", "--drop"))
+
+    with relay(own, overtake) as uri:
+        waybill("restore", "--uri", uri, "--from", tmp_path / overtaken, "--drop", succeeds=False)
+    assert overtakings and state(client) == before
+
+
+def test_nothing_can_be_put_where_a_restore_would_discard_it(client):
+    client.shop.precious.insert_one({})
+    client.shop.command("create", "closed", restoring="adding")
+    for old, new in ("precious", "closed"), ("closed", "other"):
+        with fails(117):
+            client.shop[old].rename(new, dropTarget=True)
+    with fails(117):
+        client.shop.missing.aggregate([{"$out": "closed"}])
+    with fails(2):
+        client.shop.command("collMod", "precious", restoring="adding")
+
+
+def test_only_a_restores_parts_can_be_digested_by_group(client):
+    client.shop.a.insert_one({})
+    with fails(73):
+        client.shop.command("digestSnapshot", "a")
+
+
 def last_part(client):
     return client[STAGING][max(name for name in client[STAGING].list_collection_names() if name.startswith("part."))]
 
@@ -159,7 +209,7 @@ HARMS = {
     "a part loses its index": lambda client: last_part(client).drop_indexes(),
     "one in place is dropped": lambda client: client.shop.a.drop(),
     "one in place is emptied": lambda client: client.shop.a.delete_many({}),
-    "one in place is replaced": lambda client: client.shop.a.aggregate([{"$out": "a"}]),
+    "one in place is replaced": lambda client: client.shop.a.aggregate([{"$set": {"other": True}}, {"$out": "a"}]),
 }
 
 

@@ -1,6 +1,6 @@
 //! All of a collection but its documents: reading that from one cluster, and making it in another.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use bson::{Bson, Document, RawDocument, RawDocumentBuf, doc, rawdoc};
@@ -277,6 +277,30 @@ pub(crate) fn list_databases(client: &mut Client) -> Result<Vec<String>> {
     let mut names = names.collect::<Result<Vec<_>>>()?;
     names.retain(|name| name != "config");
     Ok(names)
+}
+
+/// Undoes `close` for every name but these namespaces.
+pub(crate) fn reopen_all_but(client: &mut Client, kept: &BTreeSet<String>) -> Result<()> {
+    let listing = rawdoc! {"listCollections": 1, "filter": {"options.restoring": {"$exists": true}}};
+    for database in list_databases(client)? {
+        for entry in client.all(&database, &listing)? {
+            let (name, options) = (entry.get_str("name")?.to_owned(), entry.get_document("options")?.to_owned());
+            let closed = Definition { database: database.clone(), name, options, ..Definition::default() };
+            if kept.contains(&closed.namespace()) {
+                continue;
+            }
+            eprintln!(
+                "warning: an unfinished restore left {} closed. It is again as it was before that",
+                closed.namespace()
+            );
+            if closed.is_placeholder() {
+                change(client, &database, doc! {"drop": &closed.name, "ifPlaceholder": true})?;
+            } else {
+                change(client, &database, doc! {"collMod": &closed.name, RESTORING_OPTION: "off"})?;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Only names, which is all that some roles may see.

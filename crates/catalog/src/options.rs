@@ -61,6 +61,15 @@ impl CollectionEntry {
         Ok(Collation::of_options(trusted(&self.options))?.unwrap_or_default())
     }
 
+    /// A restore has closed its name.
+    pub fn is_restoring(&self) -> bool {
+        field(trusted(&self.options), RESTORING_OPTION).is_some()
+    }
+
+    pub fn is_restores_placeholder(&self) -> bool {
+        trusted(&self.options).get_str(RESTORING_OPTION).is_ok_and(|stage| stage == "adding")
+    }
+
     /// Whether `create` with these options would have made this collection.
     pub fn has_options(&self, options: &RawDocument) -> bool {
         let effective = |options| overlaid(&defaults(), options);

@@ -33,7 +33,7 @@ use super::share::Share;
 use super::snapshot::digest_by_group;
 use super::users::{replace_role, replace_user, restore_roles, restore_users};
 use crate::client::{ADMIN, Client, Target, code_of};
-use crate::definition::{Definition, STAGING, list_names};
+use crate::definition::{Definition, STAGING, list_names, reopen_all_but};
 use crate::hex;
 use crate::key_zones::{check_zones_have_groups, list_zone_ranges};
 use crate::local_path::check_local;
@@ -437,7 +437,12 @@ impl<'a> Restore<'a> {
         let mut present = definitions.iter().filter_map(|definition| staging.get(definition));
         let replaces = self.args.drop && present.any(|found| !found.is_placeholder());
         self.mark_erased_if(replaces)?;
-        self.put_in_place(&loaded.run, &staging)?;
+        let placed = self.put_in_place(&loaded.run, &staging);
+        if placed.is_err() && list_names(&mut self.client, STAGING).is_ok_and(|names| names.is_empty()) {
+            // Another has finished meanwhile, so nothing else would open the names that this one has closed since.
+            reopen_all_but(&mut self.client, &BTreeSet::new())?;
+        }
+        placed?;
         self.mark_erased_if(replaces)?;
         definitions.iter().try_for_each(|definition| definition.start_expiry(&mut self.client))?;
         if let Some(Balancer { stopped, range_mib }) = self.manifest.balancer {
@@ -479,6 +484,7 @@ impl<'a> Restore<'a> {
                 real.close(client, replaces).with_context(|| what(real))?;
             }
         }
+        reopen_all_but(client, &left.iter().map(|(_, real)| real.namespace()).collect())?;
         for view in definitions.iter().filter(|it| it.is_view() && holdings.check(it).is_err()) {
             if replaces {
                 view.drop(client)?;

@@ -71,6 +71,12 @@ impl Operation {
         .await
     }
 
+    /// Only if it is what a restore made to close a free name. Another restore may have put a collection there by now.
+    pub async fn drop_placeholder(&mut self, namespace: &str) -> Result<()> {
+        let is_meant = CollectionEntry::is_restores_placeholder;
+        self.change(namespace, async move |worker, namespace| worker.drop_if(namespace, is_meant).await.map(drop)).await
+    }
+
     /// What was dropped, if anything.
     pub async fn drop_collection(&mut self, namespace: &str) -> Result<Option<CollectionInfo>> {
         self.change(namespace, async |worker, namespace| worker.drop_collection(namespace).await).await

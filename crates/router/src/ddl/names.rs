@@ -7,8 +7,7 @@ use bson::{cstr, rawdoc};
 use waybill_catalog::{
     ADMIN_DATABASE, CollectionEntry, LOCAL_DATABASE, SystemCollection, check_unreserved, database_of, next_spelling,
 };
-use waybill_document::{Code, field, trusted};
-use waybill_protocol::RESTORING_OPTION;
+use waybill_document::{Code, trusted};
 
 use super::Ddl;
 use super::describe::{in_use, within};
@@ -28,7 +27,7 @@ impl Ddl {
 
     /// An import's database is the operator's choice, and so may be mistyped. That of a restore's placeholder is the backup's.
     pub(super) async fn admit_import(&self, new: &CollectionEntry) -> Result<(), Cause> {
-        if !self.is_tool() || field(trusted(&new.options), RESTORING_OPTION).is_some() {
+        if !self.is_tool() || new.is_restoring() {
             return Ok(());
         }
         Box::pin(self.check_spelling(database_of(&new.namespace))).await

@@ -65,7 +65,13 @@ impl Ddl {
             if target.view().is_some() {
                 return Err(Cause::new(Code::NamespaceExists, format!("a view already exists with that name: {to}")));
             }
-            check(source, Some(target).filter(|target| !matches!(target.stage, Stage::Dropped | Stage::Provisional)))?;
+            let replaced = Some(target).filter(|target| !matches!(target.stage, Stage::Dropped | Stage::Provisional));
+            // The restore would replace whatever had come to a closed name, and would not open what had left one.
+            if let Some(closed) = replaced.into_iter().chain([source]).find(|it| it.is_restoring() && !self.is_tool()) {
+                let message = format!("{} is being restored, and cannot be renamed or replaced", closed.namespace);
+                return Err(Cause::new(Code::ConflictingOperationInProgress, message));
+            }
+            check(source, replaced)?;
             if must_wait {
                 if waited >= DRAIN_WAIT_MAX {
                     let message = format!(

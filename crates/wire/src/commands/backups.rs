@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use bson::{RawArrayBuf, RawBsonRef, RawDocumentBuf, cstr, rawdoc};
 use bytes::Bytes;
+use waybill_catalog::{STAGING_DATABASE, database_of};
 use waybill_document::{Code, Error, trusted};
 use waybill_router::{CollectionInfo, Operation, Result, SnapshotPage};
 
@@ -109,6 +110,10 @@ pub(super) async fn read_snapshot(call: &mut Call<'_>, operation: &mut Operation
 /// time and a `group`, it gives the digest of some of that group's part, and goes on from `resume`.
 pub(super) async fn digest_snapshot(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let (namespace, group) = (call.namespace()?, call.arguments.optional::<&str>("group")?);
+    if database_of(&namespace) != STAGING_DATABASE {
+        // Its `resume` would show keys to a user who may restore, but not read.
+        return Err(Error::new(Code::InvalidNamespace, format!("digestSnapshot is only for {STAGING_DATABASE}")).into());
+    }
     let mut resume = take_resume(call)?;
     let time = operation.hold_snapshot().await?;
     let Some(group) = group else {

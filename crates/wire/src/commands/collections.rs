@@ -205,6 +205,12 @@ fn take_options(arguments: &mut Arguments, is_change: bool) -> Result<Document, 
     }
     match arguments.optional::<&str>(RESTORING_OPTION)? {
         Some("off") if !is_change => {}
+        Some("adding") if is_change => {
+            return Err(Error::new(
+                Code::BadValue,
+                "a restore discards a collection that is \"adding\", so only a new one can be",
+            ));
+        }
         Some(stage @ ("adding" | "replacing" | "off")) => options.append(<&CStr>::try_from(RESTORING_OPTION)?, stage),
         Some(_) => return Err(Error::new(Code::BadValue, "'restoring' must be \"adding\", \"replacing\" or \"off\"")),
         None => {}
@@ -225,8 +231,11 @@ fn take_all(arguments: &mut Arguments, names: &[&str]) -> Result<Document, Error
 
 pub(super) async fn drop(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.writable_namespace()?;
+    let is_for_placeholder = call.arguments.flag("ifPlaceholder")?;
     call.finish_arguments()?;
-    if let Some(dropped) = operation.drop_collection(&namespace).await? {
+    if is_for_placeholder {
+        operation.drop_placeholder(&namespace).await?;
+    } else if let Some(dropped) = operation.drop_collection(&namespace).await? {
         call.reply.count("nIndexesWas", dropped.indexes.len() as u64).string("ns", &namespace);
     }
     Ok(())
