@@ -77,6 +77,7 @@ Checks and hunts, and the tools that they used.
 | [An independent check of workers, the direct log and reservations](check-of-workers-and-the-direct-log.md) | 2027-01-08 | record |
 | [Checking change streams, migration and custom roles](streams-migration-and-roles.md) | 2027-01-08 | record |
 | [Checking continuous backup](continuous-backup.md) | 2027-01-08 | record |
+| [Checking definitions in transactions, hidden restores and zones](definitions-restores-and-zones.md) | 2027-01-08 | record |
 | [Checking the promises after the commit of two rounds](checks-after-two-rounds.md) | 2027-01-08 | record |
 | [Every fixed bug's script, after the restructuring](scripts-after-the-restructuring.md) | 2027-01-08 | record |
 | [The last check after the new commit path](last-check-after-the-new-commit-path.md) | 2027-01-08 | record |

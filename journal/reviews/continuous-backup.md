@@ -34,3 +34,5 @@ The archive did not know that the write had committed, and so marked it erased. 
 
 - A write that was prepared before a drop, and commits after a segment's time, makes the collection seem new for the milliseconds until its `drop` event.
 - After a loss, seconds go by events' `wallTime`, which for a transaction is when its decision arrived. One that was held up across the chosen second cuts the restore off before itself.
+
+[A later check](definitions-restores-and-zones.md) found that the first cannot arise, and fixed the second.
