@@ -35,3 +35,4 @@ One changed test had become weaker: "one in place is replaced" put the same docu
 
 - A `wallTime` is overruled only while the cluster's time is ahead of it. Where that lead is less than a decision's delay, as when it runs out after a loss, the restored second can be early by that lead, as with a fast clock.
 - `createIndexes` refuses the clustered index as `listIndexes` shows it (238).
+- An overtaken restore that is killed before it has noticed still leaves names closed, until any restore has run, or `collMod` opens them.

@@ -212,7 +212,12 @@ impl<'a> Restore<'a> {
                 self.load(&zone_ranges).context(unfinished)?
             }
         };
-        self.publish(&loaded).context(unfinished)
+        let published = self.publish(&loaded);
+        if published.is_err() && list_names(&mut self.client, STAGING).is_ok_and(|names| names.is_empty()) {
+            // Another has finished meanwhile, so nothing else would open the names that this one has closed since.
+            reopen_all_but(&mut self.client, &BTreeSet::new()).context(unfinished)?;
+        }
+        published.context(unfinished)
     }
 
     fn help(mut self) -> Result<()> {
@@ -437,12 +442,7 @@ impl<'a> Restore<'a> {
         let mut present = definitions.iter().filter_map(|definition| staging.get(definition));
         let replaces = self.args.drop && present.any(|found| !found.is_placeholder());
         self.mark_erased_if(replaces)?;
-        let placed = self.put_in_place(&loaded.run, &staging);
-        if placed.is_err() && list_names(&mut self.client, STAGING).is_ok_and(|names| names.is_empty()) {
-            // Another has finished meanwhile, so nothing else would open the names that this one has closed since.
-            reopen_all_but(&mut self.client, &BTreeSet::new())?;
-        }
-        placed?;
+        self.put_in_place(&loaded.run, &staging)?;
         self.mark_erased_if(replaces)?;
         definitions.iter().try_for_each(|definition| definition.start_expiry(&mut self.client))?;
         if let Some(Balancer { stopped, range_mib }) = self.manifest.balancer {
