@@ -114,7 +114,7 @@ fn status_after_a_silent_loss(is_write: bool) -> Result<Status, Code> {
     status_or_code(&mut cluster, 2, id(1))
 }
 
-/// Open: journal/bugs/lost-groups/bug-unclaimed_write_is_called_aborted_after_a_loss.md. Nothing that is left differs.
+/// Open: journal/bugs/lost-groups/bug-unseated_write_is_called_aborted_after_a_loss.md. Nothing that is left differs.
 #[test]
 #[should_panic(expected = "the write is called aborted")]
 fn a_write_whose_router_died_too_is_told_from_a_transaction_that_never_ran() {

@@ -21,6 +21,7 @@ mod epochs;
 mod erasures;
 mod evidence;
 mod figures;
+mod followers;
 mod freshness;
 mod full_catalog;
 mod global;

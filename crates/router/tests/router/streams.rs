@@ -17,12 +17,12 @@ fn start(watched: &str, start: StreamStart) -> impl AsyncFnOnce(Client) -> Resul
     async move |client| client.begin().await?.watch(STOCK, watched, start, Presentation::default(), &[], batching).await
 }
 
-fn token(document: &[u8]) -> ResumeToken {
+pub(crate) fn token(document: &[u8]) -> ResumeToken {
     ResumeToken::from_document(trusted(document)).unwrap()
 }
 
 /// Until the stream has been quiet for a second.
-async fn drain(client: Client, mut batch: Batch) -> Result<Vec<Document>> {
+pub(crate) async fn drain(client: Client, mut batch: Batch) -> Result<Vec<Document>> {
     let mut events = Vec::new();
     while let Some(cursor) = batch.cursor {
         batch = client.begin().await?.get_more(STOCK, cursor, Some(7)).await?;

@@ -303,6 +303,43 @@ fn a_slow_holder_is_spared_only_while_votes_are_slow_too() {
     }
 }
 
+/// The votes that one outage held up all end together, and count as slow ones.
+#[test]
+fn just_after_an_outage_a_vote_waits_a_second_at_most_behind_a_stuck_write() {
+    for (quick_commits, wait_max_ms) in [(0, 1100), (70, 200)] {
+        let (mut primary, [mut follower]) = contenders();
+        let mut ids = 10..;
+        for (commits, voting_ms) in [(100, 1500)].into_iter().chain(vec![(1, 0); quick_commits]) {
+            let mut precommits = Vec::new();
+            for id in ids.by_ref().take(commits) {
+                let mut transaction = primary.begin();
+                primary.write_in(&mut transaction, Change::Insert(bytes(rawdoc! { "_id": id })));
+                let (attempt, time) = prepare(&mut primary, &transaction);
+                let (id, precommit_record) = (transaction.participation.id, PrecommitRecord::At(time));
+                precommits.push(request::Precommit { id, attempt, lost: [].into(), precommit_record, time });
+            }
+            primary.pass(voting_ms);
+            for precommit in precommits {
+                let decision =
+                    request::Decide { attempt: precommit.attempt, decision: Decision::Commit(precommit.time) };
+                primary.call(precommit).unwrap();
+                primary.send(decision);
+            }
+        }
+        let mut writer = primary.begin();
+        primary.write_in(&mut writer, update(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "count": 3 } }));
+        prepare(&mut primary, &writer);
+        share(&mut primary, &mut follower, take(2));
+        let vote = primary.send(primary.prepare_request(&follower, &TWO_GROUPS, Vec::new()));
+        let waited_ms = (1..=wait_max_ms).find(|_| {
+            primary.pass(1);
+            matches!(primary.answer(vote), Some(Ok(Reply::Vote(Vote::Refused { .. }))))
+        });
+        println!("WAITED {waited_ms:?}");
+        assert!(waited_ms.is_some(), "after {quick_commits} quick commits");
+    }
+}
+
 #[test]
 fn a_lone_write_passes_open_increments_only_if_their_guards_survive_it() {
     let (mut primary, [mut sharer]) = contenders();

@@ -2,6 +2,7 @@
 
 mod allocations;
 mod bounds;
+mod claims;
 mod dates;
 mod definitions;
 mod drops;

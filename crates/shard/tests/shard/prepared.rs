@@ -528,3 +528,36 @@ fn a_large_prepare_is_logged_in_slices() {
     let mib = largest.unwrap() >> 20;
     assert!(mib < 8, "{mib} MiB in one entry");
 }
+
+#[test]
+fn a_read_waits_for_a_prepared_match_that_is_not_spelled_as_its_filter_is() {
+    let collation = rawdoc! { "locale": "en", "strength": 1, "numericOrdering": true };
+    let collation = waybill_document::Collation::parse(&collation).unwrap().unwrap();
+    let mut wide = rawdoc! {};
+    (0..300).for_each(|nth| wide.append(bson::raw::CString::try_from(format!("f{nth}")).unwrap(), nth));
+    for (fields, filter) in [
+        (rawdoc! { "a": "Dock" }, collation.attach(&rawdoc! { "a": "DOCK" })),
+        (rawdoc! { "a": "07", "b": 1 }, collation.attach(&rawdoc! { "b": 1.0, "a": { "$in": ["7"] } })),
+        (rawdoc! { "a": ["x", 1] }, collation.attach(&rawdoc! { "$and": [{ "a": "X" }, { "a": 1 }] })),
+        (rawdoc! { "a": 1, "a": 2 }, rawdoc! { "a": 1 }),
+        (rawdoc! { "a": [1, 2] }, rawdoc! { "a": 1, "a": 2 }),
+        (rawdoc! { "a": [1, 2] }, rawdoc! { "a": { "$all": [2, 1] } }),
+        (rawdoc! { "a": 1 }, rawdoc! { "$or": [{ "a": 2 }, { "a": 1 }] }),
+        (rawdoc! { "a": 1 }, rawdoc! { "$nor": [{ "a": 2 }], "a": { "$ne": 3 }, "b": null }),
+        (rawdoc! { "a": 1 }, rawdoc! { "$expr": { "$eq": ["$a", 1_i64] } }),
+        (rawdoc! { "a": "x" }, collation.attach(&rawdoc! { "$expr": { "$eq": ["$a", "X"] } })),
+        (rawdoc! { "b": 1 }, rawdoc! { "$jsonSchema": { "properties": { "a": { "enum": [2] } } } }),
+        (rawdoc! { "": 1, "0": 2 }, rawdoc! { "": 1, "0": 2 }),
+        (wide, rawdoc! { "f299": 299 }),
+    ] {
+        let mut primary = Primary::new(ShardConfig::default());
+        let (mut transaction, mut document) = (primary.begin(), rawdoc! { "_id": 1 });
+        fields.iter().flatten().for_each(|(name, value)| document.append(name, value));
+        assert!(!primary.write_in(&mut transaction, Change::Insert(bytes(document))).is_error(), "{fields:?}");
+        let Vote::Prepared { time, .. } = primary.prepare(&transaction, &[GROUP, GroupId(1)]) else { panic!() };
+        let read = primary.send(Request::Read(primary.read_request(query(filter.clone()), ReadTime::At(time), None)));
+        primary.pass(20);
+        primary.send(request::Decide { attempt: transaction.participation.attempt, decision: Decision::Commit(time) });
+        assert_eq!(page(primary.await_answer(read)).documents.len(), 1, "{filter:?}");
+    }
+}
