@@ -303,10 +303,10 @@ fn a_slow_holder_is_spared_only_while_votes_are_slow_too() {
     }
 }
 
-/// The votes that one outage held up all end together, and count as slow ones.
+/// The votes that one outage held up all end together, which is no sign that later ones will be slow.
 #[test]
-fn just_after_an_outage_a_vote_waits_a_second_at_most_behind_a_stuck_write() {
-    for (quick_commits, wait_max_ms) in [(0, 1100), (70, 200)] {
+fn just_after_an_outage_a_vote_gives_up_on_a_stuck_write_as_soon_as_ever() {
+    for quick_commits in [0, 10, 70] {
         let (mut primary, [mut follower]) = contenders();
         let mut ids = 10..;
         for (commits, voting_ms) in [(100, 1500)].into_iter().chain(vec![(1, 0); quick_commits]) {
@@ -331,11 +331,10 @@ fn just_after_an_outage_a_vote_waits_a_second_at_most_behind_a_stuck_write() {
         prepare(&mut primary, &writer);
         share(&mut primary, &mut follower, take(2));
         let vote = primary.send(primary.prepare_request(&follower, &TWO_GROUPS, Vec::new()));
-        let waited_ms = (1..=wait_max_ms).find(|_| {
+        let waited_ms = (1..=200).find(|_| {
             primary.pass(1);
             matches!(primary.answer(vote), Some(Ok(Reply::Vote(Vote::Refused { .. }))))
         });
-        println!("WAITED {waited_ms:?}");
         assert!(waited_ms.is_some(), "after {quick_commits} quick commits");
     }
 }
