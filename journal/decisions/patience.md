@@ -21,7 +21,7 @@ Every limit on a slow holder of locks was fixed, and chosen for round trips of a
 We had guessed that the first was the cause. No one of them is: a holder that one limit spares is taken by the next.
 
 **How.** Each primary keeps a running upper quartile of the time from a prepare to its pre-commit (`shard/src/txn/patience.rs`). An older waiter wounds after that long, and the other limits are eight times it.
-None goes below what it was, or above a second, and all fall back after a second with no votes. So the longer ones do not move until votes take 12 ms. With round trips of 2 and 4 ms the busiest item passes 185 and 138 moves a second, against 185 and 137.
+None goes below what it was, or above a second, and all fall back after a second with no votes. So the longer ones do not move until votes take 12 ms, and [have done so for 250 ms](../reviews/check-of-earlier-votes.md). With round trips of 2 and 4 ms the busiest item passes 185 and 138 moves a second, against 185 and 137.
 
 | Option | Why not |
 |---|---|

@@ -90,4 +90,5 @@ Checks and hunts, and the tools that they used.
 |---|---|---|
 | [Exceptions that the fixes added](exceptions-added.md) | 2027-01-05 | record |
 | [The waits that remain under promise 5](waits-that-remain.md) | 2027-01-05 | record |
+| [An independent check of earlier votes, patience and cheap statuses](check-of-earlier-votes.md) | 2027-01-08 | record |
 | [An independent check of reservations, anchors and freshness without the probe](check-of-the-commit-path.md) | 2027-01-08 | record |

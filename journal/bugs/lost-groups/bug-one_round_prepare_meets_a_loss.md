@@ -35,6 +35,6 @@ Take two runs of format 29 in which G0 and G1 prepare a transaction, and its rou
 
 G2 then loses all its disks. A router stores nothing, groups do not speak to each other, and the claim replicas were written before any vote. So every disk that is left holds the same bytes in both runs,
 and whatever reads them decides both alike. To abort loses an acknowledged write in the first. To commit applies, in the second, writes whose client was never told that they had aborted: format 29 reported a refusal only once every group had it.
-The part that was refused is gone with G2 in either case. The harm is that another transaction may have taken the same documents in G2, so both commit elsewhere. That is the lesser, and it stays.
+The part that was refused is gone with G2 in either case. The harm is that another transaction may have taken the same documents in G2, so both commit elsewhere. That is the lesser, and it stays. [An independent check](../../reviews/check-of-earlier-votes.md#the-arguments-that-no-fix-exists) agrees.
 
 The window is from the old build's stop until a router of the new one has polled the prepare, which each new primary asks for at once. Stopping the applications first, and letting the old build settle, closes it.
