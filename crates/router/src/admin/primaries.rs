@@ -1,9 +1,11 @@
 //! Moving primaries, and shrinking groups, at an operator's wish. Members hand over by themselves, as before a restart; this checks that they can, and waits.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::time::Duration;
 
 use bson::RawBsonRef;
+use waybill_catalog::GroupEntry;
 use waybill_document::{Code, field, trusted};
 use waybill_protocol::{Membership, RouterMessage, Term};
 
@@ -17,7 +19,7 @@ const STEP_DOWN_PATIENCE: Duration = Duration::from_secs(12);
 impl Admin {
     /// Gives the successor's address. It needs no catalog.
     pub async fn step_down(&self, name: &str, limit: Option<Duration>) -> Result<String> {
-        let group = self.survey_of(name).await?;
+        let group = self.survey_of(name, limit).await?;
         let refusal = |why: &str| Cause::new(Code::IllegalOperation, format!("{name} has {why}, so nothing was done"));
         let (old, mut term) = primary_of(&group).ok_or_else(|| refusal("no primary"))?;
         if !group.members.iter().any(MemberSurvey::could_take_over) {
@@ -29,7 +31,7 @@ impl Admin {
         while self.now().instant < give_up_at {
             self.tell(group.id, RouterMessage::StepDown { term });
             self.sleep(SURVEY_GAP).await;
-            match primary_of(&self.survey_of(name).await?) {
+            match primary_of(&self.survey_of(name, limit).await?) {
                 Some((primary, _)) if primary.member != old.member => return Ok(primary.address.clone()),
                 Some((_, later)) => term = later,
                 None => {}
@@ -42,7 +44,7 @@ impl Admin {
     pub async fn shrink(&self, name: &str, limit: Option<Duration>) -> Result<()> {
         let give_up_at = self.now().instant + limit.unwrap_or(2 * STEP_DOWN_PATIENCE);
         while self.now().instant < give_up_at {
-            let group = self.survey_of(name).await?;
+            let group = self.survey_of(name, limit).await?;
             if let Some((primary, term)) = primary_of(&group) {
                 let members = primary.says("members").and_then(RawBsonRef::as_array);
                 if members.is_some_and(|members| members.into_iter().count() == Membership::FOUNDERS) {
@@ -84,7 +86,11 @@ impl Admin {
         .await
     }
 
-    async fn survey_of(&self, name: &str) -> Result<GroupSurvey, Cause> {
+    async fn survey_of(&self, name: &str, limit: Option<Duration>) -> Result<GroupSurvey, Cause> {
+        // A router that has just started knows of none but the catalog's.
+        if !self.members().keys().any(|node| GroupEntry::name_of(node.group) == name) {
+            self.time_limit(limit).apply(pin!(self.load_groups())).await?;
+        }
         let found = self.survey().await.into_iter().find(|group| group.name == name);
         found.ok_or_else(|| Cause::new(Code::ShardNotFound, format!("there is no group {name:?}")))
     }
