@@ -17,6 +17,12 @@ Checks and hunts, and the tools that they used.
 | [An independent check of the move to MongoDB 8](check-of-mongodb-8-answers.md) | 2027-01-08 | record |
 | [Independent check of reads on backups, split scans, wildcard sorts and streams' pages](reads-and-streams.md) | 2027-01-08 | record |
 
+## Replication
+
+| Page | Date | Status |
+|---|---|---|
+| [Check of groups of five](check-of-groups-of-five.md) | 2027-01-08 | record |
+
 ## Sharding
 
 | Page | Date | Status |

@@ -1,7 +1,7 @@
 //! Groups of five, and the way there and back.
 
 use rand::Rng;
-use waybill_protocol::{MemberId, Now, Rule, Timestamp};
+use waybill_protocol::{MemberId, Membership, Now, Rule, Timestamp};
 use waybill_replica::State;
 
 use crate::chaos::{busy_group, for_each_seed, lose_disk, loses_writes, recover, repair};
@@ -400,12 +400,76 @@ fn run(seed: u64) {
         let ms = group.random.random_range(0..ms);
         group.run(ms);
     }
-    // Those that are being removed stop, and are started again.
+    recover_at_five(&mut group);
+}
+
+/// Those that are being removed stop, and are started again.
+fn recover_at_five(group: &mut Group) {
     for _ in 0..10 {
-        repair(&mut group);
-        obey(&mut group);
+        repair(group);
+        obey(group);
         group.noise = 0.0;
         group.run(1000);
     }
-    recover(&mut group);
+    recover(group);
+}
+
+#[test]
+fn nor_when_faults_follow_each_change_at_once() {
+    for_each_seed(run_at_the_changes);
+}
+
+/// Each step ends as soon as the membership changes. Disks go back to any age, two at once while five vote.
+fn run_at_the_changes(seed: u64) {
+    let mut group = with_five_places(busy_group(seed));
+    let mut copies = Vec::from_iter((0..5).map(|member| vec![copy_of(&group, member)]));
+    let (mut latest, mut lost, mut is_shrinking) = (Membership::default(), Vec::new(), false);
+    let later = |group: &Group, than: &Membership| {
+        let known = group.members.iter().filter_map(|member| Some(member.replica.as_ref()?.membership()));
+        known.filter(|it| it.version() > than.version()).max_by_key(|it| it.version()).cloned()
+    };
+    for _ in 0..80 {
+        lost.retain(|&member| !is_well(&group, member));
+        let news = later(&group, &latest);
+        let draw = group.random.random_range(if news.is_some() { 0..5 } else { 0..20 });
+        is_shrinking &= news.as_ref().is_none_or(|it| it.voters() == 5);
+        latest = news.unwrap_or(latest);
+        let member = group.random.random_range(0..5);
+        match draw {
+            0 | 1 => {
+                let (these, those): (Vec<_>, Vec<_>) = (0..5).partition(|_| group.random.random());
+                group.heal();
+                cut(&mut group, &these, &those);
+            }
+            2 => group.lose_power(member),
+            3 => group.members[member].sync_ms = group.random.random_range(0..2500),
+            4 => group.primary().into_iter().for_each(|primary| group.members[primary].paused = true),
+            5 => (0..5).for_each(|member| copies[member].push(copy_of(&group, member))),
+            6..=8 => {
+                let bearable = if latest.voters() == 5 && !is_shrinking { 2 } else { 1 };
+                for member in [member, (member + group.random.random_range(1..5)) % 5] {
+                    if lost.len() < bearable && !lost.contains(&member) {
+                        let copy = copies[member][group.random.random_range(0..copies[member].len())].clone();
+                        reboot_on(&mut group, member, copy);
+                        lost.push(member);
+                    }
+                }
+                let absent = group.random.random_range(0..5);
+                group.heal();
+                group.isolate(absent);
+            }
+            9..=11
+                if lost.len() < 2
+                    && let Some(primary) = group.primary() =>
+            {
+                group.replica(primary).ask_to_shrink();
+                is_shrinking = true;
+            }
+            _ => repair(&mut group),
+        }
+        obey(&mut group);
+        let until = group.now_ms + group.random.random_range(1..3000);
+        group.run_until("time passes", |group| group.now_ms == until || later(group, &latest).is_some());
+    }
+    recover_at_five(&mut group);
 }
