@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from bson import ObjectId
-from harness import Cluster, eventually
+from harness import Cluster, eventually, locate
 from pymongo import MongoClient
 from pymongo.collection import Collection
 from tools import awkward_documents, contents, definition, started, wait_for, waybill
@@ -242,3 +242,23 @@ def test_collations_and_special_indexes_are_carried(migration):
         old.command("collMod", "things", validator={"site": {"$exists": True}})
     migration.cut_over()
     migration.check()
+
+
+def test_documents_stay_in_their_zones(migration):
+    old, new, zone = migration.old, migration.new, migration.old.name
+    old.client.admin.command("addShardToZone", "g0", zone=zone)
+    old.client.admin.command("shardCollection", old.pallets.full_name, key={"site": 1})
+    old.client.admin.command("updateZoneKeyRange", old.pallets.full_name, min={"site": 0}, max={"site": 3}, zone=zone)
+    old.pallets.insert_many({"site": n % 9} for n in range(90))
+    assert "addShardToZone" in migration.cut_over(succeeds=False)
+    assert not new.list_collection_names()
+    waybill(*migration.flags, "--check", "--exclude-zones")
+
+    for client, group, name in ((new.client, "g2", zone), (new.client, "g1", "later"), (old.client, "g1", "later")):
+        client.admin.command("addShardToZone", group, zone=name)
+    with migration.following():
+        assert locate(new.pallets, [{"site": 1}]) == ["g2"]
+    old.client.admin.command("updateZoneKeyRange", old.pallets.full_name, min={"site": 3}, max={"site": 6}, zone="later")
+    migration.cut_over()
+    migration.check()
+    assert locate(new.pallets, [{"site": 1}, {"site": 4}]) == ["g2", "g1"]

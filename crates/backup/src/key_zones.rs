@@ -2,11 +2,16 @@
 //!
 //! A zone range is `{min, max, zone}`. Which groups are in a zone is never restored: their names do not say where they are.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, ensure};
 use bson::{RawDocumentBuf, rawdoc};
 
 use crate::client::{ADMIN, Client, code_of, documents};
 use crate::definition::{Definition, UNAUTHORIZED, count_in};
+
+/// By namespace.
+pub(crate) type ZoneRanges = BTreeMap<String, Vec<RawDocumentBuf>>;
 
 impl Definition {
     /// Those that the cluster has under this one's name. Absent if our roles do not let us see them.

@@ -9,7 +9,7 @@
 //!    the parts' ids, which a rename keeps. Another run carries on if it finds every one of them, under either name.
 //!    Every name is closed before the first is renamed, so no client sees one collection restored and then another not.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::Duration;
@@ -35,7 +35,7 @@ use super::users::{replace_role, replace_user, restore_roles, restore_users};
 use crate::client::{ADMIN, Client, Target, code_of};
 use crate::definition::{Definition, STAGING, list_names, reopen_all_but};
 use crate::hex;
-use crate::key_zones::{check_zones_have_groups, list_zone_ranges};
+use crate::key_zones::{ZoneRanges, check_zones_have_groups, list_zone_ranges};
 use crate::local_path::check_local;
 use crate::progress::{Progress, positive};
 use crate::threads::share;
@@ -94,8 +94,6 @@ const LOADING: &str = "loading.";
 /// One command reads this much sooner than a client for each group can connect.
 const SMALL_PART_BYTES: u64 = 8 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(250);
-
-type ZoneRanges = BTreeMap<String, Vec<bson::RawDocumentBuf>>;
 
 struct Restore<'a> {
     args: &'a RestoreArgs,

@@ -175,7 +175,8 @@ impl<'a> Migration<'a> {
 
     fn align(&mut self) -> Result<Vec<String>> {
         let definitions = self.file.selection().list(&mut self.source, self.target.is_waybill()?)?;
-        let waiting = schema::align(self.file, &definitions, &mut self.target, self.args.drop)?;
+        let zones = self.file.selection().zone_ranges(&mut self.source)?;
+        let waiting = schema::align(self.file, &definitions, &zones, &mut self.target, self.args.drop)?;
         self.definitions = definitions.into_iter().map(|it| (it.namespace(), it)).collect();
         let collections = &self.file.state.collections;
         if let Some((_, cursor)) =

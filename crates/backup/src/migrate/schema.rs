@@ -1,20 +1,22 @@
-//! Giving the target the source's collections, options and indexes. It goes by what the source has now, and replays nothing.
+//! Giving the target the source's collections, options, indexes and zones. It goes by what the source has now, and replays nothing.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
-use bson::{RawDocumentBuf, cstr, rawdoc};
+use bson::{RawArrayBuf, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::{Code, field};
 
 use super::state::{Carried, Exact, StateFile};
-use super::survey::obstacle;
+use super::survey::{obstacle, zones_to_carry};
 use crate::client::{Client, code_of};
 use crate::definition::{Definition, without};
+use crate::key_zones::ZoneRanges;
 
 /// Returns the unique indexes that must wait, since the target still has documents that the source has changed.
 pub(super) fn align(
     file: &mut StateFile,
     wanted: &[Definition],
+    zones: &ZoneRanges,
     target: &mut Client,
     replaces: bool,
 ) -> Result<Vec<String>> {
@@ -31,7 +33,7 @@ pub(super) fn align(
     let mut waiting = Vec::new();
     for definition in wanted {
         // The source does the expiring until the cut-over, or the two would differ by their timing.
-        let aligned = align_one(file, &definition.without_expiry(), target, replaces);
+        let aligned = align_one(file, &definition.without_expiry(), zones, target, replaces);
         waiting.extend(aligned.with_context(|| format!("cannot carry {}", definition.namespace()))?);
     }
     Ok(waiting)
@@ -42,8 +44,14 @@ fn named(namespace: &str) -> Definition {
     Definition { database: database.into(), name: name.into(), ..Definition::default() }
 }
 
-fn align_one(file: &mut StateFile, wanted: &Definition, target: &mut Client, replaces: bool) -> Result<Vec<String>> {
-    let (namespace, identity) = (wanted.namespace(), Some(identity(wanted)?));
+fn align_one(
+    file: &mut StateFile,
+    wanted: &Definition,
+    zones: &ZoneRanges,
+    target: &mut Client,
+    replaces: bool,
+) -> Result<Vec<String>> {
+    let (namespace, identity) = (wanted.namespace(), Some(identity(wanted, zones)?));
     if let Some(obstacle) = obstacle(wanted) {
         bail!("{obstacle}; leave it out with --exclude");
     }
@@ -56,11 +64,16 @@ fn align_one(file: &mut StateFile, wanted: &Definition, target: &mut Client, rep
         Some(_) => {}
         None => ensure!(replaces || wanted.look_up(target)?.is_none(), "the target has it already; --drop replaces it"),
     }
+    let zone_ranges = zones_to_carry(wanted, zones, target)?;
     record(file, &namespace, |carried| *carried = Carried::default())?;
     wanted.drop(target)?;
     wanted.create(target)?;
+    wanted.set_zone_ranges(target, zone_ranges)?;
     create_indexes(file, wanted, target)?;
     wanted.shard(target)?;
+    if !zone_ranges.is_empty() && wanted.shard_key.is_some() && target.is_waybill()? {
+        wanted.check_in_zones(target)?;
+    }
     note_options(file, wanted, target)?;
     record(file, &namespace, |carried| (carried.identity, carried.is_copied) = (identity, wanted.is_view()))?;
     Ok(Vec::new())
@@ -100,11 +113,12 @@ fn note_options(file: &mut StateFile, wanted: &Definition, target: &mut Client) 
     record(file, &wanted.namespace(), |carried| (carried.options, carried.listed_options) = options)
 }
 
-fn identity(definition: &Definition) -> Result<Exact> {
+fn identity(definition: &Definition, zones: &ZoneRanges) -> Result<Exact> {
     Ok(Exact(rawdoc! {
         "uuid": crate::hex(definition.uuid.as_deref().unwrap_or_default()),
         "key": RawDocumentBuf::try_from(&definition.shard_key.clone().unwrap_or_default())?,
         "view": if definition.is_view() { definition.options.clone() } else { rawdoc! {} },
+        "zones": RawArrayBuf::from_iter(zones.get(&definition.namespace()).into_iter().flatten().cloned()),
     }))
 }
 

@@ -1,12 +1,13 @@
 //! What is to be carried, and what cannot be. The target itself is the judge: each definition is tried on it, empty.
 
-use anyhow::{Result, ensure};
-use bson::{Uuid, rawdoc};
+use anyhow::{Context, Result, ensure};
+use bson::{RawDocumentBuf, Uuid, rawdoc};
 use serde::{Deserialize, Serialize};
 
 use super::MigrateArgs;
 use crate::client::{Client, code_of};
 use crate::definition::{Definition, ShardKeys, list_databases, list_names, without};
+use crate::key_zones::{ZoneRanges, check_zones_have_groups, list_zone_ranges};
 
 const SCRATCH: &str = "waybill-migrate";
 
@@ -21,6 +22,9 @@ pub(super) struct Selection {
     /// Leave out the index DATABASE.COLLECTION/NAME. May be repeated
     #[arg(long, value_name = "INDEX")]
     exclude_index: Vec<String>,
+    /// Leave out the source's zones, so that any of the target's groups may hold any document
+    #[arg(long)]
+    exclude_zones: bool,
 }
 
 impl Selection {
@@ -32,11 +36,23 @@ impl Selection {
             kept.retain(|name| !more.contains(name));
             kept.extend_from_slice(more);
         }
+        self.exclude_zones |= given.exclude_zones;
         Ok(())
     }
 
     pub(super) fn excludes(&self, definition: &Definition) -> bool {
         self.exclude.iter().any(|choice| names(choice, definition))
+    }
+
+    /// Each collection's are in a fixed order.
+    pub(super) fn zone_ranges(&self, source: &mut Client) -> Result<ZoneRanges> {
+        let mut all = ZoneRanges::new();
+        if source.is_sharded && !self.exclude_zones {
+            let mut ranges = list_zone_ranges(source)?;
+            ranges.sort_by(|(_, one), (_, other)| one.as_bytes().cmp(other.as_bytes()));
+            ranges.into_iter().for_each(|(namespace, range)| all.entry(namespace).or_default().push(range));
+        }
+        Ok(all)
     }
 
     /// The source's definitions, as the target is to have them.
@@ -94,17 +110,21 @@ pub(super) fn check(args: &MigrateArgs, source: &mut Client, target: &mut Client
     probe.drop(target)?;
     ensure!(!is_same, "--from and --to are one cluster");
 
-    let mut problems = Vec::new();
+    let (mut problems, zones) = (Vec::new(), args.selection.zone_ranges(source)?);
     for definition in &definitions {
         if !args.drop && definition.look_up(target)?.is_some() {
             problems.push(format!("{}: the target has it already; --drop replaces it", definition.namespace()));
         }
         problems.extend(rehearse(definition, target)?);
+        problems.extend(zones_to_carry(definition, &zones, target).err().map(|error| format!("{error:#}")));
     }
     target.change(SCRATCH, &rawdoc! {"dropDatabase": 1})?;
     eprintln!("Not carried: users and roles, the databases admin, config and local, and system collections.");
     problems.iter().for_each(|problem| eprintln!("Cannot carry {problem}"));
-    ensure!(problems.is_empty(), "nothing was copied; mend those, or leave them out with --exclude or --exclude-index");
+    ensure!(
+        problems.is_empty(),
+        "nothing was copied; mend those, or leave them out with --exclude, --exclude-index or --exclude-zones"
+    );
     eprintln!("All {} collections and views can be carried.", definitions.len());
     Ok(())
 }
@@ -120,6 +140,19 @@ pub(super) fn obstacle(definition: &Definition) -> Option<&'static str> {
         _ if definition.options.get_bool("capped").unwrap_or(false) => Some("a capped collection would lose its order"),
         _ => None,
     }
+}
+
+/// Fails unless the target has a group in each.
+pub(super) fn zones_to_carry<'a>(
+    definition: &Definition,
+    zones: &'a ZoneRanges,
+    target: &mut Client,
+) -> Result<&'a [RawDocumentBuf]> {
+    let namespace = definition.namespace();
+    let Some(ranges) = zones.get(&namespace) else { return Ok(&[]) };
+    ensure!(target.is_sharded, "{namespace}: it has zones, and the target is not sharded");
+    check_zones_have_groups(target, "it", ranges).context(namespace)?;
+    Ok(ranges)
 }
 
 fn rehearse(definition: &Definition, target: &mut Client) -> Result<Vec<String>> {
