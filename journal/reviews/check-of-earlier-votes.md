@@ -23,6 +23,7 @@ While many of a group's commits really are slow, as with one slow group, that wa
 | Claim replicas that leave a primary and come back to it | `claims.rs`, in the shard |
 | The promises drill on real processes, before the fix: seed 4101, 24 kinds of fault, with escrow, skew, status, inc, availability, streams, backup, move, build and pages | It held |
 | Seed 4102, with three lost groups | No violation, but **inconclusive**: a probe's commit was lost, and its driver's two minutes of retries left the last quarter idle. It was not run again |
+| Seed 4103, after the fix, with five kinds of fault and the first six of those workloads | It held |
 
 **Only read:** followers beside format 29's prepares (those have no time, so nothing votes early), kept pages and reads on backups; digests under views, capped collections and time series (they screen the very filter that would be tested);
 cheap statuses with restores, removed groups and users; the nonce; and a row of receipts that must come from the disk.
