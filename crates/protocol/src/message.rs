@@ -193,7 +193,7 @@ pub enum Reply {
         refusal: Option<waybill_document::Error>,
     },
     Sessions(SessionPage),
-    Placement(Placement),
+    Placement(Box<Placement>),
     /// With the term of the primary that says so.
     Occupancy(Occupancy, Term),
     Copy(Option<EntryCopy>),

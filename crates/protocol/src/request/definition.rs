@@ -10,7 +10,7 @@ use crate::{
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DefinitionRequest {
-    Install(Install),
+    Install(Box<Install>),
     FetchCopy(FetchCopy),
     /// Answered by a primary that has made sure of its lead.
     Probe(Probe),
@@ -24,7 +24,7 @@ pub enum DefinitionRequest {
 
 pairs! {
     DefinitionRequest in Request::Definition;
-    Install -> Placement { Reply::Placement(it) => it }
+    Install -> Placement { Reply::Placement(it) => *it }
     FetchCopy -> Option<EntryCopy> { Reply::Copy(it) => it }
     Probe -> (Occupancy, Term) { Reply::Occupancy(occupancy, term) => (occupancy, term) }
     AwaitIndex -> () { Reply::Done => () }

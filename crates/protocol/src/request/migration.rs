@@ -38,7 +38,7 @@ pairs! {
     Pause -> bool { Reply::Transferred(Transferred::Ready(it)) => it }
     Prolong -> bool { Reply::Transferred(Transferred::Ready(it)) => it }
     HandOver -> Option<Placement> {
-        Reply::Placement(it) => Some(it),
+        Reply::Placement(it) => Some(*it),
         Reply::Transferred(Transferred::Ready(false)) => None,
     }
     Survey -> (Vec<Sample>, u64, bool, Option<Bytes>) {

@@ -39,6 +39,9 @@ pub enum Request {
     Changes(ChangesRequest),
 }
 
+// A router moves each of these some twenty times, whichever variant it holds. So box a large variant that is rare.
+const _: () = assert!(size_of::<Request>() <= 416 && size_of::<Reply>() <= 224);
+
 impl Request {
     pub fn collection(&self) -> Option<CollectionRef> {
         match self {
@@ -75,7 +78,7 @@ macro_rules! pairs {
         impl From<$request> for Request {
             #[inline]
             fn from(request: $request) -> Self {
-                $nest($area::$request(request))
+                $nest($area::$request(request.into()))
             }
         }
 

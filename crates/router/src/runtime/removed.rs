@@ -74,7 +74,7 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
         | Request::Ledger(LedgerRequest::NotePublished(_)) => Ok(Reply::Done),
         Request::Definition(DefinitionRequest::Install(install)) => {
             let collection = install.collection.clone();
-            Ok(Reply::Placement(Placement { collection, sessions_complete_from: Timestamp::ZERO }))
+            Ok(Reply::Placement(Box::new(Placement { collection, sessions_complete_from: Timestamp::ZERO })))
         }
         Request::Definition(DefinitionRequest::Probe(_)) => Ok(Reply::Occupancy(Occupancy::Closed, Term::default())),
         Request::Ledger(LedgerRequest::ListReceipts(_)) => Ok(Reply::Receipts { receipts: Vec::new(), refusal: None }),

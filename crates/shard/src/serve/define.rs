@@ -44,7 +44,7 @@ pub(super) fn serve_definition(
 ) -> Result<(Reply, Safety)> {
     Ok(match request {
         DefinitionRequest::Install(request) => (
-            Reply::Placement(install(env, log, data, txns, waiters, migrations, jobs, store, request)?),
+            Reply::Placement(Box::new(install(env, log, data, txns, waiters, migrations, jobs, store, request)?)),
             Safety::Logged,
         ),
         DefinitionRequest::FetchCopy(request::FetchCopy { name, known }) => {

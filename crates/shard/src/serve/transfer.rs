@@ -79,7 +79,7 @@ pub(super) fn transfer(
             match hand_over(
                 env, log, data, ledger, txns, scheduler, migrations, jobs, store, *step, next, *floor, *size,
             )? {
-                Some(placement) => return Ok((Reply::Placement(placement), Safety::Logged)),
+                Some(placement) => return Ok((Reply::Placement(Box::new(placement)), Safety::Logged)),
                 None => Transferred::Ready(false),
             }
         }
