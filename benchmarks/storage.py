@@ -103,7 +103,8 @@ def describe(report, samples, directory):
         return
     for number, minute in enumerate(report["minutes"]):
         by_kind = spent("cpu", began + number * 60_000, 60)
-        cpu = f"{sum(by_kind.values())} (store {sum(by_kind.get(kind, 0) for kind in KINDS.values())})"
+        store = sum(by_kind.get(kind, 0) for kind in KINDS.values())
+        cpu = f"{sum(by_kind.values())} (store {store}, compaction {by_kind.get('compact', 0)})"
         tail = "/".join(f"{minute[f'txn_{name}_ms']:.1f}" for name in ("p50", "p99", "p999"))
         first, last = (min(samples, key=lambda s: abs(s["ms"] - began - n * 60_000)) for n in (number, number + 1))
         used = last["machine"] - first["machine"]
