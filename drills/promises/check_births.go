@@ -27,6 +27,8 @@ func checkBirths(ops []*Op, f *Findings) {
 				checkListing(look, ops, f)
 			case "read", "last-read":
 				checkMakes(look, ops, f)
+			case "indexes":
+				checkDefinitions(look, ops, f)
 			}
 			if look.Kind == "last-read" {
 				checkTouches(look, ops, f)
@@ -38,7 +40,7 @@ func checkBirths(ops []*Op, f *Findings) {
 func checkListing(list *Op, ops []*Op, f *Findings) {
 	var least, most int64
 	for _, op := range ops {
-		made := map[string]int64{"post": 1, "make": 2}[op.Kind]
+		made := map[string]int64{"post": 1, "make": 2, "define": 2}[op.Kind]
 		if op.Outcome == OK && op.End < list.Start {
 			least = max(least, made)
 		}
@@ -52,7 +54,7 @@ func checkListing(list *Op, ops []*Op, f *Findings) {
 }
 
 func checkMakes(read *Op, ops []*Op, f *Findings) {
-	for _, op := range filter(ops, func(op *Op) bool { return op.Kind == "make" }) {
+	for _, op := range filter(ops, func(op *Op) bool { return op.Kind == "make" || op.Kind == "define" }) {
 		switch seen := len(filter(read.Docs, func(doc Doc) bool { return doc.ID == op.Value })); {
 		case seen != 0 && op.Outcome == Failed:
 			f.violate("births/aborted-visible", "op %d saw op %d", read.Index, op.Index)
@@ -60,6 +62,18 @@ func checkMakes(read *Op, ops []*Op, f *Findings) {
 			f.violate("births/half-applied", "op %d saw %d documents of op %d", read.Index, seen, op.Index)
 		case seen == 0 && op.Outcome == OK && op.End < read.Start:
 			f.violate("births/lost", "op %d missed op %d", read.Index, op.Index)
+		}
+	}
+}
+
+func checkDefinitions(list *Op, ops []*Op, f *Findings) {
+	for _, op := range filter(ops, func(op *Op) bool { return op.Kind == "define" }) {
+		isOwn := func(doc Doc) bool { return doc.ID == op.Value }
+		hadCommitted := slices.ContainsFunc(ops, func(witness *Op) bool {
+			return witness.End < list.Start && (witness == op && op.Outcome == OK || slices.ContainsFunc(witness.Docs, isOwn))
+		})
+		if seen := len(filter(list.Docs, isOwn)); seen != 0 && op.Outcome == Failed || seen != 2 && hadCommitted && list.Outcome == OK {
+			f.violate("births/indexes", "op %d found %d indexes of op %d (%s)", list.Index, seen, op.Index, op.Outcome)
 		}
 	}
 }

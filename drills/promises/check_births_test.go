@@ -22,6 +22,9 @@ func TestBirths(t *testing.T) {
 		{"aborted", "aborted-visible", history(made(Failed), last(one, one))},
 		{"lost", "lost", history(made(OK), last())},
 		{"a late copy finds the collection", "miscounted", history(counted("touch", OK, 2, 0), last(touched(1)))},
+		{"defined", "", history(counted("define", OK, 1, 0), last(one, one), &Op{Kind: "indexes", Outcome: OK, Docs: []Doc{one, one}})},
+		{"documents without their index", "indexes", history(counted("define", Unknown, 1, 0), last(one, one), &Op{Kind: "indexes", Outcome: OK, Docs: []Doc{one}})},
+		{"an index left by an abort", "indexes", history(counted("define", Failed, 1, 0), last(), &Op{Kind: "indexes", Outcome: OK, Docs: []Doc{one}})},
 		{"twice", "miscounted", history(counted("touch", Unknown, 2, 0), last(touched(2)))},
 	})
 }

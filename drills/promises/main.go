@@ -301,7 +301,8 @@ func (r *Run) choose(status Status) ([]fault, []workload) {
 		r.escrowWorkload(), r.skewWorkload(), r.lookupWorkload(), r.moveWorkload(),
 		r.pagesWorkload(), r.indexedWorkload(), r.orderWorkload(), r.advanceWorkload(), r.uniqueWorkload(), r.manyWorkload(), r.queueWorkload(),
 		r.rerunWorkload(), r.buildWorkload(), r.backupWorkload(), r.namesWorkload(), r.cursorsWorkload(), r.expiryWorkload(), r.restoreWorkload(), r.splitWorkload(),
-		r.birthsWorkload(), r.twinsWorkload(), r.bulkyWorkload(), r.surviveWorkload(), r.batchesWorkload(), r.streamsWorkload(), r.reportsWorkload(), r.zonesWorkload()}
+		r.birthsWorkload("births"), r.twinsWorkload(), r.bulkyWorkload(), r.surviveWorkload(), r.batchesWorkload(), r.streamsWorkload(), r.reportsWorkload(), r.zonesWorkload(),
+		r.birthsWorkload("creates", "define", "indexes"), r.foldsWorkload(), r.archiveWorkload()}
 	return filter(faults, func(f fault) bool {
 			return r.selected(r.faultList, f.name, !f.optIn, f.needs == nil || f.needs(status))
 		}),

@@ -24,7 +24,10 @@ const zonedHomes = accounts / 2 // from 0
 // Key is the document, and Value the number that a write and its repeat share.
 func (r *Run) zonesWorkload() workload {
 	const namespace = database + ".zones"
-	secret, outsider := rand.Text(), r.groups[len(r.groups)-1]
+	secret, outsider := rand.Text(), ""
+	if len(r.groups) > 0 {
+		outsider = r.groups[len(r.groups)-1]
+	}
 	w := workload{name: "zones", optIn: true, shardKey: "home", ownRanges: true, workers: 16, pause: 10 * time.Millisecond,
 		kinds: []string{"write", "repeat", "locate"}, check: func(ops []*Op, f *Findings) { checkZones(ops, outsider, f) }}
 	admit := func(ctx context.Context, c *Client) error {
