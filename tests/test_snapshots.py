@@ -1,4 +1,4 @@
-"""What cannot be read at a snapshot, or undone with a transaction, is refused there."""
+"""What cannot be read at a snapshot is refused there, and an abort undoes definitions too."""
 
 import pytest
 from pymongo.errors import OperationFailure
@@ -29,9 +29,7 @@ def test_a_snapshot_shows_nothing_as_it_is_now_and_takes_no_time_from_it(db, rea
 def test_an_aborted_transaction_leaves_no_rule_behind(db, command):
     with db.client.start_session() as session:
         session.start_transaction()
-        with pytest.raises(OperationFailure) as refusal:
-            db.command(command, session=session)
-        assert refusal.value.code == 263
+        db.command(command, session=session)
         session.abort_transaction()
     assert db.list_collection_names() == []
     db.berths.insert_many([{"vessel": "Borealis"}, {"vessel": "Borealis"}])
