@@ -175,6 +175,14 @@ def test_a_request_is_named_also_when_another_thread_has_the_links(lone, fault):
     test_a_request_that_stops_a_primary_is_not_given_to_the_next_and_others_are(lone, fault, "update")
 
 
+@pytest.mark.parametrize(
+    "lone", [{"workers_from_percent": 0, "worker_threads": 4, "election_timeout_ms": 3000}], indirect=True
+)
+def test_copies_of_a_request_that_never_ends_take_no_more_threads(lone):
+    """The election is late, so the router sends the request again first."""
+    test_a_request_that_stops_a_primary_is_not_given_to_the_next_and_others_are(lone, "spin", "update")
+
+
 @pytest.mark.parametrize("fault", ["abort", "spin", "overflow"])
 def test_a_later_page_that_stops_a_worker_is_not_given_to_the_next_primary(lone, fault):
     things = lone.db.things

@@ -88,6 +88,11 @@ pub(super) fn note_turn() {
     PERIODS_SINCE_TURN.store(0, Relaxed);
 }
 
+/// Whether the core's thread is overdue for its next turn.
+pub(super) fn is_busy() -> bool {
+    PERIODS_SINCE_TURN.load(Relaxed) >= BUSY_PERIODS
+}
+
 impl Watchdog {
     fn look(&self) {
         let (crashing, mut threads) = (last_words::awaited_by(), WATCHED.lock());

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use waybill_node::{BackupScan, ProcessorUse, ScanJob};
+use waybill_protocol::RequestId;
 
 use super::intake::Batch;
 use super::link_thread::HandOver;
 use super::pool::Pool;
 use super::vitals::ProcessorShare;
-use super::{Core, Mail};
+use super::{Core, Mail, watchdog};
 use crate::Settings;
 use crate::mailbox::Mailbox;
 
@@ -29,8 +31,13 @@ pub(super) struct Workers {
     long: Pool,
     /// A backup's pages wait for the disk, and its own thread never waits for them.
     reports: Pool,
+    being_drafted: InProgress,
     mailbox: Mailbox<Mail>,
 }
+
+/// A router sends an unanswered request again. If the work on it never ends, each copy would take another worker.
+#[derive(Clone, Default)]
+struct InProgress(Arc<Mutex<Vec<RequestId>>>);
 
 /// Whether requests take enough time to fill a thread. Beneath that, crossing to workers and back only adds to it.
 struct Load {
@@ -57,6 +64,7 @@ impl Workers {
             short: Pool::new("worker", threads),
             long: Pool::new("scan", threads),
             reports: Pool::new("report", threads),
+            being_drafted: InProgress::default(),
             mailbox,
         }
     }
@@ -76,15 +84,20 @@ impl Workers {
 
     /// Each batch comes back as `Mail::Drafted`. Only a primary drafts.
     pub(super) fn drafting(&self, core: &Core) -> Option<HandOver> {
-        let shared = Arc::new((core.drafter()?, core.store().shared(), self.mailbox.clone()));
+        let shared =
+            Arc::new((core.drafter()?, core.store().shared(), self.mailbox.clone(), self.being_drafted.clone()));
         let pool = self.short.clone();
         Some(Arc::new(move |serial, batch: Batch, has_room: bool| {
             let shared = shared.clone();
             pool.run(move |activity| {
-                let (drafter, store, mailbox) = &*shared;
-                let mut drafter = has_room.then(|| drafter.clone());
+                let (drafter, store, mailbox, being_drafted) = &*shared;
+                // This batch may have a copy of the request that is holding the node's own thread.
+                let mut drafter = (has_room && !watchdog::is_busy()).then(|| drafter.clone());
                 store.read(|store| {
-                    let draft = |id, request: &_| Some(drafter.as_mut()?.draft(store?, activity, id, request));
+                    let draft = |id, request: &_| {
+                        let (drafter, store) = (drafter.as_mut()?, store?);
+                        being_drafted.run_unless_running(id, || drafter.draft(store, activity, id, request))
+                    };
                     mailbox.post(Mail::Drafted(serial, batch.decode(draft)));
                 });
             });
@@ -121,6 +134,20 @@ impl Workers {
 
     pub(super) fn await_drafts(&self) {
         self.short.await_all();
+    }
+}
+
+impl InProgress {
+    fn run_unless_running<T>(&self, id: RequestId, work: impl FnOnce() -> T) -> Option<T> {
+        let mut running = self.0.lock();
+        if running.contains(&id) {
+            return None;
+        }
+        running.push(id);
+        drop(running);
+        let result = work();
+        self.0.lock().retain(|&other| other != id);
+        Some(result)
     }
 }
 
