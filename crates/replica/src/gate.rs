@@ -150,9 +150,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     /// Among five, disks may be lost one after another while this member waits, and each answer while it lacks an entry. So
-    /// those that are unproven must all answer after the last of them has started.
+    /// those that are unproven must all answer after the last of them has started. That holds among three too: an old disk cannot tell
+    /// that its group has grown since. A founder need not ask again, since it ceases to be one on hearing of any entry.
     pub(crate) fn note_new_run(&mut self) {
-        if self.may_have_five_voters() && self.wants_reports() && Rule::AskAgainAfterRestart.holds() {
+        if !self.is_founder() && self.wants_reports() && Rule::AskAgainAfterRestart.holds() {
             self.discard_unproven_reports();
         }
     }

@@ -261,6 +261,36 @@ fn every_founder_forgets_the_growth(seed: u64) {
     go_on_without(&mut group, &[3, 4]);
 }
 
+/// Each founder goes back to before the growth, never three at once. The first hears the other two while they believe in three voters.
+fn founders_forget_the_growth_in_turn(seed: u64) {
+    let mut group = with_five_places(Group::new(seed, |_| {}));
+    let [primary, waiting, first] = group.roles();
+    let [of_primary, of_waiting, of_first] = [primary, waiting, first].map(|member| copy_of(&group, member));
+    recover(&mut group);
+    cut(&mut group, &[0, 1, 2], &[3, 4]);
+    group.write(10);
+    cut(&mut group, &[primary], &[waiting, first]);
+    reboot_on(&mut group, waiting, of_waiting);
+    reboot_on(&mut group, first, of_first);
+    group.run(300);
+    group.heal();
+    group.isolate(waiting);
+    cut(&mut group, &[primary], &[3, 4]);
+    group.run_until("the first has caught up", |group| is_well(group, first));
+    group.heal();
+    [first, 3, 4].into_iter().for_each(|member| group.isolate(member));
+    reboot_on(&mut group, primary, of_primary);
+    group.run(500);
+    go_on_without(&mut group, &[first]);
+}
+
+#[test]
+fn the_gate_of_three_asks_again_too_since_the_group_may_have_grown() {
+    (0..5).for_each(founders_forget_the_growth_in_turn);
+    Rule::switch_off(Some(Rule::AskAgainAfterRestart));
+    assert!(loses_writes(founders_forget_the_growth_in_turn));
+}
+
 /// Or a fast clock that has left would second this member's own for ever, and live documents could expire.
 #[test]
 fn a_removed_member_is_no_witness_of_the_time() {
