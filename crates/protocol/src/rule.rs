@@ -168,9 +168,9 @@ pub enum Rule {
     CarryReceipts,
     /// A member of five that passes the gate without hearing every peer has heard three that have proven their own disks.
     HearProvenMajority,
-    /// Beyond three voters, a message counts only if its receiver knows of every disk that its sender does.
+    /// An acknowledgement, or beyond three voters any message, counts only if its receiver knows of every disk that its sender does.
     CompareDiskGenerations,
-    /// Among five, an unproven answer counts only if it was asked for after every peer that is heard had started.
+    /// An unproven answer counts only if it was asked for after every peer that is heard had started.
     AskAgainAfterRestart,
     /// With four voters, the restart gate also waits for a fifth member, which may know that it has been given its vote.
     HearTheFifth,

@@ -11,6 +11,7 @@
 //!
 //! Among five, one peer may not have been asked, and may still be counting the earlier disk's vote or acknowledgement. To finish a
 //! majority it needs a member that was asked. So messages there name every voter's number, and the receiver first learns any that it lacks.
+//! Among three, acknowledgements do: a primary whose own sync is late commits on both backups', and after a crash its answer would not cover them.
 //!
 //! A run that is told of a later disk generation than its own may have an old disk, and goes back to the gate. There it waits for
 //! as long as its rival is running, or the two would turn each other out for ever. It never yields to a vouching that is
@@ -55,14 +56,15 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.log().disk_generations().get(&member).copied().unwrap_or_default()
     }
 
-    pub(crate) fn known_disks(&self) -> Box<[u64]> {
-        let count = if self.peers_needed() > 1 { self.voters() } else { 0 };
+    pub(crate) fn known_disks(&self, body: &Body) -> Box<[u64]> {
+        let count = if self.peers_needed() > 1 || matches!(body, Body::Appended { .. }) { self.voters() } else { 0 };
         self.size.members().take(count).map(|member| self.disk_generation_of(member).number).collect()
     }
 
     pub(crate) fn knows_of_disks(&self, numbers: &[u64]) -> bool {
         let is_known = |(&number, member)| number <= self.disk_generation_of(member).number;
-        numbers.iter().zip(self.size.members()).all(is_known) || !Rule::CompareDiskGenerations.holds()
+        let compares = Rule::ShutOutPredecessor.holds() && Rule::CompareDiskGenerations.holds();
+        numbers.iter().zip(self.size.members()).all(is_known) || !compares
     }
 
     /// Asks for a disk generation above any that this run has held, asked for or heard of.

@@ -19,7 +19,7 @@ pub struct PeerMessage {
     pub(crate) group_incarnation: Option<GroupIncarnation>,
     /// The one that the sender holds or, at the gate, asks for.
     pub(crate) disk_generation: DiskGeneration,
-    /// The number that the sender knows for each voter's disk generation. Empty with three voters.
+    /// The number that the sender knows for each voter's disk generation. With three voters, only an acknowledgement has them.
     pub(crate) known_disks: Box<[u64]>,
     /// Of the sender's membership.
     pub(crate) membership_version: u32,

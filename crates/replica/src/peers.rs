@@ -303,7 +303,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             group: self.config.group,
             group_incarnation: self.group_incarnation(),
             disk_generation: self.disk_generation(),
-            known_disks: self.known_disks(),
+            known_disks: self.known_disks(&body),
             membership_version: self.replacing.version,
             wall: self.clocks.wall,
             uptime: self.clocks.instant.0,

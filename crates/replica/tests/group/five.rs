@@ -179,6 +179,34 @@ fn an_acknowledgement_outlives_its_disk(seed: u64) {
     recover(&mut group);
 }
 
+/// The same among three, where two backups make a majority while the primary's own sync is late. It then crashes.
+fn an_acknowledgement_outlives_its_disk_among_three(seed: u64) {
+    let mut group = Group::new(seed, |_| {});
+    let [primary, frail, second] = group.roles();
+    let copy = copy_of(&group, frail);
+    group.members[primary].sync_ms = 2900;
+    cut(&mut group, &[primary], &[second]);
+    let write = group.propose(primary);
+    group.run(30);
+    cut(&mut group, &[primary], &[frail]);
+    reboot_on(&mut group, frail, copy);
+    group.run(200);
+    group.heal();
+    group.isolate(frail);
+    let until = group.now_ms + 500;
+    group.run_until("time passes", |group| group.history.contains(&write) || group.now_ms == until);
+    group.crash(primary);
+    group.start(primary);
+    go_on_without(&mut group, &[second]);
+}
+
+#[test]
+fn acknowledgements_name_disk_generations_among_three_too() {
+    (0..6).for_each(an_acknowledgement_outlives_its_disk_among_three);
+    Rule::switch_off(Some(Rule::CompareDiskGenerations));
+    assert!(loses_writes(an_acknowledgement_outlives_its_disk_among_three));
+}
+
 /// While one member waits on an old disk, the other two that have a write each lose it in turn, and answer meanwhile.
 fn disks_are_lost_in_turn(seed: u64) {
     let (mut group, [primary, waiting, first, c, d]) = five(seed);
