@@ -26,6 +26,7 @@ Only places 4 and 5 come and go, so members stay numbered from 1, and routers ne
 The stored membership could not gain a field, so the count of voters is kept under member 0.
 
 An [independent check](../reviews/check-of-groups-of-five.md) found that two old disks could undo a growth, and added two rules.
+[Another](../reviews/check-of-the-model-of-five.md) found that three could, in turn, and extended the model beyond what is counted below.
 
 **Cost.** A group of three sends one more byte in each message between members, and is otherwise as it was. Among five, every backup gets each entry at once, where three batch for the second.
 A router cannot confirm a lead with one backup, so a transaction's first write to such a group goes with a freshness probe. Neither has been timed or tuned.

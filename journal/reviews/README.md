@@ -22,6 +22,7 @@ Checks and hunts, and the tools that they used.
 | Page | Date | Status |
 |---|---|---|
 | [Check of groups of five](check-of-groups-of-five.md) | 2027-01-08 | record |
+| [Check of the model of five](check-of-the-model-of-five.md) | 2027-01-08 | record |
 
 ## Sharding
 
@@ -29,16 +30,17 @@ Checks and hunts, and the tools that they used.
 |---|---|---|
 | [An independent check of key zones](key-zones.md) | 2027-01-08 | record |
 
-## Storage
-
-| Page | Date | Status |
-|---|---|---|
-| [An independent check of folding, moves in slices, and transactions of 63 MiB](folding-and-moves-in-slices.md) | 2027-01-08 | record |
 ## Speed
 
 | Page | Date | Status |
 |---|---|---|
 | [Threads that follow the load, admission, and drafts' shortcuts](threads-and-admission.md) | 2027-01-08 | record |
+
+## Storage
+
+| Page | Date | Status |
+|---|---|---|
+| [An independent check of folding, moves in slices, and transactions of 63 MiB](folding-and-moves-in-slices.md) | 2027-01-08 | record |
 
 ## Testing
 

@@ -13,7 +13,7 @@ An independent check of [groups of five](../decisions/groups-of-five.md). Each f
 | A removed member's clock stayed a witness for ever, so it could second a later fast clock for expiry | It is dismissed |
 | A router that had not read the catalog told `shrinkGroup` and `stepDownPrimary` that a group did not exist. The simulator had been told to accept that | It reads the catalog before it says so |
 
-The model missed the first two because it loses only one disk while a group grows, and syncs a membership as it adopts it. It still lacks both new rules.
+The model missed the first two because it loses only one disk while a group grows, and syncs a membership as it adopts it. [A later check](check-of-the-model-of-five.md) gave it both new rules.
 The first has a price: a group that loses its fifth member between the two votes, and then has two others reboot at once, waits for that member or an operator.
 
 **Held.** Vouching for three or four after a power cut, and for a survivor that lags another. On real processes: two founders on empty disks, then three, then all five formed again and the loss accepted.

@@ -54,11 +54,24 @@ fn main() {
     for beyond in [group::Beyond::RestoredMachine, group::Beyond::TwoOldDisks].map(Some) {
         report(group::Group { term_max: 3, restarts_max: 1, disk_losses_max: 0, beyond, without: None });
     }
-    [five::TWO_DISKS, five::RIVALS, five::IN_TURN].into_iter().for_each(report);
+    report(five::RIVALS);
+    for model in [five::TWO_DISKS, five::Five { frail: &[0, 1], ..five::TWO_DISKS }, five::IN_TURN] {
+        report(five::Five { lowers_floors: false, ..model });
+    }
     for model in [five::GROWING, five::SHRINKING] {
         report(five::Five { frail: &[2], ..model });
     }
-    report(five::Five { frail: &[0, 1], ..five::TWO_DISKS });
+    let slow = &[0, 1, 2, 3, 4];
+    for frail in [&[0, 1], &[1, 2], &[0, 3], &[1, 3], &[0, 4], &[1, 4]] {
+        report(five::Five { frail, slow, ..five::FRAIL_GROWTH });
+    }
+    for frail in [&[0, 1], &[1, 2]] {
+        report(five::Five { frail, slow, ..five::FRAIL_SHRINK });
+    }
+    report(five::Five { frail: &[0, 3], slow: &[0], ..five::FRAIL_SHRINK });
+    for frail in [&[0, 1, 2], &[0, 1, 3], &[0, 1, 4]] {
+        report(five::Five { frail, frail_after: 2, ..five::FRAIL_GROWTH });
+    }
     report(replacement::Replacement { takes_name: false, term_max: 2, restarts_max: 1, without: None });
     report(replacement::Replacement { takes_name: true, term_max: 2, restarts_max: 1, without: None });
 }
