@@ -123,6 +123,7 @@ How each showed, its cause, and its fix. [What they had in common](../what-the-b
 | [Small validators filled every primary](limits/bug-small_validators_fill_every_primary.md) | 2027-01-05 | fixed |
 | [Ten costly partial indexes kept a group electing](limits/bug-costly_partial_indexes_depose_every_primary.md) | 2027-01-05 | fixed |
 | [A request that never ended took a second worker](limits/bug-resent_request_takes_a_second_worker.md) | 2027-01-08 | fixed |
+| [Long turns were taken for a slow disk](limits/bug-long_turns_are_taken_for_a_slow_disk.md) | 2027-01-08 | fixed |
 
 ## Lost groups
 

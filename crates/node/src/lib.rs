@@ -276,6 +276,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     }
 
     /// The result of `LogJob::run` for the outstanding `Effect::WriteLog`.
+    /// How long the log's job itself took. Report it just before `handle_log_done`, if turns take time.
+    pub fn note_log_time(&mut self, now: Now, took: std::time::Duration) {
+        self.replica.note_log_time(now.instant, took);
+    }
+
     pub fn handle_log_done(&mut self, now: Now, result: Result<(), LogError>) {
         self.replica.handle_log_done(now.instant, result);
     }

@@ -106,6 +106,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
     }
 
+    /// Optional, just before `handle_log_done`. Without it a job is timed from the start of the turn that issued it to the
+    /// start of the one that hears of its end, so long turns look like a slow disk.
+    pub fn note_log_time(&mut self, now: Instant, took: Duration) {
+        self.syncer.job.iter_mut().for_each(|(_, since)| *since = Instant(now.0.saturating_sub(took)));
+    }
+
     pub fn handle_log_done(&mut self, now: Instant, result: Result<(), LogError>) {
         self.now = now;
         match result {

@@ -12,7 +12,7 @@ use super::disk::Disk;
 use super::format::RequiredFormat;
 use super::intake::{FromRouter, Intake};
 use super::link_thread::LinkThread;
-use super::log_writer::LogWriter;
+use super::log_writer::{Ended, LogWriter};
 use super::peers::Peers;
 use super::steward::Steward;
 use super::vitals::{ProcessorShare, Vitals};
@@ -110,6 +110,7 @@ impl EventLoop {
             self.workers.await_overdue(instant);
             let core_deadline = self.clocks.to_machine(self.core.poll_timeout());
             let deadlines = [core_deadline, lock(&self.links).deadline(instant), self.listener.retry_at()];
+            self.log.note_end_of_turn();
             net::wait(&mut self.poll, &mut events, &deadlines);
         }
     }
@@ -146,8 +147,9 @@ impl EventLoop {
     }
 
     fn read_mail(&mut self, now: Now) {
-        if let Some((result, took)) = self.log.poll() {
-            self.vitals.log_write_seconds.observe(took.as_secs_f64());
+        if let Some(Ended { result, heard_after, took_at_least }) = self.log.poll() {
+            self.vitals.log_write_seconds.observe(heard_after.as_secs_f64());
+            self.core.note_log_time(now, took_at_least);
             self.core.handle_log_done(now, result);
         }
         for mail in self.inbox.try_iter() {

@@ -27,9 +27,24 @@ use crate::settings::LogWrites;
 pub(super) struct LogWriter {
     ring: Option<Ring>,
     thread_jobs: Sender<LogJob>,
-    thread_results: Receiver<Result<(), LogError>>,
+    thread_results: Receiver<(Result<(), LogError>, Duration)>,
     tail: Tail,
-    running: Option<(LogJob, Instant)>,
+    running: Option<Running>,
+}
+
+struct Running {
+    job: LogJob,
+    began: Instant,
+    last_seen: Instant,
+    /// The ring does not say when a write ended. If that was during a turn, it may have been just after `last_seen`.
+    ended_in_turn: bool,
+}
+
+pub(super) struct Ended {
+    pub result: Result<(), LogError>,
+    pub heard_after: Duration,
+    /// Leaves out the time for which the news may have waited for the node's thread.
+    pub took_at_least: Duration,
 }
 
 impl LogWriter {
@@ -48,7 +63,8 @@ impl LogWriter {
         let ((thread_jobs, jobs), (results, thread_results)) = (mpsc::channel::<LogJob>(), mpsc::channel());
         process::spawn("log", move || {
             for job in jobs {
-                if results.send(job.run(&mut files)).is_ok() {
+                let began = Instant::now();
+                if results.send((job.run(&mut files), began.elapsed())).is_ok() {
                     wake();
                 }
             }
@@ -64,26 +80,36 @@ impl LogWriter {
             Some(Err(error)) => self.fall_back(&job, &error),
             None => self.give_to_thread(&job),
         }
-        self.running = Some((job, began));
+        self.running = Some(Running { job, began, last_seen: began, ended_in_turn: false });
     }
 
-    /// How the job ended, if it has, and how long it took.
-    pub(super) fn poll(&mut self) -> Option<(Result<(), LogError>, Duration)> {
-        let (job, _) = self.running.as_ref()?;
-        let result = match self.ring.as_mut().and_then(Ring::poll) {
+    pub(super) fn note_end_of_turn(&mut self) {
+        if let Some((running, ring)) = self.running.as_mut().zip(self.ring.as_mut()) {
+            running.ended_in_turn = ring.has_result();
+        }
+    }
+
+    pub(super) fn poll(&mut self) -> Option<Ended> {
+        let Running { job, began, last_seen, ended_in_turn } = self.running.as_mut()?;
+        if !*ended_in_turn {
+            *last_seen = Instant::now();
+        }
+        let seen_for = *last_seen - *began;
+        let (result, took_at_least) = match self.ring.as_mut().and_then(Ring::poll) {
             None => self.thread_results.try_recv().ok()?,
-            Some(Ok(())) => Ok(()),
+            Some(Ok(())) => (Ok(()), seen_for),
             Some(Err(error)) if is_unsupported(&error) || is_shortage(&error) => {
-                self.fall_back(&job.clone(), &error);
+                let job = job.clone();
+                self.fall_back(&job, &error);
                 return None;
             }
-            Some(Err(error)) => Err(LogError::Failed(format!("writing directly: {error}"))),
+            Some(Err(error)) => (Err(LogError::Failed(format!("writing directly: {error}"))), seen_for),
         };
-        let (job, began) = self.running.take()?;
+        let Running { job, began, .. } = self.running.take()?;
         if result.is_ok() {
             self.tail.advance(&job);
         }
-        Some((result, began.elapsed()))
+        Some(Ended { result, heard_after: began.elapsed(), took_at_least })
     }
 
     fn fall_back(&mut self, job: &LogJob, error: &io::Error) {

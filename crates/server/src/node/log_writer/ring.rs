@@ -60,6 +60,10 @@ impl Ring {
         })
     }
 
+    pub(super) fn has_result(&mut self) -> bool {
+        !self.ring.completion().is_empty()
+    }
+
     pub(super) fn is_busy(&self) -> bool {
         self.in_flight.is_some()
     }

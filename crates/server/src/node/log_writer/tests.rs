@@ -41,7 +41,7 @@ impl Rig {
         loop {
             net::wait(&mut self.poll, &mut Events::with_capacity(4), &[Some(deadline)]);
             assert!(Instant::now() < deadline, "nothing woke the loop");
-            if let Some((result, _)) = self.writer.poll() {
+            if let Some(Ended { result, .. }) = self.writer.poll() {
                 break result.unwrap();
             }
         }
@@ -70,6 +70,31 @@ fn either_way_of_writing_leaves_a_log_that_opens_whole() {
         assert_eq!(found, Found::Intact { torn_tail: false, damaged_prefix: false });
         let kept = &rig.entries[log.base().index.0 as usize..];
         assert!(kept.len() > 30 && log.readable_from(LogIndex(1)).map(|it| it.1).eq(kept.iter().cloned()), "{way:?}");
+    }
+}
+
+#[test]
+fn a_long_turn_is_not_taken_for_a_slow_disk() {
+    const TURN: Duration = Duration::from_millis(300);
+    for way in [LogWrites::Direct, LogWrites::Buffered] {
+        let mut rig = Rig::new(way);
+        rig.append(100);
+        // A shared disk may really be slow for a while.
+        let was_quick = (2..100).any(|index| {
+            rig.log.append(LogPosition { term: Term(1), index: LogIndex(index) }, Bytes::from_static(b"entry"));
+            rig.writer.start(rig.log.take_job().unwrap());
+            let ended = loop {
+                std::thread::sleep(TURN);
+                rig.writer.note_end_of_turn();
+                if let Some(ended) = rig.writer.poll() {
+                    break ended;
+                }
+            };
+            ended.result.unwrap();
+            rig.log.job_done();
+            ended.took_at_least < TURN / 2
+        });
+        assert!(was_quick, "{way:?}");
     }
 }
 
