@@ -275,12 +275,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         self.backup_reads.set_unsent(to_routers()) || !news.is_empty()
     }
 
-    /// The result of `LogJob::run` for the outstanding `Effect::WriteLog`.
     /// How long the log's job itself took. Report it just before `handle_log_done`, if turns take time.
     pub fn note_log_time(&mut self, now: Now, took: std::time::Duration) {
         self.replica.note_log_time(now.instant, took);
     }
 
+    /// The result of `LogJob::run` for the outstanding `Effect::WriteLog`.
     pub fn handle_log_done(&mut self, now: Now, result: Result<(), LogError>) {
         self.replica.handle_log_done(now.instant, result);
     }

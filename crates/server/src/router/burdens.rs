@@ -6,6 +6,8 @@
 //! waiting for an answer, and for replies that it leaves unread. It keeps its highest charge, since buffers stay grown.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use waybill_wire::ConnectionId;
 
@@ -20,13 +22,14 @@ pub(super) struct Burdens {
     /// That have been started.
     workers: usize,
     total: usize,
+    total_of_all: Arc<AtomicUsize>,
     /// Oldest first.
     charges: BTreeMap<ConnectionId, usize>,
 }
 
 impl Burdens {
-    pub(super) fn new(workers: usize) -> Self {
-        Self { workers, total: 0, charges: BTreeMap::new() }
+    pub(super) fn new(workers: usize, total_of_all: Arc<AtomicUsize>) -> Self {
+        Self { workers, total: 0, total_of_all, charges: BTreeMap::new() }
     }
 
     pub(super) fn share_among(&mut self, workers: usize) {
@@ -40,17 +43,22 @@ impl Burdens {
             let growth = (bytes - FREE_BYTES).saturating_sub(*charge);
             *charge += growth;
             self.total += growth;
+            self.total_of_all.fetch_add(growth, Relaxed);
         }
     }
 
     pub(super) fn release(&mut self, id: ConnectionId) {
-        self.total -= self.charges.remove(&id).unwrap_or_default();
+        if let Some(charge) = self.charges.remove(&id) {
+            self.total -= charge;
+            self.total_of_all.fetch_sub(charge, Relaxed);
+        }
     }
 
-    /// The next connection to close, unless it has logged in since.
+    /// The next connection to close, unless it has logged in since. Clients gather on the first workers, so those may use the others' shares.
     pub(super) fn take_excess(&mut self) -> Option<ConnectionId> {
-        let budget = (BUDGET_BYTES / self.workers).max(KEPT_BYTES_MAX);
-        let id = *self.charges.first_key_value().filter(|_| self.total > budget)?.0;
+        let share = (BUDGET_BYTES / self.workers).max(KEPT_BYTES_MAX);
+        let is_over = self.total > share && self.total_of_all.load(Relaxed) > BUDGET_BYTES;
+        let id = *self.charges.first_key_value().filter(|_| is_over)?.0;
         self.release(id);
         Some(id)
     }

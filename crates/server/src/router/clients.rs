@@ -77,7 +77,7 @@ impl Clients {
     pub(super) fn new(workers: Workers, own: usize, tls: Option<Certificates>, allowance: Allowance) -> Self {
         let (clients, ready, complaints) = Default::default();
         let balance = Balance::new(workers.loads.clone(), own, Instant::now());
-        let burdens = Burdens::new(workers.loads.started());
+        let burdens = Burdens::new(workers.loads.started(), workers.burden_bytes.clone());
         Self { clients, last_id: 0, ready, workers, balance, tls, allowance, burdens, complaints }
     }
 
@@ -261,6 +261,7 @@ impl Clients {
                 client.settle(id, &mut self.ready, &mut self.allowance);
             }
         }
+        self.close_burdensome(frontend);
         let all = self.clients.iter().map(|(id, client)| (*id, &client.usage, !client.unsent.is_empty()));
         for (id, reason) in
             self.allowance.review(all, frontend.is_short_of_memory(), |id| frontend.is_unauthenticated_client(id))

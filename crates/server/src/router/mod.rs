@@ -22,6 +22,7 @@ mod visits;
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
 use mio::Poll;
@@ -66,6 +67,8 @@ struct Workers {
     /// Raised by the thread that accepts, and lowered by the one that closes.
     connections: Gauge,
     moves: Counter,
+    /// See `Burdens`.
+    burden_bytes: Arc<AtomicUsize>,
 }
 
 impl Workers {
@@ -137,7 +140,13 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
     let (mailboxes, inboxes): (_, Vec<_>) =
         polls.iter().map(|poll| Mailbox::register(poll.registry())).collect::<Result<_, _>>()?;
     let loads = Loads::new(settings.router_threads, Instant::now());
-    let workers = Workers { mailboxes, loads, connections: Gauge::default(), moves: Counter::default() };
+    let workers = Workers {
+        mailboxes,
+        loads,
+        connections: Gauge::default(),
+        moves: Counter::default(),
+        burden_bytes: Arc::default(),
+    };
     for (number, (poll, inbox)) in polls.into_iter().zip(inboxes).enumerate() {
         let links = Links::new(&config.cluster, Party::Router, own_ip, poll.registry().try_clone()?, links.clone())
             .with_tls(link_tls.clone());
