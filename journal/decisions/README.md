@@ -140,6 +140,7 @@ The problem, the options that were tried, and why one was chosen.
 | [Where the 8% went, and six ways to a cheaper write](fewer-wake-ups.md) | 2027-01-04 | current |
 | [A router's threads follow its load](threads-follow-the-load.md) | 2027-01-08 | current |
 | [Admission control in primaries and routers](admission-control.md) | 2027-01-08 | current |
+| [Boxing the rare variants of requests and replies](smaller-messages.md) | 2027-01-08 | current |
 | [Holding a group's entries apart: rejected](holding-entries-apart.md) | 2027-01-08 | current |
 | [Hurrying every transaction's rounds](hurrying-every-round.md) | 2027-01-08 | current |
 | [Less work for each request, and a thread for the links](work-per-request.md) | 2027-01-08 | current |

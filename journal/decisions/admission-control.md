@@ -40,4 +40,4 @@ Drafting a request only as it nears the head of the backlog would need no room, 
 ## A burst beyond the cache: not met
 
 With all of this, one group on a shared machine with a load average of 83 was offered 70% of what 48 clients had got from it, and twice that for 10 s. No operation failed and the audit was clean,
-but the backlog had not drained 10 s later, and some moves took 20 s. The primary got only 73% of a core, so its workers were never called in. It should be run again on a quiet machine.
+but the backlog had not drained 10 s later, and some moves took 20 s. The primary got only 73% of a core, so its workers were never called in. [On a quiet machine](../measurements/ten-minutes-and-bursts-on-one-group.md#twice-the-rate-for-10-s) it failed too, from 8,000 writes a second: a backlog still halves the capacity.

@@ -50,9 +50,7 @@ RocksDB does nothing until level 0 has 64 files, each of which every index scan 
 Removing a deleted document's versions read its blob, on the thread that applies the log. After a move that was a random read for every document. It now reads keys alone.
 Key files are sent down after an hour in place of 30 days, so [a few large deletions](getting-space-back.md) are noticed too. Neither was measured.
 
-## Not shown
+## Ten minutes
 
-**No ten-minute run was made on an idle machine**, so the collapses are neither explained nor shown to be gone. One on a crowded machine, before these changes, was behind from its first minute at 3,000 writes a second,
-with no wrong answer. This is the run that is owed:
-
-    benchmarks/storage.py target/release/waybill --groups 1 --set cache_mib=256 -- --docs 330000 --rate 15000 --threads 4 --seconds 600
+One run on a crowded machine, before these changes, was behind from its first minute at 3,000 writes a second, with no wrong answer.
+In [one since, at 8,000](../measurements/ten-minutes-and-bursts-on-one-group.md), the deciding thread was no busier in the last minute than in the first. It fell behind once, for 40 s, while the host was crowded. No run has lasted an hour.

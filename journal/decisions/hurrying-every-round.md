@@ -40,4 +40,7 @@ So a light load's median falls by a quarter for 12% fewer writes per CPU-second,
 | `hot`, moves/s | | 1,927, 2,229, 2,180 |
 | `contended`, moves/s | | 79, 122, 205 |
 
-So it may do harm where processors are scarce. It has not been timed on a quiet host, and should be.
+So it may do harm where processors are scarce.
+
+**[On a quiet host](../measurements/short-runs-of-b783262a.md#without-hurrying-every-round) it cost five groups 15 to 16% of their writes per CPU-second, and left the median move as it was.** One group with 128 clients made 1 to 37% more writes with it.
+That was on loopback, where an entry in flight is soon back. The simulator's gain, at round trips of 1 ms, is still unconfirmed, and the rule should go unless a real network shows it.

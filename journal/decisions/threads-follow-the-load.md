@@ -35,7 +35,7 @@ Building most of them out of line took the sum of the hot frames from 739 KB to 
 
 ## Measured
 
-**The final rule has not run on a quiet machine.** These are two runs of 3 s in turn, on a shared one with a load average above 50. The later build also has the smaller changes and an hour of other work, whose gains were not measured apart.
+[Later runs](../measurements/short-runs-of-b783262a.md#cpu-by-role) time the final rule on a quiet machine. These are two runs of 3 s in turn, on a shared one with a load average above 50. The later build also has the smaller changes and an hour of other work, whose gains were not measured apart.
 
 | Routers' µs a write, and their switches between threads | Before | After |
 |---|--:|--:|
