@@ -34,6 +34,7 @@ The model fails without each of the two rules, and without either fix. A member 
 | Shrinking, with unsynced memberships | 1 and 2; 2 and 3; 1 and 4 | 3 to 13 |
 
 The growths were searched before the second fix. **Not finished** in seven minutes on a busy machine: either change with 4 and 5 lost, and a shrink with 2 and 4, or with 5 and a founder.
+Nor, of the binary's older cases, were the two with two lost disks and candidates in two terms.
 
 **Not modelled.** A second primary beside two lost disks in a change of size. A disk that is lost twice, or goes back only part of the way; a reboot on a sound disk; an append of part of a log; a growth that is called off or follows a shrink; vouching; replacements.
 A disk that is known to be lost is treated as one that is not, which may do more. Stalls are not looked for.
