@@ -45,7 +45,7 @@ fn catch(rule: Rule) -> Option<String> {
             return catch_by_answer("deposed_primary_in_a_transaction", |pallet| pallet == "was oslo");
         }
         Rule::ConfirmByPresentBackup => {
-            let catch = |script| catch_by_answer(script, |pallet| pallet == "was oslo");
+            let catch = |script| catch_by_answer_at_some_start(rule, script, |pallet| pallet == "was oslo");
             return catch("replaced_backup").and(catch("backup_under_a_reused_name"));
         }
         Rule::CheckReadsAreCurrent => return catch_by_answer("late_read", |invoice| invoice == "absent"),
@@ -107,21 +107,37 @@ fn catch(rule: Rule) -> Option<String> {
         Rule::MergeNewGroups | Rule::KeepChanges => return catch_by_seed(rule, WATCHED_SEEDS + STRAY_SEEDS.start),
         _ => return catch_by_seed(rule, 0),
     };
-    let (recorded, replayed) = replay(script);
-    (replayed != Some(recorded)).then(|| format!("the script {script}"))
+    let recorded = read(script);
+    (replay(&recorded) != Some(recorded)).then(|| format!("the script {script}"))
 }
 
-/// The script must go as recorded until it gets a wrong answer. A stall or an error is no catch.
 fn catch_by_answer(script: &str, is_wrong: fn(&str) -> bool) -> Option<String> {
-    let (recorded, replayed) = replay(script);
-    let (_, line) = recorded.lines().zip(replayed.as_ref()?.lines()).find(|(before, now)| before != now)?;
-    is_wrong(line.split_once(": ")?.1).then(|| format!("the script {script}, at `{line}`"))
+    wrong_answer(&read(script), is_wrong).map(|line| format!("the script {script}, at `{line}`"))
 }
 
-fn replay(script: &str) -> (String, Option<String>) {
-    let recorded = std::fs::read_to_string(format!("tests/scripts/{script}")).unwrap();
-    let replayed = std::panic::catch_unwind(|| goldenscript::generate(&mut Script::default(), &recorded).ok());
-    (recorded, replayed.ok().flatten())
+/// For a story that the random order of messages spoils about half the time. As with seeds, the run must pass with the rule on.
+fn catch_by_answer_at_some_start(rule: Rule, script: &str, is_wrong: fn(&str) -> bool) -> Option<String> {
+    let mut stories = (30..50).map(|seconds| read(script).replacen("wait 30s", &format!("wait {seconds}s"), 1));
+    let (line, story) = stories.find_map(|story| Some((wrong_answer(&story, is_wrong)?, story)))?;
+    Rule::switch_off(None);
+    assert_eq!(replay(&story), Some(story), "{script} fails even with {rule:?} on");
+    Rule::switch_off(Some(rule));
+    Some(format!("the script {script}, at `{line}`"))
+}
+
+/// The script must go as recorded until it gets one. A stall or an error is no catch.
+fn wrong_answer(recorded: &str, is_wrong: fn(&str) -> bool) -> Option<String> {
+    let replayed = replay(recorded)?;
+    let (_, line) = recorded.lines().zip(replayed.lines()).find(|(before, now)| before != now)?;
+    is_wrong(line.split_once(": ")?.1).then(|| line.to_owned())
+}
+
+fn read(script: &str) -> String {
+    std::fs::read_to_string(format!("tests/scripts/{script}")).unwrap()
+}
+
+fn replay(recorded: &str) -> Option<String> {
+    std::panic::catch_unwind(|| goldenscript::generate(&mut Script::default(), recorded).ok()).ok().flatten()
 }
 
 /// Only a wrong answer counts, not a stall, and only from a seed that passes with the rule on.
