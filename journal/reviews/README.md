@@ -88,6 +88,7 @@ Checks and hunts, and the tools that they used.
 | [Checking definitions in transactions, hidden restores and zones](definitions-restores-and-zones.md) | 2027-01-08 | record |
 | [Checking the promises after the commit of two rounds](checks-after-two-rounds.md) | 2027-01-08 | record |
 | [Every fixed bug's script, after the restructuring](scripts-after-the-restructuring.md) | 2027-01-08 | record |
+| [Every promise, with archives, folded deltas and groups of five](promises-with-archives-folds-and-five.md) | 2027-01-08 | record |
 | [The last check after the new commit path](last-check-after-the-new-commit-path.md) | 2027-01-08 | record |
 | [The promises at 59a52e3](promises-at-59a52e3.md) | 2027-01-08 | record |
 | [The suites on a crowded machine, after groups of five](suites-on-a-crowded-machine.md) | 2027-01-08 | record |
