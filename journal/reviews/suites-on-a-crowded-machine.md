@@ -20,3 +20,6 @@ and in one of five on a build from before these changes. The primary's thread ra
 The script is unchanged. The test now tries up to twenty starts, and demands that the one which catches the rule passes with it on. An independent check found that as strict.
 
 **Claiming from three replicas gave a wrong answer.** With three groups of five lost, 12 of 60 committed transactions were called aborted. With all five asked, none is.
+
+**Afterwards**, at a load of 30 to 45, the release build of `8b7286f6` passed all 1,363 tests. Two new seeds of the promises held on it, each for five minutes of kills, pauses, reboots, and old and empty disks:
+81220 on groups of three with 17 faults, and 81221 on groups of five with 46. They do not replace [the three seeds that failed](promises-with-archives-folds-and-five.md).
