@@ -189,6 +189,15 @@ def test_a_router_with_an_old_route_misses_nothing(orders, db, cluster):
         assert ids(stale.find({"customer": "new"})) == [900]
 
 
+def test_a_router_that_predates_the_index_explains_with_it(db, cluster):
+    with cluster.router(0) as first, cluster.router(1) as second:
+        stale, fresh = shard(first[db.name].orders), second[db.name].orders
+        fresh.create_index(BY_CUSTOMER, name="by_customer")
+        wait_for_state(fresh, "ready")
+        fresh.insert_many(order(n, n // 3) for n in range(300))
+        assert plan(stale.find({"customer": 1}))[0] == "by_customer"
+
+
 @pytest.mark.parametrize("stopped", [{"g0"}, {"g0", "g1"}], ids=["one", "two"])
 def test_inserts_go_on_while_a_keeper_has_no_primary(orders, cluster, stopped):
     groups = locate(orders, ({"_id": 1000 + n} for n in range(100)))

@@ -66,11 +66,14 @@ impl Operation {
     ) -> Result<Vec<GroupPlan>> {
         perform!(self, async {
             let query = query.measured(None)?.map_or(query.clone(), |(query, _)| query);
+            let mut may_repeat = true;
             while let Some(route) = self.route(namespace, false).await? {
                 let query = route.binding().bind(&query).unwrap_or_else(|| query.clone());
-                if let Some(plans) =
-                    Fault::unless_moved(self.explain_by(&route, &query, needs, limit, to_the_end).await)?
-                {
+                let plans = self.explain_by(&route, &query, needs, limit, to_the_end).await;
+                let Some(plans) = Fault::unless_moved(plans)? else { continue };
+                // If the groups have corrected the route, the next query will not run as this one did.
+                let was_stale = self.route(namespace, false).await?.is_some_and(|now| !Arc::ptr_eq(&now, &route));
+                if !(was_stale && std::mem::take(&mut may_repeat)) {
                     return Ok(plans);
                 }
             }
