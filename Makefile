@@ -34,7 +34,10 @@ check: test-tools
 	scripts/lint-python
 	$(CARGO) test --locked --workspace --exclude waybill-sim --exclude waybill-model --exclude waybill-fuzz --quiet
 
-test: lint test-rust test-drivers test-pymongo-suite test-open-bugs
+# The release build ends with minutes on one core, so it runs beside the checks that do not need it.
+test: build-tools test-tools
+	$(MAKE) build & $(MAKE) lint test-rust; checked=$$?; wait $$! && exit $$checked
+	$(MAKE) test-drivers test-pymongo-suite test-open-bugs
 
 lint: test-tools
 	cargo fmt --all --check
