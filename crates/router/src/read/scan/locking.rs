@@ -8,7 +8,8 @@ use waybill_catalog::Groups;
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Document, Locked, Page, ReadTime, StatementResult, Timestamp, Yield};
 
-use super::{Fetched, Pages, Scan, first_time};
+use super::open::first_time;
+use super::{Fetched, Pages, Scan};
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::operation::{Loan, Operation};
 use crate::transaction::{ReadShape, Transaction, Unwritten};
