@@ -134,3 +134,16 @@ def test_a_sample_comes_from_all_over_the_collection(depot, before):
     assert {len(set(sample)) for sample in samples} == {50}
     drawn = {key for sample in samples for key in sample}
     assert len(drawn) > 700 and {key * 10 // COUNT for key in drawn} == {*range(10)}
+
+
+@pytest.mark.parametrize("name", [lambda kind, n: f"{kind}:{n:08}", lambda kind, n: {"kind": kind, "n": n}], ids=["text", "object"])
+def test_keys_that_come_in_clusters_are_sampled_and_split_all_over(db, name):
+    kinds = {n: ["customer", "shipment"][n * 2 // COUNT] for n in range(COUNT)}
+    db.things.create_index("kind")
+    db.things.insert_many({"_id": name(kind, n), "kind": kind, "n": n} for n, kind in kinds.items())
+    drawn = {thing["n"] for _ in range(20) for thing in db.things.aggregate([{"$sample": {"size": 50}}])}
+    assert len(drawn) > 700
+    for hint in ("_id_", "kind_1"):
+        for query in ({"kind": {"$gt": "a"}}, {"kind": {"$in": ["customer", "shipment"]}}):
+            assert db.things.count_documents(query, hint=hint) == COUNT
+            assert [thing["n"] for thing in db.things.find(query, {"_id": 0, "n": 1}, hint=hint)] == [*range(COUNT)]

@@ -21,6 +21,12 @@ const RANGES_ESTIMATED_MAX: usize = 4;
 const PICK_FROM_DOCUMENTS: u64 = 8000;
 /// The store's estimates go by blocks, of up to about this many rows.
 const BLOCK_ROWS: u64 = 256;
+/// Those of rows that are still in its memory are coarser. So picks may step further, up to this many rows between them.
+const STEPPED_ROWS_MAX: u64 = 1 << 17;
+const HALVINGS_PER_ROUND: usize = 24;
+const ROUNDS_MAX: usize = 16;
+/// For each document of a sample, how many draws may be refused for falling on an older version.
+const STRICT_DRAWS: u64 = 4;
 /// Picking one document costs as much as scanning this many.
 pub(super) const ROWS_PER_PICK: u64 = 64;
 const PICKS_MAX: u64 = 256;
@@ -38,32 +44,44 @@ struct Quantiles<'a> {
 impl<'a> Quantiles<'a> {
     /// Nothing if the range has too few rows for the store to tell.
     fn of(view: View<'a>, table: Table, start: &[u8], end: &[u8]) -> Result<Option<Self>, StoreError> {
-        let outermost = |reverse| {
-            let mut rows = keys(view, Scan { table, start, end, reverse, one_document: false });
-            Ok::<_, StoreError>(rows.advance()?.then(|| rows.key().to_vec()))
-        };
-        let Some((first, last)) = outermost(false)?.zip(outermost(true)?) else { return Ok(None) };
+        let Some([first, last]) = outermost(view, table, start, end)? else { return Ok(None) };
         let mut quantiles = Self { view, table, first, last, bytes: 0.0 };
         quantiles.bytes = quantiles.bytes_before(end)?;
         Ok(Some(quantiles).filter(|it| it.bytes > 0.0))
     }
 
-    /// A key, which need not be a row's. It bisects the sixteen bytes after those that all the rows share.
-    fn at(&self, share: f64, tolerance: f64) -> Result<Vec<u8>, StoreError> {
-        let shared = self.first.iter().zip(&self.last).take_while(|(a, b)| a == b).count();
-        let number =
-            |key: &[u8]| (0..16).fold(0, |sum: u128, at| sum << 8 | u128::from(*key.get(shared + at).unwrap_or(&0)));
-        let key = |number: u128| [&self.first[..shared], &number.to_be_bytes()].concat();
-        let (mut low, mut high) = (number(&self.first), number(&self.last));
-        for _ in 0..64 {
-            let middle = low.midpoint(high);
-            let excess = self.bytes_before(&key(middle))? / self.bytes - share;
-            if excess.abs() <= tolerance {
-                return Ok(key(middle));
+    /// A key, which need not be a row's. If the estimates leap past the tolerance there, also the share that they leap by.
+    ///
+    /// A round bisects the bytes after those that its two ends share. Keys come in clusters that share many more, as compound
+    /// ones do, so the next round begins from the outermost rows that are left.
+    fn at(&self, share: f64, tolerance: f64) -> Result<(Vec<u8>, f64), StoreError> {
+        let (mut first, mut last) = (self.first.clone(), self.last.clone());
+        let (mut below, mut above) = (0.0, 1.0);
+        for _ in 0..ROUNDS_MAX {
+            let shared = first.iter().zip(&last).take_while(|(a, b)| a == b).count();
+            let number = |key: &[u8]| {
+                (0..16).fold(0, |sum: u128, at| sum << 8 | u128::from(*key.get(shared + at).unwrap_or(&0)))
+            };
+            let key = |number: u128| [&first[..shared], &number.to_be_bytes()].concat();
+            let (mut low, mut high) = (number(&first), number(&last).saturating_add(1));
+            for _ in 0..HALVINGS_PER_ROUND {
+                let middle = low.midpoint(high);
+                let before = self.bytes_before(&key(middle))? / self.bytes;
+                if (before - share).abs() <= tolerance {
+                    return Ok((key(middle).min(last).max(first), 0.0));
+                } else if before < share {
+                    (low, below) = (middle, before);
+                } else {
+                    (high, above) = (middle, before);
+                }
             }
-            *(if excess < 0.0 { &mut low } else { &mut high }) = middle;
+            let (start, end) = (key(low).max(first.clone()), key(high).min([&last[..], &[0]].concat()));
+            match outermost(self.view, self.table, &start, (&end).max(&start))? {
+                Some(rows) if rows[0] < rows[1] => [first, last] = rows,
+                _ => return Ok((start.min(last), above - below)),
+            }
         }
-        Ok(key(low))
+        Ok((first, above - below))
     }
 
     fn bytes_before(&self, end: &[u8]) -> Result<f64, StoreError> {
@@ -77,15 +95,35 @@ fn keys<'a>(view: View<'a>, scan: Scan<'_>) -> ViewRows<'a> {
     view.scan_with(scan, Values::AtHand)
 }
 
-/// The document of the row that comes so many after `start`, or else how many rows were lacking.
-fn document_after(view: View<'_>, start: &[u8], end: &[u8], rows: u64) -> Result<Result<DocumentKey, u64>, StoreError> {
+fn outermost(view: View<'_>, table: Table, start: &[u8], end: &[u8]) -> Result<Option<[Vec<u8>; 2]>, StoreError> {
+    let nearest = |reverse| {
+        let mut rows = keys(view, Scan { table, start, end, reverse, one_document: false });
+        Ok::<_, StoreError>(rows.advance()?.then(|| rows.key().to_vec()))
+    };
+    Ok(nearest(false)?.zip(nearest(true)?).map(Into::into))
+}
+
+struct Row {
+    document: DocumentKey,
+    /// It follows another version of the same document.
+    is_older: bool,
+}
+
+/// The row that comes so many after `start`, or else how many were lacking.
+fn row_after(view: View<'_>, start: &[u8], end: &[u8], rows: u64) -> Result<Result<Row, u64>, StoreError> {
     let mut scan = keys(view, Scan { table: Table::Documents, start, end, reverse: false, one_document: false });
+    let document_of = |row: &[u8]| split_version(row).and_then(|(document, ..)| DocumentKey::from_row(document));
+    let mut previous = None;
     for passed in 0..=rows {
         if !scan.advance()? {
             return Ok(Err(rows - passed));
+        } else if passed + 1 == rows {
+            previous = document_of(scan.key());
         }
     }
-    Ok(split_version(scan.key()).and_then(|(document, ..)| DocumentKey::from_row(document)).ok_or(0))
+    Ok(document_of(scan.key())
+        .map(|document| Row { is_older: previous.as_ref() == Some(&document), document })
+        .ok_or(0))
 }
 
 impl Search {
@@ -98,10 +136,10 @@ impl Search {
         let (table, prefix) = self.rows_of(leg);
         if let Some(quantiles) = Quantiles::of(view, table, edge, &end)? {
             for part in 1..parts {
-                let mut cut = quantiles.at(f64::from(part) / f64::from(parts), 0.01)?;
+                let (mut cut, _) = quantiles.at(f64::from(part) / f64::from(parts), 0.01)?;
                 if index.is_none() {
                     // It must not fall among one document's versions.
-                    let Ok(document) = document_after(view, &cut, &end, 0)? else { break };
+                    let Ok(Row { document, .. }) = row_after(view, &cut, &end, 0)? else { break };
                     cut = [&prefix, document.encoded_id()].concat();
                 }
                 if *cut > *cuts.last().map_or(edge, Vec::as_slice) {
@@ -161,13 +199,21 @@ impl Search {
         let end = &[start, &KeyRange::full().end].concat();
         let Some(quantiles) = Quantiles::of(view, Table::Documents, start, end)? else { return Ok(None) };
         let (mut picked, tolerance) = (BTreeMap::new(), BLOCK_ROWS as f64 / 2.0 / self.documents_in_all as f64);
-        for draw in (0..2 * sample.size + 8).map(|number| sample.draw(number)) {
-            let near = quantiles.at(draw as f64 / u64::MAX as f64, tolerance)?;
-            let found = match document_after(view, &near, end, draw % BLOCK_ROWS)? {
-                Err(lacking) => document_after(view, start, end, lacking)?,
+        let strict_draws = STRICT_DRAWS * sample.size;
+        for number in 0..strict_draws + 2 * sample.size + 8 {
+            let draw = sample.draw(number);
+            let (near, leap) = quantiles.at(draw as f64 / u64::MAX as f64, tolerance)?;
+            // Twice the leap, since the rows between two leaps are often more than the store reckons.
+            let reach = ((2.0 * leap * self.documents_in_all as f64) as u64).min(STEPPED_ROWS_MAX / sample.size.max(1));
+            let found = match row_after(view, &near, end, draw % reach.max(BLOCK_ROWS))? {
+                Err(lacking) => row_after(view, start, end, lacking)?,
                 found => found,
             };
-            let Ok(key) = found else { continue };
+            let Ok(Row { document: key, is_older }) = found else { continue };
+            // Or a document would be as many times likelier as it has versions. In the end that is better than a scan.
+            if is_older && number < strict_draws {
+                continue;
+            }
             let body = documents.at(view, &key, time, false)?.body;
             picked.extend(body.filter(|body| self.collection.shows(body, time)).map(|body| (key, body)));
             if picked.values().map(Document::len).sum::<usize>() > PICKED_BYTES_MAX {
