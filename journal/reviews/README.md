@@ -15,6 +15,7 @@ Checks and hunts, and the tools that they used.
 | Page | Date | Status |
 |---|---|---|
 | [An independent check of the move to MongoDB 8](check-of-mongodb-8-answers.md) | 2027-01-08 | record |
+| [Independent check of reads beside zones, folds and moves, and of samples](reads-beside-zones-and-folds.md) | 2027-01-08 | record |
 | [Independent check of reads on backups, split scans, wildcard sorts and streams' pages](reads-and-streams.md) | 2027-01-08 | record |
 
 ## Replication
